@@ -1,0 +1,58 @@
+//! Wall and CPU clocks.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use rustix::time::{ClockId, clock_gettime};
+
+/// The time of day. It may be wrong and may jump in either direction.
+pub trait WallClock: Send + Sync {
+    /// Returns microseconds since the Unix epoch.
+    fn now_us(&self) -> u64;
+}
+
+/// The CPU time of the calling thread.
+pub trait CpuClock: Send + Sync {
+    /// Returns the nanoseconds of CPU time that the calling thread has used.
+    fn thread_cpu_ns(&self) -> u64;
+}
+
+/// The clocks of one node.
+#[derive(Clone)]
+pub struct Clocks {
+    /// The time of day.
+    pub wall: Arc<dyn WallClock>,
+    /// The CPU meter.
+    pub cpu: Arc<dyn CpuClock>,
+}
+
+impl Clocks {
+    /// Returns the operating system's clocks.
+    pub fn system() -> Self {
+        Self {
+            wall: Arc::new(SystemClock),
+            cpu: Arc::new(SystemClock),
+        }
+    }
+}
+
+/// The operating system's wall clock and thread CPU clock.
+#[derive(Clone, Copy, Debug)]
+pub struct SystemClock;
+
+impl WallClock for SystemClock {
+    fn now_us(&self) -> u64 {
+        SystemTime::UNIX_EPOCH
+            .elapsed()
+            .unwrap_or_default()
+            .as_micros() as u64
+    }
+}
+
+impl CpuClock for SystemClock {
+    fn thread_cpu_ns(&self) -> u64 {
+        Duration::try_from(clock_gettime(ClockId::ThreadCPUTime))
+            .unwrap_or_default()
+            .as_nanos() as u64
+    }
+}

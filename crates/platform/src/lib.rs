@@ -1,0 +1,9 @@
+//! The machine-dependent services that the node injects, so that a simulation can replace them.
+
+mod clock;
+mod peer_filter;
+mod worker_pool;
+
+pub use clock::{Clocks, CpuClock, SystemClock, WallClock};
+pub use peer_filter::{AllowAllPeers, PeerFilter};
+pub use worker_pool::WorkerPool;

@@ -1,0 +1,67 @@
+//! Fork-join parallelism.
+
+use std::sync::Arc;
+
+use rayon::prelude::*;
+
+/// Runs closures in parallel and returns once all have finished.
+///
+/// Every call joins before it returns, which keeps a seeded simulation reproducible.
+#[derive(Clone, Default)]
+pub struct WorkerPool(Option<Arc<rayon::ThreadPool>>);
+
+impl WorkerPool {
+    /// Returns a pool that runs everything on the calling thread.
+    pub fn inline() -> Self {
+        Self(None)
+    }
+
+    /// Starts `thread_count` threads. A count of 0 or 1 gives the inline pool.
+    pub fn new(thread_count: usize) -> std::io::Result<Self> {
+        if thread_count <= 1 {
+            return Ok(Self::inline());
+        }
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .stack_size(Self::STACK_BYTES)
+            .thread_name(|index| format!("worker-{index}"))
+            .build()
+            .map_err(std::io::Error::other)?;
+        Ok(Self(Some(Arc::new(pool))))
+    }
+
+    /// The stack size of every thread that executes contracts.
+    pub const STACK_BYTES: usize = 16 << 20;
+
+    /// Returns how many closures can run at once.
+    pub fn thread_count(&self) -> usize {
+        self.0.as_ref().map_or(1, |pool| pool.current_num_threads())
+    }
+
+    /// Applies `function` to every item and returns the results in the order of `items`.
+    pub fn map<T: Send, R: Send>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+        function: impl Fn(T) -> R + Send + Sync,
+    ) -> Vec<R> {
+        let items: Vec<T> = items.into_iter().collect();
+        match &self.0 {
+            Some(pool) if items.len() > 1 => {
+                pool.install(|| items.into_par_iter().map(function).collect())
+            }
+            _ => items.into_iter().map(function).collect(),
+        }
+    }
+
+    /// Runs two closures, in parallel if a thread is free.
+    pub fn join<A: Send, B: Send>(
+        &self,
+        left: impl FnOnce() -> A + Send,
+        right: impl FnOnce() -> B + Send,
+    ) -> (A, B) {
+        match &self.0 {
+            Some(pool) => pool.join(left, right),
+            None => (left(), right()),
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! The canonical binary encoding: Borsh, with a version tag at the start of each format.
+
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Bytes that are not the canonical encoding of the expected type.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct DecodeError(#[from] io::Error);
+
+const INFALLIBLE: &str = "Borsh encodes every collection of fewer than 2^32 items into memory";
+
+/// Returns the canonical encoding of `value`.
+pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(get_encoded_length(value));
+    encode_into(value, &mut bytes);
+    bytes
+}
+
+pub(crate) fn encode_into(value: &(impl BorshSerialize + ?Sized), bytes: &mut Vec<u8>) {
+    value.serialize(bytes).expect(INFALLIBLE);
+}
+
+/// Returns the length of the canonical encoding of `value`.
+pub fn get_encoded_length(value: &(impl BorshSerialize + ?Sized)) -> usize {
+    borsh::object_length(value).expect(INFALLIBLE)
+}
+
+/// Decodes a value that occupies all of `bytes`.
+pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    Ok(borsh::from_slice(bytes)?)
+}
+
+pub(crate) fn create_decode_error(message: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message.to_string())
+}
+
+/// A one-byte format version. Decoding fails for any value but `N`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(try_from = "u8", into = "u8")]
+pub struct Version<const N: u8>;
+
+impl<const N: u8> TryFrom<u8> for Version<N> {
+    type Error = io::Error;
+
+    fn try_from(actual: u8) -> io::Result<Self> {
+        if actual == N {
+            Ok(Self)
+        } else {
+            Err(create_decode_error(format!(
+                "unsupported format version {actual}, expected {N}"
+            )))
+        }
+    }
+}
+
+impl<const N: u8> From<Version<N>> for u8 {
+    fn from(_: Version<N>) -> Self {
+        N
+    }
+}
+
+impl<const N: u8> BorshSerialize for Version<N> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&[N])
+    }
+}
+
+impl<const N: u8> BorshDeserialize for Version<N> {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        u8::deserialize_reader(reader)?.try_into()
+    }
+}

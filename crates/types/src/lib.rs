@@ -1,0 +1,53 @@
+//! The data that nodes agree on, and its canonical Borsh encoding.
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::disallowed_methods,
+        clippy::disallowed_types,
+        clippy::arithmetic_side_effects,
+        clippy::as_conversions
+    )
+)]
+
+mod account;
+mod block;
+mod byte_array;
+mod certificate;
+mod commitment;
+pub mod decimal;
+mod encoding;
+mod epoch;
+mod fault;
+mod genesis;
+mod hash;
+mod keys;
+mod name;
+mod receipt;
+mod refusal;
+mod slot;
+pub mod state_key;
+mod system_action;
+mod transaction;
+
+pub use account::{Account, AccountKey, ContractRecord, ContractVersion, KeyScope, UsageWindow};
+pub use block::{Block, BlockContext, BlockEntry, BlockHeader, SignedHeader};
+pub use certificate::{Certificate, FinalBlock};
+pub use commitment::{BodyCommitments, BodyHasher};
+pub use encoding::{DecodeError, Version, decode, encode, get_encoded_length};
+pub use epoch::{EpochConfig, MAX_BLOCK_BYTES, PROTOCOL_VERSION, Parameters, Producer};
+pub use fault::LocalFault;
+pub use genesis::{Genesis, GenesisAccount, GenesisContract, GenesisRow};
+pub use hash::Hash;
+pub use keys::{PublicKey, SeedKey, SeedProof, Signature};
+pub use name::{InvalidName, Name};
+pub use receipt::{ErrorCode, Event, Input, Outcome, Receipt};
+pub use refusal::Refusal;
+pub use slot::{
+    MAX_LIFETIME_SLOTS, PRECISION, SEED_HISTORY_LENGTH, SLOT_DURATION_US, WINDOW_SLOTS,
+    get_block_time_us, get_slot,
+};
+pub use system_action::SystemAction;
+pub use transaction::{
+    Authorization, MAX_AUTHORIZATIONS, MAX_TRANSACTION_BYTES, SignedTransaction, Transaction,
+    TransactionId,
+};

@@ -1,0 +1,76 @@
+//! Why a node does not admit a transaction. A refusal is not recorded in any block.
+
+use crate::Name;
+
+/// The reason for a refusal. Serializing it gives the API's `details` object.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, strum::IntoStaticStr)]
+#[serde(untagged)]
+#[strum(serialize_all = "snake_case")]
+#[expect(
+    missing_docs,
+    reason = "the error messages document the variants and their fields"
+)]
+pub enum Refusal {
+    #[error("malformed transaction: {reason}")]
+    Malformed { reason: String },
+    #[error("expiry_slot {expiry_slot} is not after final slot {final_slot}")]
+    Expired { expiry_slot: u64, final_slot: u64 },
+    #[error("expiry_slot {expiry_slot} exceeds the maximum {max_expiry_slot}")]
+    ExpiryTooFar {
+        expiry_slot: u64,
+        max_expiry_slot: u64,
+    },
+    #[error("max_cpu_us {max_cpu_us} is outside the range {minimum_us} to {maximum_us}")]
+    InvalidMaxCpu {
+        max_cpu_us: u64,
+        minimum_us: u64,
+        maximum_us: u64,
+    },
+    #[error("account {account} does not exist")]
+    UnknownAccount { account: Name },
+    #[error("the signing keys do not authorize account {account} to call contract {contract}")]
+    #[strum(serialize = "invalid_signature")]
+    Unauthorized { account: Name, contract: Name },
+    #[error("a signature does not verify for this transaction and chain id")]
+    InvalidSignature {},
+    #[error(
+        "max_cpu_us {required_us} exceeds the available allowance of {available_us} us at height {height}"
+    )]
+    AllowanceExceeded {
+        height: u64,
+        #[serde(with = "crate::decimal")]
+        required_us: u64,
+        #[serde(with = "crate::decimal")]
+        available_us: u64,
+        retry_slot: Option<u64>,
+    },
+    #[error(
+        "account {account} has reached its limit of pending transactions; retry once some are final"
+    )]
+    PendingLimit { account: Name },
+    #[error("the mempool is full; retry later or at another node")]
+    MempoolFull {},
+    #[error("the node has not caught up with the network")]
+    NotReady {},
+}
+
+impl Refusal {
+    /// Returns the API's error code.
+    pub fn code(&self) -> &'static str {
+        self.into()
+    }
+
+    /// Returns whether the same request can pass later without any other transaction.
+    pub fn is_retryable(&self) -> bool {
+        matches!(
+            self,
+            Self::AllowanceExceeded {
+                retry_slot: Some(_),
+                ..
+            } | Self::ExpiryTooFar { .. }
+                | Self::PendingLimit { .. }
+                | Self::MempoolFull {}
+                | Self::NotReady {}
+        )
+    }
+}

@@ -1,0 +1,136 @@
+//! The actions of the built-in `system` contract.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use strum::VariantNames;
+
+use crate::{
+    AccountKey, ErrorCode, Name, Parameters, Producer, PublicKey, decimal, decode, encode,
+};
+
+/// A system action. Its name is the variant in snake case and its arguments are the Borsh-encoded fields.
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    strum::IntoStaticStr,
+    strum::VariantNames,
+)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+#[strum(serialize_all = "snake_case")]
+pub enum SystemAction {
+    /// The operator creates an account.
+    CreateAccount {
+        /// The new account.
+        name: Name,
+        /// Its keys.
+        keys: Vec<AccountKey>,
+        /// How many full keys must sign.
+        threshold: u8,
+        /// Its CPU allowance.
+        #[serde(with = "decimal")]
+        allowance_us: u64,
+        /// Usage carried over from another chain, charged at the block's slot.
+        #[serde(default, with = "decimal")]
+        used_us: u64,
+    },
+    /// The operator sets an account's CPU allowance.
+    SetAllowance {
+        /// The account.
+        account: Name,
+        /// The new allowance.
+        #[serde(with = "decimal")]
+        allowance_us: u64,
+    },
+    /// The operator sets an account's storage quota.
+    SetQuota {
+        /// The account.
+        account: Name,
+        /// The new quota.
+        #[serde(with = "decimal")]
+        storage_quota_bytes: u64,
+    },
+    /// The operator grants or revokes the right to deploy.
+    SetDeployPermission {
+        /// The account.
+        account: Name,
+        /// Whether it may deploy.
+        can_deploy: bool,
+    },
+    /// An account, or the operator, replaces all of the account's keys.
+    SetKeys {
+        /// The account.
+        account: Name,
+        /// The new keys.
+        keys: Vec<AccountKey>,
+        /// How many full keys must sign.
+        threshold: u8,
+    },
+    /// The sender adds a key to its own account.
+    AddKey {
+        /// The key.
+        key: AccountKey,
+    },
+    /// The sender removes a key from its own account.
+    RemoveKey {
+        /// The key.
+        public_key: PublicKey,
+    },
+    /// The sender deploys or upgrades the contract under its own name.
+    Deploy {
+        /// The WebAssembly module.
+        #[serde(with = "hex")]
+        code: Vec<u8>,
+    },
+    /// The operator schedules the next epoch, replacing any earlier schedule.
+    ScheduleEpoch {
+        /// The height of the next epoch's first block.
+        activation_height: u64,
+        /// Its protocol version.
+        protocol_version: u32,
+        /// Its producers.
+        producers: Vec<Producer>,
+        /// Its parameters.
+        parameters: Parameters,
+    },
+}
+
+impl SystemAction {
+    /// Returns the transaction's `action` field.
+    pub fn name(&self) -> Name {
+        <&str>::from(self)
+            .parse()
+            .expect("every variant name is a valid name")
+    }
+
+    /// Returns the transaction's `args` field.
+    pub fn encode_args(&self) -> Vec<u8> {
+        encode(self).split_off(1)
+    }
+
+    /// Decodes a transaction's `action` and `args` fields.
+    pub fn decode(action: &Name, args: &[u8]) -> Result<Self, ErrorCode> {
+        let (_, tag) = Self::VARIANTS
+            .iter()
+            .zip(0..=u8::MAX)
+            .find(|(name, _)| **name == action.as_str())
+            .ok_or(ErrorCode::UnknownAction)?;
+        decode(&[&[tag], args].concat()).map_err(|_| ErrorCode::InvalidArguments)
+    }
+
+    /// Reads the arguments of `action` from JSON.
+    pub fn from_json(action: &str, args: &Value) -> Result<Self, serde_json::Error> {
+        serde_json::from_value(serde_json::json!({ action: args }))
+    }
+
+    /// Returns the arguments as JSON.
+    pub fn to_json(&self) -> Value {
+        serde_json::json!(self)[self.name().as_str()].take()
+    }
+}

@@ -1,0 +1,191 @@
+//! Transactions, their ids and their authorizations.
+
+use std::io::{self, Read, Write};
+use std::ops::Deref;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::byte_array::define_byte_array;
+use crate::encoding::create_decode_error;
+use crate::{Hash, Name, PublicKey, Signature, Version, encode, get_encoded_length};
+
+/// The maximum encoded size of a signed transaction. A deployment carries its module.
+pub const MAX_TRANSACTION_BYTES: usize = 576 * 1024;
+/// The maximum number of signatures on one transaction.
+pub const MAX_AUTHORIZATIONS: usize = 16;
+
+define_byte_array!(
+    /// The big-endian `expiry_slot` (8 bytes), then the first 24 bytes of the transaction's digest.
+    TransactionId, 32
+);
+
+impl TransactionId {
+    fn new(expiry_slot: u64, digest: &Hash) -> Self {
+        let mut bytes = [0; 32];
+        bytes[..8].copy_from_slice(&expiry_slot.to_be_bytes());
+        bytes[8..].copy_from_slice(&digest.0[..24]);
+        Self(bytes)
+    }
+
+    /// Returns the last slot whose block may hold the transaction.
+    pub fn expiry_slot(&self) -> u64 {
+        u64::from_be_bytes(std::array::from_fn(|index| self.0[index]))
+    }
+}
+
+/// One action that a sender asks the chain to run.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Transaction {
+    /// The format version.
+    pub version: Version<1>,
+    /// The account that authorizes and pays for the action.
+    pub sender: Name,
+    /// The contract to call, or [`Name::SYSTEM`].
+    pub contract: Name,
+    /// The action to run.
+    pub action: Name,
+    /// The action's Borsh-encoded arguments.
+    pub args: Vec<u8>,
+    /// The largest bill that the sender accepts.
+    pub max_cpu_us: u64,
+    /// The last slot whose block may hold the transaction.
+    pub expiry_slot: u64,
+    /// Distinguishes transactions that are otherwise equal.
+    pub salt: u64,
+}
+
+impl Transaction {
+    /// Returns the id, which does not depend on the signatures.
+    pub fn compute_id(&self) -> TransactionId {
+        TransactionId::new(self.expiry_slot, &compute_digest(&encode(self)))
+    }
+
+    /// Returns the 32 bytes that each key signs on the chain `chain_id`.
+    pub fn compute_signing_message(&self, chain_id: &Hash) -> Hash {
+        bind_to_chain(chain_id, &compute_digest(&encode(self)))
+    }
+}
+
+fn compute_digest(encoded_body: &[u8]) -> Hash {
+    Hash::of_parts(&[b"meterchain/transaction/v1", encoded_body])
+}
+
+fn bind_to_chain(chain_id: &Hash, digest: &Hash) -> Hash {
+    Hash::of_parts(&[b"meterchain/authorization/v1", &chain_id.0, &digest.0])
+}
+
+/// A signature with its key, so that it can be verified without reading state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Authorization {
+    /// The signature scheme; 1 is Ed25519.
+    pub scheme: Version<1>,
+    /// One of the sender's keys.
+    pub public_key: PublicKey,
+    /// The key's signature over the signing message.
+    pub signature: Signature,
+}
+
+/// A transaction with its authorizations. Clones share one allocation.
+///
+/// Decoding checks the size and the number of authorizations, but no signature.
+#[derive(Clone, Debug)]
+pub struct SignedTransaction(Arc<SignedParts>);
+
+#[derive(Debug)]
+struct SignedParts {
+    id: TransactionId,
+    digest: Hash,
+    body: Transaction,
+    authorizations: Vec<Authorization>,
+    encoded: Vec<u8>,
+}
+
+impl SignedTransaction {
+    /// Attaches `authorizations` to `body`.
+    pub fn new(body: Transaction, authorizations: Vec<Authorization>) -> Self {
+        let encoded = encode(&(&body, &authorizations));
+        let digest = compute_digest(&encoded[..get_encoded_length(&body)]);
+        let id = TransactionId::new(body.expiry_slot, &digest);
+        Self(Arc::new(SignedParts {
+            id,
+            digest,
+            body,
+            authorizations,
+            encoded,
+        }))
+    }
+
+    /// Returns the id.
+    pub fn id(&self) -> TransactionId {
+        self.0.id
+    }
+
+    /// Returns the signed content.
+    pub fn body(&self) -> &Transaction {
+        &self.0.body
+    }
+
+    /// Returns the signatures with their keys.
+    pub fn authorizations(&self) -> &[Authorization] {
+        &self.0.authorizations
+    }
+
+    /// Returns the canonical encoding, signatures included.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0.encoded
+    }
+
+    /// Returns the 32 bytes that each key signs on the chain `chain_id`.
+    pub fn compute_signing_message(&self, chain_id: &Hash) -> Hash {
+        bind_to_chain(chain_id, &self.0.digest)
+    }
+
+    /// Checks the limits that decoding enforces.
+    pub fn check_limits(&self) -> Result<(), String> {
+        let (byte_count, authorization_count) =
+            (self.as_bytes().len(), self.authorizations().len());
+        if byte_count > MAX_TRANSACTION_BYTES {
+            return Err(format!(
+                "transaction size {byte_count} exceeds {MAX_TRANSACTION_BYTES} bytes"
+            ));
+        }
+        if !(1..=MAX_AUTHORIZATIONS).contains(&authorization_count) {
+            return Err(format!(
+                "transaction has {authorization_count} signatures, expected 1 to {MAX_AUTHORIZATIONS}"
+            ));
+        }
+        Ok(())
+    }
+}
+
+impl Deref for SignedTransaction {
+    type Target = Transaction;
+
+    fn deref(&self) -> &Transaction {
+        self.body()
+    }
+}
+
+impl PartialEq for SignedTransaction {
+    fn eq(&self, other: &Self) -> bool {
+        self.as_bytes() == other.as_bytes()
+    }
+}
+
+impl Eq for SignedTransaction {}
+
+impl BorshSerialize for SignedTransaction {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(self.as_bytes())
+    }
+}
+
+impl BorshDeserialize for SignedTransaction {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (body, authorizations) = BorshDeserialize::deserialize_reader(reader)?;
+        let transaction = Self::new(body, authorizations);
+        transaction.check_limits().map_err(create_decode_error)?;
+        Ok(transaction)
+    }
+}
