@@ -1,0 +1,280 @@
+//! A validated ABI and the conversions that it drives.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use wasmparser::{Parser, Payload};
+
+use crate::decode::{Decoder, collect_json, decode_to_json};
+use crate::encode::{encode_fields, encode_value};
+use crate::schema::{validate_fields, validate_identifiers};
+use crate::{AbiError, Action, ErrorName, Event, Table};
+
+/// The WebAssembly custom section that holds the ABI.
+pub const ABI_SECTION_NAME: &str = "meterchain.abi";
+
+/// The version of the ABI format.
+pub const ABI_VERSION: u32 = 1;
+
+/// A whole ABI, or the fragment that one declaration in a contract's source contributes.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Document {
+    version: u32,
+    #[serde(default)]
+    actions: Vec<Action>,
+    #[serde(default)]
+    tables: Vec<Table>,
+    #[serde(default)]
+    events: Vec<Event>,
+    #[serde(default)]
+    errors: Vec<ErrorName>,
+}
+
+/// The actions, tables, events and error names of a contract. Serializes to its JSON document.
+///
+/// The `write_*` methods append JSON text to `output` and leave it unchanged on failure.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Abi(Document);
+
+impl<'de> Deserialize<'de> for Abi {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::merge_fragments(vec![Document::deserialize(deserializer)?])
+            .map_err(serde::de::Error::custom)
+    }
+}
+
+impl Abi {
+    /// Parses one JSON document, or several concatenated ones, whose declarations are merged.
+    pub fn from_json(json: impl AsRef<[u8]>) -> Result<Self, AbiError> {
+        let fragments = serde_json::Deserializer::from_slice(json.as_ref())
+            .into_iter()
+            .collect::<Result<_, _>>()
+            .map_err(|error| AbiError::InvalidAbi(error.to_string()))?;
+        Self::merge_fragments(fragments)
+    }
+
+    /// Reads the ABI from the custom sections of a WebAssembly module.
+    pub fn from_wasm(code: &[u8]) -> Result<Self, AbiError> {
+        let mut json = Vec::new();
+        for payload in Parser::new(0).parse_all(code) {
+            let payload = payload.map_err(|error| {
+                AbiError::InvalidAbi(format!("not a WebAssembly module: {error}"))
+            })?;
+            if let Payload::CustomSection(section) = payload
+                && section.name() == ABI_SECTION_NAME
+            {
+                json.extend_from_slice(section.data());
+            }
+        }
+        if json.is_empty() {
+            return Err(AbiError::MissingSection);
+        }
+        Self::from_json(json)
+    }
+
+    fn merge_fragments(fragments: Vec<Document>) -> Result<Self, AbiError> {
+        let mut merged = Document {
+            version: ABI_VERSION,
+            ..Document::default()
+        };
+        for fragment in fragments {
+            if fragment.version != ABI_VERSION {
+                return Err(AbiError::InvalidAbi(format!(
+                    "expected version {ABI_VERSION}, got {}",
+                    fragment.version
+                )));
+            }
+            merged.actions.extend(fragment.actions);
+            merged.tables.extend(fragment.tables);
+            merged.events.extend(fragment.events);
+            merged.errors.extend(fragment.errors);
+        }
+        // The linker chooses the order of the fragments.
+        merged
+            .actions
+            .sort_by(|left, right| left.name.cmp(&right.name));
+        merged
+            .tables
+            .sort_by(|left, right| left.name.cmp(&right.name));
+        merged
+            .events
+            .sort_by(|left, right| left.name.cmp(&right.name));
+        merged.errors.sort_by_key(|error| error.code);
+        let abi = Self(merged);
+        abi.validate()?;
+        Ok(abi)
+    }
+
+    fn validate(&self) -> Result<(), AbiError> {
+        validate_identifiers("action", self.actions().iter().map(|action| &action.name))?;
+        validate_identifiers("table", self.tables().iter().map(|table| &table.name))?;
+        validate_identifiers("event", self.events().iter().map(|event| &event.name))?;
+        validate_identifiers("error", self.0.errors.iter().map(|error| &error.name))?;
+        for action in self.actions() {
+            validate_fields(&action.args, 0)?;
+            action.returns.validate(0)?;
+        }
+        for table in self.tables() {
+            if let Some(part) = table.key.iter().find(|part| !part.is_key_part()) {
+                return Err(AbiError::InvalidAbi(format!(
+                    "table `{}`: expected an integer, bool, name or byte array as a key part, got {part:?}",
+                    table.name
+                )));
+            }
+            table.value.validate(0)?;
+        }
+        let mut codes = BTreeSet::new();
+        if let Some(error) = self.0.errors.iter().find(|error| !codes.insert(error.code)) {
+            return Err(AbiError::InvalidAbi(format!(
+                "error code {} is declared twice",
+                error.code
+            )));
+        }
+        self.events()
+            .iter()
+            .try_for_each(|event| validate_fields(&event.fields, 0))
+    }
+
+    /// The actions, sorted by name.
+    pub fn actions(&self) -> &[Action] {
+        &self.0.actions
+    }
+
+    /// The tables, sorted by name.
+    pub fn tables(&self) -> &[Table] {
+        &self.0.tables
+    }
+
+    /// The events, sorted by name.
+    pub fn events(&self) -> &[Event] {
+        &self.0.events
+    }
+
+    /// Returns the action called `name`.
+    pub fn get_action(&self, name: &str) -> Result<&Action, AbiError> {
+        find_item("action", self.actions(), name, |action| &action.name)
+    }
+
+    /// Returns the table called `name`.
+    pub fn get_table(&self, name: &str) -> Result<&Table, AbiError> {
+        find_item("table", self.tables(), name, |table| &table.name)
+    }
+
+    /// Returns the name of the abort code `code`.
+    pub fn get_error_name(&self, code: u32) -> Option<&str> {
+        let index = self
+            .0
+            .errors
+            .binary_search_by_key(&code, |error| error.code)
+            .ok()?;
+        Some(&self.0.errors[index].name)
+    }
+
+    /// Encodes the JSON object `args` for `action`.
+    pub fn encode_args(&self, action: &str, args: &Value) -> Result<Vec<u8>, AbiError> {
+        let mut output = Vec::new();
+        encode_fields(&self.get_action(action)?.args, args, &mut output)
+            .map_err(|error| error.prepend_path("args"))?;
+        Ok(output)
+    }
+
+    /// Encodes a row of `table` to the key and value bytes that the contract reads.
+    pub fn encode_row(
+        &self,
+        table: &str,
+        key: &Value,
+        value: &Value,
+    ) -> Result<(Vec<u8>, Vec<u8>), AbiError> {
+        let table = self.get_table(table)?;
+        let mut encoded_value = Vec::new();
+        encode_value(&table.value, value, &mut encoded_value)
+            .map_err(|error| error.prepend_path("value"))?;
+        Ok((table.encode_key(key)?, encoded_value))
+    }
+
+    /// Decodes the key and the value of a row of `table`.
+    pub fn decode_row(
+        &self,
+        table: &str,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(Value, Value), AbiError> {
+        let table = self.get_table(table)?;
+        Ok((table.decode_key(key)?, decode_to_json(&table.value, value)?))
+    }
+
+    /// Writes the arguments of `action` as a JSON object.
+    pub fn write_args(
+        &self,
+        action: &str,
+        args: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<(), AbiError> {
+        let fields = &self.get_action(action)?.args;
+        Decoder::decode_exactly(args, output, |decoder| decoder.decode_fields(fields))
+    }
+
+    /// Writes the return value of `action`.
+    pub fn write_return_value(
+        &self,
+        action: &str,
+        value: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<(), AbiError> {
+        let value_type = &self.get_action(action)?.returns;
+        Decoder::decode_exactly(value, output, |decoder| decoder.decode_value(value_type))
+    }
+
+    /// Writes the data of the event `name` as a JSON object.
+    pub fn write_event(
+        &self,
+        name: &str,
+        data: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<(), AbiError> {
+        let fields = &find_item("event", self.events(), name, |event| &event.name)?.fields;
+        Decoder::decode_exactly(data, output, |decoder| decoder.decode_fields(fields))
+    }
+
+    /// Decodes the arguments of `action`.
+    pub fn decode_args(&self, action: &str, args: &[u8]) -> Result<Value, AbiError> {
+        collect_json(|output| self.write_args(action, args, output))
+    }
+
+    /// Decodes the return value of `action`.
+    pub fn decode_return_value(&self, action: &str, value: &[u8]) -> Result<Value, AbiError> {
+        collect_json(|output| self.write_return_value(action, value, output))
+    }
+
+    /// Decodes the data of the event `name`.
+    pub fn decode_event(&self, name: &str, data: &[u8]) -> Result<Value, AbiError> {
+        collect_json(|output| self.write_event(name, data, output))
+    }
+}
+
+/// Searches `items`, which are sorted by name.
+fn find_item<'a, T>(
+    kind: &'static str,
+    items: &'a [T],
+    name: &str,
+    get_name: impl Fn(&T) -> &String,
+) -> Result<&'a T, AbiError> {
+    const MAX_LISTED_COUNT: usize = 32;
+    match items.binary_search_by(|item| get_name(item).as_str().cmp(name)) {
+        Ok(index) => Ok(&items[index]),
+        Err(_) => {
+            let names: Vec<&str> = items
+                .iter()
+                .take(MAX_LISTED_COUNT)
+                .map(|item| get_name(item).as_str())
+                .collect();
+            Err(AbiError::UnknownItem {
+                kind,
+                name: name.to_owned(),
+                declared: names.join(", "),
+            })
+        }
+    }
+}

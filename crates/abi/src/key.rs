@@ -1,0 +1,98 @@
+//! The order-preserving encoding of row keys: the table name, a zero byte, then each part.
+//!
+//! Integers are big-endian with the sign bit inverted, and a name ends with a zero byte. So byte
+//! order equals value order, and a prefix of the parts is a prefix of the bytes.
+
+use serde_json::Value;
+
+use crate::decode::{check_consumed, convert_error, decode_to_json, take_bytes};
+use crate::encode::encode_value;
+use crate::{AbiError, Table, Type};
+
+const SIGN_BIT: u8 = 0x80;
+
+impl Table {
+    /// Encodes a whole key: an array of its parts, or the part itself if there is only one.
+    pub fn encode_key(&self, key: &Value) -> Result<Vec<u8>, AbiError> {
+        let parts = key
+            .as_array()
+            .map_or(std::slice::from_ref(key), Vec::as_slice);
+        if parts.len() != self.key.len() {
+            return Err(self.describe_part_count(parts));
+        }
+        self.encode_key_prefix(parts)
+    }
+
+    /// Encodes the prefix shared by all keys whose leading parts are `parts`.
+    pub fn encode_key_prefix(&self, parts: &[Value]) -> Result<Vec<u8>, AbiError> {
+        if parts.len() > self.key.len() {
+            return Err(self.describe_part_count(parts));
+        }
+        let mut output = [self.name.as_bytes(), &[0]].concat();
+        for (index, (part_type, part)) in self.key.iter().zip(parts).enumerate() {
+            let start = output.len();
+            encode_value(part_type, part, &mut output)
+                .map_err(|error| error.prepend_path(&format!("key[{index}]")))?;
+            if let Some(layout) = part_type.get_integer_layout() {
+                output[start..].reverse();
+                if layout.is_signed {
+                    output[start] ^= SIGN_BIT;
+                }
+            } else if *part_type == Type::Name {
+                // The terminator replaces the length prefix.
+                output.remove(start);
+                output.push(0);
+            }
+        }
+        Ok(output)
+    }
+
+    /// Decodes a whole key to an array of its parts, or to the part itself if there is only one.
+    pub fn decode_key(&self, mut key: &[u8]) -> Result<Value, AbiError> {
+        let table_name = take_terminated_text(&mut key)?;
+        if table_name != self.name {
+            return Err(AbiError::InvalidBytes(format!(
+                "expected a key of table `{}`, got one of `{table_name}`",
+                self.name
+            )));
+        }
+        let mut parts = self
+            .key
+            .iter()
+            .map(|part_type| decode_part(part_type, &mut key))
+            .collect::<Result<Vec<_>, _>>()?;
+        check_consumed(key)?;
+        Ok(if parts.len() == 1 {
+            parts.remove(0)
+        } else {
+            Value::Array(parts)
+        })
+    }
+
+    fn describe_part_count(&self, parts: &[Value]) -> AbiError {
+        AbiError::from_mismatch(format!("{} part(s)", self.key.len()), &parts.len())
+            .prepend_path("key")
+    }
+}
+
+fn decode_part(part_type: &Type, key: &mut &[u8]) -> Result<Value, AbiError> {
+    if let Some(layout) = part_type.get_integer_layout() {
+        let mut bytes = take_bytes(key, layout.byte_count)?.to_vec();
+        if layout.is_signed {
+            bytes[0] ^= SIGN_BIT;
+        }
+        bytes.reverse();
+        return decode_to_json(part_type, &bytes);
+    }
+    match part_type {
+        Type::Name => Ok(take_terminated_text(key)?.into()),
+        Type::Array { length, .. } => decode_to_json(part_type, take_bytes(key, *length)?),
+        _ => decode_to_json(part_type, take_bytes(key, 1)?),
+    }
+}
+
+fn take_terminated_text<'a>(key: &mut &'a [u8]) -> Result<&'a str, AbiError> {
+    let text = std::ffi::CStr::from_bytes_until_nul(key).map_err(convert_error)?;
+    *key = &key[text.count_bytes() + 1..];
+    text.to_str().map_err(convert_error)
+}

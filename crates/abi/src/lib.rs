@@ -1,0 +1,16 @@
+//! Contract ABIs, and conversion between JSON and a contract's binary values.
+//!
+//! Arguments, return values, events and row values are Borsh. Row keys have an order-preserving
+//! encoding. An ABI only describes bytes for clients: it never affects execution.
+//! `docs/abi.md` specifies the formats.
+
+mod abi;
+mod decode;
+mod encode;
+mod error;
+mod key;
+mod schema;
+
+pub use abi::{ABI_SECTION_NAME, ABI_VERSION, Abi};
+pub use error::AbiError;
+pub use schema::{Action, ErrorName, Event, Field, Table, Type};

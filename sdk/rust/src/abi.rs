@@ -1,0 +1,221 @@
+//! Type descriptions, and their conversion to the ABI's JSON at compile time.
+//!
+//! Each declaration puts one JSON document in the `meterchain.abi` section, and the linker
+//! concatenates them. None of this code is part of a built contract.
+
+use crate::Name;
+
+/// The description of a [`Data`](crate::Data) type.
+#[derive(Clone, Copy, Debug)]
+pub enum Type {
+    /// A type that the ABI names with one word, such as `u64`.
+    Primitive(&'static str),
+    /// `Option<T>`.
+    Option(&'static Type),
+    /// `Vec<T>`.
+    List(&'static Type),
+    /// `[T; N]`.
+    Array(&'static Type, usize),
+    /// A struct's name and fields.
+    Struct(&'static str, Fields),
+    /// An enum's name and variant names.
+    Enum(&'static str, &'static [&'static str]),
+}
+
+/// Field names and types, in encoding order.
+pub type Fields = &'static [(&'static str, Type)];
+
+#[doc(hidden)]
+#[derive(Clone, Copy)]
+pub enum Declaration {
+    Action(&'static str, Fields, Type),
+    Table(&'static str, &'static [Type], Type),
+    Event(Type),
+    Error(&'static str, u32),
+}
+
+impl Declaration {
+    pub const fn get_json_length(self) -> usize {
+        self.write_json::<0>().length
+    }
+
+    pub const fn to_json<const LENGTH: usize>(self) -> [u8; LENGTH] {
+        self.write_json().bytes
+    }
+
+    const fn write_json<const CAPACITY: usize>(self) -> JsonWriter<CAPACITY> {
+        let mut writer = JsonWriter {
+            bytes: [0; CAPACITY],
+            length: 0,
+        };
+        writer.write_text(r#"{"version":1,"#);
+        match self {
+            Self::Action(name, arguments, return_type) => {
+                assert!(
+                    Name::parse(name.as_bytes()).is_some(),
+                    "an action name has at most 32 lowercase ASCII characters"
+                );
+                writer.write_text(r#""actions":["#).open_named_object(name);
+                writer.write_text(r#","args":"#).write_fields(arguments);
+                writer.write_text(r#","returns":"#).write_type(return_type);
+            }
+            Self::Table(name, mut key_parts, value_type) => {
+                writer
+                    .write_text(r#""tables":["#)
+                    .open_named_object(name)
+                    .write_text(r#","key":["#);
+                while let [part, rest @ ..] = key_parts {
+                    writer.write_type(*part).write_separator(rest);
+                    key_parts = rest;
+                }
+                writer.write_text(r#"],"value":"#).write_type(value_type);
+            }
+            Self::Event(Type::Struct(name, fields)) => {
+                writer
+                    .write_text(r#""events":[{"name":"#)
+                    .write_snake_case_string(name);
+                writer.write_text(r#","fields":"#).write_fields(fields);
+            }
+            Self::Event(_) => panic!("an event must be a struct"),
+            Self::Error(name, code) => {
+                writer
+                    .write_text(r#""errors":[{"name":"#)
+                    .write_snake_case_string(name);
+                writer.write_text(r#","code":"#).write_number(code as u64);
+            }
+        }
+        writer.write_text("}]}");
+        writer
+    }
+}
+
+#[doc(hidden)]
+pub const fn get_event_name(struct_name: &str) -> Name {
+    let mut writer = JsonWriter {
+        bytes: [0; Name::MAX_LENGTH],
+        length: 0,
+    };
+    writer.write_snake_case(struct_name);
+    let (text, _) = writer
+        .bytes
+        .split_at_checked(writer.length)
+        .expect("an event name has at most 32 characters in snake case");
+    Name::parse(text).expect("an event name is ASCII and starts with a letter")
+}
+
+/// Stores the first `CAPACITY` bytes written and counts all of them.
+struct JsonWriter<const CAPACITY: usize> {
+    bytes: [u8; CAPACITY],
+    length: usize,
+}
+
+impl<const CAPACITY: usize> JsonWriter<CAPACITY> {
+    const fn write_byte(&mut self, byte: u8) -> &mut Self {
+        if self.length < CAPACITY {
+            self.bytes[self.length] = byte;
+        }
+        self.length += 1;
+        self
+    }
+
+    const fn write_text(&mut self, text: &str) -> &mut Self {
+        let mut bytes = text.as_bytes();
+        while let [byte, rest @ ..] = bytes {
+            self.write_byte(*byte);
+            bytes = rest;
+        }
+        self
+    }
+
+    const fn write_number(&mut self, number: u64) -> &mut Self {
+        if number >= 10 {
+            self.write_number(number / 10);
+        }
+        self.write_byte(b'0' + (number % 10) as u8)
+    }
+
+    const fn write_separator<T>(&mut self, remaining_items: &[T]) -> &mut Self {
+        self.write_text(if remaining_items.is_empty() { "" } else { "," })
+    }
+
+    /// Writes `identifier` as a JSON string, without the `r#` of a raw identifier.
+    const fn write_identifier(&mut self, identifier: &str) -> &mut Self {
+        let name = match identifier.as_bytes() {
+            [b'r', b'#', ..] => identifier.split_at(2).1,
+            _ => identifier,
+        };
+        self.write_byte(b'"').write_text(name).write_byte(b'"')
+    }
+
+    /// Converts `BossDefeated` to `boss_defeated`.
+    const fn write_snake_case(&mut self, identifier: &str) -> &mut Self {
+        let mut bytes = identifier.as_bytes();
+        while let [byte, rest @ ..] = bytes {
+            self.write_byte(byte.to_ascii_lowercase());
+            if matches!(bytes, [b'a'..=b'z' | b'0'..=b'9', b'A'..=b'Z', ..]) {
+                self.write_byte(b'_');
+            }
+            bytes = rest;
+        }
+        self
+    }
+
+    const fn write_snake_case_string(&mut self, identifier: &str) -> &mut Self {
+        self.write_byte(b'"')
+            .write_snake_case(identifier)
+            .write_byte(b'"')
+    }
+
+    const fn open_named_object(&mut self, name: &str) -> &mut Self {
+        self.write_text(r#"{"name":"#).write_identifier(name)
+    }
+
+    const fn write_fields(&mut self, mut fields: Fields) -> &mut Self {
+        self.write_text("[");
+        while let [(name, field_type), rest @ ..] = fields {
+            self.open_named_object(name)
+                .write_text(r#","type":"#)
+                .write_type(*field_type);
+            self.write_text("}").write_separator(rest);
+            fields = rest;
+        }
+        self.write_text("]")
+    }
+
+    const fn write_type(&mut self, value_type: Type) -> &mut Self {
+        match value_type {
+            Type::Primitive(name) => self.write_identifier(name),
+            Type::Option(inner) => self
+                .write_text(r#"{"option":"#)
+                .write_type(*inner)
+                .write_text("}"),
+            Type::List(element) => self
+                .write_text(r#"{"list":"#)
+                .write_type(*element)
+                .write_text("}"),
+            Type::Array(element, length) => {
+                self.write_text(r#"{"array":{"element":"#)
+                    .write_type(*element);
+                self.write_text(r#","length":"#)
+                    .write_number(length as u64)
+                    .write_text("}}")
+            }
+            Type::Struct(name, fields) => {
+                self.write_text(r#"{"struct":"#).open_named_object(name);
+                self.write_text(r#","fields":"#)
+                    .write_fields(fields)
+                    .write_text("}}")
+            }
+            Type::Enum(name, mut variants) => {
+                self.write_text(r#"{"enum":"#)
+                    .open_named_object(name)
+                    .write_text(r#","variants":["#);
+                while let [variant, rest @ ..] = variants {
+                    self.write_snake_case_string(variant).write_separator(rest);
+                    variants = rest;
+                }
+                self.write_text("]}}")
+            }
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Both ends of a call: invoking an action, and receiving its arguments.
+
+use alloc::vec::Vec;
+use core::marker::PhantomData;
+
+use crate::{ContractError, Data, Name, SdkError, abort, host};
+
+/// An action with its encoded arguments. `R` is the type of its return value.
+///
+/// ```no_run
+/// # use meterchain_sdk::prelude::*;
+/// let price: u64 = Call::new("get_price").with_argument(&7_u32).invoke(&Name::new("shop"));
+/// ```
+#[derive(Clone, Debug)]
+#[must_use = "a call does nothing until it is invoked"]
+pub struct Call<R> {
+    pub(crate) action: &'static str,
+    pub(crate) arguments: Vec<u8>,
+    return_type: PhantomData<fn() -> R>,
+}
+
+impl<R: Data> Call<R> {
+    /// Creates a call of `action` without arguments.
+    pub fn new(action: &'static str) -> Self {
+        Self {
+            action,
+            arguments: Vec::new(),
+            return_type: PhantomData,
+        }
+    }
+
+    /// Appends the next argument.
+    pub fn with_argument(mut self, argument: &impl Data) -> Self {
+        argument.encode(&mut self.arguments);
+        self
+    }
+
+    /// Runs the action on `contract`. If it fails, the whole transaction fails.
+    ///
+    /// A call after a draw fails too, and so does a draw in the called contract.
+    pub fn invoke(&self, contract: &Name) -> R {
+        let contract = contract.as_str();
+        // SAFETY: the three ranges are live slices, and `read_call_result` follows the
+        // `output, capacity` convention.
+        let return_value = unsafe {
+            host::call_contract(
+                contract.as_ptr(),
+                contract.len(),
+                self.action.as_ptr(),
+                self.action.len(),
+                self.arguments.as_ptr(),
+                self.arguments.len(),
+            );
+            host::read_result(
+                |output, capacity| host::read_call_result(output, capacity),
+                R::from_bytes,
+            )
+        };
+        return_value
+            .flatten()
+            .unwrap_or_else(|| abort(SdkError::InvalidReturnValue))
+    }
+}
+
+/// What an action can return.
+#[diagnostic::on_unimplemented(
+    message = "an action must return `T` or `Result<T, E>`, where `T: Data` and `E: ContractError`"
+)]
+pub trait ActionOutput {
+    /// The type of the return value in the receipt.
+    type Value: Data;
+
+    /// Returns the value, or aborts with the error.
+    fn into_value(self) -> Self::Value;
+}
+
+impl<T: Data> ActionOutput for T {
+    type Value = T;
+
+    fn into_value(self) -> T {
+        self
+    }
+}
+
+impl<T: Data, E: ContractError> ActionOutput for Result<T, E> {
+    type Value = T;
+
+    fn into_value(self) -> T {
+        self.unwrap_or_else(|error| abort(error))
+    }
+}
+
+/// Passes the running action's encoded arguments to `run_action`.
+#[inline]
+pub fn read_arguments(run_action: impl FnOnce(&[u8])) {
+    // SAFETY: `read_args` follows the `output, capacity` convention.
+    unsafe {
+        host::read_result(
+            |output, capacity| host::read_args(output, capacity),
+            run_action,
+        )
+    };
+}
+
+/// Decodes the next argument from `input`, or aborts.
+#[inline]
+pub fn decode_argument<T: Data>(input: &mut &[u8]) -> T {
+    T::decode(input).unwrap_or_else(|| abort(SdkError::InvalidArguments))
+}
+
+/// Aborts if `input` has bytes after the last argument.
+#[inline]
+pub fn finish_arguments(input: &[u8]) {
+    if !input.is_empty() {
+        abort(SdkError::InvalidArguments);
+    }
+}
+
+/// Sets the running action's return value, or aborts with its error.
+#[inline]
+pub fn return_output<T: ActionOutput>(output: T) {
+    let bytes = output.into_value().to_bytes();
+    if !bytes.is_empty() {
+        // SAFETY: the range is a live slice.
+        unsafe { host::set_return_value(bytes.as_ptr(), bytes.len()) }
+    }
+}

@@ -1,0 +1,75 @@
+//! What a contract can learn about its transaction, and the events that it adds to the receipt.
+
+use crate::{Data, Name, SdkError, abort, host};
+
+/// Returns the account that signed the transaction, also inside a nested call.
+///
+/// An action that spends the sender's assets uses [`get_direct_sender`] instead.
+#[inline]
+pub fn get_sender() -> Name {
+    // SAFETY: `output` has room for `capacity` bytes.
+    Name::read_from_host(|output, capacity| unsafe { host::get_sender(output, capacity) })
+        .unwrap_or_else(|| unreachable!())
+}
+
+/// Returns the sender, or aborts with [`SdkError::NestedCallRefused`] inside a nested call.
+///
+/// Without this check, any contract that a player calls can run the action in the player's name.
+pub fn get_direct_sender() -> Name {
+    if get_caller().is_some() {
+        abort(SdkError::NestedCallRefused);
+    }
+    get_sender()
+}
+
+/// Returns the contract that made this call, or `None` if the transaction did.
+#[inline]
+pub fn get_caller() -> Option<Name> {
+    // SAFETY: `output` has room for `capacity` bytes.
+    Name::read_from_host(|output, capacity| unsafe { host::get_caller(output, capacity) })
+}
+
+/// Returns the name of the running contract.
+#[inline]
+pub fn get_contract() -> Name {
+    // SAFETY: `output` has room for `capacity` bytes.
+    Name::read_from_host(|output, capacity| unsafe { host::get_contract(output, capacity) })
+        .unwrap_or_else(|| unreachable!())
+}
+
+/// Returns the height of the block that holds the transaction.
+#[inline]
+pub fn get_height() -> u64 {
+    host::get_height()
+}
+
+/// Returns the slot of the block: Unix time in units of 500 ms.
+#[inline]
+pub fn get_slot() -> u64 {
+    host::get_slot()
+}
+
+/// Returns Unix time in microseconds. It never decreases, and each reading is in the receipt.
+#[inline]
+pub fn get_time_us() -> u64 {
+    host::get_time_us()
+}
+
+/// Returns the CPU time that the transaction has used so far. Each reading is in the receipt.
+#[inline]
+pub fn get_cpu_us() -> u64 {
+    host::get_cpu_us()
+}
+
+/// A record in the receipt that clients can subscribe to. Implement it with `#[derive(Event)]`.
+pub trait Event: Data {
+    /// The name in the receipt: the struct's name in snake case.
+    const NAME: Name;
+
+    /// Adds the event to the receipt.
+    fn emit(&self) {
+        let (name, data) = (Self::NAME.as_str(), self.to_bytes());
+        // SAFETY: both ranges are live slices.
+        unsafe { host::emit_event(name.as_ptr(), name.len(), data.as_ptr(), data.len()) }
+    }
+}

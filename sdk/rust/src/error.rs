@@ -1,0 +1,59 @@
+//! Ending a transaction with an error.
+
+use crate::host;
+
+/// An error with a numeric code. Implement it with `#[derive(ContractError)]`.
+pub trait ContractError {
+    /// Returns the code that the receipt records.
+    fn get_code(&self) -> u32;
+}
+
+/// The errors that the SDK itself reports. Codes from 4,000,000,000 upward are reserved for them.
+#[derive(crate::ContractError, Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u32)]
+pub enum SdkError {
+    /// The arguments do not match the action's parameters.
+    InvalidArguments = 4_000_000_000,
+    /// A stored row does not match the table's types.
+    InvalidRow = 4_000_000_001,
+    /// Another contract's return value does not match the expected type.
+    InvalidReturnValue = 4_000_000_002,
+    /// A contract called an action that only a transaction may call.
+    NestedCallRefused = 4_000_000_003,
+    /// A ticket's reveal block does not exist yet.
+    RevealTooEarly = 4_000_000_004,
+    /// A ticket's reveal block is too old for its seed to be readable.
+    RevealExpired = 4_000_000_005,
+}
+
+/// Fails the transaction with `error`. Its writes are dropped, and the sender is billed.
+#[cold]
+pub fn abort(error: impl ContractError) -> ! {
+    host::abort(error.get_code());
+    unreachable!()
+}
+
+/// Rejects the transaction as `arithmetic_overflow`. It writes no state.
+#[cold]
+pub fn abort_overflow() -> ! {
+    host::abort_overflow();
+    unreachable!()
+}
+
+/// Treats the failure of a checked operation or conversion like an overflowing operator.
+pub trait OrOverflow<T> {
+    /// Returns the value, or calls [`abort_overflow`].
+    fn or_overflow(self) -> T;
+}
+
+impl<T> OrOverflow<T> for Option<T> {
+    fn or_overflow(self) -> T {
+        self.unwrap_or_else(|| abort_overflow())
+    }
+}
+
+impl<T> OrOverflow<T> for Result<T, core::num::TryFromIntError> {
+    fn or_overflow(self) -> T {
+        self.ok().or_overflow()
+    }
+}

@@ -1,0 +1,168 @@
+//! The code that the attributes and derives generate.
+
+#[doc(hidden)]
+#[macro_export]
+macro_rules! __declare_in_abi {
+    ($declaration:expr) => {
+        const _: () = {
+            const __DECLARATION: $crate::abi::Declaration = $declaration;
+            #[cfg_attr(target_arch = "wasm32", unsafe(link_section = "meterchain.abi"))]
+            #[allow(dead_code)]
+            static __JSON: [u8; __DECLARATION.get_json_length()] = __DECLARATION.to_json();
+        };
+    };
+}
+
+#[doc(hidden)]
+#[macro_export]
+macro_rules! __expand_action {
+    ($(#[$attribute:meta])* $visibility:vis fn $name:ident($($parameters:tt)*) $body:block) => {
+        $crate::__expand_action!($visibility fn $name($($parameters)*) -> () {});
+    };
+    (
+        $(#[$attribute:meta])*
+        $visibility:vis fn $name:ident($($parameter:ident: $parameter_type:ty),* $(,)?)
+            -> $output:ty $body:block
+    ) => {
+        // A struct with braces shares no namespace with the function of the same name.
+        #[doc(hidden)]
+        #[allow(non_camel_case_types, dead_code)]
+        $visibility struct $name {}
+
+        #[allow(dead_code)]
+        impl $name {
+            /// Returns a call of this action with the given arguments.
+            $visibility fn call(
+                $($parameter: $parameter_type),*
+            ) -> $crate::Call<<$output as $crate::ActionOutput>::Value> {
+                $crate::Call::new(stringify!($name))$(.with_argument(&$parameter))*
+            }
+
+            #[cfg_attr(target_arch = "wasm32", unsafe(export_name = stringify!($name)))]
+            extern "C" fn run_export() {
+                $crate::read_arguments(|mut input| {
+                    let input = &mut input;
+                    $(let $parameter = $crate::decode_argument::<$parameter_type>(input);)*
+                    $crate::finish_arguments(input);
+                    $crate::return_output(Self::FUNCTION($($parameter),*));
+                });
+            }
+
+            // A parameter with the function's name would shadow it in `run_export`.
+            const FUNCTION: fn($($parameter_type),*) -> $output = $name;
+        }
+
+        $crate::__declare_in_abi!($crate::abi::Declaration::Action(
+            stringify!($name),
+            &[$((stringify!($parameter), <$parameter_type as $crate::Data>::TYPE)),*],
+            <<$output as $crate::ActionOutput>::Value as $crate::Data>::TYPE,
+        ));
+    };
+    ($($item:tt)*) => {
+        compile_error!("#[action] needs a non-generic function with `name: Type` parameters");
+    };
+}
+
+#[doc(hidden)]
+#[macro_export]
+macro_rules! __expand_table {
+    ($(#[$attribute:meta])* $visibility:vis const $name:ident: $($rest:tt)*) => {
+        $crate::__declare_in_abi!($name.get_declaration());
+    };
+    ($($item:tt)*) => {
+        compile_error!("#[table] needs `const NAME: Table<K, V> = Table::new(\"name\");`");
+    };
+}
+
+#[doc(hidden)]
+#[macro_export]
+macro_rules! __expand_data {
+    (
+        $(#[$attribute:meta])* $visibility:vis struct $name:ident {
+            $($(#[$field_attribute:meta])* $field_visibility:vis $field:ident: $field_type:ty),+
+            $(,)?
+        }
+    ) => {
+        impl $crate::Data for $name {
+            const TYPE: $crate::abi::Type = $crate::abi::Type::Struct(
+                stringify!($name),
+                &[$((stringify!($field), <$field_type as $crate::Data>::TYPE)),+],
+            );
+
+            #[inline]
+            fn encode(&self, output: &mut $crate::prelude::Vec<u8>) {
+                $($crate::Data::encode(&self.$field, output);)+
+            }
+
+            #[inline]
+            fn decode(input: &mut &[u8]) -> ::core::option::Option<Self> {
+                Some(Self { $($field: $crate::Data::decode(input)?),+ })
+            }
+        }
+    };
+    (
+        $(#[$attribute:meta])* $visibility:vis enum $name:ident {
+            $($(#[$variant_attribute:meta])* $variant:ident),+ $(,)?
+        }
+    ) => {
+        impl $crate::Data for $name {
+            const TYPE: $crate::abi::Type =
+                $crate::abi::Type::Enum(stringify!($name), &[$(stringify!($variant)),+]);
+
+            fn encode(&self, output: &mut $crate::prelude::Vec<u8>) {
+                output.push(match self { $(Self::$variant => Self::$variant as u8),+ });
+            }
+
+            fn decode(input: &mut &[u8]) -> ::core::option::Option<Self> {
+                let tag = <u8 as $crate::Data>::decode(input)?;
+                [$(Self::$variant),+].into_iter().nth(usize::from(tag))
+            }
+        }
+
+        const _: () = assert!([$($name::$variant),+].len() <= 256, "more than 256 variants");
+    };
+    ($($item:tt)*) => {
+        compile_error!(
+            "this derive needs a non-generic struct with at least one named field, \
+             or an enum whose variants have neither data nor explicit values"
+        );
+    };
+}
+
+#[doc(hidden)]
+#[macro_export]
+macro_rules! __expand_event {
+    ($(#[$attribute:meta])* $visibility:vis struct $name:ident { $($fields:tt)* }) => {
+        impl $crate::Event for $name {
+            const NAME: $crate::Name = $crate::abi::get_event_name(stringify!($name));
+        }
+
+        $crate::__declare_in_abi!($crate::abi::Declaration::Event(
+            <$name as $crate::Data>::TYPE
+        ));
+    };
+    ($($item:tt)*) => {
+        compile_error!("#[derive(Event)] needs a struct with named fields");
+    };
+}
+
+#[doc(hidden)]
+#[macro_export]
+macro_rules! __expand_error {
+    (
+        $(#[$attribute:meta])* $visibility:vis enum $name:ident {
+            $($(#[$variant_attribute:meta])* $variant:ident = $code:literal),+ $(,)?
+        }
+    ) => {
+        impl $crate::ContractError for $name {
+            fn get_code(&self) -> u32 {
+                match self { $(Self::$variant => $code),+ }
+            }
+        }
+
+        $($crate::__declare_in_abi!($crate::abi::Declaration::Error(stringify!($variant), $code));)+
+    };
+    ($($item:tt)*) => {
+        compile_error!("#[derive(ContractError)] needs an enum with variants like `SoldOut = 1`");
+    };
+}

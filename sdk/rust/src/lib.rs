@@ -1,0 +1,76 @@
+//! Write and test meterchain contracts in Rust.
+//!
+//! ```
+//! use meterchain_sdk::prelude::*;
+//!
+//! #[table]
+//! const SCORES: Table<Name, u64> = Table::new("scores");
+//!
+//! #[derive(ContractError)]
+//! pub enum Error {
+//!     TooFewSides = 1,
+//! }
+//!
+//! #[action]
+//! pub fn roll(side_count: u32) -> Result<u32, Error> {
+//!     if side_count < 2 {
+//!         return Err(Error::TooFewSides);
+//!     }
+//!     let value = 1 + reserve_fuel(200_000).next_below(side_count);
+//!     SCORES.update(&get_sender(), |score| *score += u64::from(value));
+//!     Ok(value)
+//! }
+//! ```
+//!
+//! A contract is a `#![no_std]` crate; the SDK supplies its allocator and panic handler.
+
+#![no_std]
+#![warn(missing_docs, clippy::undocumented_unsafe_blocks)]
+
+extern crate alloc;
+extern crate self as meterchain_sdk;
+#[cfg(not(target_arch = "wasm32"))]
+extern crate std;
+
+pub mod abi;
+mod call;
+mod context;
+mod data;
+mod error;
+mod expand;
+mod host;
+mod name;
+mod random;
+#[cfg(target_arch = "wasm32")]
+mod runtime;
+mod table;
+
+pub use call::Call;
+pub use context::{
+    Event, get_caller, get_contract, get_cpu_us, get_direct_sender, get_height, get_sender,
+    get_slot, get_time_us,
+};
+pub use data::Data;
+pub use error::{ContractError, OrOverflow, SdkError, abort, abort_overflow};
+pub use meterchain_sdk_macros::{ContractError, Data, Event, action, table};
+pub use name::Name;
+pub use random::{
+    Generator, Random, RevealStatus, RevealTicket, SeededGenerator, get_block_seed, reserve_fuel,
+};
+pub use table::{Key, KeyPart, KeyPrefix, Rows, Table};
+
+#[doc(hidden)]
+pub use call::{ActionOutput, decode_argument, finish_arguments, read_arguments, return_output};
+
+/// Everything that a typical contract uses.
+pub mod prelude {
+    pub use alloc::string::{String, ToString};
+    pub use alloc::vec::Vec;
+    pub use alloc::{format, vec};
+
+    pub use crate::{
+        Call, ContractError, Data, Event, Generator, Name, OrOverflow, Random, RevealStatus,
+        RevealTicket, SeededGenerator, Table, abort, action, get_caller, get_contract, get_cpu_us,
+        get_direct_sender, get_height, get_sender, get_slot, get_time_us, reserve_fuel, table,
+    };
+}

@@ -1,0 +1,270 @@
+//! Typed tables over the contract's rows.
+
+use alloc::vec::Vec;
+use core::marker::PhantomData;
+
+use crate::abi::{Declaration, Type};
+use crate::data::INITIAL_BUFFER_BYTES;
+use crate::{Data, Name, SdkError, abort, host};
+
+/// One part of a key: an integer, a `bool`, a [`Name`] or a byte array.
+///
+/// The byte order of the encodings equals the order of the values.
+pub trait KeyPart: Data {
+    /// Appends the order-preserving encoding to `output`.
+    fn encode_part(&self, output: &mut Vec<u8>) {
+        self.encode(output);
+    }
+
+    /// Decodes a part from the start of `input` and advances `input` past it.
+    fn decode_part(input: &mut &[u8]) -> Option<Self> {
+        Self::decode(input)
+    }
+}
+
+impl KeyPart for bool {}
+
+impl<const LENGTH: usize> KeyPart for [u8; LENGTH] {}
+
+macro_rules! implement_integers {
+    ($($integer:ty)*) => {$(
+        // XOR with `MIN` inverts the sign bit of a signed integer and leaves an unsigned one as is.
+        impl KeyPart for $integer {
+            #[inline]
+            fn encode_part(&self, output: &mut Vec<u8>) {
+                output.extend_from_slice(&(self ^ Self::MIN).to_be_bytes());
+            }
+
+            #[inline]
+            fn decode_part(input: &mut &[u8]) -> Option<Self> {
+                Some(Self::decode(input)?.swap_bytes() ^ Self::MIN)
+            }
+        }
+    )*};
+}
+
+implement_integers!(u8 u16 u32 u64 u128 i8 i16 i32 i64 i128);
+
+impl KeyPart for Name {
+    #[inline]
+    fn encode_part(&self, output: &mut Vec<u8>) {
+        output.extend_from_slice(self.as_str().as_bytes());
+        output.push(0);
+    }
+
+    fn decode_part(input: &mut &[u8]) -> Option<Self> {
+        let length = input.iter().position(|byte| *byte == 0)?;
+        Self::parse(&input.split_off(..=length)?[..length])
+    }
+}
+
+/// The key of a table: a [`KeyPart`], a tuple of two to four parts, or `()` for a single row.
+pub trait Key: Sized {
+    /// The types of the parts.
+    const PART_TYPES: &'static [Type];
+
+    /// Appends the encodings of the parts to `output`.
+    fn encode_key(&self, output: &mut Vec<u8>);
+
+    /// Decodes the parts from the start of `input` and advances `input` past them.
+    fn decode_key(input: &mut &[u8]) -> Option<Self>;
+}
+
+impl<A: KeyPart> Key for A {
+    const PART_TYPES: &'static [Type] = &[A::TYPE];
+
+    #[inline]
+    fn encode_key(&self, output: &mut Vec<u8>) {
+        self.encode_part(output);
+    }
+
+    fn decode_key(input: &mut &[u8]) -> Option<Self> {
+        Self::decode_part(input)
+    }
+}
+
+macro_rules! implement_tuple {
+    ($($part:ident $index:tt),*) => {
+        #[allow(unused_variables, reason = "the empty tuple has no parts")]
+        impl<$($part: KeyPart),*> Key for ($($part,)*) {
+            const PART_TYPES: &'static [Type] = &[$($part::TYPE),*];
+
+            #[inline]
+            fn encode_key(&self, output: &mut Vec<u8>) {
+                $(self.$index.encode_part(output);)*
+            }
+
+            fn decode_key(input: &mut &[u8]) -> Option<Self> {
+                Some(($($part::decode_part(input)?,)*))
+            }
+        }
+    };
+}
+
+implement_tuple!();
+implement_tuple!(A 0, B 1);
+implement_tuple!(A 0, B 1, C 2);
+implement_tuple!(A 0, B 1, C 2, D 3);
+
+/// The leading parts of the key `K`.
+pub trait KeyPrefix<K>: Key {}
+
+impl<A: KeyPart, B> KeyPrefix<(A, B)> for A {}
+impl<A: KeyPart, B, C> KeyPrefix<(A, B, C)> for A {}
+impl<A: KeyPart, B, C, D> KeyPrefix<(A, B, C, D)> for A {}
+impl<A: KeyPart, B: KeyPart, C> KeyPrefix<(A, B, C)> for (A, B) {}
+impl<A: KeyPart, B: KeyPart, C, D> KeyPrefix<(A, B, C, D)> for (A, B) {}
+impl<A: KeyPart, B: KeyPart, C: KeyPart, D> KeyPrefix<(A, B, C, D)> for (A, B, C) {}
+
+/// A persistent map, ordered by key. Declare it as a constant with the `#[table]` attribute.
+///
+/// Reading a row that does not decode as `V` aborts with [`SdkError::InvalidRow`], so an upgrade
+/// that changes `V` needs a new table.
+pub struct Table<K, V> {
+    name: &'static str,
+    row_type: PhantomData<fn() -> (K, V)>,
+}
+
+impl<K: Key, V: Data> Table<K, V> {
+    /// Creates a handle to the table called `name`, which is an ASCII identifier.
+    pub const fn new(name: &'static str) -> Self {
+        Self {
+            name,
+            row_type: PhantomData,
+        }
+    }
+
+    #[doc(hidden)]
+    pub const fn get_declaration(&self) -> Declaration {
+        Declaration::Table(self.name, K::PART_TYPES, V::TYPE)
+    }
+
+    /// Returns the value stored at `key`.
+    #[inline]
+    pub fn get(&self, key: &K) -> Option<V> {
+        read_value(&self.encode_row_key(key))
+    }
+
+    /// Creates or replaces the row at `key`.
+    #[inline]
+    pub fn set(&self, key: &K, value: &V) {
+        write_value(&self.encode_row_key(key), value);
+    }
+
+    /// Applies `modify` to the row at `key`, or to `V::default()`, and stores the result.
+    #[inline]
+    pub fn update<R>(&self, key: &K, modify: impl FnOnce(&mut V) -> R) -> R
+    where
+        V: Default,
+    {
+        let row_key = self.encode_row_key(key);
+        let mut value = read_value(&row_key).unwrap_or_default();
+        let result = modify(&mut value);
+        write_value(&row_key, &value);
+        result
+    }
+
+    /// Removes the row at `key`, if there is one.
+    #[inline]
+    pub fn remove(&self, key: &K) {
+        let row_key = self.encode_row_key(key);
+        // SAFETY: the range is a live slice.
+        unsafe { host::remove_row(row_key.as_ptr(), row_key.len()) }
+    }
+
+    /// Iterates over all rows in key order. Each row costs fuel, so bound the iteration.
+    pub fn iter(&self) -> Rows<K, V> {
+        self.iter_from(&())
+    }
+
+    /// Iterates in key order over the rows whose leading key parts equal `prefix`.
+    pub fn iter_prefix(&self, prefix: &impl KeyPrefix<K>) -> Rows<K, V> {
+        self.iter_from(prefix)
+    }
+
+    fn iter_from(&self, prefix: &impl Key) -> Rows<K, V> {
+        Rows {
+            table: Self::new(self.name),
+            prefix: self.encode_row_key(prefix),
+            previous_key: None,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn encode_row_key(&self, key: &impl Key) -> Vec<u8> {
+        let mut row_key = Vec::with_capacity(INITIAL_BUFFER_BYTES);
+        row_key.extend_from_slice(self.name.as_bytes());
+        row_key.push(0);
+        key.encode_key(&mut row_key);
+        row_key
+    }
+}
+
+fn read_value<V: Data>(row_key: &[u8]) -> Option<V> {
+    // SAFETY: the key is a live slice, and `get_row` follows the `output, capacity` convention.
+    let value = unsafe {
+        host::read_result(
+            |output, capacity| host::get_row(row_key.as_ptr(), row_key.len(), output, capacity),
+            V::from_bytes,
+        )
+    }?;
+    Some(value.unwrap_or_else(|| abort(SdkError::InvalidRow)))
+}
+
+fn write_value(row_key: &[u8], value: &impl Data) {
+    let bytes = value.to_bytes();
+    // SAFETY: both ranges are live slices.
+    unsafe { host::set_row(row_key.as_ptr(), row_key.len(), bytes.as_ptr(), bytes.len()) }
+}
+
+/// An iterator over rows. The table may be changed during the iteration.
+pub struct Rows<K, V> {
+    table: Table<K, V>,
+    prefix: Vec<u8>,
+    previous_key: Option<Vec<u8>>,
+}
+
+impl<K: Key, V: Data> Rows<K, V> {
+    /// Skips the rows up to and including `key` without reading them.
+    #[must_use]
+    pub fn start_after(mut self, key: &K) -> Self {
+        self.previous_key = Some(self.table.encode_row_key(key));
+        self
+    }
+}
+
+impl<K: Key, V: Data> Iterator for Rows<K, V> {
+    type Item = (K, V);
+
+    fn next(&mut self) -> Option<(K, V)> {
+        let (after, after_len) = match &self.previous_key {
+            Some(key) => (key.as_ptr(), key.len().cast_signed()),
+            None => (core::ptr::null(), -1),
+        };
+        // SAFETY: the ranges are live slices, and `get_next_key` follows the `output, capacity`
+        // convention.
+        let row_key = unsafe {
+            host::read_result(
+                |output, capacity| {
+                    host::get_next_key(
+                        self.prefix.as_ptr(),
+                        self.prefix.len(),
+                        after,
+                        after_len,
+                        output,
+                        capacity,
+                    )
+                },
+                <[u8]>::to_vec,
+            )
+        }?;
+        let mut parts = &row_key[self.table.name.len() + 1..];
+        let key = K::decode_key(&mut parts).filter(|_| parts.is_empty());
+        let row = (
+            key.unwrap_or_else(|| abort(SdkError::InvalidRow)),
+            read_value(&row_key)?,
+        );
+        self.previous_key = Some(row_key);
+        Some(row)
+    }
+}
