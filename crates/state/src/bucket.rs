@@ -1,0 +1,240 @@
+//! Pages that hold entries.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use meterchain_types::Hash;
+
+use crate::{
+    InvalidSubtree, Path, Summary,
+    branch::{Branch, split_by_nibble},
+    hashing::{EMPTY_HASH, find_first_difference, hash_inner, hash_leaf, is_bit_set},
+    node::Node,
+    record::Record,
+    update::Update,
+};
+
+/// The cached hashes of one entry.
+#[derive(Clone, Copy)]
+pub(crate) struct Leaf {
+    pub key_hash: Hash,
+    leaf_hash: Hash,
+    /// The hash of the inner node that separates this leaf from the next one. Each inner node of
+    /// a bucket separates exactly one pair of adjacent leaves.
+    separator_hash: Hash,
+    record_offset: usize,
+    /// Whether the inner nodes above this leaf have to be hashed again.
+    is_dirty: bool,
+}
+
+impl Leaf {
+    fn new(key_hash: Hash, value: &[u8], record_offset: usize) -> Self {
+        Self {
+            key_hash,
+            leaf_hash: hash_leaf(&key_hash, &Hash::of_bytes(value)),
+            separator_hash: EMPTY_HASH,
+            record_offset,
+            is_dirty: true,
+        }
+    }
+}
+
+/// All entries of a small subtree, in the order of their key hashes.
+pub(crate) struct Bucket {
+    pub records: Bytes,
+    pub leaves: Vec<Leaf>,
+    pub version: u64,
+    hash: Hash,
+}
+
+impl Bucket {
+    pub fn get_summary(&self) -> Summary {
+        Summary {
+            hash: self.hash,
+            entry_count: self.leaves.len(),
+            byte_count: self.records.len(),
+        }
+    }
+
+    pub fn get(&self, key_hash: &Hash) -> Option<Bytes> {
+        let leaf = self.leaves.iter().find(|leaf| leaf.key_hash == *key_hash)?;
+        Some(self.records.slice_ref(self.get_value(leaf)))
+    }
+
+    pub fn get_value(&self, leaf: &Leaf) -> &[u8] {
+        let record = Record::read(&mut &self.records[leaf.record_offset..]);
+        record.expect("a leaf points to a complete record").value
+    }
+}
+
+/// Sorted entries of any number, from which pages are built.
+#[derive(Default)]
+pub(crate) struct LeafList {
+    records: Vec<u8>,
+    leaves: Vec<Leaf>,
+}
+
+impl LeafList {
+    /// Hashes `records`, which must be in strictly ascending order of key hash and below `path`.
+    pub fn decode(records: Vec<u8>, path: Path) -> Result<Self, InvalidSubtree> {
+        let mut input = &records[..];
+        let entry_count = std::iter::from_fn(|| Record::read(&mut input)).count();
+        let mut leaves = Vec::with_capacity(entry_count);
+        input = &records[..];
+        while !input.is_empty() {
+            let offset = records.len().saturating_sub(input.len());
+            let record = Record::read(&mut input).ok_or(InvalidSubtree::MalformedRecords)?;
+            leaves.push(Leaf::new(Hash::of_bytes(record.key), record.value, offset));
+        }
+        let is_sorted = leaves.is_sorted_by(|left, right| left.key_hash < right.key_hash);
+        let mut outer_leaves = leaves.first().into_iter().chain(leaves.last());
+        if !is_sorted || !outer_leaves.all(|leaf| path.contains_hash(&leaf.key_hash)) {
+            return Err(InvalidSubtree::MisplacedEntry { path });
+        }
+        Ok(Self { records, leaves })
+    }
+
+    /// Merges sorted `updates` into the entries of `bucket`. Appends each key that is inserted
+    /// (`true`) or removed (`false`) to `key_changes`.
+    pub fn merge(
+        bucket: Option<&Bucket>,
+        updates: &[Update<'_>],
+        key_changes: &mut Vec<(Bytes, bool)>,
+    ) -> Self {
+        let (records, leaves) = bucket
+            .map(|bucket| (&bucket.records[..], &bucket.leaves[..]))
+            .unwrap_or_default();
+        let added_records = updates.iter().filter_map(Update::to_record);
+        let added_bytes: usize = added_records
+            .map(|record| record.get_encoded_length())
+            .sum();
+        let mut merged = Self {
+            records: Vec::with_capacity(records.len().saturating_add(added_bytes)),
+            leaves: Vec::with_capacity(leaves.len().saturating_add(updates.len())),
+        };
+        let mut has_removal = false;
+        let mut start = 0;
+        for update in updates {
+            let end = leaves.partition_point(|leaf| leaf.key_hash < update.key_hash);
+            merged.extend(records, leaves, start..end);
+            let was_present = leaves
+                .get(end)
+                .is_some_and(|leaf| leaf.key_hash == update.key_hash);
+            start = end.saturating_add(was_present.into());
+            if let Some(record) = update.to_record() {
+                merged.leaves.push(Leaf::new(
+                    update.key_hash,
+                    record.value,
+                    merged.records.len(),
+                ));
+                record.write(&mut merged.records);
+            }
+            if was_present != update.value.is_some() {
+                key_changes.push((update.key.clone(), !was_present));
+                has_removal |= was_present;
+            }
+        }
+        merged.extend(records, leaves, start..leaves.len());
+        if has_removal {
+            merged
+                .leaves
+                .iter_mut()
+                .for_each(|leaf| leaf.is_dirty = true);
+        }
+        merged
+    }
+
+    /// Appends `leaves[range]` and their records.
+    #[expect(
+        clippy::arithmetic_side_effects,
+        reason = "offsets ascend within one allocation"
+    )]
+    fn extend(&mut self, records: &[u8], leaves: &[Leaf], range: Range<usize>) {
+        let get_offset = |index| {
+            leaves
+                .get(index)
+                .map_or(records.len(), |leaf: &Leaf| leaf.record_offset)
+        };
+        let (source_offset, target_offset) = (get_offset(range.start), self.records.len());
+        self.records
+            .extend_from_slice(&records[source_offset..get_offset(range.end)]);
+        self.leaves.extend(leaves[range].iter().map(|leaf| Leaf {
+            record_offset: leaf.record_offset - source_offset + target_offset,
+            ..*leaf
+        }));
+    }
+
+    /// Builds the pages of the subtree at `path`. Returns `None` if there are no entries.
+    pub fn into_node(mut self, path: Path, version: u64) -> Option<Node> {
+        let (entry_count, byte_count) = (self.leaves.len(), self.records.len());
+        if entry_count == 0 {
+            return None;
+        }
+        if (Summary {
+            entry_count,
+            byte_count,
+            ..Summary::EMPTY
+        })
+        .fits_bucket()
+        {
+            let hash = rehash_leaves(&mut self.leaves, path.get_start_bit());
+            let bucket = Bucket {
+                records: self.records.into(),
+                leaves: self.leaves,
+                version,
+                hash,
+            };
+            return Some(Node::Bucket(Arc::new(bucket)));
+        }
+        let children =
+            split_by_nibble(&self.leaves, path, |leaf| &leaf.key_hash).map(|(nibble, range)| {
+                let mut child = Self::default();
+                child.extend(&self.records, &self.leaves, range);
+                (nibble, child.into_node(path.join(nibble), version))
+            });
+        let empty = Branch::from_summaries(path, [Summary::EMPTY; 16]);
+        Some(Node::Branch(Arc::new(
+            empty.replace_children(children, version),
+        )))
+    }
+}
+
+/// Finds the top inner node over `leaves`: its bit index, and the number of leaves on its left.
+/// Returns `None` for a single leaf.
+pub(crate) fn find_split(leaves: &[Leaf], start_bit: u8) -> Option<(u8, usize)> {
+    let [first, .., last] = leaves else {
+        return None;
+    };
+    let bit_index = find_first_difference(&first.key_hash, &last.key_hash, start_bit)?;
+    Some((
+        bit_index,
+        leaves.partition_point(|leaf| !is_bit_set(&leaf.key_hash, bit_index)),
+    ))
+}
+
+/// Returns the cached hash of the subtree that consists of `leaves`, none of which is dirty.
+pub(crate) fn get_cached_hash(leaves: &[Leaf], start_bit: u8) -> Hash {
+    match find_split(leaves, start_bit) {
+        Some((_, left_count)) => leaves[left_count.saturating_sub(1)].separator_hash,
+        None => leaves[0].leaf_hash,
+    }
+}
+
+/// Hashes the inner nodes above dirty leaves, and returns the hash of the subtree.
+fn rehash_leaves(leaves: &mut [Leaf], start_bit: u8) -> Hash {
+    if !leaves.iter().any(|leaf| leaf.is_dirty) {
+        return get_cached_hash(leaves, start_bit);
+    }
+    let Some((bit_index, left_count)) = find_split(leaves, start_bit) else {
+        leaves[0].is_dirty = false;
+        return leaves[0].leaf_hash;
+    };
+    let (left, right) = leaves.split_at_mut(left_count);
+    let hash = hash_inner(
+        bit_index,
+        &rehash_leaves(left, bit_index),
+        &rehash_leaves(right, bit_index),
+    );
+    left[left_count.saturating_sub(1)].separator_hash = hash;
+    hash
+}

@@ -1,0 +1,83 @@
+//! Least-recently-used eviction of stored pages.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering},
+};
+
+use crate::{
+    Summary,
+    branch::Branch,
+    bucket::{Bucket, Leaf},
+    node::Node,
+};
+
+/// Reference counts, allocator headers and spare capacity of one page.
+const PAGE_OVERHEAD_BYTES: usize = 192;
+
+/// Evicts pages with versions up to `stored_version`, oldest use first, until the pages below
+/// `root` fit `budget_bytes`. Returns their size afterwards.
+pub(crate) fn evict_pages(root: &Branch, stored_version: u64, budget_bytes: usize) -> usize {
+    let mut usage = measure_usage(root);
+    let mut retained_bytes = 0usize;
+    let first_excess = usage.iter().rev().find(|(_, bytes)| {
+        retained_bytes = retained_bytes.saturating_add(**bytes);
+        retained_bytes > budget_bytes
+    });
+    if let Some((&max_last_used, _)) = first_excess {
+        visit_branches(root, &mut |branch| {
+            for (index, last_used) in branch.last_used.iter().enumerate() {
+                if last_used.load(Ordering::Relaxed) <= max_last_used {
+                    // The binding frees the page after the lock is released.
+                    let _evicted = branch.resident.write()[index]
+                        .take_if(|child| child.get_version() <= stored_version);
+                }
+            }
+        });
+        usage = measure_usage(root);
+    }
+    usage.values().sum()
+}
+
+/// Sums the sizes of the resident pages by the version that last used them.
+fn measure_usage(root: &Branch) -> BTreeMap<u64, usize> {
+    let mut usage = BTreeMap::<u64, usize>::new();
+    visit_branches(root, &mut |branch| {
+        for (index, child) in branch.resident.read().iter().enumerate() {
+            if child.is_some() {
+                let bytes = usage
+                    .entry(branch.last_used[index].load(Ordering::Relaxed))
+                    .or_default();
+                *bytes = bytes.saturating_add(estimate_page_bytes(&branch.summaries[index]));
+            }
+        }
+    });
+    usage
+}
+
+#[expect(
+    clippy::arithmetic_side_effects,
+    reason = "the page is in memory, so its size fits"
+)]
+fn estimate_page_bytes(summary: &Summary) -> usize {
+    let content_bytes = if summary.fits_bucket() {
+        size_of::<Bucket>() + summary.entry_count * size_of::<Leaf>() + summary.byte_count
+    } else {
+        size_of::<Branch>()
+    };
+    content_bytes + PAGE_OVERHEAD_BYTES
+}
+
+/// Visits the resident branches in preorder, holding no lock between them.
+fn visit_branches(branch: &Branch, visit: &mut impl FnMut(&Branch)) {
+    visit(branch);
+    let children: Vec<Arc<Branch>> = (branch.resident.read().iter())
+        .filter_map(|child| match child {
+            Some(Node::Branch(child)) => Some(child.clone()),
+            _ => None,
+        })
+        .collect();
+    for child in children {
+        visit_branches(&child, visit);
+    }
+}

@@ -1,0 +1,156 @@
+//! Applies a write set to the tree by copying the pages that change.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use meterchain_platform::WorkerPool;
+use meterchain_types::{Hash, LocalFault};
+
+use crate::{
+    Path, WriteSet,
+    branch::{Branch, split_by_nibble},
+    bucket::LeafList,
+    node::Node,
+    overlay::Overlay,
+    record::Record,
+    subtree::append_records,
+};
+
+/// Below this number of updates, waking the workers costs more than it saves.
+const MIN_PARALLEL_UPDATES: usize = 512;
+
+pub(crate) struct Update<'a> {
+    pub key_hash: Hash,
+    pub key: &'a Bytes,
+    pub value: Option<&'a Bytes>,
+}
+
+impl Update<'_> {
+    pub fn to_record(&self) -> Option<Record<'_>> {
+        self.value.map(|value| Record {
+            key: self.key,
+            value,
+        })
+    }
+}
+
+/// What a checkpoint needs to know beyond the new pages.
+#[derive(Default)]
+pub(crate) struct Effects {
+    /// Keys that were inserted (`true`) or removed (`false`).
+    pub key_changes: Vec<(Bytes, bool)>,
+    pub removed_pages: Vec<Path>,
+}
+
+pub(crate) struct Updater<'a> {
+    /// The overlay of the new state.
+    pub overlay: &'a Overlay,
+    pub workers: &'a WorkerPool,
+}
+
+impl Updater<'_> {
+    pub fn apply(
+        &self,
+        root: Option<&Node>,
+        writes: &WriteSet,
+    ) -> Result<(Option<Node>, Effects), LocalFault> {
+        let mut updates: Vec<_> = writes
+            .iter()
+            .map(|(key, value)| Update {
+                key_hash: Hash::of_bytes(key),
+                key,
+                value: value.as_ref(),
+            })
+            .collect();
+        updates.sort_unstable_by_key(|update| update.key_hash);
+        let mut effects = Effects::default();
+        let root = self.update_node(root, Path::ROOT, &updates, &mut effects)?;
+        Ok((root, effects))
+    }
+
+    fn update_node(
+        &self,
+        node: Option<&Node>,
+        path: Path,
+        updates: &[Update<'_>],
+        effects: &mut Effects,
+    ) -> Result<Option<Node>, LocalFault> {
+        let mut update_bucket = |bucket| {
+            LeafList::merge(bucket, updates, &mut effects.key_changes)
+                .into_node(path, self.overlay.version)
+        };
+        let updated = match node {
+            _ if updates.is_empty() => node.cloned(),
+            None => update_bucket(None),
+            Some(Node::Bucket(bucket)) => update_bucket(Some(bucket)),
+            Some(Node::Branch(branch)) => self.update_branch(branch, updates, effects)?,
+        };
+        if node.is_some() && updated.is_none() {
+            effects.removed_pages.push(path);
+        }
+        Ok(updated)
+    }
+
+    fn update_branch(
+        &self,
+        branch: &Branch,
+        updates: &[Update<'_>],
+        effects: &mut Effects,
+    ) -> Result<Option<Node>, LocalFault> {
+        let update_child = |nibble, range: Range<usize>, effects: &mut Effects| {
+            let child = branch.peek_child(nibble, self.overlay)?;
+            self.update_node(
+                child.as_ref(),
+                branch.path.join(nibble),
+                &updates[range],
+                effects,
+            )
+        };
+        let groups = split_by_nibble(updates, branch.path, |update| &update.key_hash);
+        let mut children = Vec::with_capacity(16);
+        if updates.len() < MIN_PARALLEL_UPDATES {
+            for (nibble, range) in groups {
+                children.push((nibble, update_child(nibble, range, effects)?));
+            }
+        } else {
+            let groups: Vec<_> = groups.collect();
+            let results = self.workers.map(&groups, |(nibble, range)| {
+                let mut effects = Effects::default();
+                (
+                    *nibble,
+                    update_child(*nibble, range.clone(), &mut effects),
+                    effects,
+                )
+            });
+            for (nibble, child, child_effects) in results {
+                children.push((nibble, child?));
+                effects.key_changes.extend(child_effects.key_changes);
+                effects.removed_pages.extend(child_effects.removed_pages);
+            }
+        }
+        let updated = Arc::new(branch.replace_children(children, self.overlay.version));
+        if updated.get_summary().fits_bucket() {
+            return self.collapse_branch(updated, effects);
+        }
+        Ok(Some(Node::Branch(updated)))
+    }
+
+    /// Replaces a branch that has become small with one bucket.
+    fn collapse_branch(
+        &self,
+        branch: Arc<Branch>,
+        effects: &mut Effects,
+    ) -> Result<Option<Node>, LocalFault> {
+        let path = branch.path;
+        let children = (0..16)
+            .zip(&branch.summaries)
+            .filter(|(_, summary)| !summary.is_empty());
+        effects
+            .removed_pages
+            .extend(children.map(|(nibble, _)| path.join(nibble)));
+        let mut records = Vec::new();
+        append_records(&Node::Branch(branch), self.overlay, &mut records)?;
+        let leaves = LeafList::decode(records, path).expect("the children hold sorted records");
+        Ok(leaves.into_node(path, self.overlay.version))
+    }
+}

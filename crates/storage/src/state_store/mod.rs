@@ -1,0 +1,151 @@
+//! Keeps the final state on disk, as atomic checkpoints.
+
+mod layout;
+
+use std::sync::Arc;
+
+use meterchain_state::{Checkpoint, State, Summary};
+use meterchain_types::{LocalFault, SignedHeader, Version};
+use parking_lot::Mutex;
+
+use self::layout::{ACTIVE_RECORD, CheckpointRecord, create_reader, encode_changes};
+use crate::key_value::{Bank, KeyValueStore};
+
+/// The durable state. After a crash, the node replays the blocks that follow the checkpoint.
+#[derive(Clone)]
+pub struct StateStore(Arc<Shared>);
+
+struct Shared {
+    /// Locked before `latest`, and held during disk writes.
+    stored: Mutex<Stored>,
+    latest: Mutex<Latest>,
+    cache_bytes: usize,
+    store: Arc<dyn KeyValueStore>,
+}
+
+struct Stored {
+    checkpoint: Checkpoint,
+    bank: Bank,
+    height: Option<u64>,
+}
+
+#[derive(Clone)]
+struct Latest {
+    /// `None` before genesis.
+    header: Option<SignedHeader>,
+    state: State,
+}
+
+impl StateStore {
+    /// The default memory budget for tree pages.
+    pub const DEFAULT_CACHE_BYTES: usize = 384 << 20;
+
+    /// Opens the state in `store` with the default memory budget.
+    pub fn open(store: Arc<dyn KeyValueStore>) -> Result<Self, LocalFault> {
+        Self::open_with_cache(store, Self::DEFAULT_CACHE_BYTES)
+    }
+
+    /// Opens the state in `store`. Each checkpoint evicts the pages that exceed `cache_bytes`.
+    pub fn open_with_cache(
+        store: Arc<dyn KeyValueStore>,
+        cache_bytes: usize,
+    ) -> Result<Self, LocalFault> {
+        let (stored, latest) = open_active_checkpoint(&*store)?;
+        Ok(Self(Arc::new(Shared {
+            stored: stored.into(),
+            latest: latest.into(),
+            cache_bytes,
+            store,
+        })))
+    }
+
+    /// Returns the newest final state, which after `open` is the stored checkpoint. Returns
+    /// `None` before genesis.
+    pub fn load_checkpoint(&self) -> Result<Option<(SignedHeader, State)>, LocalFault> {
+        let Latest { header, state } = self.0.latest.lock().clone();
+        Ok(header.map(|header| (header, state)))
+    }
+
+    /// Returns the state to build genesis on. If the store has a final state already, the result
+    /// is independent of the store.
+    pub fn get_empty_state(&self) -> State {
+        match &*self.0.latest.lock() {
+            Latest {
+                header: None,
+                state,
+            } => state.clone(),
+            _ => State::empty(),
+        }
+    }
+
+    /// Records the state after the final block `header`, for the next checkpoint. It must descend
+    /// from a state of this store. A block that is not above the newest one is ignored.
+    pub fn finalize(&self, header: &SignedHeader, state: &State) {
+        let mut replacement = Latest {
+            header: Some(header.clone()),
+            state: state.clone(),
+        };
+        let mut latest = self.0.latest.lock();
+        if latest
+            .header
+            .as_ref()
+            .is_none_or(|latest| latest.height < header.height)
+        {
+            // The previous state is freed after the lock is released.
+            std::mem::swap(&mut *latest, &mut replacement);
+        }
+    }
+
+    /// Writes and syncs the newest final state, evicts pages from memory, and returns the height
+    /// that is now durable. Blocks its caller, but neither readers nor `finalize`.
+    pub fn checkpoint(&self) -> Result<Option<u64>, LocalFault> {
+        let mut stored = self.0.stored.lock();
+        let Some((header, state)) = self.load_checkpoint()? else {
+            return Ok(None);
+        };
+        let (store, bank, height) = (&*self.0.store, stored.bank, Some(header.height));
+        if stored.height != height {
+            let record = CheckpointRecord {
+                version: Version,
+                bank,
+                header,
+                summary: state.get_summary(),
+            };
+            let mut batch = encode_changes(bank, stored.checkpoint.collect_changes(&state)?);
+            batch.push(record.to_write(ACTIVE_RECORD)?);
+            store.write(batch)?;
+            store.sync()?;
+            stored
+                .checkpoint
+                .advance(&state, create_reader(store, bank));
+            stored.height = height;
+        }
+        stored.checkpoint.evict_pages(&state, self.0.cache_bytes)?;
+        Ok(height)
+    }
+
+    /// Evicts the stored pages that exceed the memory budget, without writing. Returns the bytes
+    /// that stay in memory.
+    pub fn evict_pages(&self) -> Result<usize, LocalFault> {
+        let stored = self.0.stored.lock();
+        let state = self.0.latest.lock().state.clone();
+        stored.checkpoint.evict_pages(&state, self.0.cache_bytes)
+    }
+}
+
+fn open_active_checkpoint(store: &dyn KeyValueStore) -> Result<(Stored, Latest), LocalFault> {
+    let (bank, summary, header) = match CheckpointRecord::read(store, ACTIVE_RECORD)? {
+        Some(record) => (record.bank, record.summary, Some(record.header)),
+        None => (Bank::First, Summary::EMPTY, None),
+    };
+    let (checkpoint, state) = Checkpoint::open(create_reader(store, bank), &summary)?;
+    let height = header.as_ref().map(|header| header.height);
+    Ok((
+        Stored {
+            checkpoint,
+            bank,
+            height,
+        },
+        Latest { header, state },
+    ))
+}
