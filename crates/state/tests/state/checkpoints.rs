@@ -1,0 +1,213 @@
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+};
+
+use bytes::Bytes;
+use meterchain_state::{Checkpoint, CheckpointReader, Path, StateReader, Summary, WriteSet};
+use meterchain_types::LocalFault;
+use proptest::{collection::vec, prelude::*, sample::Index};
+
+use crate::model::*;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Disk {
+    pages: BTreeMap<Path, Bytes>,
+    keys: BTreeSet<Bytes>,
+}
+
+impl CheckpointReader for Disk {
+    fn read_page(&self, path: &Path) -> Result<Option<Bytes>, LocalFault> {
+        Ok(self.pages.get(path).cloned())
+    }
+
+    fn scan_keys(
+        &self,
+        range: (Bound<&[u8]>, Bound<&[u8]>),
+        limit: usize,
+    ) -> Result<Vec<Bytes>, LocalFault> {
+        Ok(self
+            .keys
+            .range::<[u8], _>(range)
+            .take(limit)
+            .cloned()
+            .collect())
+    }
+}
+
+struct Store {
+    disk: Disk,
+    checkpoint: Checkpoint,
+    /// The final states from the checkpoint on.
+    chain: Vec<ModelledState>,
+}
+
+impl Store {
+    /// Creates a store whose first checkpoint holds `writes`.
+    fn create(writes: &WriteSet) -> Self {
+        let (checkpoint, empty) =
+            Checkpoint::open(Box::<Disk>::default(), &Summary::EMPTY).unwrap();
+        let mut store = Self {
+            disk: Disk::default(),
+            checkpoint,
+            chain: vec![ModelledState::new(empty).apply(writes)],
+        };
+        store.write_checkpoint(0);
+        store
+    }
+
+    fn write_checkpoint(&mut self, index: usize) {
+        self.chain.drain(..index);
+        let changes = self
+            .checkpoint
+            .collect_changes(&self.chain[0].state)
+            .unwrap();
+        for (path, page) in changes.pages {
+            self.disk.pages.remove(&path);
+            self.disk.pages.extend(page.map(|page| (path, page)));
+        }
+        for (key, is_present) in changes.keys {
+            self.disk.keys.remove(&key);
+            self.disk.keys.extend(is_present.then_some(key));
+        }
+        self.checkpoint
+            .advance(&self.chain[0].state, Box::new(self.disk.clone()));
+    }
+
+    fn restart(&mut self) {
+        self.chain.truncate(1);
+        let summary = self.chain[0].state.get_summary();
+        (self.checkpoint, self.chain[0].state) =
+            Checkpoint::open(Box::new(self.disk.clone()), &summary).unwrap();
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Operation {
+    Extend(WriteSet),
+    Fork(Index, WriteSet),
+    Checkpoint(Index),
+    Evict(Index, usize),
+    Read(Index),
+    Restart,
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation> {
+    prop_oneof![
+        8 => generate_writes().prop_map(Operation::Extend),
+        2 => (any::<Index>(), generate_writes()).prop_map(|(index, writes)| Operation::Fork(index, writes)),
+        5 => any::<Index>().prop_map(Operation::Checkpoint),
+        5 => (any::<Index>(), 0..50_000usize).prop_map(|(index, budget)| Operation::Evict(index, budget)),
+        3 => any::<Index>().prop_map(Operation::Read),
+        1 => Just(Operation::Restart),
+    ]
+}
+
+proptest! {
+    #![proptest_config(create_proptest_config())]
+
+    #[test]
+    fn held_states_survive_checkpoints_and_eviction(operations in vec(generate_operation(), 1..30), probe_keys in vec(generate_key(), 12)) {
+        let mut store = Store::create(&WriteSet::new());
+        let mut held = store.chain.clone();
+        for operation in operations {
+            match operation {
+                Operation::Extend(writes) => {
+                    held.push(store.chain.last().unwrap().apply(&writes));
+                    store.chain.extend(held.last().cloned());
+                }
+                Operation::Fork(index, writes) => held.push(index.get(&held).apply(&writes)),
+                Operation::Checkpoint(index) => {
+                    store.write_checkpoint(index.index(store.chain.len()));
+                    let entries = store.chain[0].entries.clone();
+                    let rebuilt = Store::create(&entries.into_iter().map(|(key, value)| (key, Some(value))).collect());
+                    prop_assert!(store.disk == rebuilt.disk, "the stored pages depend on the write history");
+                }
+                Operation::Evict(index, budget_bytes) => {
+                    store.checkpoint.evict_pages(&index.get(&store.chain).state, budget_bytes).unwrap();
+                }
+                Operation::Read(index) => index.get(&held).assert_matches_model(&probe_keys),
+                Operation::Restart => store.restart(),
+            }
+        }
+        for state in held {
+            state.assert_matches_model(&probe_keys);
+            state.assert_scan_matches(b"", None, usize::MAX);
+        }
+    }
+}
+
+#[test]
+fn corrupt_missing_or_misplaced_page_gives_a_fault() {
+    let store = Store::create(&create_numbered_writes(400));
+    let read_all = |disk: Disk| {
+        let (_, state) = Checkpoint::open(Box::new(disk), &store.chain[0].state.get_summary())?;
+        state.scan(b"", None, usize::MAX)
+    };
+    assert_eq!(read_all(store.disk.clone()).unwrap().len(), 400);
+    for ((path, page), other_page) in store
+        .disk
+        .pages
+        .iter()
+        .zip(store.disk.pages.values().cycle().skip(1))
+    {
+        let flipped_pages = (0..page.len()).step_by(7).map(|index| {
+            let mut changed = page.to_vec();
+            changed[index] ^= 1 << (index % 8);
+            Some(changed.into())
+        });
+        for replacement in flipped_pages.chain([None, Some(Bytes::new()), Some(other_page.clone())])
+        {
+            let mut disk = store.disk.clone();
+            disk.pages.remove(path);
+            disk.pages.extend(replacement.map(|page| (*path, page)));
+            assert!(
+                matches!(read_all(disk), Err(LocalFault::Corruption(_))),
+                "page {path}"
+            );
+        }
+    }
+    let mut disk = store.disk.clone();
+    disk.keys.insert("unknown".into());
+    assert!(matches!(read_all(disk), Err(LocalFault::Corruption(_))));
+}
+
+#[test]
+fn eviction_keeps_unstored_pages_and_meets_the_budget_otherwise() {
+    let mut store = Store::create(&WriteSet::new());
+    store
+        .chain
+        .push(store.chain[0].apply(&create_numbered_writes(10_000)));
+    let state = store.chain[1].state.clone();
+    assert!(store.checkpoint.evict_pages(&state, 100_000).unwrap() > 1_000_000);
+    store.write_checkpoint(1);
+    let newer = store.chain[0].apply(&WriteSet::new()).state;
+    newer.get(b"key7").unwrap();
+    let resident_bytes = store.checkpoint.evict_pages(&newer, 100_000).unwrap();
+    assert!((1..100_000).contains(&resident_bytes));
+    newer.get(b"key7").unwrap();
+    assert_eq!(
+        store.checkpoint.evict_pages(&newer, 100_000).unwrap(),
+        resident_bytes
+    );
+}
+
+#[test]
+fn checkpoint_refuses_a_state_from_another_branch() {
+    let mut store = Store::create(&WriteSet::new());
+    let abandoned = store.chain[0].apply(&create_numbered_writes(1));
+    store
+        .chain
+        .push(store.chain[0].apply(&create_numbered_writes(2)));
+    store.write_checkpoint(1);
+    for state in [abandoned.state, create_numbered_state(2)] {
+        assert!(
+            store
+                .checkpoint
+                .collect_changes(&state)
+                .unwrap_err()
+                .to_string()
+                .contains("does not descend")
+        );
+    }
+}
