@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use wasmparser::{Parser, Payload};
 
-use crate::decode::{Decoder, collect_json, decode_to_json};
+use crate::decode::{Decoder, collect_json};
 use crate::encode::{encode_fields, encode_value};
 use crate::schema::{validate_fields, validate_identifiers};
 use crate::{AbiError, Action, ErrorName, Event, Table};
@@ -202,7 +202,7 @@ impl Abi {
         value: &[u8],
     ) -> Result<(Value, Value), AbiError> {
         let table = self.get_table(table)?;
-        Ok((table.decode_key(key)?, decode_to_json(&table.value, value)?))
+        Ok((table.decode_key(key)?, table.decode_value(value)?))
     }
 
     /// Writes the arguments of `action` as a JSON object.

@@ -69,6 +69,11 @@ impl Table {
         })
     }
 
+    /// Decodes the value of a row.
+    pub fn decode_value(&self, value: &[u8]) -> Result<Value, AbiError> {
+        decode_to_json(&self.value, value)
+    }
+
     fn describe_part_count(&self, parts: &[Value]) -> AbiError {
         AbiError::from_mismatch(format!("{} part(s)", self.key.len()), &parts.len())
             .prepend_path("key")
