@@ -62,10 +62,36 @@ pub enum ErrorCode {
         /// The contract-defined error number.
         code: u32,
     },
-    /// A contract trapped or misused a host call.
-    Trap,
-    /// A size, count or depth limit was exceeded.
-    LimitExceeded,
+    /// A contract executed `unreachable`, which is how a panic ends.
+    Unreachable,
+    /// An instruction or a host call addressed bytes outside the contract's memory.
+    MemoryOutOfBounds,
+    /// An integer division or a conversion from floating point has no result.
+    InvalidArithmetic,
+    /// An indirect call has a missing target or the wrong type.
+    InvalidIndirectCall,
+    /// The function calls of the transaction exceed the stack limit.
+    StackOverflow,
+    /// Too many contracts are on the call stack.
+    CallDepthExceeded,
+    /// A contract called one that is already on the call stack.
+    ReentrantCall,
+    /// A contract drew random bytes before `reserve_fuel`.
+    DrawWithoutReservation,
+    /// A contract other than the top-level one drew random bytes.
+    NestedDraw,
+    /// A contract called another one after a draw.
+    CallAfterDraw,
+    /// `get_block_seed` named a height outside the readable range.
+    SeedUnavailable,
+    /// A row key or value is too long.
+    RowLimitExceeded,
+    /// A return value or the arguments of a nested call are too long.
+    DataLimitExceeded,
+    /// There are too many events, or one has an invalid name or too much data.
+    EventLimitExceeded,
+    /// The input log has too many entries, or a draw is too long.
+    InputLimitExceeded,
     /// The contract's rows exceed its storage quota.
     QuotaExceeded,
     /// No code is active under the contract's name.

@@ -1,0 +1,402 @@
+//! One contract on the call stack, and the host functions of `docs/host-interface.md`.
+//!
+//! A host function checks limits and bounds before it charges by length, so an invalid length
+//! cannot produce an arbitrarily large charge.
+
+use std::ops::Range;
+
+use meterchain_types::{ErrorCode, Event, Name};
+
+use crate::fuel::{self, Cost};
+use crate::instance::run_instance;
+use crate::limits::*;
+use crate::session::Session;
+use crate::{Halt, to_fault, to_usize};
+
+/// The result for something absent, and the `after_len` that starts a scan.
+const ABSENT: i32 = -1;
+
+/// A maximum length and the error code for exceeding it.
+struct LengthLimit(usize, ErrorCode);
+
+const ROW_KEY: LengthLimit = LengthLimit(MAX_ROW_KEY_BYTES, ErrorCode::RowLimitExceeded);
+const ROW_VALUE: LengthLimit = LengthLimit(MAX_ROW_VALUE_BYTES, ErrorCode::RowLimitExceeded);
+const DATA: LengthLimit = LengthLimit(MAX_DATA_BYTES, ErrorCode::DataLimitExceeded);
+const EVENT_NAME: LengthLimit = LengthLimit(Name::MAX_LENGTH, ErrorCode::EventLimitExceeded);
+const EVENT_DATA: LengthLimit = LengthLimit(MAX_EVENT_DATA_BYTES, ErrorCode::EventLimitExceeded);
+const DRAW: LengthLimit = LengthLimit(MAX_DRAW_BYTES, ErrorCode::InputLimitExceeded);
+
+impl LengthLimit {
+    fn check_range(self, pointer: u32, length: u32) -> Result<Range<usize>, ErrorCode> {
+        let Self(max_length, code) = self;
+        if to_usize(length) > max_length {
+            return Err(code);
+        }
+        Ok(to_range(pointer, to_usize(length)))
+    }
+}
+
+fn to_range(pointer: u32, length: usize) -> Range<usize> {
+    to_usize(pointer)..to_usize(pointer).saturating_add(length)
+}
+
+/// Bounds-checked access to a contract's memory.
+pub(crate) struct GuestMemory<'a>(pub &'a mut [u8]);
+
+impl<'a> GuestMemory<'a> {
+    fn read_bytes(
+        &self,
+        pointer: u32,
+        length: u32,
+        limit: LengthLimit,
+    ) -> Result<&[u8], ErrorCode> {
+        self.0
+            .get(limit.check_range(pointer, length)?)
+            .ok_or(ErrorCode::MemoryOutOfBounds)
+    }
+
+    fn into_slice(self, range: Range<usize>) -> Result<&'a mut [u8], ErrorCode> {
+        self.0.get_mut(range).ok_or(ErrorCode::MemoryOutOfBounds)
+    }
+}
+
+pub(crate) struct Frame<'a, 'session> {
+    pub session: &'a mut Session<'session>,
+    /// The stack units left for a nested call.
+    pub stack_units: i32,
+    contract: &'a Name,
+    args: &'a [u8],
+    return_value: Vec<u8>,
+    call_result: Vec<u8>,
+}
+
+impl<'a, 'session> Frame<'a, 'session> {
+    pub fn new(session: &'a mut Session<'session>, contract: &'a Name, args: &'a [u8]) -> Self {
+        Self {
+            session,
+            stack_units: 0,
+            contract,
+            args,
+            return_value: Vec::new(),
+            call_result: Vec::new(),
+        }
+    }
+
+    /// Runs `action` and returns its return value.
+    pub fn run_action(mut self, action: &str, stack_units: i32) -> Result<Vec<u8>, Halt> {
+        let contract = self
+            .session
+            .engine
+            .load_contract(self.session.host, self.contract)?;
+        let action = contract
+            .actions
+            .get(action)
+            .ok_or(ErrorCode::UnknownAction)?;
+        self.charge_cost(fuel::INSTANTIATE, contract.initial_pages)?;
+        run_instance(&contract, action, &mut self, stack_units)?;
+        Ok(self.return_value)
+    }
+
+    fn charge_cost(&mut self, cost: Cost, unit_count: usize) -> Result<(), Halt> {
+        self.session.charge_fuel(cost.compute_fuel(unit_count))
+    }
+
+    /// Copies at most `capacity` bytes of `value` to `output` and returns the length of `value`.
+    fn write_output(
+        &mut self,
+        memory: GuestMemory<'_>,
+        output: u32,
+        capacity: u32,
+        value: &[u8],
+    ) -> Result<i32, Halt> {
+        let length = value.len().min(to_usize(capacity));
+        let destination = memory.into_slice(to_range(output, length))?;
+        self.charge_cost(fuel::COPY, length)?;
+        destination.copy_from_slice(&value[..length]);
+        Ok(value.len().try_into().map_err(to_fault)?)
+    }
+}
+
+#[expect(
+    clippy::too_many_arguments,
+    reason = "the parameters mirror the WebAssembly signatures"
+)]
+impl Frame<'_, '_> {
+    pub fn read_args(
+        &mut self,
+        memory: GuestMemory<'_>,
+        output: u32,
+        capacity: u32,
+    ) -> Result<i32, Halt> {
+        self.write_output(memory, output, capacity, self.args)
+    }
+
+    pub fn set_return_value(
+        &mut self,
+        memory: GuestMemory<'_>,
+        value: u32,
+        value_len: u32,
+    ) -> Result<(), Halt> {
+        let value = memory.read_bytes(value, value_len, DATA)?;
+        self.charge_cost(fuel::RETURN_VALUE, value.len())?;
+        value.clone_into(&mut self.return_value);
+        Ok(())
+    }
+
+    pub fn get_sender(
+        &mut self,
+        memory: GuestMemory<'_>,
+        output: u32,
+        capacity: u32,
+    ) -> Result<i32, Halt> {
+        let sender = self.session.call.sender;
+        self.write_output(memory, output, capacity, sender.as_bytes())
+    }
+
+    pub fn get_caller(
+        &mut self,
+        memory: GuestMemory<'_>,
+        output: u32,
+        capacity: u32,
+    ) -> Result<i32, Halt> {
+        match self.session.callers.last().copied() {
+            Some(caller) => self.write_output(memory, output, capacity, caller.as_bytes()),
+            None => Ok(ABSENT),
+        }
+    }
+
+    pub fn get_contract(
+        &mut self,
+        memory: GuestMemory<'_>,
+        output: u32,
+        capacity: u32,
+    ) -> Result<i32, Halt> {
+        self.write_output(memory, output, capacity, self.contract.as_bytes())
+    }
+
+    pub fn get_height(&mut self, _: GuestMemory<'_>) -> Result<u64, Halt> {
+        Ok(self.session.call.height)
+    }
+
+    pub fn get_slot(&mut self, _: GuestMemory<'_>) -> Result<u64, Halt> {
+        Ok(self.session.call.slot)
+    }
+
+    pub fn get_time_us(&mut self, _: GuestMemory<'_>) -> Result<u64, Halt> {
+        self.session.count_input()?;
+        self.session.charge_fuel(fuel::READ_TIME)?;
+        self.session.host.read_time_us()
+    }
+
+    pub fn get_cpu_us(&mut self, _: GuestMemory<'_>) -> Result<u64, Halt> {
+        self.session.count_input()?;
+        self.session.charge_fuel(fuel::READ_CPU)?;
+        self.session.host.read_cpu_us(self.session.get_fuel())
+    }
+
+    pub fn reserve_fuel(&mut self, _: GuestMemory<'_>, fuel: u64) -> Result<(), Halt> {
+        let total_fuel = self
+            .session
+            .get_fuel()
+            .checked_add(fuel)
+            .ok_or(ErrorCode::ReservationExceeded)?;
+        self.session.host.check_reservation(total_fuel)?;
+        // Only the contract that draws knows how much it needs afterwards.
+        if self.session.callers.is_empty() {
+            self.session.reserved_fuel = self.session.reserved_fuel.max(Some(total_fuel));
+        }
+        Ok(())
+    }
+
+    pub fn draw_random(
+        &mut self,
+        memory: GuestMemory<'_>,
+        output: u32,
+        length: u32,
+    ) -> Result<(), Halt> {
+        // A calling contract could inspect the result of a draw and abort after a loss.
+        if !self.session.callers.is_empty() {
+            return Err(ErrorCode::NestedDraw.into());
+        }
+        // Without a reservation, a sender could choose a `max_cpu_us` that only a win fits in.
+        if self.session.reserved_fuel.is_none() {
+            return Err(ErrorCode::DrawWithoutReservation.into());
+        }
+        let output = memory.into_slice(DRAW.check_range(output, length)?)?;
+        self.session.count_input()?;
+        self.charge_cost(fuel::DRAW, output.len())?;
+        self.session.has_drawn = true;
+        self.session.host.draw_random(output)
+    }
+
+    pub fn get_block_seed(
+        &mut self,
+        memory: GuestMemory<'_>,
+        height: u64,
+        output: u32,
+    ) -> Result<(), Halt> {
+        self.session.charge_fuel(fuel::READ_SEED)?;
+        let seed = self
+            .session
+            .host
+            .get_block_seed(height)
+            .ok_or(ErrorCode::SeedUnavailable)?;
+        self.write_output(memory, output, u32::MAX, &seed.0)
+            .map(drop)
+    }
+
+    pub fn get_row(
+        &mut self,
+        memory: GuestMemory<'_>,
+        key: u32,
+        key_len: u32,
+        output: u32,
+        capacity: u32,
+    ) -> Result<i32, Halt> {
+        let key = memory.read_bytes(key, key_len, ROW_KEY)?;
+        let value = self.session.host.get_row(self.contract, key)?;
+        let value_len = value.as_ref().map_or(0, |value| value.len());
+        self.charge_cost(fuel::READ_ROW, key.len().saturating_add(value_len))?;
+        value.map_or(Ok(ABSENT), |value| {
+            self.write_output(memory, output, capacity, &value)
+        })
+    }
+
+    pub fn set_row(
+        &mut self,
+        memory: GuestMemory<'_>,
+        key: u32,
+        key_len: u32,
+        value: u32,
+        value_len: u32,
+    ) -> Result<(), Halt> {
+        let key = memory.read_bytes(key, key_len, ROW_KEY)?;
+        let value = memory.read_bytes(value, value_len, ROW_VALUE)?;
+        self.charge_cost(fuel::WRITE_ROW, key.len().saturating_add(value.len()))?;
+        self.session.host.set_row(self.contract, key, value)
+    }
+
+    pub fn remove_row(
+        &mut self,
+        memory: GuestMemory<'_>,
+        key: u32,
+        key_len: u32,
+    ) -> Result<(), Halt> {
+        let key = memory.read_bytes(key, key_len, ROW_KEY)?;
+        self.charge_cost(fuel::WRITE_ROW, key.len())?;
+        self.session.host.remove_row(self.contract, key)
+    }
+
+    pub fn get_next_key(
+        &mut self,
+        memory: GuestMemory<'_>,
+        prefix: u32,
+        prefix_len: u32,
+        after: u32,
+        after_len: u32,
+        output: u32,
+        capacity: u32,
+    ) -> Result<i32, Halt> {
+        let prefix = memory.read_bytes(prefix, prefix_len, ROW_KEY)?;
+        let after = match after_len.cast_signed() {
+            ABSENT => None,
+            _ => Some(memory.read_bytes(after, after_len, ROW_KEY)?),
+        };
+        self.session.charge_fuel(fuel::SCAN_ROW)?;
+        let key = self
+            .session
+            .host
+            .get_next_key(self.contract, prefix, after)?;
+        key.map_or(Ok(ABSENT), |key| {
+            self.write_output(memory, output, capacity, &key)
+        })
+    }
+
+    pub fn emit_event(
+        &mut self,
+        memory: GuestMemory<'_>,
+        name: u32,
+        name_len: u32,
+        data: u32,
+        data_len: u32,
+    ) -> Result<(), Halt> {
+        if self.session.events.len() >= MAX_EVENTS {
+            return Err(ErrorCode::EventLimitExceeded.into());
+        }
+        let name = memory.read_bytes(name, name_len, EVENT_NAME)?;
+        let name = Name::from_bytes(name).map_err(|_| ErrorCode::EventLimitExceeded)?;
+        let data = memory.read_bytes(data, data_len, EVENT_DATA)?;
+        self.charge_cost(
+            fuel::EMIT_EVENT,
+            to_usize(name_len).saturating_add(data.len()),
+        )?;
+        self.session.events.push(Event {
+            contract: *self.contract,
+            name,
+            data: data.to_vec(),
+        });
+        Ok(())
+    }
+
+    pub fn abort(&mut self, _: GuestMemory<'_>, code: u32) -> Result<(), Halt> {
+        Err(ErrorCode::Aborted {
+            contract: *self.contract,
+            code,
+        }
+        .into())
+    }
+
+    pub fn abort_overflow(&mut self, _: GuestMemory<'_>) -> Result<(), Halt> {
+        Err(ErrorCode::ArithmeticOverflow.into())
+    }
+
+    pub fn call_contract(
+        &mut self,
+        memory: GuestMemory<'_>,
+        contract: u32,
+        contract_len: u32,
+        action: u32,
+        action_len: u32,
+        args: u32,
+        args_len: u32,
+    ) -> Result<i32, Halt> {
+        // The callee could abort after a loss.
+        if self.session.has_drawn {
+            return Err(ErrorCode::CallAfterDraw.into());
+        }
+        let contract = memory.read_bytes(contract, contract_len, DATA)?;
+        let action = memory.read_bytes(action, action_len, DATA)?;
+        let args = memory.read_bytes(args, args_len, DATA)?;
+        let byte_count = contract
+            .len()
+            .saturating_add(action.len())
+            .saturating_add(args.len());
+        self.charge_cost(fuel::CALL_CONTRACT, byte_count)?;
+        let contract = Name::from_bytes(contract).map_err(|_| ErrorCode::UnknownContract)?;
+        let action = str::from_utf8(action).map_err(|_| ErrorCode::UnknownAction)?;
+
+        self.session.callers.push(*self.contract);
+        if self.session.callers.contains(&contract) {
+            return Err(ErrorCode::ReentrantCall.into());
+        }
+        if self.session.callers.len() >= MAX_CALL_DEPTH {
+            return Err(ErrorCode::CallDepthExceeded.into());
+        }
+        self.call_result =
+            Frame::new(self.session, &contract, args).run_action(action, self.stack_units)?;
+        self.session.callers.pop();
+        Ok(self.call_result.len().try_into().map_err(to_fault)?)
+    }
+
+    pub fn read_call_result(
+        &mut self,
+        memory: GuestMemory<'_>,
+        output: u32,
+        capacity: u32,
+    ) -> Result<i32, Halt> {
+        let call_result = std::mem::take(&mut self.call_result);
+        let length = self.write_output(memory, output, capacity, &call_result);
+        self.call_result = call_result;
+        length
+    }
+}

@@ -1,0 +1,111 @@
+//! The boundary between the engine and the chain.
+
+use bytes::Bytes;
+use meterchain_types::{ErrorCode, Event, Hash, LocalFault, Name};
+
+/// The top-level action of a transaction.
+#[derive(Clone, Copy, Debug)]
+pub struct Call<'a> {
+    /// The account that signed the transaction.
+    pub sender: &'a Name,
+    /// The contract to run.
+    pub contract: &'a Name,
+    /// The exported function to run.
+    pub action: &'a str,
+    /// The bytes that `read_args` returns.
+    pub args: &'a [u8],
+    /// The height of the block.
+    pub height: u64,
+    /// The slot of the block.
+    pub slot: u64,
+    /// Fuel used before the call, normally [`crate::fuel::compute_transaction_fuel`].
+    pub initial_fuel: u64,
+}
+
+/// The result of a [`Call`]. It is equal on all nodes whose [`Host`] gives equal answers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Execution {
+    /// The return value, or the reason why execution stopped.
+    pub result: Result<Vec<u8>, ErrorCode>,
+    /// Total fuel at exit, including [`Call::initial_fuel`].
+    pub fuel: u64,
+    /// The events of all contracts in emission order; empty if `result` is an error.
+    pub events: Vec<Event>,
+    /// Whether the contract drew random bytes.
+    pub has_drawn: bool,
+    /// The highest total fuel covered by a `reserve_fuel` call, if there was one.
+    pub reserved_fuel: Option<u64>,
+}
+
+/// Why execution stops before the action returns.
+#[derive(Debug, thiserror::Error)]
+pub enum Halt {
+    /// An agreed transaction outcome, reported in [`Execution::result`].
+    #[error("transaction stopped with {0:?}")]
+    Outcome(ErrorCode),
+    /// A failure of this node, which must never become an outcome.
+    #[error(transparent)]
+    Fault(#[from] LocalFault),
+}
+
+impl From<ErrorCode> for Halt {
+    fn from(code: ErrorCode) -> Self {
+        Self::Outcome(code)
+    }
+}
+
+/// State and recorded inputs for one transaction.
+///
+/// The engine checks the size and count limits and the draw restrictions before it calls a
+/// method, and calls no method after one has returned an error. A `fuel` parameter is the
+/// transaction's total so far and never decreases. Any failure ends the whole transaction, so the
+/// host never has to undo a nested call alone.
+pub trait Host {
+    /// Returns the hash of the code that is active for `contract`.
+    fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, LocalFault>;
+
+    /// Returns the module with `code_hash`. Called only when it is not in the compile cache.
+    fn load_code(&mut self, contract: &Name, code_hash: &Hash) -> Result<Bytes, LocalFault>;
+
+    /// Called with `true` before and `false` after loading and compiling, which are not billed.
+    fn set_meter_paused(&mut self, is_paused: bool);
+
+    /// Returns the value of a row of `contract`.
+    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault>;
+
+    /// Creates or replaces a row. The host enforces the storage quota.
+    fn set_row(&mut self, contract: &Name, key: &[u8], value: &[u8]) -> Result<(), Halt>;
+
+    /// Removes a row if it exists.
+    fn remove_row(&mut self, contract: &Name, key: &[u8]) -> Result<(), Halt>;
+
+    /// Returns the first row key that starts with `prefix` and is greater than `after`, including
+    /// this transaction's writes. `after` does not have to start with `prefix`.
+    fn get_next_key(
+        &mut self,
+        contract: &Name,
+        prefix: &[u8],
+        after: Option<&[u8]>,
+    ) -> Result<Option<Bytes>, LocalFault>;
+
+    /// Returns the seed of the block at `height`, or `None` outside the readable range.
+    fn get_block_seed(&mut self, height: u64) -> Option<Hash>;
+
+    /// An interval checkpoint: called once at the first fuel check after `fuel` passes a multiple
+    /// of [`crate::fuel::CHECKPOINT_INTERVAL`]. Only an error from here ends an endless loop.
+    /// The exit checkpoint is the caller's, at [`Execution::fuel`].
+    fn check_meter(&mut self, fuel: u64) -> Result<(), Halt>;
+
+    /// Records or replays the time.
+    fn read_time_us(&mut self) -> Result<u64, Halt>;
+
+    /// Runs the checkpoint of a CPU reading, then records or replays the reading.
+    fn read_cpu_us(&mut self, fuel: u64) -> Result<u64, Halt>;
+
+    /// Fails with `reservation_exceeded` unless `ceiling_us(total_fuel) <= max_cpu_us`.
+    /// `total_fuel` is the fuel used plus the amount that the contract reserves.
+    fn check_reservation(&mut self, total_fuel: u64) -> Result<(), Halt>;
+
+    /// Records or replays one draw that fills `output`.
+    fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt>;
+}

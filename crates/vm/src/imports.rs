@@ -1,0 +1,81 @@
+//! The table of host functions, from which both validation and linking are generated.
+
+use wasmparser::{FuncType, ValType};
+use wasmtime::{Caller, Linker};
+
+use crate::instance::{StoreData, call_host, check_fuel, grow_memory};
+use crate::instrument::METER_MODULE;
+
+/// The only module that a contract may import from.
+pub(crate) const HOST_MODULE: &str = "meterchain";
+
+/// Returns the WebAssembly type that represents the integer type `T`.
+fn get_value_type<T>() -> ValType {
+    if size_of::<T>() == size_of::<u64>() {
+        ValType::I64
+    } else {
+        ValType::I32
+    }
+}
+
+/// Each entry is implemented by the method of [`crate::frame::Frame`] with the same name.
+macro_rules! define_host_functions {
+    ($($name:ident($($parameter:ident: $type:ty),*) $(-> $result:ty)?;)*) => {
+        pub(crate) fn find_host_signature(name: &str) -> Option<FuncType> {
+            match name {
+                $(stringify!($name) => Some(FuncType::new(
+                    [$(get_value_type::<$type>()),*],
+                    [$(get_value_type::<$result>())?],
+                )),)*
+                _ => None,
+            }
+        }
+
+        fn link_host_functions(linker: &mut Linker<StoreData>) -> wasmtime::Result<()> {
+            $(linker.func_wrap(
+                HOST_MODULE,
+                stringify!($name),
+                |caller: Caller<'_, StoreData>, $($parameter: $type),*| {
+                    call_host(caller, |frame, memory| frame.$name(memory, $($parameter),*))
+                },
+            )?;)*
+            Ok(())
+        }
+    };
+}
+
+define_host_functions! {
+    read_args(output: u32, capacity: u32) -> i32;
+    set_return_value(value: u32, value_len: u32);
+    get_sender(output: u32, capacity: u32) -> i32;
+    get_caller(output: u32, capacity: u32) -> i32;
+    get_contract(output: u32, capacity: u32) -> i32;
+    get_height() -> u64;
+    get_slot() -> u64;
+    get_time_us() -> u64;
+    get_cpu_us() -> u64;
+    reserve_fuel(fuel: u64);
+    draw_random(output: u32, length: u32);
+    get_block_seed(height: u64, output: u32);
+    get_row(key: u32, key_len: u32, output: u32, capacity: u32) -> i32;
+    set_row(key: u32, key_len: u32, value: u32, value_len: u32);
+    remove_row(key: u32, key_len: u32);
+    get_next_key(
+        prefix: u32, prefix_len: u32, after: u32, after_len: u32, output: u32, capacity: u32
+    ) -> i32;
+    emit_event(name: u32, name_len: u32, data: u32, data_len: u32);
+    abort(code: u32);
+    abort_overflow();
+    call_contract(
+        contract: u32, contract_len: u32, action: u32, action_len: u32, args: u32, args_len: u32
+    ) -> i32;
+    read_call_result(output: u32, capacity: u32) -> i32;
+}
+
+pub(crate) fn create_linker(engine: &wasmtime::Engine) -> wasmtime::Result<Linker<StoreData>> {
+    let mut linker = Linker::new(engine);
+    linker.func_wrap(METER_MODULE, "check_fuel", check_fuel)?;
+    linker.func_wrap(METER_MODULE, "grow_memory", grow_memory)?;
+    link_host_functions(&mut linker)?;
+    Ok(linker)
+}

@@ -1,0 +1,111 @@
+//! The state that all contracts of one transaction share.
+
+use meterchain_types::{ErrorCode, Event, LocalFault, Name};
+
+use crate::fuel::CHECKPOINT_INTERVAL;
+use crate::limits::MAX_INPUTS;
+use crate::{Call, Engine, Execution, Halt, Host};
+
+pub(crate) struct Session<'a> {
+    pub engine: &'a Engine,
+    pub host: &'a mut dyn Host,
+    pub call: Call<'a>,
+    /// The contracts that wait for a nested call, outermost first.
+    pub callers: Vec<Name>,
+    pub events: Vec<Event>,
+    pub has_drawn: bool,
+    pub reserved_fuel: Option<u64>,
+    remaining_input_count: usize,
+    /// Total fuel when the host last had control.
+    fuel: u64,
+    /// The multiple of [`CHECKPOINT_INTERVAL`] above which the next checkpoint is due.
+    checkpoint_fuel: u64,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(engine: &'a Engine, host: &'a mut dyn Host, call: Call<'a>) -> Self {
+        Self {
+            engine,
+            host,
+            call,
+            callers: Vec::new(),
+            events: Vec::new(),
+            has_drawn: false,
+            reserved_fuel: None,
+            remaining_input_count: MAX_INPUTS,
+            fuel: call.initial_fuel,
+            checkpoint_fuel: CHECKPOINT_INTERVAL,
+        }
+    }
+
+    pub fn get_fuel(&self) -> u64 {
+        self.fuel
+    }
+
+    /// Adds `fuel` and runs an interval checkpoint if one is due.
+    #[inline]
+    pub fn charge_fuel(&mut self, fuel: u64) -> Result<(), Halt> {
+        self.fuel = self
+            .fuel
+            .checked_add(fuel)
+            .ok_or(ErrorCode::ArithmeticOverflow)?;
+        if self.fuel > self.checkpoint_fuel {
+            self.run_checkpoint()?;
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn run_checkpoint(&mut self) -> Result<(), Halt> {
+        self.checkpoint_fuel = self
+            .fuel
+            .checked_next_multiple_of(CHECKPOINT_INTERVAL)
+            .ok_or(ErrorCode::ArithmeticOverflow)?;
+        self.host.check_meter(self.fuel)
+    }
+
+    /// Returns the value for a contract's counter: the fuel left before the next checkpoint.
+    pub fn get_remaining_fuel(&self) -> Result<i64, ErrorCode> {
+        self.checkpoint_fuel
+            .checked_signed_diff(self.fuel)
+            .ok_or(ErrorCode::ArithmeticOverflow)
+    }
+
+    /// Updates the total from a contract's counter.
+    pub fn set_remaining_fuel(&mut self, remaining_fuel: i64) -> Result<(), ErrorCode> {
+        self.fuel = self
+            .checkpoint_fuel
+            .checked_sub_signed(remaining_fuel)
+            .ok_or(ErrorCode::ArithmeticOverflow)?;
+        Ok(())
+    }
+
+    /// Charges up to the next checkpoint, for a trap that lost the contract's counter.
+    pub fn round_up_fuel(&mut self) {
+        self.fuel = self.fuel.max(self.checkpoint_fuel);
+    }
+
+    /// Counts one entry of the input log.
+    pub fn count_input(&mut self) -> Result<(), ErrorCode> {
+        self.remaining_input_count = self
+            .remaining_input_count
+            .checked_sub(1)
+            .ok_or(ErrorCode::InputLimitExceeded)?;
+        Ok(())
+    }
+
+    pub fn into_execution(self, result: Result<Vec<u8>, Halt>) -> Result<Execution, LocalFault> {
+        let (result, events) = match result {
+            Ok(return_value) => (Ok(return_value), self.events),
+            Err(Halt::Outcome(code)) => (Err(code), Vec::new()),
+            Err(Halt::Fault(fault)) => return Err(fault),
+        };
+        Ok(Execution {
+            result,
+            fuel: self.fuel,
+            events,
+            has_drawn: self.has_drawn,
+            reserved_fuel: self.reserved_fuel,
+        })
+    }
+}
