@@ -1,9 +1,13 @@
 //! Keys, Ed25519 signatures under ZIP-215, seed proofs and finality certificates.
 
+mod certificate;
 mod producer_keys;
 mod signing;
 mod verifier;
 
+pub use certificate::{
+    CertificateError, get_quorum, get_vote_namespace, sign_certificate, verify_certificate,
+};
 pub use producer_keys::{ProducerKeys, verify_seed_proof};
 pub use signing::{SecretKey, derive_devnet_key, sign_transaction, verify_signature};
 pub use verifier::TransactionVerifier;

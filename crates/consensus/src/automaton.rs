@@ -1,0 +1,133 @@
+//! Translates the engine's requests into [`Application`] calls, and ends an epoch at its boundary.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use commonware_actor::Feedback;
+use commonware_consensus::simplex::Plan;
+use commonware_consensus::simplex::types::Context;
+use commonware_consensus::types::Round;
+use commonware_consensus::{Automaton, CertifiableAutomaton, Relay};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_cryptography::sha256::Digest;
+use meterchain_types::Hash;
+use tokio::sync::oneshot;
+
+use crate::{Application, RuntimeContext, ViewContext};
+
+pub(crate) struct EngineAutomaton<E, A> {
+    context: Arc<E>,
+    application: A,
+    /// The highest view for which this producer may have built a block, in any process.
+    last_built_view: Arc<AtomicU64>,
+}
+
+impl<E, A: Clone> Clone for EngineAutomaton<E, A> {
+    fn clone(&self) -> Self {
+        Self {
+            context: self.context.clone(),
+            application: self.application.clone(),
+            last_built_view: self.last_built_view.clone(),
+        }
+    }
+}
+
+impl<E: RuntimeContext, A: Application> EngineAutomaton<E, A> {
+    pub fn new(context: E, application: A, last_built_view: u64) -> Self {
+        Self {
+            context: Arc::new(context),
+            application,
+            last_built_view: Arc::new(last_built_view.into()),
+        }
+    }
+
+    /// Runs `request` until it finishes or the engine drops the receiver.
+    fn spawn_request<T: Send + 'static>(
+        &self,
+        request: impl Future<Output = Option<T>> + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (mut sender, receiver) = oneshot::channel();
+        self.context.child("request").spawn(|_| async move {
+            let response = tokio::select! {
+                biased;
+                () = sender.closed() => None,
+                response = request => response,
+            };
+            if let Some(response) = response {
+                let _ = sender.send(response);
+            }
+        });
+        receiver
+    }
+}
+
+fn convert_context(context: &Context<Digest, PublicKey>) -> ViewContext {
+    ViewContext {
+        epoch: context.round.epoch().get(),
+        view: context.round.view().get(),
+        parent_view: context.parent.0.get(),
+        parent_id: Hash(context.parent.1.0),
+    }
+}
+
+/// Returns whether the parent ends the current epoch. The anchor ended the previous one.
+async fn is_parent_boundary(application: &impl Application, context: ViewContext) -> Option<bool> {
+    if context.parent_view == 0 {
+        return Some(false);
+    }
+    application.is_epoch_boundary(context.parent_id).await.ok()
+}
+
+impl<E: RuntimeContext, A: Application> Automaton for EngineAutomaton<E, A> {
+    type Context = Context<Digest, PublicKey>;
+    type Digest = Digest;
+
+    async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<Digest> {
+        let context = convert_context(&context);
+        if self
+            .last_built_view
+            .fetch_max(context.view, Ordering::Relaxed)
+            >= context.view
+        {
+            return oneshot::channel().1;
+        }
+        let application = self.application.clone();
+        self.spawn_request(async move {
+            if is_parent_boundary(&application, context).await? {
+                tracing::debug!(context.view, "proposing the epoch boundary again");
+                return Some(Digest(context.parent_id.0));
+            }
+            Some(Digest(application.propose(context).await.ok()?.0))
+        })
+    }
+
+    async fn verify(&mut self, context: Self::Context, payload: Digest) -> oneshot::Receiver<bool> {
+        let context = convert_context(&context);
+        let block_id = Hash(payload.0);
+        let application = self.application.clone();
+        self.spawn_request(async move {
+            if is_parent_boundary(&application, context).await? {
+                return Some(block_id == context.parent_id);
+            }
+            application.verify(context, block_id).await.ok()
+        })
+    }
+}
+
+impl<E: RuntimeContext, A: Application> CertifiableAutomaton for EngineAutomaton<E, A> {
+    async fn certify(&mut self, round: Round, payload: Digest) -> oneshot::Receiver<bool> {
+        self.application
+            .certify(round.epoch().get(), round.view().get(), Hash(payload.0))
+    }
+}
+
+impl<E: RuntimeContext, A: Application> Relay for EngineAutomaton<E, A> {
+    type Digest = Digest;
+    type PublicKey = PublicKey;
+    type Plan = Plan<PublicKey>;
+
+    /// Sends nothing: the application has streamed the block before it answers `propose`.
+    fn broadcast(&mut self, _payload: Digest, _plan: Self::Plan) -> Feedback {
+        Feedback::Ok
+    }
+}

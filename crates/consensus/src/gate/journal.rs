@@ -1,0 +1,139 @@
+//! The gate's access to the disk: the engine's journal, and the record of the observed views.
+
+use std::num::NonZeroUsize;
+
+use commonware_consensus::Viewable;
+use commonware_consensus::simplex::types::Artifact;
+use commonware_cryptography::certificate::Verifier;
+use commonware_cryptography::sha256::Digest;
+use commonware_runtime::buffer::paged::CacheRef;
+use commonware_runtime::{Error as RuntimeError, ReadOptions};
+use commonware_storage::journal::Error as JournalError;
+use commonware_storage::journal::segmented::variable::{Config, Journal};
+use commonware_storage::metadata::{self, Metadata};
+use commonware_utils::sequence::U64;
+use commonware_utils::{NZU16, NZUsize};
+
+use crate::scheme::{GatedScheme, ViewCertificate};
+use crate::{ConsensusError, RuntimeContext};
+
+/// The size of the journal's read buffer, and of the write buffer of each view.
+pub(crate) const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
+const GATE_PARTITION: &str = "gate";
+
+pub(crate) fn get_partition(epoch: u64) -> String {
+    format!("votes-{epoch}")
+}
+
+pub(crate) fn create_page_cache() -> CacheRef {
+    // With its 12-byte checksum record, a page fills one 4 KiB disk block.
+    CacheRef::new(NZU16!(4_084), NZUsize!(16))
+}
+
+pub(crate) async fn remove_partition(
+    context: &impl RuntimeContext,
+    partition: &str,
+) -> Result<(), RuntimeError> {
+    match context.remove(partition, None).await {
+        Err(RuntimeError::PartitionMissing(_)) => Ok(()),
+        result => result,
+    }
+}
+
+fn is_corruption(error: &RuntimeError) -> bool {
+    matches!(
+        error,
+        RuntimeError::BlobCorrupt(..)
+            | RuntimeError::PartitionCorrupt(_)
+            | RuntimeError::InvalidChecksum
+            | RuntimeError::BlobInsufficientLength
+    )
+}
+
+/// Loads the journal of `epoch` into the gate, so that polls are answered before the engine runs.
+/// A corrupt journal is deleted: the gate makes an empty one safe.
+pub(crate) async fn load_journal(
+    context: &impl RuntimeContext,
+    epoch: u64,
+    scheme: &GatedScheme,
+) -> Result<(), ConsensusError> {
+    match replay_journal(context, epoch, scheme).await {
+        Ok(()) => Ok(()),
+        Err(JournalError::Runtime(error)) if !is_corruption(&error) => Err(error.into()),
+        Err(error) => {
+            tracing::warn!(epoch, %error, "deleting the corrupt consensus journal");
+            Ok(remove_partition(context, &get_partition(epoch)).await?)
+        }
+    }
+}
+
+async fn replay_journal(
+    context: &impl RuntimeContext,
+    epoch: u64,
+    scheme: &GatedScheme,
+) -> Result<(), JournalError> {
+    let config = Config {
+        partition: get_partition(epoch),
+        compression: None,
+        codec_config: scheme.certificate_codec_config(),
+        page_cache: create_page_cache(),
+        write_buffer: BUFFER_BYTES,
+    };
+    let journal =
+        Journal::<_, Artifact<GatedScheme, Digest>>::init(context.child("journal"), config).await?;
+    let mut replay = journal
+        .replay(0, 0, BUFFER_BYTES, ReadOptions::default())
+        .await?;
+    while let Some(item) = replay.next().await {
+        let (_, _, _, artifact) = item?;
+        let view = artifact.view().get();
+        let mut gate = scheme.gate.lock();
+        match artifact {
+            Artifact::Notarize(_) => gate.notarize_view = gate.notarize_view.max(view),
+            Artifact::Certification(_, true) => gate.current_view = gate.current_view.max(view + 1),
+            Artifact::Notarization(value) => {
+                gate.record_certificate(ViewCertificate::Notarization(value))
+            }
+            Artifact::Nullification(value) => {
+                gate.record_certificate(ViewCertificate::Nullification(value))
+            }
+            Artifact::Finalization(value) => {
+                gate.record_certificate(ViewCertificate::Finalization(value))
+            }
+            Artifact::Certification(_, false) | Artifact::Nullify(_) | Artifact::Finalize(_) => {}
+        }
+    }
+    Ok(())
+}
+
+/// Raises the stored `observe_through` of `epoch`, syncs it and returns it.
+///
+/// The engine journals a nullify vote only on its first attempt, so a vote that the gate releases
+/// later is not journaled. This record keeps later processes from finalizing such a view.
+pub(crate) async fn store_observed_view(
+    context: &impl RuntimeContext,
+    epoch: u64,
+    observe_through: u64,
+) -> Result<u64, ConsensusError> {
+    let open_record = || {
+        let config = metadata::Config {
+            partition: GATE_PARTITION.to_owned(),
+            codec_config: (),
+        };
+        Metadata::<_, U64, u64>::init(context.child("record"), config)
+    };
+    let mut record = match open_record().await {
+        Ok(record) => record,
+        Err(metadata::Error::Runtime(error)) if !is_corruption(&error) => return Err(error.into()),
+        Err(error) => {
+            tracing::warn!(%error, "deleting the corrupt rejoin gate record");
+            remove_partition(context, GATE_PARTITION).await?;
+            open_record().await?
+        }
+    };
+    let key = U64::new(epoch);
+    let view = observe_through.max(record.get(&key).copied().unwrap_or(0));
+    record.retain(|stored_key, _| *stored_key >= key);
+    record.put_sync(key, view).await?;
+    Ok(view)
+}

@@ -1,0 +1,114 @@
+//! Agreement on block ids among the producers, on Commonware's Simplex engine.
+//!
+//! This crate never sees a block. The [`Application`] builds, streams, fetches and stores blocks,
+//! over the mesh channels that [`start`] returns. `docs/consensus.md` describes the protocol.
+
+mod application;
+mod automaton;
+mod config;
+mod control;
+mod driver;
+mod epoch_channel;
+pub mod gate;
+mod mesh;
+mod reporter;
+mod scheme;
+mod status;
+mod steady_context;
+
+use std::sync::Arc;
+
+use commonware_runtime::{Clock, Handle, Metrics, Network, Resolver, Spawner, Storage};
+use meterchain_types::{EpochConfig, Hash, Name};
+use rand::CryptoRng;
+use tokio::sync::watch;
+
+pub use application::{Application, Event, ViewContext};
+pub use config::{ConsensusConfig, Timeouts};
+pub use mesh::{Channel, MAX_MESSAGE_BYTES, MeshReceiver, MeshSender};
+pub use status::{ConsensusStatus, GateState};
+pub use steady_context::SteadyContext;
+
+/// The runtime services that consensus uses.
+pub trait RuntimeContext:
+    Spawner + Clock + CryptoRng + Network + Resolver + Storage + Metrics
+{
+}
+
+impl<E: Spawner + Clock + CryptoRng + Network + Resolver + Storage + Metrics> RuntimeContext for E {}
+
+/// The epoch that follows the node's last final block.
+#[derive(Clone, Debug)]
+pub struct EpochStart {
+    /// The epoch's producers.
+    pub config: Arc<EpochConfig>,
+    /// The last block of the previous epoch, or the genesis block.
+    pub anchor_id: Hash,
+}
+
+/// The handles of a running consensus instance.
+pub struct Consensus {
+    /// Sends the application's messages to other producers.
+    pub sender: MeshSender,
+    /// Receives [`Channel::Blocks`].
+    pub blocks: MeshReceiver,
+    /// Receives [`Channel::Transactions`].
+    pub transactions: MeshReceiver,
+    /// The state of the gate and the peers.
+    pub status: ConsensusStatus,
+    /// Resolves if consensus stops. The node must then exit.
+    pub failure: Handle<ConsensusError>,
+}
+
+/// A local fault that stops consensus.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages document the variants")]
+pub enum ConsensusError {
+    #[error("address {address:?} of producer {name} is invalid, expected host:port")]
+    InvalidAddress { name: Name, address: String },
+    #[error("public key of producer {0} is not an Ed25519 point")]
+    InvalidPublicKey(Name),
+    #[error(
+        "invalid {0:?}, expected 0 < leader_ms < certification_ms < skip_ms and 0 < retry_ms < skip_ms"
+    )]
+    InvalidTimeouts(Timeouts),
+    #[error("rejoin gate record: {0}")]
+    GateRecord(#[from] commonware_storage::metadata::Error),
+    #[error("consensus storage: {0}")]
+    Storage(#[from] commonware_runtime::Error),
+    #[error("the consensus {0} stopped")]
+    Stopped(&'static str),
+}
+
+/// Joins the producers' mesh and votes in every epoch of `epochs` that lists `config.keys`.
+pub fn start<E: RuntimeContext>(
+    context: E,
+    config: ConsensusConfig,
+    application: impl Application,
+    epochs: watch::Receiver<EpochStart>,
+) -> Consensus {
+    let status = ConsensusStatus::new(&config);
+    let mesh::StartedMesh {
+        mesh,
+        task,
+        sender,
+        blocks,
+        transactions,
+    } = mesh::start(context.child("mesh"), &config, &status);
+    let driver = driver::Driver {
+        config,
+        application,
+        mesh,
+        status: status.clone(),
+    };
+    let failure = context
+        .child("driver")
+        .spawn(|context| driver.run(context, task, epochs));
+    Consensus {
+        sender,
+        blocks,
+        transactions,
+        status,
+        failure,
+    }
+}

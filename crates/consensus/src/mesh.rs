@@ -1,0 +1,254 @@
+//! Authenticated, encrypted connections between all producers of the current epoch.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_cryptography::ChaCha20Poly1305;
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::authenticated::lookup;
+use commonware_p2p::{Address, Ingress, Receiver as _, Recipients, Sender as _};
+use commonware_runtime::{Handle, IoBuf, IoBufs, Quota};
+use commonware_stream::cups::{self, Cups};
+use commonware_stream::sake::{self, Sake};
+use commonware_utils::{Hostname, NZU32, NZUsize};
+use meterchain_types::Name;
+use tokio::sync::Mutex;
+
+use crate::epoch_channel::EngineChannel;
+use crate::scheme::get_private_key;
+use crate::{ConsensusConfig, ConsensusError, ConsensusStatus, RuntimeContext};
+
+/// The largest message that [`MeshSender::send`] accepts.
+pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
+/// The largest producer set. Each channel's mailbox holds this many bursts.
+const MAX_PEERS: usize = 128;
+/// Stands in for an unknown address. The mesh accepts connections only from peers that have an
+/// address, and dialling port 0 on loopback fails at once.
+pub(crate) const UNKNOWN_SOCKET: SocketAddr =
+    SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+
+/// The application's channels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Channel {
+    /// Chunks, seals and block requests.
+    Blocks,
+    /// Transactions forwarded to leaders.
+    Transactions,
+}
+
+/// Sends the application's messages.
+#[derive(Clone)]
+pub struct MeshSender {
+    blocks: ChannelSender,
+    transactions: ChannelSender,
+}
+
+impl MeshSender {
+    /// Queues `message` for `recipients` other than this node, without blocking. It is dropped for
+    /// a recipient that is disconnected, over its rate limit or too far behind.
+    ///
+    /// # Panics
+    /// If `message` is longer than [`MAX_MESSAGE_BYTES`].
+    pub fn send(&self, channel: Channel, recipients: &[Name], message: Bytes) {
+        let sender = match channel {
+            Channel::Blocks => &self.blocks,
+            Channel::Transactions => &self.transactions,
+        };
+        let keys = sender
+            .status
+            .select_reachable(|_, name| recipients.contains(name));
+        sender.send_to_keys(keys, message.into());
+    }
+}
+
+/// Receives one channel, without the messages that the peer filter drops.
+#[derive(Debug)]
+pub struct MeshReceiver {
+    receiver: lookup::Receiver<PublicKey>,
+    status: ConsensusStatus,
+}
+
+impl MeshReceiver {
+    /// Returns the next message and its sender, or `None` once the mesh has stopped. Cancel-safe.
+    pub async fn recv(&mut self) -> Option<(Name, Bytes)> {
+        let (_, name, message) = self.recv_with_key().await?;
+        Some((name, message.into()))
+    }
+
+    pub(crate) async fn recv_with_key(&mut self) -> Option<(PublicKey, Name, IoBuf)> {
+        loop {
+            let (key, message) = self.receiver.recv().await.ok()?;
+            if let Some(name) = self.status.accept_message(&key) {
+                return Some((key, name, message));
+            }
+        }
+    }
+
+    pub(crate) fn get_capacity(&self) -> NonZeroUsize {
+        self.receiver.capacity()
+    }
+}
+
+/// Sends on one channel. It erases the runtime's type, so that its users need no type parameter.
+#[derive(Clone)]
+pub(crate) struct ChannelSender {
+    send: Arc<dyn Fn(Vec<PublicKey>, IoBufs) + Send + Sync>,
+    status: ConsensusStatus,
+}
+
+impl ChannelSender {
+    /// Returns the `recipients` that pass the peer filter.
+    pub fn filter_recipients(&self, recipients: &Recipients<PublicKey>) -> Vec<PublicKey> {
+        self.status.select_reachable(|key, _| match recipients {
+            Recipients::All => true,
+            Recipients::Some(keys) => keys.contains(key),
+            Recipients::One(recipient) => recipient == key,
+        })
+    }
+
+    /// Sends to `keys`, which must have passed the peer filter.
+    pub fn send_to_keys(&self, keys: Vec<PublicKey>, message: IoBufs) {
+        if !keys.is_empty() {
+            (self.send)(keys, message);
+        }
+    }
+}
+
+/// The parts of the mesh that consensus itself uses.
+pub(crate) struct Mesh {
+    pub oracle: lookup::Oracle<PublicKey>,
+    pub votes: EngineChannel,
+    pub certificates: EngineChannel,
+    pub resolver: EngineChannel,
+    pub control: EngineChannel,
+}
+
+/// A running mesh.
+pub(crate) struct StartedMesh {
+    pub mesh: Mesh,
+    pub task: Handle<()>,
+    pub sender: MeshSender,
+    pub blocks: MeshReceiver,
+    pub transactions: MeshReceiver,
+}
+
+pub(crate) fn start<E: RuntimeContext>(
+    context: E,
+    config: &ConsensusConfig,
+    status: &ConsensusStatus,
+) -> StartedMesh {
+    // A wrong clock must not prevent connections. Both sides contribute ephemeral keys, so a
+    // replayed handshake fails whatever its timestamp is.
+    let clock_tolerance = Duration::from_hours(100 * 365 * 24);
+    let sake = Sake {
+        signer: get_private_key(&config.keys),
+        synchrony_bound: clock_tolerance,
+        max_handshake_age: clock_tolerance,
+        version: sake::Version::V1,
+    };
+    let network_config = lookup::Config {
+        handshake: Cups::<_, ChaCha20Poly1305>::new(sake, cups::Version::V1),
+        namespace: [b"meterchain/mesh/v1".as_slice(), &config.chain_id.0].concat(),
+        listen: config.listen_address,
+        allow_private_ips: true,
+        allow_dns: true,
+        // Keys authenticate peers. Source addresses change with NAT and with replaced machines.
+        bypass_ip_check: true,
+        max_message_size: MAX_MESSAGE_BYTES as u32,
+        max_peers_per_set: NZUsize!(MAX_PEERS),
+        mailbox_size: NZUsize!(512),
+        send_batch_size: NZUsize!(16),
+        handshake_timeout: Duration::from_secs(3),
+        dial_timeout: Duration::from_secs(3),
+        peer_connection_cooldown: Duration::from_millis(200),
+        max_concurrent_handshakes: NZU32!(512),
+        // All producers of a devnet share one address.
+        allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(512)),
+        allowed_handshake_rate_per_subnet: Quota::per_second(NZU32!(1_024)),
+        ping_frequency: Duration::from_secs(2),
+        dial_frequency: Duration::from_millis(20),
+        tracked_peer_sets: NZUsize!(1),
+        // Blocking only replaces the connection. A long exclusion would turn one double vote by a
+        // restored producer into a lasting fault.
+        block_duration: Duration::from_millis(200),
+    };
+    let (mut network, oracle) = lookup::Network::new(context, network_config);
+    let mut register_channel = |index: u64, quota: Quota, is_priority: bool| {
+        let (sender, receiver) = network.register(index, quota);
+        let sender = parking_lot::Mutex::new(sender);
+        let send = Arc::new(move |keys, message: IoBufs| {
+            sender
+                .lock()
+                .send(Recipients::Some(keys), message, is_priority);
+        });
+        let status = status.clone();
+        (
+            ChannelSender {
+                send,
+                status: status.clone(),
+            },
+            MeshReceiver { receiver, status },
+        )
+    };
+    let engine_quota = Quota::per_second(NZU32!(1_000)).allow_burst(NZU32!(32));
+    let [votes, certificates, resolver, control] = [0, 1, 2, 3].map(|index| {
+        let (sender, receiver) = register_channel(index, engine_quota, true);
+        EngineChannel {
+            sender,
+            receiver: Arc::new(Mutex::new(receiver)),
+        }
+    });
+    let data_quota = Quota::per_second(NZU32!(10_000)).allow_burst(NZU32!(128));
+    let (blocks, block_receiver) = register_channel(4, data_quota, false);
+    let (transactions, transaction_receiver) = register_channel(5, data_quota, false);
+    StartedMesh {
+        mesh: Mesh {
+            oracle,
+            votes,
+            certificates,
+            resolver,
+            control,
+        },
+        task: network.start(),
+        sender: MeshSender {
+            blocks,
+            transactions,
+        },
+        blocks: block_receiver,
+        transactions: transaction_receiver,
+    }
+}
+
+/// Parses each `host:port`. Host names are resolved again at every dial.
+pub(crate) fn parse_addresses(
+    addresses: &BTreeMap<Name, String>,
+) -> Result<BTreeMap<Name, Address>, ConsensusError> {
+    let parse_address = |text: &str| {
+        if let Ok(socket) = text.parse() {
+            return Some(Address::Symmetric(socket));
+        }
+        let (host, port) = text.rsplit_once(':')?;
+        let ingress = Ingress::Dns {
+            host: Hostname::new(host).ok()?,
+            port: port.parse().ok()?,
+        };
+        Some(Address::Asymmetric {
+            ingress,
+            egress: UNKNOWN_SOCKET,
+        })
+    };
+    addresses
+        .iter()
+        .map(|(&name, address)| match parse_address(address) {
+            Some(parsed) => Ok((name, parsed)),
+            None => Err(ConsensusError::InvalidAddress {
+                name,
+                address: address.clone(),
+            }),
+        })
+        .collect()
+}

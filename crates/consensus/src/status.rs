@@ -1,0 +1,182 @@
+//! The current epoch's peers and what is known about them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use commonware_cryptography::ed25519::PublicKey;
+use meterchain_crypto::get_quorum;
+use meterchain_platform::PeerFilter;
+use meterchain_types::Name;
+use parking_lot::Mutex;
+
+use crate::ConsensusConfig;
+
+/// The interval between heartbeats. Silence is counted in these ticks and not by a clock, so a
+/// process that was paused does not conclude that all of its peers are dead.
+pub(crate) const HEARTBEAT_MS: u64 = 500;
+/// The silent ticks after which a connection is closed and dialled again. After an outage, TCP's
+/// retransmission backoff would otherwise delay recovery by up to the length of the outage.
+const RECONNECT_TICKS: u64 = 6;
+
+/// How far the rejoin gate has progressed in the current epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum GateState {
+    /// The epoch does not list this node's key.
+    NotProducer,
+    /// Waiting for the peers' replies.
+    #[default]
+    Polling,
+    /// Following the views in which this producer may already have voted.
+    Observing,
+    /// Voting without restriction.
+    Voting,
+}
+
+struct Peer {
+    name: Name,
+    /// The tick of the last message on the connection, even if the peer filter dropped it.
+    received_tick: Option<u64>,
+    /// The tick of the last message that passed the peer filter.
+    accepted_tick: Option<u64>,
+    clock_skew_us: i64,
+}
+
+#[derive(Default)]
+struct State {
+    peers: BTreeMap<PublicKey, Peer>,
+    tick: u64,
+    gate: GateState,
+}
+
+/// A live view of the mesh and the gate.
+#[derive(Clone)]
+pub struct ConsensusStatus {
+    state: Arc<Mutex<State>>,
+    peer_filter: Arc<dyn PeerFilter>,
+    active_ticks: u64,
+}
+
+impl std::fmt::Debug for ConsensusStatus {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("ConsensusStatus")
+            .finish_non_exhaustive()
+    }
+}
+
+impl ConsensusStatus {
+    pub(crate) fn new(config: &ConsensusConfig) -> Self {
+        Self {
+            state: Arc::default(),
+            peer_filter: config.peer_filter.clone(),
+            active_ticks: config.timeouts.skip_ms.div_ceil(HEARTBEAT_MS).max(2),
+        }
+    }
+
+    /// Returns false if `name` is another producer that has been silent for the skip timeout.
+    pub fn is_peer_active(&self, name: &Name) -> bool {
+        let state = self.state.lock();
+        let peer = state.peers.values().find(|peer| peer.name == *name);
+        peer.is_none_or(|peer| self.is_recent(peer, state.tick))
+    }
+
+    /// Returns the number of active producers other than this one.
+    pub fn get_active_peer_count(&self) -> usize {
+        self.collect_active_skews().len()
+    }
+
+    /// Returns how many more producers can fail before finality stops. Negative without a quorum.
+    pub fn get_quorum_margin(&self) -> i64 {
+        let quorum = get_quorum(self.state.lock().peers.len() + 1);
+        self.get_active_peer_count() as i64 + 1 - quorum as i64
+    }
+
+    /// Returns the state of the rejoin gate.
+    pub fn get_gate_state(&self) -> GateState {
+        self.state.lock().gate
+    }
+
+    /// Returns the median of the local clock minus an active peer's clock, including one network
+    /// delay, or `None` without an active peer.
+    pub fn get_clock_skew_us(&self) -> Option<i64> {
+        let mut skews = self.collect_active_skews();
+        skews.sort_unstable();
+        skews.get(skews.len() / 2).copied()
+    }
+
+    fn collect_active_skews(&self) -> Vec<i64> {
+        let state = self.state.lock();
+        let active_peers = state
+            .peers
+            .values()
+            .filter(|peer| self.is_recent(peer, state.tick));
+        active_peers.map(|peer| peer.clock_skew_us).collect()
+    }
+
+    fn is_recent(&self, peer: &Peer, current_tick: u64) -> bool {
+        peer.accepted_tick
+            .is_some_and(|tick| current_tick - tick <= self.active_ticks)
+    }
+
+    pub(crate) fn set_gate_state(&self, gate: GateState) {
+        self.state.lock().gate = gate;
+    }
+
+    /// Replaces the peer set, keeping the activity of the peers that remain.
+    pub(crate) fn set_peers(&self, peers: &[(PublicKey, Name)]) {
+        let mut state = self.state.lock();
+        let mut previous = std::mem::take(&mut state.peers);
+        for &(ref key, name) in peers {
+            let new_peer = Peer {
+                name,
+                received_tick: None,
+                accepted_tick: None,
+                clock_skew_us: 0,
+            };
+            let peer = previous
+                .remove(key)
+                .map_or(new_peer, |peer| Peer { name, ..peer });
+            state.peers.insert(key.clone(), peer);
+        }
+    }
+
+    /// Returns the keys of the peers that satisfy `is_selected` and pass the peer filter.
+    pub(crate) fn select_reachable(
+        &self,
+        is_selected: impl Fn(&PublicKey, &Name) -> bool,
+    ) -> Vec<PublicKey> {
+        let state = self.state.lock();
+        let peers = state.peers.iter().filter(|(key, peer)| {
+            is_selected(key, &peer.name) && self.peer_filter.is_reachable(peer.name.as_str())
+        });
+        peers.map(|(key, _)| key.clone()).collect()
+    }
+
+    /// Records a message from `key`. Returns the sender's name unless the message must be dropped.
+    pub(crate) fn accept_message(&self, key: &PublicKey) -> Option<Name> {
+        let mut state = self.state.lock();
+        let tick = Some(state.tick);
+        let peer = state.peers.get_mut(key)?;
+        peer.received_tick = tick;
+        self.peer_filter.is_reachable(peer.name.as_str()).then(|| {
+            peer.accepted_tick = tick;
+            peer.name
+        })
+    }
+
+    pub(crate) fn set_clock_skew(&self, key: &PublicKey, clock_skew_us: i64) {
+        if let Some(peer) = self.state.lock().peers.get_mut(key) {
+            peer.clock_skew_us = clock_skew_us;
+        }
+    }
+
+    /// Counts one heartbeat interval. Returns the peers whose connections must be replaced.
+    pub(crate) fn advance_tick(&self) -> Vec<PublicKey> {
+        let mut state = self.state.lock();
+        state.tick += 1;
+        let silent_peers = state.peers.iter().filter(|(_, peer)| {
+            (state.tick - peer.received_tick.unwrap_or(0)).is_multiple_of(RECONNECT_TICKS)
+        });
+        silent_peers.map(|(key, _)| key.clone()).collect()
+    }
+}
