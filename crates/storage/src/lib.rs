@@ -1,7 +1,14 @@
 //! Final blocks, durable state, indexes and snapshots.
 
+pub mod file_system;
+mod history;
 pub mod key_value;
 mod state_store;
 
+pub use file_system::{DiskFileSystem, FileSystem, MemoryFileSystem};
+pub use history::{
+    AccountHistoryPage, HistoryConfig, HistoryCursor, HistoryStore, InvalidCursor,
+    StoredTransaction,
+};
 pub use key_value::{FjallStore, KeyValueStore, MemoryStore};
 pub use state_store::StateStore;

@@ -1,0 +1,124 @@
+//! The index data of one block, derived from its log record.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterchain_types::{Block, Hash, get_encoded_length};
+
+use super::record::RecordLocation;
+
+/// The two ways to look up a transaction.
+#[derive(Clone, Copy)]
+pub(super) enum Table {
+    ById,
+    BySender,
+}
+
+/// Returns the index key of a transaction id or a sender name. Keys can collide, so readers
+/// compare the entry that they find.
+pub(super) fn compute_key(bytes: &[u8]) -> u32 {
+    crc32fast::hash(bytes)
+}
+
+/// Where a final block is in its segment. The encoding has a fixed size.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct BlockRow {
+    pub slot: u64,
+    pub seed: Hash,
+    pub min_expiry_slot: u64,
+    pub max_expiry_slot: u64,
+    pub block: RecordLocation,
+    pub header_length: u32,
+    /// The record that holds the block's encoded `Option<Certificate>`.
+    pub finalization: RecordLocation,
+    pub certificate_start: u32,
+    pub certificate_end: u32,
+}
+
+impl BlockRow {
+    pub const ENCODED_BYTES: u32 = 92;
+}
+
+/// Where a transaction's block entry is in its segment. The encoding has a fixed size.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Posting {
+    pub key: u32,
+    /// The block's height minus the segment's first height.
+    pub block_index: u32,
+    /// The entry's bytes within the encoded block.
+    pub range: Range<u32>,
+}
+
+impl Posting {
+    pub const ENCODED_BYTES: u32 = 16;
+}
+
+/// A block's index in memory: 12 bytes for each transaction.
+pub(super) struct BlockIndex {
+    pub row: BlockRow,
+    id_keys: Vec<u32>,
+    sender_keys: Vec<u32>,
+    /// The start of each entry within the encoded block, then the end of the last.
+    entry_offsets: Vec<u32>,
+}
+
+impl BlockIndex {
+    /// Indexes `block`, which is stored at `location`. Its finalization fills the certificate fields.
+    pub fn new(block: &Block, location: RecordLocation) -> Self {
+        let header_length = get_encoded_length(&block.header) as u32;
+        let entry_count = block.entries.len();
+        let mut index = Self {
+            row: BlockRow {
+                slot: block.header.slot,
+                seed: block.header.seed(),
+                min_expiry_slot: u64::MAX,
+                max_expiry_slot: 0,
+                block: location,
+                header_length,
+                finalization: RecordLocation::default(),
+                certificate_start: 0,
+                certificate_end: 0,
+            },
+            id_keys: Vec::with_capacity(entry_count),
+            sender_keys: Vec::with_capacity(entry_count),
+            entry_offsets: Vec::with_capacity(entry_count + 1),
+        };
+        let mut offset = header_length + size_of::<u32>() as u32;
+        for entry in block.entries.iter() {
+            let transaction = &entry.transaction;
+            index.row.min_expiry_slot = index.row.min_expiry_slot.min(transaction.expiry_slot);
+            index.row.max_expiry_slot = index.row.max_expiry_slot.max(transaction.expiry_slot);
+            index.id_keys.push(compute_key(&transaction.id().0));
+            index
+                .sender_keys
+                .push(compute_key(transaction.sender.as_bytes()));
+            index.entry_offsets.push(offset);
+            offset += get_encoded_length(entry) as u32;
+        }
+        index.entry_offsets.push(offset);
+        assert_eq!(
+            offset, location.payload_length,
+            "a block is encoded as header, entry count, entries"
+        );
+        index
+    }
+
+    pub fn get_keys(&self, table: Table) -> &[u32] {
+        match table {
+            Table::ById => &self.id_keys,
+            Table::BySender => &self.sender_keys,
+        }
+    }
+
+    /// Returns one posting for each entry, in block order.
+    pub fn iter_postings(&self, table: Table, block_index: usize) -> impl Iterator<Item = Posting> {
+        self.get_keys(table)
+            .iter()
+            .zip(self.entry_offsets.windows(2))
+            .map(move |(key, offsets)| Posting {
+                key: *key,
+                block_index: block_index as u32,
+                range: offsets[0]..offsets[1],
+            })
+    }
+}

@@ -1,0 +1,207 @@
+//! The list of segments, and its recovery from the files.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use meterchain_types::{Hash, MAX_LIFETIME_SLOTS, SignedHeader};
+
+use super::base::Base;
+use super::block_index::BlockRow;
+use super::error::{HistoryError, Result};
+use super::index_file::get_index_name;
+use super::log::{SegmentLog, get_log_name};
+use super::record::{RecordFile, TEMPORARY_SUFFIX};
+use super::segment::Segment;
+use crate::file_system::FileSystem;
+
+/// The stored history. It has at least one segment, and only the last one grows.
+#[derive(Clone)]
+pub(super) struct Catalog {
+    pub base: Arc<Base>,
+    pub segments: Vec<Arc<Segment>>,
+}
+
+impl Catalog {
+    /// Follows the sealed segments from the base to the active one, whose log it returns.
+    /// Only that log is read, unless an index file is missing or damaged.
+    pub fn recover(file_system: &Arc<dyn FileSystem>) -> Result<(Self, SegmentLog)> {
+        // After SIGKILL, a file can be visible although its directory entry is not durable.
+        file_system
+            .sync_directory()
+            .map_err(HistoryError::wrap_io("sync", "."))?;
+        let base = Arc::new(Base::load(&**file_system)?);
+        remove_files(&**file_system, |name, _| name.ends_with(TEMPORARY_SUFFIX))?;
+        let names = list_files(&**file_system)?;
+        if base.first_segment_number == 0
+            && names
+                .iter()
+                .all(|name| parse_segment_number(name).is_none())
+        {
+            SegmentLog::create(&**file_system, 0, 0, Hash::ZERO)?;
+        }
+        let has_log = |number| names.binary_search(&get_log_name(number)).is_ok();
+        let mut catalog = Self {
+            base,
+            segments: Vec::new(),
+        };
+        loop {
+            let number = catalog.base.first_segment_number + catalog.segments.len() as u64;
+            if has_log(number) && has_log(number + 1) {
+                match Segment::from_index_file(file_system, number) {
+                    Err(error) if error.is_corruption() => {}
+                    segment => {
+                        catalog.push_segment(segment?)?;
+                        continue;
+                    }
+                }
+            }
+            let (mut log, blocks) = SegmentLog::scan(&**file_system, number)?;
+            log.truncate_tail()?;
+            let segment = Segment::from_log(file_system, &log, blocks);
+            if log.header.is_sealed {
+                segment.flush_index()?;
+                catalog.push_segment(segment)?;
+            } else {
+                catalog.push_segment(segment)?;
+                let (used_numbers, stale_index) = (
+                    catalog.base.first_segment_number..=number,
+                    get_index_name(number),
+                );
+                remove_files(&**file_system, |name, number| {
+                    name == stale_index
+                        || number.is_some_and(|number| !used_numbers.contains(&number))
+                })?;
+                return Ok((catalog, log));
+            }
+        }
+    }
+
+    pub fn push_segment(&mut self, segment: Segment) -> Result<()> {
+        let actual = segment.get_heights().start;
+        let expected = self
+            .segments
+            .last()
+            .map_or(actual, |previous| previous.get_heights().end);
+        if actual != expected {
+            let reason = format!("segment starts at height {actual}, expected {expected}");
+            return Err(segment.open_log()?.report_corruption(0, reason));
+        }
+        self.segments.push(Arc::new(segment));
+        Ok(())
+    }
+
+    /// Returns the active segment and the sealed ones.
+    pub fn split_segments(&self) -> (&Arc<Segment>, &[Arc<Segment>]) {
+        self.segments
+            .split_last()
+            .expect("a catalog has an active segment")
+    }
+
+    /// Returns the heights of the stored final blocks.
+    pub fn get_heights(&self) -> Range<u64> {
+        self.segments[0].get_heights().start..self.split_segments().0.get_heights().end
+    }
+
+    /// Returns whether every final block within one lifetime before `expiry_slot` is stored.
+    pub fn covers_lifetime(&self, expiry_slot: u64) -> bool {
+        let summary = self.segments[0].get_summary();
+        let lifetime_start = expiry_slot.saturating_sub(MAX_LIFETIME_SLOTS);
+        summary
+            .first_slot
+            .is_some_and(|slot| summary.heights.start == 0 || slot <= lifetime_start)
+    }
+
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.segments
+            .iter()
+            .map(|segment| segment.get_stored_bytes())
+            .sum()
+    }
+
+    /// Returns the log file and the row of the final block at `height`.
+    pub fn locate_block(&self, height: u64) -> Result<Option<(RecordFile, BlockRow)>> {
+        if !self.get_heights().contains(&height) {
+            return Ok(None);
+        }
+        let segment = &self.segments[self
+            .segments
+            .partition_point(|segment| segment.get_heights().end <= height)];
+        Ok(Some((
+            segment.open_log()?,
+            segment.read_rows(height..height + 1)?[0],
+        )))
+    }
+
+    pub fn read_header(&self, height: u64) -> Result<Option<SignedHeader>> {
+        self.locate_block(height)?
+            .map(|(log, row)| log.read_value(row.block, 0..row.header_length))
+            .transpose()
+    }
+
+    /// Returns the height of the oldest known seed.
+    pub fn get_first_seed_height(&self) -> u64 {
+        self.get_heights().start - self.base.seeds.len() as u64
+    }
+
+    pub fn read_seeds(&self, heights: Range<u64>) -> Result<Vec<Hash>> {
+        if heights.is_empty() {
+            return Ok(Vec::new());
+        }
+        let Some(skip_count) = heights.start.checked_sub(self.get_first_seed_height()) else {
+            return Err(HistoryError::HeightUnavailable {
+                height: heights.start,
+            });
+        };
+        if heights.end > self.get_heights().end {
+            return Err(HistoryError::HeightUnavailable {
+                height: heights.end - 1,
+            });
+        }
+        let seed_count = (heights.end - heights.start) as usize;
+        let mut seeds: Vec<Hash> = self
+            .base
+            .seeds
+            .iter()
+            .skip(skip_count as usize)
+            .take(seed_count)
+            .copied()
+            .collect();
+        for segment in &self.segments {
+            seeds.extend(
+                segment
+                    .read_rows(heights.clone())?
+                    .iter()
+                    .map(|row| row.seed),
+            );
+        }
+        Ok(seeds)
+    }
+}
+
+fn list_files(file_system: &dyn FileSystem) -> Result<Vec<String>> {
+    file_system
+        .list_files()
+        .map_err(HistoryError::wrap_io("list", "."))
+}
+
+fn parse_segment_number(name: &str) -> Option<u64> {
+    let number = name.split_once('.')?.0.parse().ok()?;
+    (name == get_log_name(number) || name == get_index_name(number)).then_some(number)
+}
+
+/// Durably removes each file for which `is_obsolete(name, segment_number)` holds.
+pub(super) fn remove_files(
+    file_system: &dyn FileSystem,
+    is_obsolete: impl Fn(&str, Option<u64>) -> bool,
+) -> Result<()> {
+    for name in list_files(file_system)? {
+        if is_obsolete(&name, parse_segment_number(&name)) {
+            file_system
+                .remove_file(&name)
+                .map_err(HistoryError::wrap_io("remove", &name))?;
+        }
+    }
+    file_system
+        .sync_directory()
+        .map_err(HistoryError::wrap_io("sync", "."))
+}

@@ -1,0 +1,217 @@
+//! The durable block log, with indexes by height, transaction id and sender.
+//!
+//! The log is the only primary data; `docs/storage.md` describes the files. Locks are taken in the
+//! order `maintenance`, `writer`, `readers`, `catalog`.
+
+mod account_history;
+mod base;
+mod block_index;
+mod catalog;
+mod error;
+mod index_file;
+mod log;
+mod read;
+mod record;
+mod retention;
+mod segment;
+
+use std::sync::Arc;
+
+use meterchain_types::{Block, FinalBlock, LocalFault};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use serde::{Deserialize, Serialize};
+
+pub use self::account_history::{AccountHistoryPage, HistoryCursor, InvalidCursor};
+use self::catalog::Catalog;
+use self::error::HistoryError;
+use self::log::SegmentLog;
+pub use self::read::StoredTransaction;
+use self::segment::Segment;
+use crate::file_system::FileSystem;
+
+/// The disk limits of a [`HistoryStore`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HistoryConfig {
+    /// The size at which a log segment is sealed. A restart scans one segment.
+    pub segment_bytes: u64,
+    /// The size above which the oldest segments are removed. `None` keeps every block.
+    pub retention_bytes: Option<u64>,
+    /// The free disk space below which writes fail, so that the node stops before the disk is full.
+    pub min_free_bytes: u64,
+}
+
+impl Default for HistoryConfig {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 64 << 20,
+            retention_bytes: None,
+            min_free_bytes: 256 << 20,
+        }
+    }
+}
+
+/// Final blocks and the candidates above them. Clones share one store.
+///
+/// Reads never wait for a sync, and they see only durable blocks.
+#[derive(Clone)]
+pub struct HistoryStore(Arc<Shared>);
+
+struct Shared {
+    file_system: Arc<dyn FileSystem>,
+    config: HistoryConfig,
+    /// Serializes the operations that replace the base or write index files.
+    maintenance: Mutex<()>,
+    writer: Mutex<Writer>,
+    /// Held by every read, so that files are removed only after the reads that can reach them.
+    readers: RwLock<()>,
+    catalog: Mutex<Arc<Catalog>>,
+}
+
+struct Writer {
+    log: SegmentLog,
+    /// The first write error. The state of the file is unknown after it, so no write may follow.
+    failure: Option<String>,
+}
+
+impl Writer {
+    fn modify_log<T>(
+        &mut self,
+        modify: impl FnOnce(&mut SegmentLog) -> error::Result<T>,
+    ) -> error::Result<T> {
+        modify(&mut self.log).inspect_err(|error| self.failure = Some(error.to_string()))
+    }
+}
+
+impl HistoryStore {
+    /// Opens or creates the history in `file_system`.
+    ///
+    /// A torn write that was never acknowledged is dropped, and a damaged index is rebuilt. Other
+    /// damage gives [`LocalFault::Corruption`], here or from the read that meets it.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        config: HistoryConfig,
+    ) -> Result<Self, LocalFault> {
+        let (catalog, log) = Catalog::recover(&file_system)?;
+        Ok(Self(Arc::new(Shared {
+            file_system,
+            config,
+            maintenance: Mutex::default(),
+            writer: Mutex::new(Writer { log, failure: None }),
+            readers: RwLock::default(),
+            catalog: Mutex::new(Arc::new(catalog)),
+        })))
+    }
+
+    /// Durably stores a block that may become final. Storing it again does nothing.
+    pub fn store_candidate(&self, block: &Block) -> Result<(), LocalFault> {
+        Ok(self
+            .prepare_append()?
+            .modify_log(|log| log.append_candidate(block))?)
+    }
+
+    /// Returns the stored candidates above the final height, parents before children.
+    pub fn load_candidates(&self) -> Result<Vec<Block>, LocalFault> {
+        Ok(self.lock_writer()?.log.read_candidates()?)
+    }
+
+    /// Appends `blocks` atomically, with one sync. They are durable and readable on return.
+    ///
+    /// They must extend the final chain, and the last must have a certificate unless it is genesis.
+    /// For a stored candidate, only the certificate is written.
+    pub fn append_final(&self, blocks: &[FinalBlock]) -> Result<(), LocalFault> {
+        if blocks.is_empty() {
+            return Ok(());
+        }
+        let mut writer = self.prepare_append()?;
+        writer.log.check_final(blocks)?;
+        let finalized = writer.modify_log(|log| log.append_final(blocks))?;
+        self.get_catalog()
+            .split_segments()
+            .0
+            .extend(&writer.log, finalized);
+        Ok(())
+    }
+
+    /// Prunes, seals a full segment and writes index files. Call it every few seconds from a
+    /// background task. Pruning keeps what a restart from the durable state checkpoint at
+    /// `checkpoint_height` reads.
+    pub fn maintain(&self, checkpoint_height: u64) -> Result<(), LocalFault> {
+        let _maintenance = self.0.maintenance.lock();
+        self.prune_segments(checkpoint_height)?;
+        self.rotate_log(&mut *self.lock_writer()?, self.0.config.segment_bytes)?;
+        for segment in self.get_catalog().split_segments().1 {
+            segment.flush_index()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the total size of the log and index files.
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.get_catalog().get_stored_bytes()
+    }
+
+    /// Returns the free space of the disk.
+    pub fn get_available_bytes(&self) -> Result<u64, LocalFault> {
+        Ok(self
+            .0
+            .file_system
+            .get_available_bytes()
+            .map_err(HistoryError::wrap_io("stat", "."))?)
+    }
+
+    fn prepare_append(&self) -> Result<MutexGuard<'_, Writer>, LocalFault> {
+        let (available_bytes, min_free_bytes) =
+            (self.get_available_bytes()?, self.0.config.min_free_bytes);
+        if available_bytes < min_free_bytes {
+            return Err(HistoryError::LowDiskSpace {
+                available_bytes,
+                min_free_bytes,
+            }
+            .into());
+        }
+        let mut writer = self.lock_writer()?;
+        // Rotation takes several syncs, so an append does it only if `maintain` has fallen behind.
+        self.rotate_log(&mut writer, self.0.config.segment_bytes.saturating_mul(4))?;
+        Ok(writer)
+    }
+
+    fn lock_writer(&self) -> error::Result<MutexGuard<'_, Writer>> {
+        let writer = self.0.writer.lock();
+        match writer.failure.clone() {
+            Some(reason) => Err(HistoryError::Poisoned { reason }),
+            None => Ok(writer),
+        }
+    }
+
+    /// Seals the active segment if it has a final block and at least `min_bytes` bytes.
+    fn rotate_log(&self, writer: &mut Writer, min_bytes: u64) -> error::Result<()> {
+        if writer.log.length < min_bytes || writer.log.next_height == writer.log.header.first_height
+        {
+            return Ok(());
+        }
+        writer.modify_log(|log| {
+            // Counts the candidates after the last finalization in the segment's size.
+            self.get_catalog()
+                .split_segments()
+                .0
+                .extend(log, Vec::new());
+            log.rotate(&*self.0.file_system)?;
+            let segment = Segment::from_log(&self.0.file_system, log, Vec::new());
+            Arc::make_mut(&mut self.0.catalog.lock()).push_segment(segment)
+        })
+    }
+
+    fn get_catalog(&self) -> Arc<Catalog> {
+        self.0.catalog.lock().clone()
+    }
+
+    /// Runs `read` while no file of its catalog can be removed.
+    fn read_catalog<T>(
+        &self,
+        read: impl FnOnce(&Catalog) -> error::Result<T>,
+    ) -> Result<T, LocalFault> {
+        let _reader = self.0.readers.read();
+        Ok(read(&self.get_catalog())?)
+    }
+}

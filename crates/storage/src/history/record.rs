@@ -1,0 +1,269 @@
+//! Checksummed records, the framing of every history file.
+//!
+//! A record is a header (kind, payload length, CRC-32 of both and of the record's offset), one
+//! CRC-32 for each 4 KiB page of the payload, and the payload. The page checksums let a reader
+//! verify one transaction without reading the whole block around it.
+
+use std::{fmt::Display, io, ops::Range, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterchain_types::encode;
+
+use super::error::{HistoryError, Result};
+use crate::file_system::{File, FileSystem};
+
+const PAGE_BYTES: usize = 4096;
+const CHECKSUM_BYTES: usize = 4;
+const HEADER_BYTES: usize = 9;
+
+/// Suffix of a file that is still being written. Recovery removes such files.
+pub(super) const TEMPORARY_SUFFIX: &str = ".tmp";
+
+/// The type of a record's payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum RecordKind {
+    /// The first record of a file: the format version and a value that describes the file.
+    FileHeader,
+    /// A block that was stored before it was final.
+    Candidate,
+    /// A block that was stored together with its finalization.
+    Block,
+    /// The list of block records that became final, with their certificates.
+    Finalization,
+    /// A table in an index file.
+    Table,
+}
+
+/// The version of all history file formats.
+const FORMAT_VERSION: u16 = 1;
+
+/// The position of a record in its file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct RecordLocation {
+    pub offset: u64,
+    pub payload_length: u32,
+}
+
+impl RecordLocation {
+    fn get_payload_offset(self) -> u64 {
+        let page_count = (self.payload_length as usize).div_ceil(PAGE_BYTES);
+        self.offset + (HEADER_BYTES + page_count * CHECKSUM_BYTES) as u64
+    }
+
+    /// Returns the offset at which the next record starts.
+    pub fn get_end(self) -> u64 {
+        self.get_payload_offset() + u64::from(self.payload_length)
+    }
+}
+
+fn compute_header_checksum(kind: RecordKind, location: RecordLocation) -> u32 {
+    crc32fast::hash(&encode(&(kind, location)))
+}
+
+/// A file of records. Every error names the file.
+#[derive(Clone)]
+pub(super) struct RecordFile {
+    name: Arc<str>,
+    file: Arc<dyn File>,
+}
+
+impl RecordFile {
+    pub fn open(file_system: &dyn FileSystem, name: &str) -> Result<Self> {
+        let file = file_system
+            .open_file(name)
+            .map_err(HistoryError::wrap_io("open", name))?;
+        Ok(Self {
+            name: name.into(),
+            file,
+        })
+    }
+
+    /// Creates or replaces the file `name` with what `write` stores. After a crash, the file is
+    /// either complete or unchanged.
+    pub fn create_atomically<T>(
+        file_system: &dyn FileSystem,
+        name: &str,
+        write: impl FnOnce(&Self) -> Result<T>,
+    ) -> Result<T> {
+        let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
+        let file = file_system
+            .create_file(&temporary_name)
+            .map_err(HistoryError::wrap_io("create", &temporary_name))?;
+        let file = Self {
+            name: name.into(),
+            file,
+        };
+        let output = write(&file)?;
+        file.sync()?;
+        file_system
+            .rename_file(&temporary_name, name)
+            .and_then(|()| file_system.sync_directory())
+            .map_err(HistoryError::wrap_io("rename", &temporary_name))?;
+        Ok(output)
+    }
+
+    pub fn get_length(&self) -> Result<u64> {
+        self.file
+            .get_length()
+            .map_err(HistoryError::wrap_io("stat", &self.name))
+    }
+
+    pub fn truncate(&self, length: u64) -> Result<()> {
+        self.file
+            .truncate(length)
+            .map_err(HistoryError::wrap_io("truncate", &self.name))
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.file
+            .sync()
+            .map_err(HistoryError::wrap_io("sync", &self.name))
+    }
+
+    /// Builds the error for corrupt data at `offset`.
+    pub fn report_corruption(&self, offset: u64, reason: impl Display) -> HistoryError {
+        HistoryError::Corrupt {
+            file_name: self.name.to_string(),
+            offset,
+            reason: reason.to_string(),
+        }
+    }
+
+    /// Writes `value` as the first record and returns the offset of the second.
+    pub fn write_file_header(&self, value: &impl BorshSerialize) -> Result<u64> {
+        let payload = encode(&(FORMAT_VERSION, value));
+        Ok(self
+            .write_record(0, RecordKind::FileHeader, &payload)?
+            .get_end())
+    }
+
+    /// Returns the value in the first record and the offset of the second.
+    pub fn read_file_header<T: BorshDeserialize>(&self) -> Result<(T, u64)> {
+        let (_, location) = self.read_record_header(0)?;
+        let version = self.read_value(location, 0..2)?;
+        if version != FORMAT_VERSION {
+            return Err(HistoryError::UnsupportedVersion {
+                file_name: self.name.to_string(),
+                actual: version,
+                expected: FORMAT_VERSION,
+            });
+        }
+        Ok((
+            self.read_value(location, 2..location.payload_length)?,
+            location.get_end(),
+        ))
+    }
+
+    /// Writes one record at `offset`, without a sync.
+    pub fn write_record(
+        &self,
+        offset: u64,
+        kind: RecordKind,
+        payload: &[u8],
+    ) -> Result<RecordLocation> {
+        let payload_length =
+            u32::try_from(payload.len()).map_err(|_| HistoryError::RecordTooLarge {
+                byte_count: payload.len(),
+            })?;
+        let location = RecordLocation {
+            offset,
+            payload_length,
+        };
+        let mut prefix = encode(&(
+            kind,
+            payload_length,
+            compute_header_checksum(kind, location),
+        ));
+        for page in payload.chunks(PAGE_BYTES) {
+            prefix.extend(crc32fast::hash(page).to_le_bytes());
+        }
+        // A small record takes one write, so overwriting a segment header is atomic.
+        let result = if payload.len() <= PAGE_BYTES {
+            prefix.extend(payload);
+            self.file.write_at(offset, &prefix)
+        } else {
+            self.file
+                .write_at(offset, &prefix)
+                .and_then(|()| self.file.write_at(location.get_payload_offset(), payload))
+        };
+        result.map_err(HistoryError::wrap_io("write", &self.name))?;
+        Ok(location)
+    }
+
+    /// Reads and verifies the header of the record at `offset`.
+    pub fn read_record_header(&self, offset: u64) -> Result<(RecordKind, RecordLocation)> {
+        let bytes = self.read_bytes(offset, HEADER_BYTES)?;
+        let (kind, payload_length, checksum): (_, _, u32) = self.decode_value(offset, &bytes)?;
+        let location = RecordLocation {
+            offset,
+            payload_length,
+        };
+        if checksum != compute_header_checksum(kind, location) {
+            return Err(self.report_corruption(offset, "record header checksum mismatch"));
+        }
+        Ok((kind, location))
+    }
+
+    /// Reads and verifies a whole payload.
+    pub fn read_payload(&self, location: RecordLocation) -> Result<Vec<u8>> {
+        self.read_range(location, 0..location.payload_length)
+    }
+
+    /// Reads `range` of a payload and verifies the pages that it touches.
+    pub fn read_range(&self, location: RecordLocation, range: Range<u32>) -> Result<Vec<u8>> {
+        if range.start > range.end || range.end > location.payload_length {
+            let reason = format!(
+                "range {range:?} exceeds payload length {}",
+                location.payload_length
+            );
+            return Err(self.report_corruption(location.offset, reason));
+        }
+        let (start, end) = (range.start as usize, range.end as usize);
+        let pages = start / PAGE_BYTES..end.div_ceil(PAGE_BYTES);
+        let checksums = self.read_bytes(
+            location.offset + (HEADER_BYTES + pages.start * CHECKSUM_BYTES) as u64,
+            pages.len() * CHECKSUM_BYTES,
+        )?;
+        let aligned_start = pages.start * PAGE_BYTES;
+        let aligned_end = (pages.end * PAGE_BYTES).min(location.payload_length as usize);
+        let offset = location.get_payload_offset() + aligned_start as u64;
+        let mut bytes = self.read_bytes(offset, aligned_end - aligned_start)?;
+        let mismatch = bytes
+            .chunks(PAGE_BYTES)
+            .zip(checksums.chunks(CHECKSUM_BYTES))
+            .position(|(page, checksum)| crc32fast::hash(page).to_le_bytes() != checksum);
+        if let Some(page_index) = mismatch {
+            let page_offset = offset + (page_index * PAGE_BYTES) as u64;
+            return Err(self.report_corruption(page_offset, "page checksum mismatch"));
+        }
+        bytes.truncate(end - aligned_start);
+        bytes.drain(..start - aligned_start);
+        Ok(bytes)
+    }
+
+    /// Reads, verifies and decodes `range` of a payload.
+    pub fn read_value<T: BorshDeserialize>(
+        &self,
+        location: RecordLocation,
+        range: Range<u32>,
+    ) -> Result<T> {
+        self.decode_value(location.offset, &self.read_range(location, range)?)
+    }
+
+    /// Decodes `bytes`, which were read from the record at `offset`.
+    pub fn decode_value<T: BorshDeserialize>(&self, offset: u64, bytes: &[u8]) -> Result<T> {
+        borsh::from_slice(bytes).map_err(|error| self.report_corruption(offset, error))
+    }
+
+    fn read_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        match self.file.read_at(offset, &mut bytes) {
+            Ok(()) => Ok(bytes),
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                Err(self
+                    .report_corruption(offset, format!("file ends within the next {length} bytes")))
+            }
+            Err(error) => Err(HistoryError::wrap_io("read", &self.name)(error)),
+        }
+    }
+}
