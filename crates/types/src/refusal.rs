@@ -48,6 +48,14 @@ pub enum Refusal {
         "account {account} has reached its limit of pending transactions; retry once some are final"
     )]
     PendingLimit { account: Name },
+    #[error(
+        "recent calls of account {account} to {contract}.{action} were rejected repeatedly, so further calls are rate limited; retry later"
+    )]
+    SenderThrottled {
+        account: Name,
+        contract: Name,
+        action: Name,
+    },
     #[error("the mempool is full; retry later or at another node")]
     MempoolFull {},
     #[error("the node has not caught up with the network")]
@@ -69,6 +77,7 @@ impl Refusal {
                 ..
             } | Self::ExpiryTooFar { .. }
                 | Self::PendingLimit { .. }
+                | Self::SenderThrottled { .. }
                 | Self::MempoolFull {}
                 | Self::NotReady {}
         )
