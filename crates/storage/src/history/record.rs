@@ -211,6 +211,12 @@ impl RecordFile {
 
     /// Reads `range` of a payload and verifies the pages that it touches.
     pub fn read_range(&self, location: RecordLocation, range: Range<u32>) -> Result<Vec<u8>> {
+        if self.read_record_header(location.offset)?.1 != location {
+            return Err(self.report_corruption(
+                location.offset,
+                "record length differs from its index entry",
+            ));
+        }
         if range.start > range.end || range.end > location.payload_length {
             let reason = format!(
                 "range {range:?} exceeds payload length {}",

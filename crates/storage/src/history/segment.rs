@@ -10,7 +10,7 @@ use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use super::block_index::{BlockIndex, BlockRow, Posting, Table, compute_key};
 use super::error::Result;
 use super::index_file::IndexFile;
-use super::log::{FinalizedBlock, SegmentLog, get_log_name};
+use super::log::{FinalizedBlock, LogHeader, SegmentLog, get_log_name};
 use super::record::RecordFile;
 use crate::file_system::FileSystem;
 
@@ -129,8 +129,11 @@ impl Segment {
         index.summary.log_bytes + index.file.map_or(0, |file| file.get_length())
     }
 
+    /// Opens the log file and checks its format version.
     pub fn open_log(&self) -> Result<RecordFile> {
-        RecordFile::open(&*self.file_system, &get_log_name(self.number))
+        let file = RecordFile::open(&*self.file_system, &get_log_name(self.number))?;
+        file.read_file_header::<LogHeader>()?;
+        Ok(file)
     }
 
     /// Returns the rows of those `heights` that are in this segment.
