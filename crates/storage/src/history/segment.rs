@@ -132,7 +132,10 @@ impl Segment {
     /// Opens the log file and checks its format version.
     pub fn open_log(&self) -> Result<RecordFile> {
         let file = RecordFile::open(&*self.file_system, &get_log_name(self.number))?;
-        file.read_file_header::<LogHeader>()?;
+        // A segment without an index file was scanned, and its header may be overwritten meanwhile.
+        if self.index.read().file.is_some() {
+            file.read_file_header::<LogHeader>()?;
+        }
         Ok(file)
     }
 
