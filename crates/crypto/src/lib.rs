@@ -8,6 +8,6 @@ mod verifier;
 pub use certificate::{
     CertificateError, get_quorum, get_vote_namespace, sign_certificate, verify_certificate,
 };
-pub use producer_keys::{ProducerKeys, verify_seed_proof};
+pub use producer_keys::{ProducerKeys, has_valid_keys, verify_seed_proof};
 pub use signing::{SecretKey, derive_devnet_key, sign_transaction, verify_signature};
 pub use verifier::TransactionVerifier;

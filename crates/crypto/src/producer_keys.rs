@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meterchain_types::{Hash, SeedKey, SeedProof};
+use meterchain_types::{Hash, Producer, SeedKey, SeedProof};
 use rand_chacha_03::{ChaCha20Rng, rand_core::SeedableRng};
 use schnorrkel::context::attach_rng;
 use schnorrkel::vrf::{VRFPreOut, VRFProof};
@@ -84,4 +84,10 @@ pub fn verify_seed_proof(seed_key: &SeedKey, input: &Hash, proof: &SeedProof) ->
             )
         })
         .is_ok()
+}
+
+/// Returns whether both keys of `producer` encode curve points.
+pub fn has_valid_keys(producer: &Producer) -> bool {
+    ed25519_zebra::VerificationKey::try_from(producer.public_key.0).is_ok()
+        && schnorrkel::PublicKey::from_bytes(&producer.seed_key.0).is_ok()
 }

@@ -3,12 +3,58 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, PublicKey, SeedKey, Version};
+use crate::{Name, PublicKey, SLOT_DURATION_US, SeedKey, Version, WINDOW_SLOTS};
 
 /// The newest protocol version that this build implements.
 pub const PROTOCOL_VERSION: u32 = 1;
 /// The upper bound of [`Parameters::max_block_bytes`].
 pub const MAX_BLOCK_BYTES: u64 = 64 << 20;
+/// The lower bound of [`Parameters::max_block_bytes`]. The largest entry fits in it.
+const MIN_BLOCK_BYTES: u64 = 1 << 20;
+/// The maximum number of producers in an epoch.
+pub const MAX_PRODUCERS: usize = 128;
+/// The maximum ratio of `max_fuel_per_us` to `min_fuel_per_us`.
+const MAX_BAND_RATIO: u64 = 16;
+const DEFAULT_MIN_FUEL_PER_US: u64 = 1_000;
+/// The mean fuel of a transaction of the `arcade` workload.
+const ARCADE_TRANSACTION_FUEL: u64 = 100_000;
+
+/// Why producers and parameters cannot govern an epoch.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(
+    missing_docs,
+    reason = "the error messages document the variants and their fields"
+)]
+pub enum InvalidEpoch {
+    #[error("{name} is {value}, expected {minimum} to {maximum}")]
+    OutOfRange {
+        name: &'static str,
+        value: u64,
+        minimum: u64,
+        maximum: u64,
+    },
+    #[error("there are {producer_count} producers, expected 1 to {MAX_PRODUCERS}")]
+    ProducerCount { producer_count: usize },
+    #[error("producer {name} shares its name or a key with another producer")]
+    DuplicateProducer { name: Name },
+}
+
+fn check_range(
+    name: &'static str,
+    value: u64,
+    minimum: u64,
+    maximum: u64,
+) -> Result<(), InvalidEpoch> {
+    if !(minimum..=maximum).contains(&value) {
+        return Err(InvalidEpoch::OutOfRange {
+            name,
+            value,
+            minimum,
+            maximum,
+        });
+    }
+    Ok(())
+}
 
 /// A voting node. Its name is independent of its keys and its address.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -42,6 +88,81 @@ pub struct Parameters {
     pub deployment_delay_slots: u64,
 }
 
+impl Parameters {
+    /// Keeps a transaction's checkpoint index within 32 bits.
+    const MAX_FUEL_PER_SLOT: u64 = 1 << 44;
+    /// The fuel that the highest valid `max_cpu_us` must cover at the slowest rate. It is enough
+    /// for any `schedule_epoch` action, so the operator can always correct the parameters.
+    const MIN_TRANSACTION_FUEL: u64 = 2_000_000;
+
+    /// Returns the defaults, with a block budget for `arcade_per_second` transactions of the
+    /// `arcade` workload. A small budget also lowers the highest valid `max_cpu_us`.
+    pub fn for_capacity(arcade_per_second: u64) -> Self {
+        let fuel_per_slot = arcade_per_second
+            .saturating_mul(ARCADE_TRANSACTION_FUEL / 2)
+            .clamp(5_000 * DEFAULT_MIN_FUEL_PER_US, Self::MAX_FUEL_PER_SLOT);
+        Self {
+            min_fuel_per_us: DEFAULT_MIN_FUEL_PER_US,
+            max_fuel_per_us: DEFAULT_MIN_FUEL_PER_US * MAX_BAND_RATIO,
+            min_transaction_cpu_us: 10,
+            max_transaction_cpu_us: (fuel_per_slot / DEFAULT_MIN_FUEL_PER_US).min(200_000),
+            fuel_per_slot,
+            max_block_bytes: arcade_per_second
+                .saturating_mul(512)
+                .clamp(4 * MIN_BLOCK_BYTES, MAX_BLOCK_BYTES),
+            deployment_delay_slots: 10,
+        }
+    }
+
+    /// Returns the most fuel that the bucket holds.
+    pub fn get_bucket_capacity(&self) -> u64 {
+        self.fuel_per_slot.saturating_mul(2)
+    }
+
+    /// Checks each parameter's range. One refill must cover the fuel that the highest valid
+    /// `max_cpu_us` guarantees, or a valid transaction could fit in no block.
+    pub fn validate(&self) -> Result<(), InvalidEpoch> {
+        let (min_rate, max_cpu_us) = (self.min_fuel_per_us, self.max_transaction_cpu_us);
+        check_range("min_fuel_per_us", min_rate, 1, 1_000_000)?;
+        check_range(
+            "max_fuel_per_us",
+            self.max_fuel_per_us,
+            min_rate,
+            min_rate.saturating_mul(MAX_BAND_RATIO),
+        )?;
+        check_range(
+            "max_transaction_cpu_us",
+            max_cpu_us,
+            Self::MIN_TRANSACTION_FUEL.div_ceil(min_rate),
+            SLOT_DURATION_US,
+        )?;
+        check_range(
+            "min_transaction_cpu_us",
+            self.min_transaction_cpu_us,
+            1,
+            max_cpu_us,
+        )?;
+        check_range(
+            "fuel_per_slot",
+            self.fuel_per_slot,
+            max_cpu_us.saturating_mul(min_rate),
+            Self::MAX_FUEL_PER_SLOT,
+        )?;
+        check_range(
+            "max_block_bytes",
+            self.max_block_bytes,
+            MIN_BLOCK_BYTES,
+            MAX_BLOCK_BYTES,
+        )?;
+        check_range(
+            "deployment_delay_slots",
+            self.deployment_delay_slots,
+            1,
+            WINDOW_SLOTS,
+        )
+    }
+}
+
 /// The configuration of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -61,6 +182,32 @@ pub struct EpochConfig {
 }
 
 impl EpochConfig {
+    /// Checks the parameters, and that the producers are distinct.
+    pub fn validate(&self) -> Result<(), InvalidEpoch> {
+        check_range(
+            "protocol_version",
+            self.protocol_version.into(),
+            1,
+            u32::MAX.into(),
+        )?;
+        let producer_count = self.producers.len();
+        if !(1..=MAX_PRODUCERS).contains(&producer_count) {
+            return Err(InvalidEpoch::ProducerCount { producer_count });
+        }
+        for (index, producer) in self.producers.iter().enumerate() {
+            if self.producers[..index].iter().any(|other| {
+                other.name == producer.name
+                    || other.public_key == producer.public_key
+                    || other.seed_key == producer.seed_key
+            }) {
+                return Err(InvalidEpoch::DuplicateProducer {
+                    name: producer.name,
+                });
+            }
+        }
+        self.parameters.validate()
+    }
+
     /// Returns `producers[(epoch + view) mod n]`, or `None` if there is no producer.
     pub fn get_leader(&self, view: u64) -> Option<&Producer> {
         let producer_count = u128::try_from(self.producers.len()).ok()?;

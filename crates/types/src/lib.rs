@@ -34,7 +34,10 @@ pub use block::{Block, BlockContext, BlockEntry, BlockHeader, SignedHeader};
 pub use certificate::{Certificate, FinalBlock};
 pub use commitment::{BodyCommitments, BodyHasher};
 pub use encoding::{DecodeError, Version, decode, encode, get_encoded_length};
-pub use epoch::{EpochConfig, MAX_BLOCK_BYTES, PROTOCOL_VERSION, Parameters, Producer};
+pub use epoch::{
+    EpochConfig, InvalidEpoch, MAX_BLOCK_BYTES, MAX_PRODUCERS, PROTOCOL_VERSION, Parameters,
+    Producer,
+};
 pub use fault::LocalFault;
 pub use genesis::{Genesis, GenesisAccount, GenesisContract, GenesisRow};
 pub use hash::Hash;

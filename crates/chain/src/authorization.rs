@@ -1,0 +1,150 @@
+//! Key lists, and the checks of rule R2 that admission and blocks share.
+
+use meterchain_types::{
+    Account, AccountKey, KeyScope, MAX_AUTHORIZATIONS, MAX_LIFETIME_SLOTS, Name, Parameters,
+    PublicKey, Refusal, SignedTransaction,
+};
+
+/// The maximum number of full and session keys of one account.
+pub const MAX_ACCOUNT_KEYS: usize = 32;
+
+/// Why an account cannot have a list of keys.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(
+    missing_docs,
+    reason = "the error messages document the variants and their fields"
+)]
+pub enum InvalidKeys {
+    #[error("{key_count} keys exceed the limit of {MAX_ACCOUNT_KEYS}")]
+    TooManyKeys { key_count: usize },
+    #[error("key {public_key} is listed twice")]
+    DuplicateKey { public_key: PublicKey },
+    #[error("session key {public_key} names the system contract")]
+    SystemSession { public_key: PublicKey },
+    #[error(
+        "threshold {threshold} must be at least 1, at most {MAX_AUTHORIZATIONS}, and at most the {full_key_count} full keys"
+    )]
+    InvalidThreshold {
+        threshold: u8,
+        full_key_count: usize,
+    },
+}
+
+/// Checks that `keys` are distinct and that their full keys can reach `threshold`.
+pub fn validate_keys(keys: &[AccountKey], threshold: u8) -> Result<(), InvalidKeys> {
+    if keys.len() > MAX_ACCOUNT_KEYS {
+        return Err(InvalidKeys::TooManyKeys {
+            key_count: keys.len(),
+        });
+    }
+    for (
+        index,
+        &AccountKey {
+            public_key, scope, ..
+        },
+    ) in keys.iter().enumerate()
+    {
+        if keys[..index].iter().any(|key| key.public_key == public_key) {
+            return Err(InvalidKeys::DuplicateKey { public_key });
+        }
+        // Such a key could add a full key.
+        if matches!(
+            scope,
+            KeyScope::Session {
+                contract: Name::SYSTEM,
+                ..
+            }
+        ) {
+            return Err(InvalidKeys::SystemSession { public_key });
+        }
+    }
+    let full_key_count = keys
+        .iter()
+        .filter(|key| key.scope == KeyScope::Full)
+        .count();
+    if !(1..=full_key_count.min(MAX_AUTHORIZATIONS)).contains(&threshold.into()) {
+        return Err(InvalidKeys::InvalidThreshold {
+            threshold,
+            full_key_count,
+        });
+    }
+    Ok(())
+}
+
+/// Checks `transaction` for a block at `slot`, and returns its `sender`.
+///
+/// R2: "Each transaction is well formed, authorized, within its lifetime and not a duplicate on
+/// this branch, and its `max_cpu_us` is within the chain's minimum and maximum." The callers check
+/// the signatures and the duplicates.
+pub(crate) fn check_transaction(
+    transaction: &SignedTransaction,
+    sender: Option<Account>,
+    parameters: &Parameters,
+    slot: u64,
+) -> Result<Account, Refusal> {
+    transaction
+        .check_limits()
+        .map_err(|reason| Refusal::Malformed { reason })?;
+    let expiry_slot = transaction.expiry_slot;
+    if expiry_slot < slot {
+        return Err(Refusal::Expired {
+            expiry_slot,
+            final_slot: slot.saturating_sub(1),
+        });
+    }
+    let max_expiry_slot = slot.saturating_add(MAX_LIFETIME_SLOTS);
+    if expiry_slot > max_expiry_slot {
+        return Err(Refusal::ExpiryTooFar {
+            expiry_slot,
+            max_expiry_slot,
+        });
+    }
+    check_max_cpu(transaction.max_cpu_us, parameters)?;
+    let account = transaction.sender;
+    let sender = sender.ok_or(Refusal::UnknownAccount { account })?;
+    if !is_authorized(transaction, &sender, slot) {
+        return Err(Refusal::Unauthorized {
+            account,
+            contract: transaction.contract,
+        });
+    }
+    Ok(sender)
+}
+
+pub(crate) fn check_max_cpu(max_cpu_us: u64, parameters: &Parameters) -> Result<(), Refusal> {
+    let (minimum_us, maximum_us) = (
+        parameters.min_transaction_cpu_us,
+        parameters.max_transaction_cpu_us,
+    );
+    if !(minimum_us..=maximum_us).contains(&max_cpu_us) {
+        return Err(Refusal::InvalidMaxCpu {
+            max_cpu_us,
+            minimum_us,
+            maximum_us,
+        });
+    }
+    Ok(())
+}
+
+/// Accepts one valid session key alone, or at least `threshold` distinct full keys and no other.
+/// A relay therefore cannot raise the fuel of a transaction by appending signatures.
+fn is_authorized(transaction: &SignedTransaction, sender: &Account, slot: u64) -> bool {
+    let authorizations = transaction.authorizations();
+    let signing_keys = sender.keys.iter().filter(|key| {
+        authorizations
+            .iter()
+            .any(|authorization| authorization.public_key == key.public_key)
+    });
+    if authorizations.len() == 1
+        && let Some(KeyScope::Session {
+            contract,
+            expiry_slot,
+        }) = signing_keys.clone().next().map(|key| key.scope)
+    {
+        return contract == transaction.contract && slot <= expiry_slot;
+    }
+    let full_key_count = signing_keys
+        .filter(|key| key.scope == KeyScope::Full)
+        .count();
+    full_key_count == authorizations.len() && full_key_count >= sender.threshold.into()
+}

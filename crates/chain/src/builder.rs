@@ -1,0 +1,159 @@
+//! Builds a block: executes transactions and records their inputs.
+
+use std::sync::Arc;
+
+use meterchain_crypto::ProducerKeys;
+use meterchain_metering::{Recorder, RecorderConfig};
+use meterchain_platform::Clocks;
+use meterchain_types::{
+    Block, BlockContext, BlockEntry, LocalFault, SeedProof, SignedTransaction, TransactionId,
+};
+use meterchain_vm::limits::{
+    MAX_DATA_BYTES, MAX_DRAW_BYTES, MAX_EVENT_DATA_BYTES, MAX_EVENTS, MAX_INPUTS,
+};
+
+use crate::execution::{TransactionOutput, execute_transaction};
+use crate::open_block::OpenBlock;
+use crate::{BlockError, Chain, ChainState};
+
+/// An upper bound on an encoded receipt. The added constants cover names, tags and lengths.
+const MAX_RECEIPT_BYTES: usize = MAX_EVENTS * (MAX_EVENT_DATA_BYTES + 70)
+    + MAX_INPUTS * (MAX_DRAW_BYTES + 5)
+    + MAX_DATA_BYTES
+    + 128;
+
+/// The leader's block in progress.
+pub struct BlockBuilder {
+    block: OpenBlock,
+    keys: ProducerKeys,
+    /// Secret until the seal, so that nobody who watches the entries can predict a draw.
+    seed_proof: SeedProof,
+    recorder_config: RecorderConfig,
+    entries: Vec<BlockEntry>,
+    is_full: bool,
+}
+
+impl BlockBuilder {
+    /// Starts the child of `parent` at `context`. `keys` must be those of the view's leader.
+    pub fn new(
+        chain: &Chain,
+        parent: &ChainState,
+        context: BlockContext,
+        keys: &ProducerKeys,
+        clocks: Clocks,
+    ) -> Result<Self, LocalFault> {
+        let block = OpenBlock::new(chain, parent, context).map_err(|error| match error {
+            BlockError::Fault(fault) => fault,
+            BlockError::Invalid(error) => LocalFault::Corruption(format!(
+                "cannot build on block {}: {error}",
+                parent.header.id()
+            )),
+        })?;
+        let seed_proof = keys.prove_seed(&block.compute_seed_input());
+        let recorder_config = RecorderConfig::new(
+            clocks,
+            &parent.epoch.parameters,
+            block.time_range,
+            seed_proof.seed(),
+        );
+        Ok(Self {
+            block,
+            keys: keys.clone(),
+            seed_proof,
+            recorder_config,
+            entries: Vec::new(),
+            is_full: false,
+        })
+    }
+
+    /// Returns whether this block or its branch holds the transaction `id`.
+    pub fn contains(&self, id: &TransactionId) -> bool {
+        self.block.contains(id)
+    }
+
+    /// Returns whether a transaction did not fit. The block then takes no more, and its unused
+    /// fuel stays in the bucket, so small transactions cannot starve a large one.
+    pub fn is_full(&self) -> bool {
+        self.is_full
+    }
+
+    /// Executes `transactions`, whose signatures the caller has checked, and returns the new
+    /// entries. It skips those that break R2 on this branch, and stops when the block is full.
+    pub fn execute(
+        &mut self,
+        transactions: &[SignedTransaction],
+    ) -> Result<Vec<BlockEntry>, LocalFault> {
+        let first_index = self.entries.len();
+        for transaction in transactions {
+            if self.is_full {
+                break;
+            }
+            let sender = match self.block.check_transaction(transaction) {
+                Ok(sender) => sender,
+                Err(BlockError::Invalid(_)) => continue,
+                Err(BlockError::Fault(fault)) => return Err(fault),
+            };
+            let recorder = Recorder::new(
+                &self.recorder_config,
+                transaction.id(),
+                transaction.max_cpu_us,
+            );
+            let output = execute_transaction(
+                &self.block.get_environment(),
+                &self.block.get_state(),
+                transaction,
+                sender,
+                recorder,
+            )?;
+            self.append_output(transaction, output);
+        }
+        Ok(self.entries[first_index..].to_vec())
+    }
+
+    /// Appends the transaction if it fits. Leaving it out cancels its draws, so the decision uses
+    /// its reservation and the largest possible receipt, which do not depend on what was drawn.
+    fn append_output(&mut self, transaction: &SignedTransaction, output: TransactionOutput) {
+        let required_fuel = output.receipt.fuel.max(output.reserved_fuel.unwrap_or(0));
+        let required_bytes = transaction
+            .as_bytes()
+            .len()
+            .saturating_add(MAX_RECEIPT_BYTES);
+        let entry = BlockEntry {
+            transaction: transaction.clone(),
+            receipt: output.receipt,
+        };
+        let budget = self.block.budget;
+        match budget
+            .subtract_cost(transaction.id(), required_fuel, required_bytes)
+            .and_then(|_| budget.subtract_entry(&entry))
+        {
+            Ok(budget) => {
+                self.block.budget = budget;
+                self.block.append_entry(&entry, output.writes);
+                self.entries.push(entry);
+            }
+            // A transaction that fits in no block must not close this one.
+            Err(_) => {
+                self.is_full =
+                    required_fuel <= self.block.parent.epoch.parameters.get_bucket_capacity()
+            }
+        }
+    }
+
+    /// Computes the state root and signs the header.
+    pub fn seal(self) -> Result<(Block, ChainState), LocalFault> {
+        let chain_id = self.block.chain.id;
+        let head = self.block.seal(self.seed_proof, |header| {
+            self.keys
+                .signing_key()
+                .sign(&header.compute_signing_message(&chain_id))
+        })?;
+        Ok((
+            Block {
+                header: head.header.clone(),
+                entries: Arc::new(self.entries),
+            },
+            head,
+        ))
+    }
+}

@@ -1,0 +1,126 @@
+//! The resources that all blocks of one chain share.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use meterchain_crypto::TransactionVerifier;
+use meterchain_platform::WorkerPool;
+use meterchain_state::StateReader;
+use meterchain_types::{
+    Block, BlockEntry, ContractRecord, Hash, LocalFault, Refusal, SignedTransaction, state_key,
+};
+use meterchain_vm::Engine;
+
+use crate::{BlockError, BlockReplayer, ChainState, InvalidBlock, records};
+
+/// The chain id with the caches and threads that execution uses. It holds no chain state.
+#[derive(Clone)]
+pub struct Chain {
+    pub(crate) id: Hash,
+    pub(crate) workers: WorkerPool,
+    pub(crate) engine: Engine,
+    verifier: TransactionVerifier,
+}
+
+/// Entries whose transaction signatures are valid.
+#[derive(Clone, Debug)]
+pub struct VerifiedEntries(Arc<Vec<BlockEntry>>);
+
+impl VerifiedEntries {
+    /// Returns the entries.
+    pub fn into_entries(self) -> Arc<Vec<BlockEntry>> {
+        self.0
+    }
+}
+
+impl Deref for VerifiedEntries {
+    type Target = [BlockEntry];
+
+    fn deref(&self) -> &[BlockEntry] {
+        &self.0
+    }
+}
+
+impl Chain {
+    /// Returns the chain `chain_id`. No result depends on the size of `workers`.
+    pub fn new(chain_id: Hash, workers: WorkerPool) -> Self {
+        Self {
+            id: chain_id,
+            verifier: TransactionVerifier::new(chain_id, workers.clone()),
+            workers,
+            engine: Engine::shared(),
+        }
+    }
+
+    /// Returns the chain id.
+    pub fn id(&self) -> Hash {
+        self.id
+    }
+
+    /// Returns the verifier of transaction signatures.
+    pub fn verifier(&self) -> &TransactionVerifier {
+        &self.verifier
+    }
+
+    /// Checks the signatures, the stateless part of R2. `is_verified` may return true only for a
+    /// transaction whose exact bytes this node has already verified.
+    pub fn verify_signatures(
+        &self,
+        entries: Arc<Vec<BlockEntry>>,
+        is_verified: impl Fn(&SignedTransaction) -> bool,
+    ) -> Result<VerifiedEntries, BlockError> {
+        let unverified: Vec<_> = entries
+            .iter()
+            .map(|entry| &entry.transaction)
+            .filter(|transaction| !is_verified(transaction))
+            .collect();
+        match self
+            .verifier
+            .verify(&unverified)
+            .iter()
+            .position(|is_valid| !is_valid)
+        {
+            Some(index) => Err(InvalidBlock::InvalidTransaction {
+                id: unverified[index].id(),
+                refusal: Refusal::InvalidSignature {}.into(),
+            }
+            .into()),
+            None => Ok(VerifiedEntries(entries)),
+        }
+    }
+
+    /// Checks every rule for `block`, a child of `parent`, and returns the chain state after it.
+    pub fn apply_block(
+        &self,
+        parent: &ChainState,
+        block: &Block,
+    ) -> Result<ChainState, BlockError> {
+        let mut replayer = BlockReplayer::new(self, parent, block.header.context())?;
+        replayer.replay(&self.verify_signatures(block.entries.clone(), |_| false)?)?;
+        replayer.finish(&block.header)
+    }
+
+    /// Compiles the active and the scheduled code of every contract, so that no block waits for
+    /// the compiler. It blocks, and is cheap once the code is cached.
+    pub fn prepare_contracts(&self, head: &ChainState) -> Result<(), LocalFault> {
+        let slot = head.header.slot;
+        for (key, value) in head
+            .state
+            .scan(&[state_key::CONTRACT_PREFIX], None, usize::MAX)?
+        {
+            let record: ContractRecord = records::decode_record(&key, &value)?;
+            for version in [record.get_active_version(slot), record.versions.last()]
+                .into_iter()
+                .flatten()
+            {
+                if !self.engine.is_prepared(&version.code_hash) {
+                    self.engine.prepare(
+                        &version.code_hash,
+                        &records::read_code(&head.state, &version.code_hash)?,
+                    )?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,129 @@
+//! Serves a transaction's host calls from state and from its input source.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use meterchain_metering::{CheckpointKind, InputSource};
+use meterchain_state::{StateReader, WriteSet};
+use meterchain_types::{ErrorCode, Hash, LocalFault, Name, state_key};
+use meterchain_vm::{Halt, Host};
+
+use super::Environment;
+use super::meter::Meter;
+use crate::overlay::Overlay;
+use crate::records;
+
+pub(super) struct TransactionHost<'a, R, S: InputSource> {
+    pub environment: &'a Environment<'a>,
+    pub state: &'a R,
+    pub meter: Meter<S>,
+    pub writes: WriteSet,
+    pub storage_deltas: BTreeMap<Name, i64>,
+}
+
+impl<R: StateReader, S: InputSource> TransactionHost<'_, R, S> {
+    /// Returns the state with this transaction's writes.
+    pub fn get_overlay(&self) -> Overlay<'_, R> {
+        Overlay {
+            base: self.state,
+            writes: &self.writes,
+        }
+    }
+
+    fn write_row(
+        &mut self,
+        contract: &Name,
+        row_key: &[u8],
+        value: Option<&[u8]>,
+    ) -> Result<(), Halt> {
+        let key = state_key::row(contract, row_key);
+        let compute_bytes = |value: Option<&[u8]>| {
+            value
+                .map_or(Some(0), |value| records::compute_row_bytes(row_key, value))
+                .ok_or(ErrorCode::ArithmeticOverflow)
+        };
+        let (old_bytes, new_bytes) = (
+            compute_bytes(self.get_overlay().get(&key)?.as_deref())?,
+            compute_bytes(value)?,
+        );
+        if old_bytes != new_bytes {
+            let total = self.storage_deltas.entry(*contract).or_default();
+            *total = new_bytes
+                .checked_signed_diff(old_bytes)
+                .and_then(|delta| total.checked_add(delta))
+                .ok_or(ErrorCode::ArithmeticOverflow)?;
+        }
+        self.writes.insert(key, value.map(Bytes::copy_from_slice));
+        Ok(())
+    }
+}
+
+impl<R: StateReader, S: InputSource> Host for TransactionHost<'_, R, S> {
+    fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, LocalFault> {
+        let record = records::read_contract(self.state, contract)?;
+        Ok(record
+            .and_then(|record| Some(record.get_active_version(self.environment.slot)?.code_hash)))
+    }
+
+    fn load_code(&mut self, _: &Name, code_hash: &Hash) -> Result<Bytes, LocalFault> {
+        records::read_code(self.state, code_hash)
+    }
+
+    fn set_meter_paused(&mut self, is_paused: bool) {
+        self.meter.source.set_meter_running(!is_paused);
+    }
+
+    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
+        self.get_overlay().get(&state_key::row(contract, key))
+    }
+
+    fn set_row(&mut self, contract: &Name, key: &[u8], value: &[u8]) -> Result<(), Halt> {
+        self.write_row(contract, key, Some(value))
+    }
+
+    fn remove_row(&mut self, contract: &Name, key: &[u8]) -> Result<(), Halt> {
+        self.write_row(contract, key, None)
+    }
+
+    fn get_next_key(
+        &mut self,
+        contract: &Name,
+        prefix: &[u8],
+        after: Option<&[u8]>,
+    ) -> Result<Option<Bytes>, LocalFault> {
+        let after = after.map(|after| state_key::row(contract, after));
+        let mut entries =
+            self.get_overlay()
+                .scan(&state_key::row(contract, prefix), after.as_deref(), 1)?;
+        Ok(entries
+            .pop()
+            .map(|(key, _)| key.slice(state_key::row(contract, &[]).len()..)))
+    }
+
+    fn get_block_seed(&mut self, height: u64) -> Option<Hash> {
+        self.environment.history.get_seed(height)
+    }
+
+    fn check_meter(&mut self, fuel: u64) -> Result<(), Halt> {
+        self.meter.run_checkpoint(CheckpointKind::Interval, fuel)?;
+        Ok(())
+    }
+
+    fn read_time_us(&mut self) -> Result<u64, Halt> {
+        Ok(self.meter.read_source(S::read_time_us)?)
+    }
+
+    fn read_cpu_us(&mut self, fuel: u64) -> Result<u64, Halt> {
+        Ok(self.meter.run_checkpoint(CheckpointKind::Reading, fuel)?)
+    }
+
+    fn check_reservation(&mut self, total_fuel: u64) -> Result<(), Halt> {
+        Ok(self.meter.check_reservation(total_fuel)?)
+    }
+
+    fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt> {
+        Ok(self
+            .meter
+            .read_source(|source| source.draw_random(output))?)
+    }
+}

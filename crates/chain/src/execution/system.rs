@@ -1,0 +1,269 @@
+//! The built-in `system` contract. Its actions are metered and billed like any other.
+
+use meterchain_crypto::has_valid_keys;
+use meterchain_metering::InputSource;
+use meterchain_metering::window::{WindowOverflow, add_charge};
+use meterchain_state::StateReader;
+use meterchain_types::{
+    Account, AccountKey, ContractVersion, EpochConfig, ErrorCode, Hash, KeyScope, LocalFault, Name,
+    SystemAction, Transaction, UsageWindow, Version, state_key,
+};
+use meterchain_vm::fuel::{CHECKPOINT_INTERVAL, SYSTEM_ACTION, compute_deploy_fuel};
+use meterchain_vm::{Execution, Halt, Host, validate_module};
+
+use super::host::TransactionHost;
+use crate::records::{read_account, read_contract, write_record};
+use crate::validate_keys;
+
+/// Returns a new account whose carried-over usage `used_us` is charged at `slot`.
+pub(crate) fn create_account(
+    keys: Vec<AccountKey>,
+    threshold: u8,
+    allowance_us: u64,
+    used_us: u64,
+    slot: u64,
+) -> Result<Account, WindowOverflow> {
+    let window = add_charge(
+        &UsageWindow {
+            allowance_us,
+            ..UsageWindow::default()
+        },
+        slot,
+        used_us,
+    )?;
+    Ok(Account {
+        version: Version,
+        window,
+        storage_quota_bytes: 0,
+        can_deploy: false,
+        threshold,
+        keys,
+    })
+}
+
+pub(super) fn run_system_action<R: StateReader, S: InputSource>(
+    host: &mut TransactionHost<'_, R, S>,
+    transaction: &Transaction,
+    initial_fuel: u64,
+) -> Result<Execution, LocalFault> {
+    let mut call = SystemCall {
+        host,
+        sender: transaction.sender,
+        fuel: initial_fuel,
+    };
+    let result = call.charge_fuel(SYSTEM_ACTION).and_then(|()| {
+        call.run_action(SystemAction::decode(
+            &transaction.action,
+            &transaction.args,
+        )?)
+    });
+    let result = match result {
+        Ok(()) => Ok(Vec::new()),
+        Err(Halt::Outcome(code)) => Err(code),
+        Err(Halt::Fault(fault)) => return Err(fault),
+    };
+    Ok(Execution {
+        result,
+        fuel: call.fuel,
+        events: Vec::new(),
+        has_drawn: false,
+        reserved_fuel: None,
+    })
+}
+
+struct SystemCall<'a, 'host, R, S: InputSource> {
+    host: &'a mut TransactionHost<'host, R, S>,
+    sender: Name,
+    fuel: u64,
+}
+
+fn require_condition(condition: bool, code: ErrorCode) -> Result<(), ErrorCode> {
+    condition.then_some(()).ok_or(code)
+}
+
+fn is_permitted(action: &SystemAction, sender: &Name) -> bool {
+    match action {
+        SystemAction::AddKey { .. }
+        | SystemAction::RemoveKey { .. }
+        | SystemAction::Deploy { .. } => true,
+        SystemAction::SetKeys { account, .. } if account == sender => true,
+        _ => *sender == Name::OPERATOR,
+    }
+}
+
+impl<R: StateReader, S: InputSource> SystemCall<'_, '_, R, S> {
+    fn run_action(&mut self, action: SystemAction) -> Result<(), Halt> {
+        require_condition(is_permitted(&action, &self.sender), ErrorCode::Unauthorized)?;
+        let environment = self.host.environment;
+        match action {
+            SystemAction::CreateAccount {
+                name,
+                keys,
+                threshold,
+                allowance_us,
+                used_us,
+            } => {
+                require_condition(
+                    name != Name::SYSTEM && read_account(self.host.state, &name)?.is_none(),
+                    ErrorCode::AccountExists,
+                )?;
+                let account =
+                    create_account(keys, threshold, allowance_us, used_us, environment.slot)
+                        .map_err(ErrorCode::from)?;
+                self.write_account(&name, &account)
+            }
+            SystemAction::SetAllowance {
+                account,
+                allowance_us,
+            } => {
+                // The operator could otherwise lock itself out for good.
+                require_condition(account != Name::OPERATOR, ErrorCode::InvalidArguments)?;
+                self.update_account(account, |account| {
+                    account.window.allowance_us = allowance_us
+                })
+            }
+            SystemAction::SetQuota {
+                account,
+                storage_quota_bytes,
+            } => self.update_account(account, |account| {
+                account.storage_quota_bytes = storage_quota_bytes
+            }),
+            SystemAction::SetDeployPermission {
+                account,
+                can_deploy,
+            } => self.update_account(account, |account| account.can_deploy = can_deploy),
+            SystemAction::SetKeys {
+                account,
+                keys,
+                threshold,
+            } => self.update_account(account, |account| {
+                (account.keys, account.threshold) = (keys, threshold)
+            }),
+            SystemAction::AddKey { key } => self.update_account(self.sender, |account| {
+                // A session key is replaced when it is added again, and dropped once it has expired.
+                account.keys.retain(|existing| match existing.scope {
+                    KeyScope::Full => true,
+                    KeyScope::Session { expiry_slot, .. } => {
+                        expiry_slot >= environment.slot && existing.public_key != key.public_key
+                    }
+                });
+                account.keys.push(key);
+            }),
+            SystemAction::RemoveKey { public_key } => {
+                let keys = self.load_account(&self.sender)?.keys;
+                require_condition(
+                    keys.iter().any(|key| key.public_key == public_key),
+                    ErrorCode::InvalidArguments,
+                )?;
+                self.update_account(self.sender, |account| {
+                    account.keys.retain(|key| key.public_key != public_key)
+                })
+            }
+            SystemAction::Deploy { code } => self.deploy_code(code),
+            SystemAction::ScheduleEpoch {
+                activation_height,
+                protocol_version,
+                mut producers,
+                parameters,
+            } => {
+                producers.sort_by_key(|producer| producer.public_key);
+                let epoch = environment
+                    .epoch
+                    .epoch
+                    .checked_add(1)
+                    .ok_or(ErrorCode::ArithmeticOverflow)?;
+                let next_height = environment
+                    .height
+                    .checked_add(1)
+                    .ok_or(ErrorCode::ArithmeticOverflow)?;
+                let config = EpochConfig {
+                    version: Version,
+                    epoch,
+                    activation_height: activation_height.max(next_height),
+                    protocol_version,
+                    producers,
+                    parameters,
+                };
+                require_condition(
+                    config.validate().is_ok()
+                        && config.producers.iter().all(has_valid_keys)
+                        && protocol_version >= environment.epoch.protocol_version,
+                    ErrorCode::InvalidArguments,
+                )?;
+                write_record(&mut self.host.writes, state_key::epoch(epoch), &config);
+                Ok(())
+            }
+        }
+    }
+
+    /// Adds `fuel` in steps of at most one interval, with a checkpoint after each.
+    fn charge_fuel(&mut self, fuel: u64) -> Result<(), Halt> {
+        let total_fuel = self
+            .fuel
+            .checked_add(fuel)
+            .ok_or(ErrorCode::ArithmeticOverflow)?;
+        while self.fuel < total_fuel {
+            self.fuel = self
+                .fuel
+                .saturating_add(CHECKPOINT_INTERVAL)
+                .min(total_fuel);
+            self.host.check_meter(self.fuel)?;
+        }
+        Ok(())
+    }
+
+    fn load_account(&self, name: &Name) -> Result<Account, Halt> {
+        Ok(read_account(self.host.state, name)?.ok_or(ErrorCode::UnknownAccount)?)
+    }
+
+    fn update_account(
+        &mut self,
+        name: Name,
+        update: impl FnOnce(&mut Account),
+    ) -> Result<(), Halt> {
+        let mut account = self.load_account(&name)?;
+        update(&mut account);
+        self.write_account(&name, &account)
+    }
+
+    fn write_account(&mut self, name: &Name, account: &Account) -> Result<(), Halt> {
+        validate_keys(&account.keys, account.threshold).map_err(|_| ErrorCode::InvalidArguments)?;
+        write_record(&mut self.host.writes, state_key::account(name), account);
+        Ok(())
+    }
+
+    /// Schedules `code`, replacing a deployment that is not active yet. The rows are kept.
+    fn deploy_code(&mut self, code: Vec<u8>) -> Result<(), Halt> {
+        require_condition(
+            self.load_account(&self.sender)?.can_deploy,
+            ErrorCode::Unauthorized,
+        )?;
+        self.charge_fuel(compute_deploy_fuel(code.len()))?;
+        validate_module(&code).map_err(|_| ErrorCode::InvalidModule)?;
+        let (slot, parameters) = (
+            self.host.environment.slot,
+            &self.host.environment.epoch.parameters,
+        );
+        let activation_slot = slot
+            .checked_add(parameters.deployment_delay_slots)
+            .ok_or(ErrorCode::ArithmeticOverflow)?;
+        let code_hash = Hash::of_bytes(&code);
+        let mut record = read_contract(self.host.state, &self.sender)?.unwrap_or_default();
+        record
+            .versions
+            .retain(|version| version.activation_slot <= slot);
+        record.versions.push(ContractVersion {
+            activation_slot,
+            code_hash,
+        });
+        write_record(
+            &mut self.host.writes,
+            state_key::contract(&self.sender),
+            &record,
+        );
+        self.host
+            .writes
+            .insert(state_key::code(&code_hash), Some(code.into()));
+        Ok(())
+    }
+}

@@ -1,0 +1,38 @@
+//! The state transition: builds blocks, replays them and checks the validity rules R1 to R12.
+//!
+//! [`BlockBuilder`] and [`BlockReplayer`] run the same code, [`execution`], and differ only in
+//! their input source. Replay is a pure function of the parent [`ChainState`] and the block.
+//! `docs/protocol.md` is the specification.
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::disallowed_methods,
+        clippy::disallowed_types,
+        clippy::arithmetic_side_effects,
+        clippy::as_conversions
+    )
+)]
+
+mod authorization;
+mod builder;
+mod chain;
+mod chain_state;
+mod error;
+pub mod execution;
+mod genesis;
+mod history;
+mod open_block;
+mod overlay;
+pub mod records;
+mod replayer;
+mod simulation;
+
+pub use authorization::{InvalidKeys, MAX_ACCOUNT_KEYS, validate_keys};
+pub use builder::BlockBuilder;
+pub use chain::{Chain, VerifiedEntries};
+pub use chain_state::ChainState;
+pub use error::{BlockError, InvalidBlock};
+pub use genesis::GenesisError;
+pub use history::RecentHistory;
+pub use replayer::BlockReplayer;
+pub use simulation::{Simulation, SimulationWarning};

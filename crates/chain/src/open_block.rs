@@ -1,0 +1,259 @@
+//! A block between its first transaction and its seal: the part that building and replay share.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use meterchain_metering::{TimeRange, compute_seed_input};
+use meterchain_state::{State, WriteSet};
+use meterchain_types::{
+    Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, LocalFault, PROTOCOL_VERSION,
+    Producer, SeedProof, Signature, SignedHeader, SignedTransaction, TransactionId,
+    get_encoded_length,
+};
+
+use crate::authorization::check_transaction;
+use crate::error::find_differing_field;
+use crate::execution::Environment;
+use crate::overlay::Overlay;
+use crate::{BlockError, Chain, ChainState, InvalidBlock, records};
+
+/// The fuel and the bytes that a block can still use.
+#[derive(Clone, Copy)]
+pub(crate) struct Budget {
+    fuel: u64,
+    bytes: u64,
+}
+
+impl Budget {
+    fn new(parent: &ChainState, slot: u64) -> Self {
+        let parameters = &parent.epoch.parameters;
+        // Saturation is exact here, because the result is capped.
+        let refill = slot
+            .abs_diff(parent.header.slot)
+            .saturating_mul(parameters.fuel_per_slot);
+        let fuel = parent
+            .header
+            .fuel_bucket
+            .saturating_add(refill)
+            .min(parameters.get_bucket_capacity());
+        Self {
+            fuel,
+            bytes: parameters.max_block_bytes,
+        }
+    }
+
+    /// R11: "The block is within its byte limit and fuel budget, counting all outcomes."
+    pub fn subtract_cost(
+        self,
+        id: TransactionId,
+        fuel: u64,
+        byte_count: usize,
+    ) -> Result<Self, InvalidBlock> {
+        let subtract = |resource, remaining: u64, required| {
+            remaining
+                .checked_sub(required)
+                .ok_or(InvalidBlock::LimitExceeded {
+                    id,
+                    resource,
+                    required,
+                    remaining,
+                })
+        };
+        Ok(Self {
+            fuel: subtract("fuel", self.fuel, fuel)?,
+            bytes: subtract(
+                "bytes",
+                self.bytes,
+                byte_count.try_into().unwrap_or(u64::MAX),
+            )?,
+        })
+    }
+
+    pub fn subtract_entry(self, entry: &BlockEntry) -> Result<Self, InvalidBlock> {
+        self.subtract_cost(
+            entry.transaction.id(),
+            entry.receipt.fuel,
+            get_encoded_length(entry),
+        )
+    }
+}
+
+pub(crate) struct OpenBlock {
+    pub chain: Chain,
+    pub parent: ChainState,
+    pub context: BlockContext,
+    pub leader: Producer,
+    pub time_range: TimeRange,
+    pub budget: Budget,
+    height: u64,
+    writes: WriteSet,
+    ids: BTreeSet<TransactionId>,
+    hasher: BodyHasher,
+}
+
+impl OpenBlock {
+    /// R1: "Its slot is after its parent's, and its producer is the leader of its view." The
+    /// producer is checked at the seal.
+    pub fn new(
+        chain: &Chain,
+        parent: &ChainState,
+        context: BlockContext,
+    ) -> Result<Self, BlockError> {
+        // A height is at most its slot, which is below 2^46.
+        let height = parent.header.height.saturating_add(1);
+        let required = parent.epoch.protocol_version;
+        if required > PROTOCOL_VERSION {
+            return Err(LocalFault::UpgradeRequired {
+                height,
+                required,
+                supported: PROTOCOL_VERSION,
+            }
+            .into());
+        }
+        let (slot, parent_slot) = (context.slot, parent.header.slot);
+        let time_range = TimeRange::from_slot(slot)
+            .filter(|_| slot > parent_slot)
+            .ok_or(InvalidBlock::SlotOutOfOrder { slot, parent_slot })?;
+        let expected = BlockContext {
+            epoch: parent.epoch.epoch,
+            parent_view: parent.get_next_parent_view(),
+            ..context
+        };
+        let mismatch =
+            find_differing_field!(context, expected, [epoch, parent_view]).or_else(|| {
+                (context.view <= context.parent_view).then(|| {
+                    (
+                        "view",
+                        context.view.to_string(),
+                        format!("more than {}", context.parent_view),
+                    )
+                })
+            });
+        if let Some((field, recorded, expected)) = mismatch {
+            return Err(InvalidBlock::WrongPosition {
+                field,
+                recorded,
+                expected,
+            }
+            .into());
+        }
+        let leader = parent.epoch.get_leader(context.view).ok_or_else(|| {
+            LocalFault::Corruption(format!("epoch {} has no producer", context.epoch))
+        })?;
+        Ok(Self {
+            chain: chain.clone(),
+            parent: parent.clone(),
+            context,
+            leader: leader.clone(),
+            time_range,
+            budget: Budget::new(parent, slot),
+            height,
+            writes: WriteSet::new(),
+            ids: BTreeSet::new(),
+            hasher: BodyHasher::default(),
+        })
+    }
+
+    pub fn contains(&self, id: &TransactionId) -> bool {
+        self.ids.contains(id) || self.parent.history.contains(id)
+    }
+
+    pub fn compute_seed_input(&self) -> Hash {
+        compute_seed_input(&self.chain.id, &self.context, &self.parent.header.seed())
+    }
+
+    pub fn get_environment(&self) -> Environment<'_> {
+        Environment {
+            runner: &self.chain.engine,
+            epoch: &self.parent.epoch,
+            history: &self.parent.history,
+            height: self.height,
+            slot: self.context.slot,
+        }
+    }
+
+    /// Returns the state that the block's transactions so far have left.
+    pub fn get_state(&self) -> Overlay<'_, State> {
+        Overlay {
+            base: &self.parent.state,
+            writes: &self.writes,
+        }
+    }
+
+    /// Checks R2, except for the signatures, and returns the sender's account.
+    pub fn check_transaction(
+        &self,
+        transaction: &SignedTransaction,
+    ) -> Result<Account, BlockError> {
+        let id = transaction.id();
+        if self.contains(&id) {
+            return Err(InvalidBlock::DuplicateTransaction { id }.into());
+        }
+        let sender = records::read_account(&self.get_state(), &transaction.sender)?;
+        check_transaction(
+            transaction,
+            sender,
+            &self.parent.epoch.parameters,
+            self.context.slot,
+        )
+        .map_err(|refusal| {
+            InvalidBlock::InvalidTransaction {
+                id,
+                refusal: refusal.into(),
+            }
+            .into()
+        })
+    }
+
+    pub fn append_entry(&mut self, entry: &BlockEntry, writes: WriteSet) {
+        self.ids.insert(entry.transaction.id());
+        self.hasher.update(entry);
+        self.writes.extend(writes);
+    }
+
+    /// Computes the state root and the header, which `sign` signs.
+    pub fn seal(
+        self,
+        seed_proof: SeedProof,
+        sign: impl FnOnce(&BlockHeader) -> Signature,
+    ) -> Result<ChainState, LocalFault> {
+        let Self {
+            parent,
+            context,
+            height,
+            ..
+        } = self;
+        let state = parent.state.apply(self.writes, &self.chain.workers)?;
+        let scheduled_epoch = records::read_epoch(&state, context.epoch.saturating_add(1))?;
+        let next_epoch = scheduled_epoch
+            .filter(|config| config.activation_height <= height.saturating_add(1))
+            .map(Arc::new);
+        let seed = seed_proof.seed();
+        let header = BlockHeader {
+            version: meterchain_types::Version,
+            protocol_version: parent.epoch.protocol_version,
+            epoch: context.epoch,
+            view: context.view,
+            parent_view: context.parent_view,
+            height,
+            slot: context.slot,
+            parent_id: parent.header.id(),
+            producer: self.leader.name,
+            next_epoch: next_epoch.clone(),
+            seed_proof,
+            seeds_hash: BlockHeader::extend_seeds_hash(&parent.header.seeds_hash, &seed),
+            fuel_bucket: self.budget.fuel,
+            commitments: self.hasher.finish(),
+            state_root: state.root(),
+        };
+        let mut history = parent.history;
+        history.push_block(context.slot, seed, self.ids.into_iter().collect());
+        let signature = sign(&header);
+        Ok(ChainState {
+            header: Arc::new(SignedHeader::new(header, signature)),
+            state,
+            history,
+            epoch: next_epoch.unwrap_or(parent.epoch),
+        })
+    }
+}

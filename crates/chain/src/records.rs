@@ -1,0 +1,75 @@
+//! Typed access to the records in state.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use meterchain_state::{StateReader, WriteSet};
+use meterchain_types::{
+    Account, ContractRecord, EpochConfig, Hash, LocalFault, Name, decode, encode, state_key,
+};
+
+/// What a row counts against the storage quota in addition to its key and value.
+pub const ROW_OVERHEAD_BYTES: u64 = 64;
+
+/// Returns the account `name`.
+pub fn read_account(state: &impl StateReader, name: &Name) -> Result<Option<Account>, LocalFault> {
+    read_record(state, &state_key::account(name))
+}
+
+/// Returns the deployments of the contract `name`.
+pub fn read_contract(
+    state: &impl StateReader,
+    name: &Name,
+) -> Result<Option<ContractRecord>, LocalFault> {
+    read_record(state, &state_key::contract(name))
+}
+
+/// Returns the configuration of a past, current or scheduled `epoch`.
+pub fn read_epoch(state: &impl StateReader, epoch: u64) -> Result<Option<EpochConfig>, LocalFault> {
+    read_record(state, &state_key::epoch(epoch))
+}
+
+/// Returns the bytes that count against the storage quota of `contract`.
+pub fn read_storage_usage(state: &impl StateReader, contract: &Name) -> Result<u64, LocalFault> {
+    Ok(read_record(state, &state_key::storage_usage(contract))?.unwrap_or(0))
+}
+
+/// Returns the module that a [`ContractRecord`] names by `code_hash`.
+pub fn read_code(state: &impl StateReader, code_hash: &Hash) -> Result<Bytes, LocalFault> {
+    let code = state.get(&state_key::code(code_hash))?;
+    code.ok_or_else(|| {
+        LocalFault::Corruption(format!("the state lacks the module with hash {code_hash}"))
+    })
+}
+
+fn read_record<T: BorshDeserialize>(
+    state: &impl StateReader,
+    key: &[u8],
+) -> Result<Option<T>, LocalFault> {
+    state
+        .get(key)?
+        .map(|value| decode_record(key, &value))
+        .transpose()
+}
+
+pub(crate) fn decode_record<T: BorshDeserialize>(
+    key: &[u8],
+    value: &[u8],
+) -> Result<T, LocalFault> {
+    decode(value).map_err(|error| {
+        LocalFault::Corruption(format!(
+            "state record {} does not decode: {error}",
+            key.escape_ascii()
+        ))
+    })
+}
+
+pub(crate) fn write_record(writes: &mut WriteSet, key: Bytes, record: &impl BorshSerialize) {
+    writes.insert(key, Some(encode(record).into()));
+}
+
+/// Returns what a row counts against its contract's storage quota.
+pub(crate) fn compute_row_bytes(key: &[u8], value: &[u8]) -> Option<u64> {
+    u64::try_from(key.len().checked_add(value.len())?)
+        .ok()?
+        .checked_add(ROW_OVERHEAD_BYTES)
+}

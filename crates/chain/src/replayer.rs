@@ -1,0 +1,221 @@
+//! Replays a block from its recorded inputs and checks it.
+
+use meterchain_crypto::{verify_seed_proof, verify_signature};
+use meterchain_metering::window::compute_usage;
+use meterchain_metering::{FuelBand, InvalidReceipt, Replayer, find_wrong_draw};
+use meterchain_state::StateReader;
+use meterchain_types::{
+    Account, BlockContext, BlockEntry, ErrorCode, Receipt, SignedHeader, TransactionId,
+};
+
+use crate::error::find_differing_field;
+use crate::execution::{Environment, ExecutionError, check_allowance, execute_transaction};
+use crate::open_block::OpenBlock;
+use crate::{BlockError, Chain, ChainState, InvalidBlock, VerifiedEntries};
+
+/// Another producer's block in progress. It accepts the entries in chunks of any size, before
+/// the header exists. After an error it must be dropped.
+pub struct BlockReplayer {
+    block: OpenBlock,
+    /// Kept for R8, which needs the seed.
+    chunks: Vec<VerifiedEntries>,
+}
+
+impl BlockReplayer {
+    /// Starts the child of `parent` at `context`.
+    pub fn new(
+        chain: &Chain,
+        parent: &ChainState,
+        context: BlockContext,
+    ) -> Result<Self, BlockError> {
+        Ok(Self {
+            block: OpenBlock::new(chain, parent, context)?,
+            chunks: Vec::new(),
+        })
+    }
+
+    /// Returns whether this block or its branch holds the transaction `id`.
+    pub fn contains(&self, id: &TransactionId) -> bool {
+        self.block.contains(id)
+    }
+
+    /// Returns the environment of the block's transactions.
+    pub fn get_environment(&self) -> Environment<'_> {
+        self.block.get_environment()
+    }
+
+    /// Returns the state on which the next entry runs.
+    pub fn get_state(&self) -> impl StateReader {
+        self.block.get_state()
+    }
+
+    /// Replays the block's next `entries`.
+    pub fn replay(&mut self, entries: &VerifiedEntries) -> Result<(), BlockError> {
+        entries
+            .iter()
+            .try_for_each(|entry| self.replay_entry(entry))?;
+        self.chunks.push(entries.clone());
+        Ok(())
+    }
+
+    fn replay_entry(&mut self, entry: &BlockEntry) -> Result<(), BlockError> {
+        let BlockEntry {
+            transaction,
+            receipt,
+        } = entry;
+        let to_block_error = |error: InvalidReceipt| {
+            BlockError::from(InvalidBlock::InvalidReceipt {
+                id: transaction.id(),
+                error: error.into(),
+            })
+        };
+        let sender = self.block.check_transaction(transaction)?;
+        self.block.budget = self.block.budget.subtract_entry(entry)?;
+        let environment = self.block.get_environment();
+        check_recorded_allowance(entry, &sender, environment.slot).map_err(to_block_error)?;
+        let source = Replayer::new(
+            FuelBand::new(&environment.epoch.parameters),
+            self.block.time_range,
+            transaction.max_cpu_us,
+            receipt,
+        );
+        let output = execute_transaction(
+            &environment,
+            &self.block.get_state(),
+            transaction,
+            sender,
+            source,
+        )
+        .map_err(|error| match error {
+            ExecutionError::Input(error) => to_block_error(error),
+            ExecutionError::Fault(fault) => fault.into(),
+        })?;
+        check_result(receipt, &output.receipt).map_err(to_block_error)?;
+        self.block.append_entry(entry, output.writes);
+        Ok(())
+    }
+
+    /// Checks `header` against the replayed entries and returns the chain state after the block.
+    pub fn finish(self, header: &SignedHeader) -> Result<ChainState, BlockError> {
+        self.check_producer(header)?;
+        self.check_randomness(header)?;
+        let head = self
+            .block
+            .seal(header.seed_proof, |_| *header.signature())?;
+        if let Some((field, recorded, expected)) = find_differing_field!(
+            header,
+            head.header,
+            [
+                protocol_version,
+                epoch,
+                view,
+                parent_view,
+                height,
+                slot,
+                parent_id
+            ]
+        ) {
+            return Err(InvalidBlock::WrongPosition {
+                field,
+                recorded,
+                expected,
+            }
+            .into());
+        }
+        // R12: "Its commitments and state root equal the replayed ones." The id covers every field.
+        let mismatch = find_differing_field!(
+            header,
+            head.header,
+            [commitments, state_root, fuel_bucket, seeds_hash, next_epoch]
+        )
+        .or_else(|| {
+            (header.id() != head.header.id())
+                .then(|| ("id", header.id().to_string(), head.header.id().to_string()))
+        });
+        match mismatch {
+            Some((field, recorded, expected)) => Err(InvalidBlock::CommitmentMismatch {
+                field,
+                recorded,
+                expected,
+            }
+            .into()),
+            None => Ok(head),
+        }
+    }
+
+    /// R1: "… its producer is the leader of its view."
+    fn check_producer(&self, header: &SignedHeader) -> Result<(), InvalidBlock> {
+        let (leader, message) = (
+            &self.block.leader,
+            header.compute_signing_message(&self.block.chain.id),
+        );
+        if header.producer != leader.name
+            || !verify_signature(&leader.public_key, &message, header.signature())
+        {
+            return Err(InvalidBlock::WrongProducer {
+                view: header.view,
+                producer: header.producer,
+            });
+        }
+        Ok(())
+    }
+
+    /// R8: "The seed proof verifies, and recorded random bytes equal the stream derived from it."
+    fn check_randomness(&self, header: &SignedHeader) -> Result<(), InvalidBlock> {
+        if !verify_seed_proof(
+            &self.block.leader.seed_key,
+            &self.block.compute_seed_input(),
+            &header.seed_proof,
+        ) {
+            return Err(InvalidBlock::InvalidSeedProof {
+                producer: header.producer,
+            });
+        }
+        let seed = header.seed();
+        for entry in self.chunks.iter().flat_map(|chunk| chunk.iter()) {
+            let id = entry.transaction.id();
+            if let Some(draw_index) = find_wrong_draw(&seed, &id, &entry.receipt.inputs) {
+                return Err(InvalidBlock::WrongDraw { id, draw_index });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// R9, in both directions; [`check_allowance`] quotes the rule.
+fn check_recorded_allowance(
+    entry: &BlockEntry,
+    sender: &Account,
+    slot: u64,
+) -> Result<(), InvalidReceipt> {
+    const EXCEEDED: Option<ErrorCode> = Some(ErrorCode::AllowanceExceeded);
+    let (recorded, expected) = (
+        entry.receipt.error_code,
+        check_allowance(sender, &entry.transaction, slot).err(),
+    );
+    if (recorded == EXCEEDED) == (expected == EXCEEDED) {
+        return Ok(());
+    }
+    let available_us = compute_usage(&sender.window, slot).map_or(0, |usage| usage.available_us);
+    Err(InvalidReceipt::AllowanceMismatch {
+        recorded,
+        max_cpu_us: entry.transaction.max_cpu_us,
+        available_us,
+    })
+}
+
+/// R10: "Each recorded outcome, error code, fuel count, return value and event equals the replayed one."
+fn check_result(recorded: &Receipt, replayed: &Receipt) -> Result<(), InvalidReceipt> {
+    match find_differing_field!(
+        recorded,
+        replayed,
+        [error_code, fuel, cpu_us, return_value, events, scaled_usage]
+    ) {
+        Some((field, recorded, replayed)) => Err(InvalidReceipt::ResultMismatch {
+            field,
+            recorded,
+            replayed,
+        }),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,26 @@
+//! CPU billing, and the two sources of a transaction's unpredictable inputs.
+//!
+//! A producer executes with a [`Recorder`], which samples clocks and writes the input log. Every
+//! other node executes the same code with a [`Replayer`], which has no clock and checks the log.
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::disallowed_methods,
+        clippy::disallowed_types,
+        clippy::arithmetic_side_effects,
+        clippy::as_conversions
+    )
+)]
+
+mod band;
+mod random;
+mod recorder;
+mod replayer;
+mod source;
+pub mod window;
+
+pub use band::FuelBand;
+pub use random::{compute_seed_input, derive_draw, find_wrong_draw};
+pub use recorder::{Recorder, RecorderConfig};
+pub use replayer::{InvalidReceipt, Replayer};
+pub use source::{Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange};

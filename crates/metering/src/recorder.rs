@@ -1,0 +1,130 @@
+//! The producer's input source.
+
+use std::convert::Infallible;
+
+use meterchain_platform::Clocks;
+use meterchain_types::{Hash, Input, Parameters, TransactionId};
+
+use crate::{
+    Checkpoint, CheckpointKind, FuelBand, InputSource, MeterValue, TimeRange, derive_draw,
+};
+
+/// What the recorders of one block share.
+#[derive(Clone)]
+pub struct RecorderConfig {
+    clocks: Clocks,
+    band: FuelBand,
+    time_range: TimeRange,
+    seed: Hash,
+    /// Above this fuel a transaction stops as soon as the band permits, whatever the clock says.
+    /// Otherwise a fast endless loop would fit in no block, and so would never be billed.
+    fuel_limit: u64,
+}
+
+impl RecorderConfig {
+    /// Returns the configuration for a block with `time_range` and `seed`.
+    pub fn new(clocks: Clocks, parameters: &Parameters, time_range: TimeRange, seed: Hash) -> Self {
+        Self {
+            clocks,
+            band: FuelBand::new(parameters),
+            time_range,
+            seed,
+            fuel_limit: parameters.fuel_per_slot,
+        }
+    }
+}
+
+/// Samples the clocks and the random stream, and logs each value.
+///
+/// It clamps every sample, so a [`Replayer`](crate::Replayer) accepts the log whatever the clocks return.
+pub struct Recorder<'a> {
+    config: &'a RecorderConfig,
+    id: TransactionId,
+    max_cpu_us: u64,
+    inputs: Vec<Input>,
+    previous_time_us: u64,
+    draw_count: u32,
+    measured_ns: u64,
+    /// The latest sample of the CPU clock, while the meter is running.
+    previous_sample_ns: Option<u64>,
+}
+
+impl<'a> Recorder<'a> {
+    /// Returns the recorder for transaction `id`.
+    pub fn new(config: &'a RecorderConfig, id: TransactionId, max_cpu_us: u64) -> Self {
+        Self {
+            config,
+            id,
+            max_cpu_us,
+            inputs: Vec::new(),
+            previous_time_us: config.time_range.earliest_us,
+            draw_count: 0,
+            measured_ns: 0,
+            previous_sample_ns: None,
+        }
+    }
+
+    /// Saturation only affects a faulty clock, whose measurement is clamped into the band anyway.
+    fn sample_cpu_clock(&mut self) {
+        let sample_ns = self.config.clocks.cpu.thread_cpu_ns();
+        if let Some(previous_ns) = self.previous_sample_ns.replace(sample_ns) {
+            self.measured_ns = self
+                .measured_ns
+                .saturating_add(sample_ns.saturating_sub(previous_ns));
+        }
+    }
+}
+
+impl InputSource for Recorder<'_> {
+    type Error = Infallible;
+
+    fn set_meter_running(&mut self, is_running: bool) {
+        self.sample_cpu_clock();
+        if !is_running {
+            self.previous_sample_ns = None;
+        }
+    }
+
+    fn run_checkpoint(
+        &mut self,
+        Checkpoint { kind, fuel, .. }: Checkpoint,
+    ) -> Result<MeterValue, Infallible> {
+        let ceiling_us = self.config.band.compute_ceiling_us(fuel);
+        let can_exceed = ceiling_us > self.max_cpu_us;
+        // The clock is a system call, so it is skipped where no measurement could change the result.
+        if can_exceed || kind != CheckpointKind::Interval {
+            self.sample_cpu_clock();
+        }
+        let meter_us = self
+            .measured_ns
+            .div_ceil(1_000)
+            .clamp(self.config.band.compute_floor_us(fuel), ceiling_us);
+        if meter_us > self.max_cpu_us || (can_exceed && fuel > self.config.fuel_limit) {
+            return Ok(MeterValue::Exceeded);
+        }
+        if kind == CheckpointKind::Reading {
+            self.inputs.push(Input::Cpu(meter_us));
+        }
+        Ok(MeterValue::Within(meter_us))
+    }
+
+    fn read_time_us(&mut self) -> Result<u64, Infallible> {
+        let now_us = self.config.clocks.wall.now_us();
+        self.previous_time_us =
+            now_us.clamp(self.previous_time_us, self.config.time_range.latest_us);
+        self.inputs.push(Input::Time(self.previous_time_us));
+        Ok(self.previous_time_us)
+    }
+
+    fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Infallible> {
+        derive_draw(&self.config.seed, &self.id, self.draw_count, output);
+        // The engine limits the log to a few hundred entries.
+        self.draw_count = self.draw_count.saturating_add(1);
+        self.inputs.push(Input::Random(output.to_vec()));
+        Ok(())
+    }
+
+    fn into_inputs(self) -> Result<Vec<Input>, Infallible> {
+        Ok(self.inputs)
+    }
+}

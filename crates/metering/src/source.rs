@@ -1,0 +1,72 @@
+//! The interface through which execution gets every value that is not a function of state.
+
+use meterchain_types::{Input, get_block_time_us};
+
+/// The times that a block may record: its block time and the 500 ms before it, inclusive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeRange {
+    pub(crate) earliest_us: u64,
+    pub(crate) latest_us: u64,
+}
+
+impl TimeRange {
+    /// Returns the range of `slot`, or `None` if a bound does not fit in 64 bits.
+    pub fn from_slot(slot: u64) -> Option<Self> {
+        Some(Self {
+            earliest_us: get_block_time_us(slot.checked_sub(1)?)?,
+            latest_us: get_block_time_us(slot)?,
+        })
+    }
+}
+
+/// Why the meter is compared with `max_cpu_us`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CheckpointKind {
+    /// The fuel count passed a multiple of the checkpoint interval. The meter value is not used.
+    Interval,
+    /// The contract reads its CPU use. The meter value is logged.
+    Reading,
+    /// The action has returned, aborted or trapped. The meter value is the bill.
+    Exit,
+}
+
+/// A point at which a transaction can be stopped as `cpu_exceeded`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Checkpoint {
+    /// The cause.
+    pub kind: CheckpointKind,
+    /// The number of earlier checkpoints in the transaction, of all kinds.
+    pub index: u32,
+    /// The transaction's fuel so far.
+    pub fuel: u64,
+}
+
+/// The result of a [`Checkpoint`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MeterValue {
+    /// The meter in microseconds, which is at most `max_cpu_us`.
+    Within(u64),
+    /// The transaction stops here, and its bill is `max_cpu_us`.
+    Exceeded,
+}
+
+/// Supplies the time, the CPU meter and random bytes to one transaction.
+pub trait InputSource {
+    /// Why the source cannot supply a value. Execution stops and produces no receipt.
+    type Error;
+
+    /// Starts or stops the CPU meter, which is stopped at first.
+    fn set_meter_running(&mut self, is_running: bool);
+
+    /// Compares the meter with `max_cpu_us`.
+    fn run_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<MeterValue, Self::Error>;
+
+    /// Returns microseconds since the Unix epoch.
+    fn read_time_us(&mut self) -> Result<u64, Self::Error>;
+
+    /// Fills `output` with the next draw.
+    fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Self::Error>;
+
+    /// Ends the transaction and returns its input log.
+    fn into_inputs(self) -> Result<Vec<Input>, Self::Error>;
+}
