@@ -1,0 +1,4 @@
+//! Integration tests of the crypto crate.
+
+mod seed_proof;
+mod signatures;
