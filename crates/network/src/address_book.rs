@@ -1,0 +1,195 @@
+//! The bounded set of peer addresses that a node knows.
+
+use std::collections::BTreeMap;
+
+use rand::seq::IteratorRandom;
+use rand_chacha::ChaCha8Rng;
+
+/// The length of the longest DNS name with a port.
+pub(crate) const MAX_ADDRESS_BYTES: usize = 260;
+const MAX_PRODUCER_COUNT: usize = 128;
+const MAX_FOLLOWER_COUNT: usize = 32;
+const SHARED_FOLLOWER_COUNT: usize = 4;
+
+/// The role of a peer, as the peer or a third node reported it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Producer,
+    Follower,
+}
+
+#[derive(Default)]
+struct Entry {
+    /// `None` for a seed about which nothing is known yet.
+    role: Option<Role>,
+    is_seed: bool,
+    /// The result of the last direct contact, if there was one.
+    is_reachable: Option<bool>,
+    /// The address is a last resort until this tick.
+    suspended_until: u64,
+}
+
+/// Seeds, which are never evicted, and a random sample of other peers.
+pub(crate) struct AddressBook {
+    entries: BTreeMap<String, Entry>,
+    own_address: String,
+    tick: u64,
+    rng: ChaCha8Rng,
+}
+
+impl AddressBook {
+    pub(crate) fn new(seed_addresses: &[String], own_address: String, rng: ChaCha8Rng) -> Self {
+        let mut entries = BTreeMap::<String, Entry>::new();
+        for address in seed_addresses.iter().filter(|seed| **seed != own_address) {
+            entries.entry(address.clone()).or_default().is_seed = true;
+        }
+        Self {
+            entries,
+            own_address,
+            tick: 0,
+            rng,
+        }
+    }
+
+    /// Advances the time against which suspensions expire.
+    pub(crate) fn advance_tick(&mut self) {
+        self.tick += 1;
+    }
+
+    /// Excludes an address that turned out to lead to this node.
+    pub(crate) fn record_own_address(&mut self, address: &str) {
+        self.entries.remove(address);
+        self.own_address = address.to_owned();
+    }
+
+    /// Records a completed handshake.
+    pub(crate) fn record_contact(&mut self, address: &str, is_producer: bool) {
+        let role = if is_producer {
+            Role::Producer
+        } else {
+            Role::Follower
+        };
+        if let Some(entry) = self.assign_role(address, role) {
+            entry.is_reachable = Some(true);
+        }
+    }
+
+    /// Records addresses that a peer reported. They never override what is already known.
+    pub(crate) fn record_reported(&mut self, addresses: &[String], role: Role) {
+        let limit = match role {
+            Role::Producer => MAX_PRODUCER_COUNT,
+            Role::Follower => SHARED_FOLLOWER_COUNT,
+        };
+        for address in addresses.iter().take(limit) {
+            if self
+                .entries
+                .get(address)
+                .is_none_or(|entry| entry.role.is_none())
+            {
+                self.assign_role(address, role);
+            }
+        }
+    }
+
+    /// Stops sharing `address`, and makes it a last resort for `tick_count` ticks.
+    pub(crate) fn suspend_address(&mut self, address: &str, tick_count: u64) {
+        if let Some(entry) = self.entries.get_mut(address) {
+            entry.is_reachable = Some(false);
+            entry.suspended_until = entry.suspended_until.max(self.tick + tick_count);
+        }
+    }
+
+    /// Returns a random address that `is_excluded` accepts, preferring one that is not suspended,
+    /// and then one with `preferred_role`.
+    pub(crate) fn choose_address(
+        &mut self,
+        preferred_role: Role,
+        is_excluded: impl Fn(&str) -> bool,
+    ) -> Option<String> {
+        let get_rank = |entry: &Entry| {
+            (
+                entry.suspended_until > self.tick,
+                entry.role != Some(preferred_role),
+            )
+        };
+        let candidates = self
+            .entries
+            .iter()
+            .filter(|(address, _)| !is_excluded(address));
+        let best_rank = candidates.clone().map(|(_, entry)| get_rank(entry)).min()?;
+        let best = candidates.filter(|(_, entry)| get_rank(entry) == best_rank);
+        best.choose(&mut self.rng)
+            .map(|(address, _)| address.clone())
+    }
+
+    /// Returns a random seed that is not suspended. No peer can influence the set of seeds.
+    pub(crate) fn choose_seed(&mut self, is_excluded: impl Fn(&str) -> bool) -> Option<String> {
+        let seeds = self.entries.iter().filter(|(address, entry)| {
+            entry.is_seed && entry.suspended_until <= self.tick && !is_excluded(address)
+        });
+        seeds
+            .choose(&mut self.rng)
+            .map(|(address, _)| address.clone())
+    }
+
+    pub(crate) fn is_suspended(&self, address: &str) -> bool {
+        self.entries
+            .get(address)
+            .is_some_and(|entry| entry.suspended_until > self.tick)
+    }
+
+    /// Returns the addresses with `role` to report to a peer.
+    pub(crate) fn sample_addresses(&mut self, role: Role) -> Vec<String> {
+        let (limit, shares_uncontacted) = match role {
+            Role::Producer => (MAX_PRODUCER_COUNT, true),
+            Role::Follower => (SHARED_FOLLOWER_COUNT, false),
+        };
+        let shared = self.entries.iter().filter(|(_, entry)| {
+            entry.role == Some(role) && entry.is_reachable.unwrap_or(shares_uncontacted)
+        });
+        shared
+            .map(|(address, _)| address.clone())
+            .sample(&mut self.rng, limit)
+    }
+
+    fn assign_role(&mut self, address: &str, role: Role) -> Option<&mut Entry> {
+        if address == self.own_address || address.len() > MAX_ADDRESS_BYTES {
+            return None;
+        }
+        if self
+            .entries
+            .get(address)
+            .is_none_or(|entry| entry.role != Some(role))
+        {
+            self.evict_if_full(role);
+        }
+        let entry = self.entries.entry(address.to_owned()).or_default();
+        entry.role = Some(role);
+        Some(entry)
+    }
+
+    /// Followers are evicted at random, which keeps the sample uniform. A reachable producer is
+    /// evicted only if all are reachable, so reported addresses cannot displace the known ones.
+    fn evict_if_full(&mut self, role: Role) {
+        let limit = match role {
+            Role::Producer => MAX_PRODUCER_COUNT,
+            Role::Follower => MAX_FOLLOWER_COUNT,
+        };
+        let evictable = self
+            .entries
+            .iter()
+            .filter(|(_, entry)| entry.role == Some(role) && !entry.is_seed);
+        if evictable.clone().count() < limit {
+            return;
+        }
+        let evicted = evictable
+            .clone()
+            .filter(|(_, entry)| role == Role::Follower || entry.is_reachable != Some(true))
+            .choose(&mut self.rng)
+            .or_else(|| evictable.choose(&mut self.rng))
+            .map(|(address, _)| address.clone());
+        if let Some(address) = evicted {
+            self.entries.remove(&address);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Settings of the network layer.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use meterchain_platform::PeerFilter;
+use meterchain_types::Hash;
+
+/// The identity, addresses and limits of one node.
+#[derive(Clone)]
+pub struct NetworkConfig {
+    /// The name that peers log and pass to their [`PeerFilter`].
+    pub node_name: String,
+    /// Peers with another chain id are refused.
+    pub chain_id: Hash,
+    /// The socket to listen on.
+    pub listen_address: SocketAddr,
+    /// The `host:port` that peers dial. The default is `listen_address`, in which peers replace an
+    /// unspecified IP address by the source address of the connection.
+    pub advertised_address: Option<String>,
+    /// The `host:port` of a few other nodes. The node's own address is ignored.
+    pub seed_addresses: Vec<String>,
+    /// Closes connections to unreachable peers.
+    pub peer_filter: Arc<dyn PeerFilter>,
+    /// When to download a snapshot instead of blocks.
+    pub snapshot_policy: SnapshotPolicy,
+    /// Resource limits.
+    pub limits: NetworkLimits,
+}
+
+/// When a node downloads a snapshot. Installing one replaces the node's block history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SnapshotPolicy {
+    /// Only replay blocks. For nodes that must keep the whole history.
+    Never,
+    /// When no reachable peer keeps the next block.
+    WhenPruned,
+    /// As `WhenPruned`, and also when the node is at genesis and far behind.
+    Preferred {
+        /// The lowest certified height at which a node at genesis takes a snapshot.
+        min_height: u64,
+    },
+}
+
+/// Bounds on the resources that peers can make a node use.
+#[derive(Clone, Copy, Debug)]
+pub struct NetworkLimits {
+    /// The maximum number of children of a producer.
+    pub producer_fan_out: usize,
+    /// The maximum number of children of a follower.
+    pub follower_fan_out: usize,
+    /// The maximum number of accepted connections, children included.
+    pub max_inbound_connections: usize,
+    /// The largest frame from a parent or a catch-up peer. It must hold the longest run of blocks
+    /// that one certificate made final.
+    pub max_frame_bytes: usize,
+    /// A child with more unsent bytes than this is disconnected.
+    pub max_child_queue_bytes: usize,
+    /// The rate at which old blocks and snapshot parts are served to all peers together.
+    pub serving_bytes_per_second: u64,
+}
+
+impl Default for NetworkLimits {
+    fn default() -> Self {
+        Self {
+            producer_fan_out: 4,
+            follower_fan_out: 8,
+            max_inbound_connections: 128,
+            max_frame_bytes: 256 << 20,
+            max_child_queue_bytes: 16 << 20,
+            serving_bytes_per_second: 48 << 20,
+        }
+    }
+}

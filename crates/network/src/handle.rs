@@ -1,0 +1,122 @@
+//! Starts the network layer, and takes the node's calls.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use meterchain_storage::HistoryStore;
+use meterchain_types::{FinalBlock, SignedTransaction, get_encoded_length};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::watch;
+
+use crate::message::{CertifiedHeader, Message};
+use crate::monitor::{maintain_tree, probe_peers};
+use crate::relay::{MAX_TRANSACTION_BATCH_BYTES, ParentCommand, follow_parents};
+use crate::server::accept_connections;
+use crate::shared::Shared;
+use crate::sync::{deliver_blocks, relay_newest_blocks};
+use crate::{Host, LocalStatus, NetworkConfig, NetworkStatus, Runtime, StartError};
+
+/// The running network layer. No method waits for a peer.
+#[derive(Clone)]
+pub struct Network {
+    shared: Arc<Shared>,
+}
+
+/// Binds the listening socket and spawns the network layer's tasks below `context`.
+pub async fn start<E: Runtime>(
+    mut context: E,
+    config: NetworkConfig,
+    history: HistoryStore,
+    host: impl Host,
+    local: watch::Receiver<LocalStatus>,
+) -> Result<Network, StartError> {
+    let address = config.listen_address;
+    let listener = context
+        .bind(address)
+        .await
+        .map_err(|_| StartError::Bind(address))?;
+    let rng = ChaCha8Rng::from_rng(&mut context);
+    let shared = Arc::new(Shared::new(config, history, local, rng)?);
+
+    let task_shared = shared.clone();
+    context
+        .child("tree")
+        .spawn(|context| maintain_tree(context, task_shared));
+    let task_shared = shared.clone();
+    context
+        .child("probe")
+        .spawn(|context| probe_peers(context, task_shared));
+    let (task_shared, task_host) = (shared.clone(), host.clone());
+    context
+        .child("parent")
+        .spawn(|context| follow_parents(context, task_shared, task_host));
+    let (task_shared, task_host) = (shared.clone(), host.clone());
+    context
+        .child("delivery")
+        .spawn(|context| deliver_blocks(context, task_shared, task_host));
+    let task_shared = shared.clone();
+    context
+        .child("server")
+        .spawn(|context| accept_connections(context, task_shared, host, listener));
+    Ok(Network { shared })
+}
+
+impl Network {
+    /// Sends a producer's chunk, seal or certificate to its children's `Host::deliver_stream`.
+    pub fn publish_stream(&self, message: Bytes) {
+        self.shared.tree.lock().relay_stream(message);
+    }
+
+    /// Reports consecutive final blocks that the node has assembled itself; it must have all of
+    /// their ancestors. A follower relays them to its children. Repeating a call has no effect.
+    pub fn publish_final(&self, blocks: &[FinalBlock]) {
+        let Some(last) = blocks.last() else {
+            return;
+        };
+        self.shared.record_delivered(last.block.header.height);
+        for certified in blocks.iter().filter_map(CertifiedHeader::from_block) {
+            self.shared.verifier.record_header(certified);
+        }
+        relay_newest_blocks(&self.shared, blocks);
+        self.shared.record_relayed(last.block.header.height);
+    }
+
+    /// Asks peers at once for the blocks after the last one that was delivered or published.
+    pub fn request_catch_up(&self) {
+        self.shared
+            .is_catch_up_requested
+            .store(true, Ordering::Relaxed);
+        self.shared.delivery_signal.notify_one();
+    }
+
+    /// Replaces the parent, which has sent an invalid stream message.
+    pub fn reject_parent(&self) {
+        let command = ParentCommand::Replace("its block stream is invalid");
+        self.shared.tree.lock().request_parent_change(command);
+    }
+
+    /// Queues all of `transactions` for the parent. Returns false, having queued none, if there is
+    /// no parent or its queue is full.
+    pub fn forward_transactions(&self, transactions: &[SignedTransaction]) -> bool {
+        let mut batch_bytes = 0;
+        let batches = transactions.chunk_by(|current, next| {
+            batch_bytes += get_encoded_length(current);
+            let fits = batch_bytes + get_encoded_length(next) <= MAX_TRANSACTION_BATCH_BYTES;
+            if !fits {
+                batch_bytes = 0;
+            }
+            fits
+        });
+        let frames: Vec<Bytes> = batches
+            .map(|batch| Message::Transactions(batch.to_vec()).to_frame())
+            .collect();
+        self.shared.tree.lock().send_to_parent(&frames)
+    }
+
+    /// Returns a receiver of the node's position in the tree and its catch-up progress.
+    pub fn subscribe(&self) -> watch::Receiver<NetworkStatus> {
+        self.shared.status.subscribe()
+    }
+}

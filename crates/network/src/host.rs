@@ -1,0 +1,92 @@
+//! What the network layer needs from the node.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meterchain_types::{EpochConfig, FinalBlock, SignedHeader, SignedTransaction};
+
+/// The node's last applied final block and its role.
+#[derive(Clone, Debug)]
+pub struct LocalStatus {
+    /// The header of the last applied final block.
+    pub header: Arc<SignedHeader>,
+    /// The epoch of the block after `header`.
+    pub epoch: Arc<EpochConfig>,
+    /// Whether the node has caught up since it started.
+    pub is_ready: bool,
+    /// Whether the node votes in `epoch`, which makes it a root of the relay tree.
+    pub is_producer: bool,
+}
+
+/// The verified content of a snapshot manifest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SnapshotInfo {
+    /// The height of the snapshot's block.
+    pub height: u64,
+    /// The number of parts.
+    pub part_count: u32,
+}
+
+/// The reason for which the node refused a manifest or a part.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("snapshot rejected: {0}")]
+pub struct SnapshotRejected(pub String);
+
+impl SnapshotRejected {
+    fn unsupported() -> Self {
+        Self("the host does not import snapshots".to_owned())
+    }
+}
+
+/// The node, as the network layer calls it. By default it neither serves nor imports snapshots.
+pub trait Host: Clone + Send + Sync + 'static {
+    /// Takes consecutive final blocks, the last of which has a certificate. Their parent links,
+    /// header signatures, body commitments and certificates are verified. The first may be blocks
+    /// that the node has obtained by itself meanwhile. The next call waits for this one.
+    fn deliver_final(&self, blocks: Vec<FinalBlock>) -> impl Future<Output = ()> + Send;
+
+    /// Takes an unverified message that the parent passed to `Network::publish_stream`.
+    fn deliver_stream(&self, message: Bytes);
+
+    /// Takes unverified transactions from a child, whose connection is not read meanwhile.
+    fn deliver_transactions(
+        &self,
+        transactions: Vec<SignedTransaction>,
+    ) -> impl Future<Output = ()> + Send;
+
+    /// Pins a recent final state, and returns its height and manifest.
+    fn get_snapshot_manifest(&self) -> impl Future<Output = Option<(u64, Bytes)>> + Send {
+        async { None }
+    }
+
+    /// Returns a part of the snapshot at `height`, if that is still pinned.
+    fn read_snapshot_part(
+        &self,
+        _height: u64,
+        _index: u32,
+    ) -> impl Future<Output = Option<Bytes>> + Send {
+        async { None }
+    }
+
+    /// Verifies a manifest and starts an import, discarding any unfinished one.
+    fn begin_snapshot(
+        &self,
+        _manifest: Bytes,
+    ) -> impl Future<Output = Result<SnapshotInfo, SnapshotRejected>> + Send {
+        async { Err(SnapshotRejected::unsupported()) }
+    }
+
+    /// Verifies and stores a part. Parts arrive in index order.
+    fn import_snapshot_part(
+        &self,
+        _index: u32,
+        _part: Bytes,
+    ) -> impl Future<Output = Result<(), SnapshotRejected>> + Send {
+        async { Err(SnapshotRejected::unsupported()) }
+    }
+
+    /// Installs the imported snapshot. The next delivered block is the child of its block.
+    fn finish_snapshot(&self) -> impl Future<Output = Result<(), SnapshotRejected>> + Send {
+        async { Err(SnapshotRejected::unsupported()) }
+    }
+}

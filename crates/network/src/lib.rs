@@ -1,0 +1,29 @@
+//! Everything that nodes exchange outside the producers' mesh: the followers' relay tree,
+//! catch-up by block ranges, and snapshot transfer. `docs/network.md` describes the protocol.
+//!
+//! Peers are not authenticated, so every block and height is checked against a finality
+//! certificate. All timeouts are relative sleeps or tick counts: nothing reads the wall clock.
+
+mod address_book;
+mod config;
+mod connection;
+mod error;
+mod handle;
+mod host;
+pub mod message;
+mod monitor;
+mod peer;
+mod relay;
+mod runtime;
+mod server;
+mod shared;
+mod status;
+mod sync;
+mod verifier;
+
+pub use config::{NetworkConfig, NetworkLimits, SnapshotPolicy};
+pub use error::StartError;
+pub use handle::{Network, start};
+pub use host::{Host, LocalStatus, SnapshotInfo, SnapshotRejected};
+pub use runtime::Runtime;
+pub use status::{NetworkStatus, SnapshotProgress, SyncProgress};

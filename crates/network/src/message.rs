@@ -1,0 +1,179 @@
+//! The wire format: each frame is a little-endian `u32` length and a Borsh-encoded [`Message`].
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::{BufMut, Bytes};
+use meterchain_types::{
+    Certificate, DecodeError, FinalBlock, Hash, SignedHeader, SignedTransaction, Version, decode,
+    encode, get_encoded_length,
+};
+use std::sync::Arc;
+
+/// The size of a frame's length prefix.
+pub const LENGTH_BYTES: usize = 4;
+/// The Borsh tag of [`Message::Blocks`].
+const BLOCKS_TAG: u8 = 0;
+
+/// A random number that identifies a node until it restarts.
+pub type NodeId = u64;
+
+/// The first message in each direction of a connection.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Hello {
+    /// The version of the protocol.
+    pub version: Version<1>,
+    /// The sender's chain.
+    pub chain_id: Hash,
+    /// The sender's id.
+    pub node_id: NodeId,
+    /// The sender's name.
+    pub node_name: String,
+    /// The `host:port` on which the sender accepts connections.
+    pub address: String,
+    /// Whether the sender is a producer.
+    pub is_producer: bool,
+}
+
+/// A header with the certificate that makes it final.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedHeader {
+    /// The header.
+    pub header: Arc<SignedHeader>,
+    /// The certificate of `header`.
+    pub certificate: Certificate,
+}
+
+impl CertifiedHeader {
+    /// Returns `None` if `block` has no certificate of its own.
+    pub fn from_block(block: &FinalBlock) -> Option<Self> {
+        Some(Self {
+            header: block.block.header.clone(),
+            certificate: block.certificate.clone()?,
+        })
+    }
+}
+
+/// A child whose subtree can take another node.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Referral {
+    /// The child's address.
+    pub address: String,
+    /// The hops from the child to its nearest descendant with a vacancy; 0 for the child itself.
+    pub vacancy_distance: u8,
+}
+
+/// What an accepting node reports after its [`Hello`]. Only `certified` can be verified.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PeerStatus {
+    /// The highest final header that the sender knows; `None` at genesis.
+    pub certified: Option<CertifiedHeader>,
+    /// The lowest height that the sender can serve.
+    pub first_height: u64,
+    /// The highest height that the sender can serve.
+    pub stored_height: u64,
+    /// Whether the sender has caught up since it started.
+    pub is_ready: bool,
+    /// The nodes from a producer to the sender; empty if it has no path to a producer.
+    pub path: Vec<NodeId>,
+    /// Whether the sender would accept another child.
+    pub has_vacancy: bool,
+    /// The sender's children that lead to a vacancy.
+    pub referrals: Vec<Referral>,
+    /// The producers that the sender knows.
+    pub producer_addresses: Vec<String>,
+    /// A sample of the followers that the sender knows.
+    pub follower_addresses: Vec<String>,
+}
+
+/// Every message of the protocol.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// Consecutive final blocks, the last with a certificate: a response, or pushed to a child.
+    Blocks(Vec<FinalBlock>),
+    /// Opens a connection.
+    Hello(Hello),
+    /// Follows the accepting node's `Hello`.
+    Status(Box<PeerStatus>),
+    /// The response to a request that the node cannot serve now.
+    Declined,
+    /// Requests the last headers of consecutive epochs.
+    GetBoundaries {
+        /// The first epoch.
+        first_epoch: u64,
+    },
+    /// The response to `GetBoundaries`.
+    Boundaries(Vec<CertifiedHeader>),
+    /// Requests a range. The response ends at a certificate, so it can be shorter or longer.
+    GetBlocks {
+        /// The first height.
+        first_height: u64,
+        /// The last height, inclusive.
+        last_height: u64,
+    },
+    /// Requests that the peer pins a snapshot.
+    GetSnapshotManifest,
+    /// The response to `GetSnapshotManifest`.
+    SnapshotManifest {
+        /// The height of the snapshot's block.
+        height: u64,
+        /// The manifest, in the host's format.
+        manifest: Bytes,
+    },
+    /// Requests a part of a pinned snapshot.
+    GetSnapshotPart {
+        /// The height of the snapshot's block.
+        height: u64,
+        /// The index of the part.
+        index: u32,
+    },
+    /// The response to `GetSnapshotPart`, in the host's format.
+    SnapshotPart(Bytes),
+    /// Requests to become a child. `ParentHeartbeat` is the positive response.
+    Subscribe {
+        /// The parent first sends the recent blocks above this height.
+        height: u64,
+    },
+    /// From a parent, periodically and whenever its path changes.
+    ParentHeartbeat {
+        /// See [`PeerStatus::path`].
+        path: Vec<NodeId>,
+    },
+    /// From a child, periodically and whenever its content changes.
+    ChildHeartbeat {
+        /// See [`Referral::vacancy_distance`]; `None` if the subtree has no vacancy.
+        vacancy_distance: Option<u8>,
+    },
+    /// From a producer to its children, in the host's format.
+    Stream(Bytes),
+    /// From a child to its parent.
+    Transactions(Vec<SignedTransaction>),
+}
+
+impl Message {
+    /// Returns the message with its length prefix.
+    pub fn to_frame(&self) -> Bytes {
+        encode(&(to_wire_length(get_encoded_length(self)), self)).into()
+    }
+
+    /// Decodes a frame that includes its length prefix.
+    pub fn from_frame(frame: &[u8]) -> Result<Self, DecodeError> {
+        decode::<(u32, Self)>(frame).map(|(_, message)| message)
+    }
+}
+
+/// Returns the frame of [`Message::Blocks`] for blocks that are already encoded.
+pub(crate) fn create_blocks_frame(encoded_blocks: &[Bytes]) -> Bytes {
+    let prefix = encode(&(BLOCKS_TAG, to_wire_length(encoded_blocks.len())));
+    let length = prefix.len() + encoded_blocks.iter().map(Bytes::len).sum::<usize>();
+    let mut frame = Vec::with_capacity(LENGTH_BYTES + length);
+    frame.put_u32_le(to_wire_length(length));
+    frame.put_slice(&prefix);
+    for block in encoded_blocks {
+        frame.put_slice(block);
+    }
+    frame.into()
+}
+
+/// Saturates, so that the receiver refuses a frame of 4 GiB or more as too large.
+fn to_wire_length(length: usize) -> u32 {
+    u32::try_from(length).unwrap_or(u32::MAX)
+}

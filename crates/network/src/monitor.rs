@@ -1,0 +1,155 @@
+//! Periodic work: heartbeats, and probes that compare this node with a random peer.
+//!
+//! Without a wall clock, a late block looks like a slow chain. A certificate from a second source
+//! is the only proof that the parent withholds or delays blocks.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::address_book::Role;
+use crate::peer::Peer;
+use crate::relay::{ParentCommand, is_eligible_parent};
+use crate::runtime::{Runtime, run_with_timeout};
+use crate::shared::{Shared, TICK};
+
+/// The mean time between probes while blocks arrive.
+const PROBE_INTERVAL_TICKS: u32 = 8;
+/// After this time without a new block, probes start at once and back off exponentially.
+const STALL_TICKS: u32 = 2;
+/// One in this many probes goes to a seed, so false addresses cannot isolate the node.
+const SEED_PROBE_RATIO: u32 = 64;
+/// One in this many probes of a node at depth 2 looks for a vacancy at a producer.
+const PRODUCER_PROBE_RATIO: u32 = 8;
+/// A block is late if it arrives this long after a peer has shown its certificate.
+const LATE_BLOCK_TIMEOUT: Duration = Duration::from_millis(250);
+/// A block is withheld if it has not arrived after this additional time.
+const WITHHELD_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
+/// A late block adds this to the parent's score, and a timely one subtracts 1.
+const LATE_BLOCK_PENALTY: u32 = 2;
+/// The score at which the parent is replaced.
+const MAX_LATENESS_SCORE: u32 = 6;
+
+/// Sends heartbeats, and keeps the tree informed of the node's role and lag.
+pub(crate) async fn maintain_tree<E: Runtime>(context: E, shared: Arc<Shared>) {
+    let mut local = shared.local.clone();
+    let mut tick = pin!(context.sleep(TICK));
+    loop {
+        let status = local.borrow_and_update().clone();
+        let certified_height = shared.verifier.get_certified_height();
+        shared.tree.lock().update_local(&status, certified_height);
+        tokio::select! {
+            biased;
+            () = &mut tick => {
+                tick.set(context.sleep(TICK));
+                shared.tree.lock().advance_tick();
+                shared.addresses.lock().advance_tick();
+            }
+            result = local.changed() => if result.is_err() { return },
+        }
+    }
+}
+
+/// Probes random peers, which spreads addresses and certified heights, and replaces a parent that
+/// is slower or deeper than necessary.
+pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
+    let mut progress = (0, 0);
+    let mut stalled_ticks: u32 = 0;
+    let mut lateness_score = 0;
+    loop {
+        context.sleep(shared.add_jitter(TICK)).await;
+        let status = shared.status.borrow().clone();
+        let previous = progress;
+        progress = (status.parent_generation, *shared.relayed_height.borrow());
+        stalled_ticks = if progress == previous {
+            stalled_ticks.saturating_add(1)
+        } else {
+            0
+        };
+        if progress.0 != previous.0 {
+            lateness_score = 0;
+        }
+        let is_due = lateness_score > 0
+            || (stalled_ticks >= STALL_TICKS && stalled_ticks.is_power_of_two())
+            || shared.draw_one_in(PROBE_INTERVAL_TICKS);
+        // A node without a path is searching for a parent, or its ancestor is.
+        let Some(depth) = status.depth.filter(|_| is_due) else {
+            continue;
+        };
+        let Some(address) = choose_probe_address(&shared, depth, stalled_ticks) else {
+            continue;
+        };
+        // A producer's child assembles blocks itself, which it cannot do while it catches up.
+        let can_judge_parent = depth > 1 || (depth == 1 && shared.local.borrow().is_ready);
+        let Ok(peer_status) = Peer::connect(&context, &shared, &address)
+            .await
+            .map(|peer| peer.status)
+        else {
+            continue;
+        };
+        if can_judge_parent {
+            lateness_score = update_lateness_score(&context, &shared, lateness_score).await;
+        }
+        if shared.status.borrow().parent_generation != status.parent_generation {
+            continue;
+        }
+        if lateness_score >= MAX_LATENESS_SCORE {
+            lateness_score = 0;
+            let command = ParentCommand::Replace("its blocks arrive later than other peers'");
+            shared.tree.lock().request_parent_change(command);
+        } else if peer_status.path.len() < depth
+            && is_eligible_parent(&shared, &peer_status)
+            && !shared.addresses.lock().is_suspended(&address)
+        {
+            shared
+                .tree
+                .lock()
+                .request_parent_change(ParentCommand::MoveTo(address));
+        }
+    }
+}
+
+/// Followers probe followers, so the probes that a node answers do not grow with the network.
+/// Only the first two levels, whose size the fan-outs bound, regularly probe producers.
+fn choose_probe_address(shared: &Shared, depth: usize, stalled_ticks: u32) -> Option<String> {
+    let parent_address = shared.tree.lock().get_parent_address();
+    let is_parent = |address: &str| parent_address.as_deref() == Some(address);
+    let is_long_stall = stalled_ticks >= 4 * STALL_TICKS && stalled_ticks.is_power_of_two();
+    let role = match depth {
+        0 | 1 => Role::Producer,
+        2 if shared.draw_one_in(PRODUCER_PROBE_RATIO) => Role::Producer,
+        _ if is_long_stall => Role::Producer,
+        _ => Role::Follower,
+    };
+    let prefers_seed = shared.draw_one_in(SEED_PROBE_RATIO);
+    let mut addresses = shared.addresses.lock();
+    let seed = prefers_seed
+        .then(|| addresses.choose_seed(is_parent))
+        .flatten();
+    seed.or_else(|| addresses.choose_address(role, is_parent))
+        .or(parent_address.clone())
+}
+
+/// Waits for the parent to supply the highest certified block, and returns its new score.
+async fn update_lateness_score(context: &impl Runtime, shared: &Shared, score: u32) -> u32 {
+    let certified_height = shared.verifier.get_certified_height();
+    let mut relayed_height = shared.relayed_height.subscribe();
+    let mut arrival = pin!(async {
+        let _ = relayed_height
+            .wait_for(|height| *height >= certified_height)
+            .await;
+    });
+    if run_with_timeout(context, LATE_BLOCK_TIMEOUT, &mut arrival)
+        .await
+        .is_ok()
+    {
+        score.saturating_sub(1)
+    } else if run_with_timeout(context, WITHHELD_BLOCK_TIMEOUT, arrival)
+        .await
+        .is_ok()
+    {
+        score + LATE_BLOCK_PENALTY
+    } else {
+        MAX_LATENESS_SCORE
+    }
+}

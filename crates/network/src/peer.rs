@@ -1,0 +1,191 @@
+//! An outbound connection: handshake, verified status, and requests.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_runtime::{SinkOf, StreamOf};
+
+use crate::address_book::Role;
+use crate::connection::{FrameReader, FrameWriter};
+use crate::error::PeerError;
+use crate::message::{Message, PeerStatus};
+use crate::runtime::{Runtime, run_blocking, run_with_timeout};
+use crate::shared::Shared;
+
+const RESOLVE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(1500);
+pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_STATUS_BYTES: usize = 256 << 10;
+const MAX_BOUNDARIES_BYTES: usize = 4 << 20;
+
+/// A connected peer. The node's certified height is at least the one in `status`.
+pub(crate) struct Peer<E: Runtime> {
+    pub address: String,
+    pub name: String,
+    pub status: Box<PeerStatus>,
+    pub reader: FrameReader<E>,
+    pub writer: FrameWriter<E>,
+}
+
+impl<E: Runtime> Peer<E> {
+    /// Connects to `address`, and records the outcome and whatever the peer proves or reports.
+    pub(crate) async fn connect(
+        context: &E,
+        shared: &Arc<Shared>,
+        address: &str,
+    ) -> Result<Self, PeerError> {
+        let connection = async {
+            let mut peer = Self::perform_handshake(context, shared, address).await?;
+            peer.verify_status(context, shared).await?;
+            Ok(peer)
+        };
+        let peer: Self = connection
+            .await
+            .inspect_err(|error| shared.record_failure(address, error))?;
+        if peer.status.is_ready && !peer.status.path.is_empty() {
+            shared.record_ready_peer();
+        }
+        let mut addresses = shared.addresses.lock();
+        addresses.record_reported(&peer.status.producer_addresses, Role::Producer);
+        addresses.record_reported(&peer.status.follower_addresses, Role::Follower);
+        Ok(peer)
+    }
+
+    /// Sends `request`, and returns the frame of the response.
+    pub(crate) async fn send_request(
+        &mut self,
+        context: &E,
+        shared: &Shared,
+        request: &Message,
+        max_bytes: usize,
+        timeout: Duration,
+    ) -> Result<Bytes, PeerError> {
+        shared.check_reachable(&self.name)?;
+        self.writer.write_frame(context, request.to_frame()).await?;
+        let frame = self.reader.read_frame(context, max_bytes, timeout).await?;
+        if frame == Message::Declined.to_frame() {
+            return Err(PeerError::Declined);
+        }
+        Ok(frame)
+    }
+
+    async fn perform_handshake(
+        context: &E,
+        shared: &Shared,
+        address: &str,
+    ) -> Result<Self, PeerError> {
+        let (sink, stream) = dial_address(context, address).await?;
+        let (mut writer, mut reader) = (FrameWriter(sink), FrameReader(stream));
+        writer
+            .write_frame(context, Message::Hello(shared.create_hello()).to_frame())
+            .await?;
+        let Message::Hello(hello) = reader
+            .read_message(context, MAX_STATUS_BYTES, HANDSHAKE_TIMEOUT)
+            .await?
+        else {
+            return Err(PeerError::Unexpected("Hello"));
+        };
+        shared.check_hello(&hello)?;
+        let Message::Status(status) = reader
+            .read_message(context, MAX_STATUS_BYTES, HANDSHAKE_TIMEOUT)
+            .await?
+        else {
+            return Err(PeerError::Unexpected("Status"));
+        };
+        shared
+            .addresses
+            .lock()
+            .record_contact(address, hello.is_producer);
+        Ok(Self {
+            address: address.to_owned(),
+            name: hello.node_name,
+            status,
+            reader,
+            writer,
+        })
+    }
+
+    /// Verifies the peer's certified header if it is new, fetching the epoch proofs that it needs.
+    async fn verify_status(&mut self, context: &E, shared: &Arc<Shared>) -> Result<(), PeerError> {
+        let certified_height = shared.verifier.get_certified_height();
+        let certified = self.status.certified.clone();
+        let Some(certified) = certified.filter(|tip| tip.header.height > certified_height) else {
+            return Ok(());
+        };
+        while shared.verifier.get_latest_epoch() < certified.header.epoch {
+            self.fetch_boundaries(context, shared).await?;
+        }
+        shared
+            .verifier
+            .verify_header(&certified.header, Some(&certified.certificate))?;
+        shared.delivery_signal.notify_one();
+        Ok(())
+    }
+
+    /// Learns at least one more epoch, or fails.
+    async fn fetch_boundaries(
+        &mut self,
+        context: &E,
+        shared: &Arc<Shared>,
+    ) -> Result<(), PeerError> {
+        let first_epoch = shared.verifier.get_latest_epoch();
+        let request = Message::GetBoundaries { first_epoch };
+        let frame = self
+            .send_request(
+                context,
+                shared,
+                &request,
+                MAX_BOUNDARIES_BYTES,
+                RESPONSE_TIMEOUT,
+            )
+            .await?;
+        let Message::Boundaries(boundaries) = Message::from_frame(&frame)? else {
+            return Err(PeerError::Unexpected("Boundaries"));
+        };
+        let verifying = shared.clone();
+        run_blocking(context, move || {
+            boundaries.iter().try_for_each(|boundary| {
+                verifying
+                    .verifier
+                    .verify_header(&boundary.header, Some(&boundary.certificate))
+            })
+        })
+        .await??;
+        if shared.verifier.get_latest_epoch() == first_epoch {
+            return Err(PeerError::Unexpected(
+                "the last header of the requested epoch",
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// Dials an IP address with a port, or each address of a host name in turn.
+async fn dial_address<E: Runtime>(
+    context: &E,
+    address: &str,
+) -> Result<(SinkOf<E>, StreamOf<E>), PeerError> {
+    let mut error = PeerError::InvalidAddress(address.to_owned());
+    let sockets = if let Ok(socket) = address.parse() {
+        vec![socket]
+    } else if let Some((host, port)) = address.rsplit_once(':')
+        && let Ok(port) = port.parse()
+    {
+        let ips = run_with_timeout(context, RESOLVE_TIMEOUT, context.resolve(host)).await??;
+        ips.into_iter()
+            .map(|ip| SocketAddr::new(ip, port))
+            .collect()
+    } else {
+        Vec::new()
+    };
+    for socket in sockets {
+        match run_with_timeout(context, HANDSHAKE_TIMEOUT, context.dial(socket)).await {
+            Ok(Ok(halves)) => return Ok(halves),
+            Ok(Err(failure)) => error = failure.into(),
+            Err(timeout) => error = timeout,
+        }
+    }
+    Err(error)
+}

@@ -1,0 +1,194 @@
+//! The state that the network layer's tasks share.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use meterchain_storage::HistoryStore;
+use meterchain_types::{LocalFault, Version};
+use parking_lot::Mutex;
+use rand::{Rng, RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::{Notify, watch};
+
+use crate::address_book::{AddressBook, Role};
+use crate::error::PeerError;
+use crate::message::{CertifiedHeader, Hello, NodeId, PeerStatus};
+use crate::relay::Tree;
+use crate::verifier::FinalityVerifier;
+use crate::{LocalStatus, NetworkConfig, NetworkStatus};
+
+/// The interval of heartbeats and of the checks on the parent.
+pub(crate) const TICK: Duration = Duration::from_millis(500);
+const FAILURE_SUSPENSION_TICKS: u64 = 10;
+pub(crate) const VIOLATION_SUSPENSION_TICKS: u64 = 240;
+
+pub(crate) struct Shared {
+    pub config: NetworkConfig,
+    pub node_id: NodeId,
+    pub history: HistoryStore,
+    pub local: watch::Receiver<LocalStatus>,
+    pub status: watch::Sender<NetworkStatus>,
+    pub verifier: FinalityVerifier,
+    pub addresses: Mutex<AddressBook>,
+    pub tree: Mutex<Tree>,
+    /// The highest height that the parent has supplied, or that was final when it became the parent.
+    pub relayed_height: watch::Sender<u64>,
+    /// Signals that the delivery task may have work.
+    pub delivery_signal: Notify,
+    pub is_catch_up_requested: AtomicBool,
+    /// The highest height that was delivered to the node or published by it.
+    delivered_height: AtomicU64,
+    advertised_address: String,
+    rng: Mutex<ChaCha8Rng>,
+}
+
+impl Shared {
+    pub(crate) fn new(
+        config: NetworkConfig,
+        history: HistoryStore,
+        local: watch::Receiver<LocalStatus>,
+        mut rng: ChaCha8Rng,
+    ) -> Result<Self, LocalFault> {
+        let verifier = FinalityVerifier::new(config.chain_id, local.borrow().epoch.clone());
+        for (header, certificate) in history.read_epoch_boundaries()? {
+            verifier.record_header(CertifiedHeader {
+                header: header.into(),
+                certificate,
+            });
+        }
+        if let Some(height) = history.get_final_height()?
+            && let Some(block) = history.read_block(height)?
+            && let Some(certified) = CertifiedHeader::from_block(&block)
+        {
+            verifier.record_header(certified);
+        }
+        let advertised_address = config
+            .advertised_address
+            .clone()
+            .unwrap_or_else(|| config.listen_address.to_string());
+        let addresses = AddressBook::new(
+            &config.seed_addresses,
+            advertised_address.clone(),
+            ChaCha8Rng::from_rng(&mut rng),
+        );
+        let node_id = rng.next_u64();
+        let status = watch::Sender::new(NetworkStatus::default());
+        Ok(Self {
+            tree: Mutex::new(Tree::new(node_id, config.limits, status.clone())),
+            config,
+            node_id,
+            history,
+            local,
+            status,
+            verifier,
+            addresses: Mutex::new(addresses),
+            relayed_height: watch::Sender::new(0),
+            delivery_signal: Notify::new(),
+            is_catch_up_requested: AtomicBool::new(false),
+            delivered_height: AtomicU64::new(0),
+            advertised_address,
+            rng: Mutex::new(rng),
+        })
+    }
+
+    /// Returns the lowest height that the node has neither applied nor queued.
+    pub(crate) fn get_next_height(&self) -> u64 {
+        let applied_height = self.local.borrow().header.height;
+        applied_height.max(self.delivered_height.load(Ordering::Relaxed)) + 1
+    }
+
+    pub(crate) fn record_delivered(&self, height: u64) {
+        self.delivered_height.fetch_max(height, Ordering::Relaxed);
+    }
+
+    pub(crate) fn record_relayed(&self, height: u64) {
+        self.relayed_height
+            .send_modify(|relayed| *relayed = height.max(*relayed));
+    }
+
+    /// Records that the certified height is at least that of a ready peer.
+    pub(crate) fn record_ready_peer(&self) {
+        let height = Some(self.verifier.get_certified_height());
+        self.status.send_if_modified(|status| {
+            let is_higher = height > status.ready_height;
+            status.ready_height = status.ready_height.max(height);
+            is_higher
+        });
+    }
+
+    /// Makes `address` a last resort for a time that depends on `error`.
+    pub(crate) fn record_failure(&self, address: &str, error: &PeerError) {
+        let mut addresses = self.addresses.lock();
+        match error {
+            PeerError::OwnAddress => addresses.record_own_address(address),
+            PeerError::Declined | PeerError::NoPath => {}
+            _ if error.is_protocol_violation() => {
+                tracing::warn!(address, %error, "peer violated the protocol");
+                addresses.suspend_address(address, VIOLATION_SUSPENSION_TICKS);
+            }
+            _ => {
+                tracing::debug!(address, %error, "peer is unavailable");
+                addresses.suspend_address(address, FAILURE_SUSPENSION_TICKS);
+            }
+        }
+    }
+
+    pub(crate) fn check_reachable(&self, node_name: &str) -> Result<(), PeerError> {
+        if self.config.peer_filter.is_reachable(node_name) {
+            Ok(())
+        } else {
+            Err(PeerError::Filtered)
+        }
+    }
+
+    pub(crate) fn check_hello(&self, hello: &Hello) -> Result<(), PeerError> {
+        if hello.chain_id != self.config.chain_id {
+            return Err(PeerError::WrongChain {
+                actual: hello.chain_id,
+                expected: self.config.chain_id,
+            });
+        }
+        if hello.node_id == self.node_id && hello.node_name == self.config.node_name {
+            return Err(PeerError::OwnAddress);
+        }
+        self.check_reachable(&hello.node_name)
+    }
+
+    pub(crate) fn create_hello(&self) -> Hello {
+        Hello {
+            version: Version,
+            chain_id: self.config.chain_id,
+            node_id: self.node_id,
+            node_name: self.config.node_name.clone(),
+            address: self.advertised_address.clone(),
+            is_producer: self.local.borrow().is_producer,
+        }
+    }
+
+    pub(crate) fn create_peer_status(&self) -> PeerStatus {
+        let mut status = self.tree.lock().describe_position();
+        status.certified = self.verifier.get_highest_header();
+        status.is_ready = self.local.borrow().is_ready;
+        // A history that cannot be read has nothing to serve; the node reports the fault itself.
+        if let (Ok(Some(first_height)), Ok(Some(stored_height))) = (
+            self.history.get_first_height(),
+            self.history.get_final_height(),
+        ) {
+            (status.first_height, status.stored_height) = (first_height, stored_height);
+        }
+        let mut addresses = self.addresses.lock();
+        status.producer_addresses = addresses.sample_addresses(Role::Producer);
+        status.follower_addresses = addresses.sample_addresses(Role::Follower);
+        status
+    }
+
+    /// Returns a random duration between half and one and a half times `duration`.
+    pub(crate) fn add_jitter(&self, duration: Duration) -> Duration {
+        duration.mul_f64(self.rng.lock().random_range(0.5..1.5))
+    }
+
+    /// Returns true with probability `1 / denominator`.
+    pub(crate) fn draw_one_in(&self, denominator: u32) -> bool {
+        self.rng.lock().random_ratio(1, denominator)
+    }
+}

@@ -1,0 +1,46 @@
+//! What the network layer reports to the node.
+
+use std::time::Duration;
+
+/// The node's position in the relay tree and its catch-up progress.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct NetworkStatus {
+    /// Increases with every new parent, which has none of the transactions forwarded so far.
+    pub parent_generation: u64,
+    /// The parent's node name.
+    pub parent_name: Option<String>,
+    /// The number of hops to a producer, or `None` while there is no path to one.
+    pub depth: Option<usize>,
+    /// The number of children.
+    pub child_count: usize,
+    /// The highest certified height of a ready peer, learned since this node started.
+    pub ready_height: Option<u64>,
+    /// Present while blocks are fetched by range.
+    pub sync: Option<SyncProgress>,
+    /// Present while a snapshot is downloaded.
+    pub snapshot: Option<SnapshotProgress>,
+}
+
+/// The progress of a catch-up.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct SyncProgress {
+    /// The last height delivered to the node.
+    pub height: u64,
+    /// The highest certified height known.
+    pub target_height: u64,
+    /// The recent delivery rate.
+    pub blocks_per_second: f64,
+    /// The estimated time left, or `None` while the distance to the target is not decreasing.
+    pub remaining_time: Option<Duration>,
+}
+
+/// The progress of a snapshot download.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SnapshotProgress {
+    /// The height of the snapshot's block.
+    pub height: u64,
+    /// The number of verified parts.
+    pub imported_part_count: u32,
+    /// The number of all parts.
+    pub part_count: u32,
+}

@@ -1,0 +1,12 @@
+//! Brings the node to the certified height: from recent blocks, by ranges, or from a snapshot.
+
+mod catch_up;
+mod delivery;
+mod progress;
+mod schedule;
+mod serving;
+mod snapshot;
+mod sources;
+
+pub(crate) use delivery::{deliver_blocks, relay_newest_blocks};
+pub(crate) use serving::{ServingQueue, read_range};

@@ -1,0 +1,107 @@
+//! The one task that delivers final blocks to the node, in height order.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use meterchain_types::FinalBlock;
+
+use super::catch_up::{CatchUp, CatchUpOutcome};
+use super::snapshot::download_snapshot;
+use crate::relay::Segment;
+use crate::runtime::{Runtime, run_with_timeout};
+use crate::shared::Shared;
+use crate::{Host, SnapshotPolicy};
+
+/// The time for which a certified block may still be in transit from the parent or the mesh.
+const TRANSIT_TIMEOUT: Duration = Duration::from_millis(500);
+/// With this many blocks missing, they are fetched without waiting.
+const MAX_BLOCKS_IN_TRANSIT: u64 = 3;
+/// Older blocks are not relayed; children that lack them fetch them by range.
+const RELAYED_BLOCK_COUNT: u64 = 8;
+/// A node that prefers a snapshot replays blocks after this many failed downloads.
+const MAX_PREFERRED_SNAPSHOT_ATTEMPTS: u32 = 3;
+
+/// Delivers relayed blocks as they arrive, and fetches those that the relay has not supplied.
+pub(crate) async fn deliver_blocks<E: Runtime>(context: E, shared: Arc<Shared>, host: impl Host) {
+    let mut snapshot_attempt_count = 0;
+    loop {
+        let next_height = shared.get_next_height();
+        let blocks = shared.tree.lock().get_recent_blocks(next_height);
+        if let Some(last) = blocks.last() {
+            shared.record_delivered(last.block.header.height);
+            host.deliver_final(blocks).await;
+            continue;
+        }
+        if !wait_for_missing_block(&context, &shared, next_height).await {
+            continue;
+        }
+        let snapshot_height = match shared.config.snapshot_policy {
+            SnapshotPolicy::Preferred { min_height }
+                if next_height == 1 && snapshot_attempt_count < MAX_PREFERRED_SNAPSHOT_ATTEMPTS =>
+            {
+                Some(min_height)
+            }
+            _ => None,
+        };
+        // The task's end aborts the requests that are still in flight.
+        let (task_shared, task_host) = (shared.clone(), host.clone());
+        let catch_up = context.child("catch_up").spawn(move |context| {
+            CatchUp::new(context, task_shared, snapshot_height).fetch_blocks(task_host)
+        });
+        let Ok(outcome) = catch_up.await else {
+            return;
+        };
+        shared
+            .status
+            .send_if_modified(|status| status.sync.take().is_some());
+        if outcome == CatchUpOutcome::SnapshotNeeded {
+            snapshot_attempt_count += 1;
+            download_snapshot(&context, &shared, &host).await;
+        }
+    }
+}
+
+/// Returns true once block `next_height` has to be fetched, or false if it may have arrived.
+async fn wait_for_missing_block(context: &impl Runtime, shared: &Shared, next_height: u64) -> bool {
+    let is_urgent = || {
+        shared.is_catch_up_requested.load(Ordering::Relaxed)
+            || shared.verifier.get_certified_height() >= next_height + MAX_BLOCKS_IN_TRANSIT
+            || *shared.relayed_height.borrow() >= next_height
+    };
+    let is_missing = || {
+        shared.get_next_height() == next_height
+            && shared.tree.lock().get_recent_blocks(next_height).is_empty()
+    };
+    if !is_urgent() && shared.verifier.get_certified_height() < next_height {
+        shared.delivery_signal.notified().await;
+        return false;
+    }
+    let arrival = async {
+        while !is_urgent() && is_missing() {
+            shared.delivery_signal.notified().await;
+        }
+    };
+    let _ = run_with_timeout(context, TRANSIT_TIMEOUT, arrival).await;
+    is_missing()
+}
+
+/// Passes those of the verified `blocks` that are near the certified height to the children.
+pub(crate) fn relay_newest_blocks(shared: &Shared, blocks: &[FinalBlock]) {
+    if shared.local.borrow().is_producer {
+        return;
+    }
+    let min_height = shared
+        .verifier
+        .get_certified_height()
+        .saturating_sub(RELAYED_BLOCK_COUNT);
+    for segment in blocks.split_inclusive(|block| block.certificate.is_some()) {
+        if segment
+            .last()
+            .is_some_and(|last| last.certificate.is_some() && last.block.header.height > min_height)
+        {
+            let segment = Segment::new(segment.to_vec(), None);
+            shared.tree.lock().relay_segment(segment);
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! Downloads a snapshot in parts. The host owns its format, verification and installation.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::address_book::Role;
+use crate::error::PeerError;
+use crate::message::Message;
+use crate::peer::{Peer, RESPONSE_TIMEOUT};
+use crate::runtime::{Runtime, run_with_timeout};
+use crate::shared::Shared;
+use crate::{Host, SnapshotInfo, SnapshotProgress};
+
+/// The number of peers that are asked for a manifest at once.
+const MAX_SOURCE_COUNT: usize = 4;
+/// A peer writes its snapshot on the first request.
+const MANIFEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// The time for which further manifests are awaited after the first.
+const EXTRA_MANIFEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// The limit on the whole transfer of a manifest or a part.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_PART_BYTES: usize = 16 << 20;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A peer that has pinned a snapshot.
+struct Offer<E: Runtime> {
+    peer: Peer<E>,
+    height: u64,
+    manifest: Bytes,
+}
+
+/// The reason for which an import ended, with the peer that caused it if that is known.
+type ImportFailure = (Option<String>, PeerError);
+
+/// Installs a snapshot above the node's height, or returns after a failed attempt.
+pub(super) async fn download_snapshot<E: Runtime>(
+    context: &E,
+    shared: &Arc<Shared>,
+    host: &impl Host,
+) {
+    // When the host rejects parts from several peers as a whole, the faulty one is unknown. With
+    // a single source it is known.
+    for source_count in [MAX_SOURCE_COUNT, 1] {
+        let offers = collect_offers(context, shared, source_count).await;
+        let result = import_snapshot(context, shared, host, offers).await;
+        shared
+            .status
+            .send_if_modified(|status| status.snapshot.take().is_some());
+        let (address, error) = match result {
+            Ok(height) => {
+                tracing::info!(height, "installed a snapshot");
+                return shared.record_delivered(height);
+            }
+            Err(failure) => failure,
+        };
+        tracing::warn!(address, %error, "snapshot download failed");
+        if let Some(address) = &address {
+            shared.record_failure(address, &error);
+        }
+        if address.is_some() || !error.is_protocol_violation() {
+            break;
+        }
+    }
+    context.sleep(shared.add_jitter(RETRY_DELAY)).await;
+}
+
+/// Asks up to `source_count` peers at the same time, so that most pin the same height, and returns
+/// the offers of the most frequent height.
+async fn collect_offers<E: Runtime>(
+    context: &E,
+    shared: &Arc<Shared>,
+    source_count: usize,
+) -> Vec<Offer<E>> {
+    let mut addresses = BTreeSet::new();
+    for _ in 0..source_count {
+        // Writing a snapshot costs CPU time, which followers can spare more easily.
+        let role = if shared.draw_one_in(8) {
+            Role::Producer
+        } else {
+            Role::Follower
+        };
+        let mut book = shared.addresses.lock();
+        let address = book.choose_address(role, |address| addresses.contains(address));
+        let is_first = addresses.is_empty();
+        addresses.extend(address.filter(|address| is_first || !book.is_suspended(address)));
+    }
+    let mut requests: FuturesUnordered<_> = addresses
+        .iter()
+        .map(|address| request_offer(context, shared, address))
+        .collect();
+    let mut offers = Vec::new();
+    while offers.is_empty()
+        && let Some(offer) = requests.next().await
+    {
+        offers.extend(offer);
+    }
+    let remaining = async {
+        while let Some(offer) = requests.next().await {
+            offers.extend(offer);
+        }
+    };
+    let _ = run_with_timeout(context, EXTRA_MANIFEST_TIMEOUT, remaining).await;
+    let heights = offers.iter().map(|offer| offer.height);
+    let best_height = heights.clone().max_by_key(|height| {
+        (
+            heights.clone().filter(|other| other == height).count(),
+            *height,
+        )
+    });
+    offers.retain(|offer| Some(offer.height) == best_height);
+    offers
+}
+
+async fn request_offer<E: Runtime>(
+    context: &E,
+    shared: &Arc<Shared>,
+    address: &str,
+) -> Option<Offer<E>> {
+    let mut peer = Peer::connect(context, shared, address).await.ok()?;
+    let next_height = shared.get_next_height();
+    if peer.status.stored_height < next_height {
+        return None;
+    }
+    let max_bytes = shared.config.limits.max_frame_bytes;
+    let request = Message::GetSnapshotManifest;
+    let error = match fetch_message(
+        context,
+        shared,
+        &mut peer,
+        request,
+        max_bytes,
+        MANIFEST_TIMEOUT,
+    )
+    .await
+    {
+        Ok(Message::SnapshotManifest { height, manifest }) => {
+            return (height >= next_height).then_some(Offer {
+                peer,
+                height,
+                manifest,
+            });
+        }
+        Ok(_) => PeerError::Unexpected("SnapshotManifest"),
+        Err(error) => error,
+    };
+    shared.record_failure(address, &error);
+    None
+}
+
+/// Imports the manifest of the first of `offers`, with parts from all of them. Returns its height.
+async fn import_snapshot<E: Runtime>(
+    context: &E,
+    shared: &Arc<Shared>,
+    host: &impl Host,
+    offers: Vec<Offer<E>>,
+) -> Result<u64, ImportFailure> {
+    let first = offers.first().ok_or((None, PeerError::Declined))?;
+    let manifest_address = Some(first.peer.address.clone());
+    let info = match host.begin_snapshot(first.manifest.clone()).await {
+        Ok(info) if info.height == first.height => info,
+        Ok(_) => {
+            return Err((
+                manifest_address,
+                PeerError::Unexpected("a manifest of the offered height"),
+            ));
+        }
+        Err(rejection) => return Err((manifest_address, rejection.into())),
+    };
+    let source_count = offers.len();
+    tracing::info!(
+        info.height,
+        info.part_count,
+        source_count,
+        "downloading a snapshot"
+    );
+    let peers = offers.into_iter().map(|offer| offer.peer).collect();
+    import_parts(context, shared, host, info, peers).await?;
+    let only_address = manifest_address.filter(|_| source_count == 1);
+    host.finish_snapshot()
+        .await
+        .map_err(|rejection| (only_address, rejection.into()))?;
+    Ok(info.height)
+}
+
+/// Keeps one request in flight per peer, and imports the parts in index order. A peer that fails
+/// is dropped, and its part is requested from another.
+async fn import_parts<E: Runtime>(
+    context: &E,
+    shared: &Arc<Shared>,
+    host: &impl Host,
+    SnapshotInfo { height, part_count }: SnapshotInfo,
+    mut idle_peers: Vec<Peer<E>>,
+) -> Result<(), ImportFailure> {
+    let mut unrequested = 0..part_count;
+    let mut failed_indexes = BTreeSet::new();
+    let mut requests = VecDeque::new();
+    let mut downloaded = BTreeMap::new();
+    let mut imported_part_count = 0;
+    while imported_part_count < part_count {
+        while !idle_peers.is_empty()
+            && let Some(index) = failed_indexes.pop_first().or_else(|| unrequested.next())
+            && let Some(peer) = idle_peers.pop()
+        {
+            let shared = shared.clone();
+            let request = move |context| fetch_part(context, shared, peer, height, index);
+            requests.push_back((index, context.child("snapshot_part").spawn(request)));
+        }
+        if let Some((address, part)) = downloaded.remove(&imported_part_count) {
+            let import = host.import_snapshot_part(imported_part_count, part);
+            import
+                .await
+                .map_err(|rejection| (Some(address), rejection.into()))?;
+            imported_part_count += 1;
+            let progress = SnapshotProgress {
+                height,
+                imported_part_count,
+                part_count,
+            };
+            shared
+                .status
+                .send_modify(|status| status.snapshot = Some(progress));
+            continue;
+        }
+        let (index, request) = requests.pop_front().ok_or((None, PeerError::Declined))?;
+        if let Ok(Some((peer, part))) = request.await {
+            downloaded.insert(index, (peer.address.clone(), part));
+            idle_peers.push(peer);
+        } else {
+            failed_indexes.insert(index);
+        }
+    }
+    Ok(())
+}
+
+async fn fetch_part<E: Runtime>(
+    context: E,
+    shared: Arc<Shared>,
+    mut peer: Peer<E>,
+    height: u64,
+    index: u32,
+) -> Option<(Peer<E>, Bytes)> {
+    let request = Message::GetSnapshotPart { height, index };
+    let error = match fetch_message(
+        &context,
+        &shared,
+        &mut peer,
+        request,
+        MAX_PART_BYTES,
+        RESPONSE_TIMEOUT,
+    )
+    .await
+    {
+        Ok(Message::SnapshotPart(part)) => return Some((peer, part)),
+        Ok(_) => PeerError::Unexpected("SnapshotPart"),
+        Err(error) => error,
+    };
+    shared.record_failure(&peer.address, &error);
+    None
+}
+
+async fn fetch_message<E: Runtime>(
+    context: &E,
+    shared: &Shared,
+    peer: &mut Peer<E>,
+    request: Message,
+    max_bytes: usize,
+    timeout: Duration,
+) -> Result<Message, PeerError> {
+    let response = peer.send_request(context, shared, &request, max_bytes, timeout);
+    Ok(Message::from_frame(
+        &run_with_timeout(context, TRANSFER_TIMEOUT, response).await??,
+    )?)
+}

@@ -1,0 +1,84 @@
+//! Chooses the peers that a catch-up connects to, at a limited rate.
+
+use std::collections::BTreeSet;
+
+use crate::address_book::Role;
+use crate::shared::Shared;
+
+/// The connections that may be opened in a burst. One more is allowed per tick.
+const MAX_CONNECTION_TOKENS: u32 = 6;
+
+/// Visits every known address once per round, so an honest peer is reached whatever others do.
+pub(super) struct SourceSelector {
+    visited: BTreeSet<String>,
+    connection_tokens: u32,
+    is_round_complete: bool,
+    has_seen_pruned_peer: bool,
+    pruned_round_count: u32,
+}
+
+impl SourceSelector {
+    pub(super) fn new() -> Self {
+        Self {
+            visited: BTreeSet::new(),
+            connection_tokens: MAX_CONNECTION_TOKENS,
+            is_round_complete: false,
+            has_seen_pruned_peer: false,
+            pruned_round_count: 0,
+        }
+    }
+
+    /// Returns the next address to connect to: the parent first, then peers with this node's role,
+    /// which keeps followers' catch-up away from the producers.
+    pub(super) fn choose_address(
+        &mut self,
+        shared: &Shared,
+        is_connected: impl Fn(&str) -> bool,
+    ) -> Option<String> {
+        let remaining_tokens = self.connection_tokens.checked_sub(1)?;
+        let is_excluded = |address: &str| self.visited.contains(address) || is_connected(address);
+        // In a mass join no follower has the blocks yet, so every fourth choice is a producer.
+        let role = if shared.local.borrow().is_producer || self.visited.len() % 4 == 3 {
+            Role::Producer
+        } else {
+            Role::Follower
+        };
+        let parent_address = shared.tree.lock().get_parent_address();
+        let mut addresses = shared.addresses.lock();
+        let address = parent_address
+            .filter(|address| !is_excluded(address) && !addresses.is_suspended(address))
+            .or_else(|| addresses.choose_address(role, is_excluded));
+        match &address {
+            Some(address) => {
+                self.visited.insert(address.clone());
+                self.connection_tokens = remaining_tokens;
+            }
+            None => self.is_round_complete = true,
+        }
+        address
+    }
+
+    pub(super) fn advance_tick(&mut self) {
+        self.connection_tokens = MAX_CONNECTION_TOKENS.min(self.connection_tokens + 1);
+        if std::mem::take(&mut self.is_round_complete) {
+            self.visited.clear();
+            self.pruned_round_count += u32::from(std::mem::take(&mut self.has_seen_pruned_peer));
+        }
+    }
+
+    /// Records a peer whose history starts above the next height.
+    pub(super) fn record_pruned_peer(&mut self) {
+        self.has_seen_pruned_peer = true;
+    }
+
+    /// Records that a peer has supplied blocks.
+    pub(super) fn record_progress(&mut self) {
+        self.has_seen_pruned_peer = false;
+        self.pruned_round_count = 0;
+    }
+
+    /// Returns the number of rounds in which some peer had pruned the next block and none served it.
+    pub(super) fn get_pruned_round_count(&self) -> u32 {
+        self.pruned_round_count
+    }
+}

@@ -1,0 +1,167 @@
+//! Checks that headers and blocks are final, without executing them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use meterchain_crypto::{CertificateError, verify_certificate, verify_signature};
+use meterchain_types::{Certificate, EpochConfig, FinalBlock, Hash, SignedHeader};
+use parking_lot::Mutex;
+
+use crate::message::CertifiedHeader;
+
+/// The reason for which data from a peer is not proven final.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum FinalityError {
+    #[error("the producers of epoch {0} are unknown")]
+    UnknownEpoch(u64),
+    #[error("block {0} ends a range or an epoch but has no certificate")]
+    MissingCertificate(u64),
+    #[error("the certificate of block {height} names block {actual}, expected {expected}")]
+    WrongBlock {
+        height: u64,
+        actual: Hash,
+        expected: Hash,
+    },
+    #[error("the certificate of block {0} is invalid: {1}")]
+    InvalidCertificate(u64, CertificateError),
+    #[error("the header of block {0} is not signed by the leader of its view")]
+    InvalidSignature(u64),
+    #[error("block {0} is not the child of the preceding block")]
+    BrokenLink(u64),
+    #[error("the entries of block {0} do not match its commitments")]
+    WrongBody(u64),
+    #[error("the range has no block")]
+    EmptyRange,
+}
+
+/// The proven producer sets and the highest proven header. Both can be ahead of the node's state.
+pub(crate) struct FinalityVerifier {
+    chain_id: Hash,
+    proven: Mutex<ProvenChain>,
+}
+
+struct ProvenChain {
+    epochs: BTreeMap<u64, Arc<EpochConfig>>,
+    /// The last header of each finished epoch.
+    boundaries: BTreeMap<u64, CertifiedHeader>,
+    highest: Option<CertifiedHeader>,
+}
+
+impl FinalityVerifier {
+    pub(crate) fn new(chain_id: Hash, epoch: Arc<EpochConfig>) -> Self {
+        let proven = ProvenChain {
+            epochs: BTreeMap::from([(epoch.epoch, epoch)]),
+            boundaries: BTreeMap::new(),
+            highest: None,
+        };
+        Self {
+            chain_id,
+            proven: Mutex::new(proven),
+        }
+    }
+
+    pub(crate) fn get_highest_header(&self) -> Option<CertifiedHeader> {
+        self.proven.lock().highest.clone()
+    }
+
+    pub(crate) fn get_certified_height(&self) -> u64 {
+        self.proven
+            .lock()
+            .highest
+            .as_ref()
+            .map_or(0, |highest| highest.header.height)
+    }
+
+    /// Returns the highest epoch whose producers are known.
+    pub(crate) fn get_latest_epoch(&self) -> u64 {
+        self.proven
+            .lock()
+            .epochs
+            .last_key_value()
+            .map_or(0, |(epoch, _)| *epoch)
+    }
+
+    pub(crate) fn get_boundaries(&self, first_epoch: u64, limit: usize) -> Vec<CertifiedHeader> {
+        let proven = self.proven.lock();
+        let boundaries = proven.boundaries.range(first_epoch..).take(limit);
+        boundaries.map(|(_, boundary)| boundary.clone()).collect()
+    }
+
+    /// Records a header that is known to be final.
+    pub(crate) fn record_header(&self, certified: CertifiedHeader) {
+        let mut proven = self.proven.lock();
+        if let Some(next_epoch) = &certified.header.next_epoch {
+            proven.epochs.insert(next_epoch.epoch, next_epoch.clone());
+            proven
+                .boundaries
+                .insert(certified.header.epoch, certified.clone());
+        }
+        let height = certified.header.height;
+        if proven
+            .highest
+            .as_ref()
+            .is_none_or(|highest| highest.header.height < height)
+        {
+            proven.highest = Some(certified);
+        }
+    }
+
+    /// Verifies the signature of `header`, which its id does not cover, and `certificate` if there
+    /// is one. A certified header is recorded.
+    pub(crate) fn verify_header(
+        &self,
+        header: &Arc<SignedHeader>,
+        certificate: Option<&Certificate>,
+    ) -> Result<(), FinalityError> {
+        let height = header.height;
+        let epoch = self.proven.lock().epochs.get(&header.epoch).cloned();
+        let epoch = epoch.ok_or(FinalityError::UnknownEpoch(header.epoch))?;
+        let message = header.compute_signing_message(&self.chain_id);
+        let is_signed = epoch.get_leader(header.view).is_some_and(|leader| {
+            verify_signature(&leader.public_key, &message, header.signature())
+        });
+        if !is_signed {
+            return Err(FinalityError::InvalidSignature(height));
+        }
+        let Some(certificate) = certificate else {
+            return Ok(());
+        };
+        if certificate.block_id != header.id() {
+            return Err(FinalityError::WrongBlock {
+                height,
+                actual: certificate.block_id,
+                expected: header.id(),
+            });
+        }
+        verify_certificate(&self.chain_id, &epoch, certificate)
+            .map_err(|error| FinalityError::InvalidCertificate(height, error))?;
+        self.record_header(CertifiedHeader {
+            header: header.clone(),
+            certificate: certificate.clone(),
+        });
+        Ok(())
+    }
+
+    /// Verifies every byte of `blocks`. The last certificate alone proves finality, but the others
+    /// are stored and served too, so they must be valid as well.
+    pub(crate) fn verify_blocks(&self, blocks: &[FinalBlock]) -> Result<(), FinalityError> {
+        if blocks.is_empty() {
+            return Err(FinalityError::EmptyRange);
+        }
+        for (index, FinalBlock { block, certificate }) in blocks.iter().enumerate() {
+            let height = block.header.height;
+            let child = blocks.get(index + 1).map(|child| &child.block.header);
+            if let Some(child) = child.filter(|child| child.parent_id != block.id()) {
+                return Err(FinalityError::BrokenLink(child.height));
+            }
+            if certificate.is_none() && (child.is_none() || block.header.next_epoch.is_some()) {
+                return Err(FinalityError::MissingCertificate(height));
+            }
+            self.verify_header(&block.header, certificate.as_ref())?;
+            if !block.has_matching_body() {
+                return Err(FinalityError::WrongBody(height));
+            }
+        }
+        Ok(())
+    }
+}
