@@ -1,6 +1,7 @@
 //! Keys, Ed25519 signatures under ZIP-215, seed proofs and finality certificates.
 
 mod certificate;
+mod finality;
 mod producer_keys;
 mod signing;
 mod verifier;
@@ -8,6 +9,7 @@ mod verifier;
 pub use certificate::{
     CertificateError, get_quorum, get_vote_namespace, sign_certificate, verify_certificate,
 };
+pub use finality::{HeaderError, verify_header};
 pub use producer_keys::{ProducerKeys, has_valid_keys, verify_seed_proof};
 pub use signing::{SecretKey, derive_devnet_key, sign_transaction, verify_signature};
 pub use verifier::TransactionVerifier;

@@ -1,8 +1,10 @@
 //! Final blocks, durable state, indexes and snapshots.
 
 pub mod file_system;
+pub mod frame_file;
 mod history;
 pub mod key_value;
+pub mod snapshot;
 mod state_store;
 
 pub use file_system::{DiskFileSystem, FileSystem, MemoryFileSystem};

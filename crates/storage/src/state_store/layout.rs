@@ -11,6 +11,8 @@ use crate::key_value::{Bank, Column, KeyValueStore, KeyValueView, WriteBatch};
 
 /// The metadata key of the checkpoint in use.
 pub(super) const ACTIVE_RECORD: &[u8] = b"checkpoint";
+/// The metadata key of a complete import that is not in use yet.
+pub(super) const STAGED_RECORD: &[u8] = b"staged";
 
 /// Precedes each key in the key index, because the store has no empty keys.
 const INDEX_TAG: &[u8] = b"k";

@@ -1,13 +1,15 @@
 //! Keeps the final state on disk, as atomic checkpoints.
 
+mod import;
 mod layout;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use meterchain_state::{Checkpoint, State, Summary};
 use meterchain_types::{LocalFault, SignedHeader, Version};
 use parking_lot::Mutex;
 
+pub(crate) use self::import::StateImport;
 use self::layout::{ACTIVE_RECORD, CheckpointRecord, create_reader, encode_changes};
 use crate::key_value::{Bank, KeyValueStore};
 
@@ -27,6 +29,8 @@ struct Stored {
     checkpoint: Checkpoint,
     bank: Bank,
     height: Option<u64>,
+    /// Alive while an import writes to the other bank.
+    import: Weak<()>,
 }
 
 #[derive(Clone)]
@@ -145,6 +149,7 @@ fn open_active_checkpoint(store: &dyn KeyValueStore) -> Result<(Stored, Latest),
             checkpoint,
             bank,
             height,
+            import: Weak::new(),
         },
         Latest { header, state },
     ))

@@ -1,0 +1,50 @@
+//! Checks a header against the producers of its epoch, without executing the block.
+
+use meterchain_types::{Certificate, EpochConfig, Hash, SignedHeader};
+
+use crate::{CertificateError, verify_certificate, verify_signature};
+
+/// The reason why a header or its certificate is refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages document the variants")]
+pub enum HeaderError {
+    #[error("the header of block {0} is not signed by the leader of its view")]
+    InvalidSignature(u64),
+    #[error("the certificate of block {height} names block {actual}, expected {expected}")]
+    WrongBlock {
+        height: u64,
+        actual: Hash,
+        expected: Hash,
+    },
+    #[error("the certificate of block {0} is invalid: {1}")]
+    InvalidCertificate(u64, CertificateError),
+}
+
+/// Verifies the signature of `header`, which its id does not cover, and `certificate` if there is
+/// one. Only a certificate proves that the block is final.
+pub fn verify_header(
+    chain_id: &Hash,
+    epoch: &EpochConfig,
+    header: &SignedHeader,
+    certificate: Option<&Certificate>,
+) -> Result<(), HeaderError> {
+    let (height, message) = (header.height, header.compute_signing_message(chain_id));
+    let leader = epoch.get_leader(header.view);
+    if !leader
+        .is_some_and(|leader| verify_signature(&leader.public_key, &message, header.signature()))
+    {
+        return Err(HeaderError::InvalidSignature(height));
+    }
+    let Some(certificate) = certificate else {
+        return Ok(());
+    };
+    if certificate.block_id != header.id() {
+        return Err(HeaderError::WrongBlock {
+            height,
+            actual: certificate.block_id,
+            expected: header.id(),
+        });
+    }
+    verify_certificate(chain_id, epoch, certificate)
+        .map_err(|error| HeaderError::InvalidCertificate(height, error))
+}

@@ -1,0 +1,111 @@
+//! Stores a snapshot as it is verified, and installs it atomically.
+//!
+//! The state is staged first. Replacing the history is the commit point, and a restart completes
+//! an installation that was interrupted after it.
+
+use bytes::Bytes;
+use meterchain_types::{FinalBlock, LocalFault};
+
+use super::{ImportError, InvalidSnapshot, Manifest, SnapshotVerifier};
+use crate::{HistoryStore, StateStore, state_store::StateImport};
+
+/// An import in progress. Dropping it leaves the node's state and history unchanged.
+pub struct SnapshotImport {
+    verifier: SnapshotVerifier,
+    state: StateImport,
+}
+
+/// A complete, verified snapshot that is not in use yet.
+pub struct StagedSnapshot(Box<SnapshotImport>);
+
+impl SnapshotImport {
+    /// Starts an import with a `verifier` that has seen no part. A store has one import at a time.
+    pub fn begin(verifier: SnapshotVerifier, state_store: &StateStore) -> Result<Self, LocalFault> {
+        Ok(Self {
+            verifier,
+            state: state_store.begin_import()?,
+        })
+    }
+
+    /// Verifies and stores the next part.
+    pub fn import_part(&mut self, part: &Bytes) -> Result<(), ImportError> {
+        Ok(self.state.add_subtree(self.verifier.verify_part(part)?)?)
+    }
+
+    /// Makes the imported state durable.
+    pub fn finish(mut self) -> Result<StagedSnapshot, ImportError> {
+        self.verifier.check_complete()?;
+        stage_state(&mut self.state, &self.verifier.manifest)?;
+        Ok(StagedSnapshot(Box::new(self)))
+    }
+}
+
+impl StagedSnapshot {
+    /// Returns the snapshot's block.
+    pub fn block(&self) -> &FinalBlock {
+        &self.0.verifier.manifest.block
+    }
+
+    /// Replaces the contents of both stores. The block must be above the final height.
+    pub fn install(
+        self,
+        history: &HistoryStore,
+        state_store: &StateStore,
+    ) -> Result<(), LocalFault> {
+        let verifier = self.0.verifier;
+        let block = &verifier.manifest.block;
+        history.install_snapshot(
+            block,
+            verifier.seeds_anchor,
+            verifier.seeds,
+            verifier.transaction_ids,
+            verifier.history.boundaries,
+        )?;
+        state_store.activate_import(block.block.id())
+    }
+}
+
+/// Completes an installation that a crash interrupted. Call it before reading the checkpoint.
+pub fn resume_installation(
+    history: &HistoryStore,
+    state_store: &StateStore,
+) -> Result<(), LocalFault> {
+    let Some(staged) = state_store.read_staged_header()? else {
+        return Ok(());
+    };
+    let is_final = history
+        .read_header(staged.height)?
+        .is_some_and(|header| header.id() == staged.id());
+    let is_newer = state_store
+        .load_checkpoint()?
+        .is_none_or(|(header, _)| header.height < staged.height);
+    if is_final && is_newer {
+        state_store.activate_import(staged.id())?;
+    }
+    Ok(())
+}
+
+/// Loads only the state of a snapshot into a scratch store, for inspection. The state is checked
+/// against the manifest's header, but nothing proves that header final.
+pub fn import_state(
+    manifest: &Manifest,
+    mut read_part: impl FnMut(usize) -> Result<Bytes, LocalFault>,
+    state_store: &StateStore,
+) -> Result<(), ImportError> {
+    manifest.verify_subtrees()?;
+    let mut import = state_store.begin_import()?;
+    for (index, subtree) in manifest.subtrees.iter().enumerate() {
+        import.add_subtree(
+            subtree
+                .verify_records(&read_part(index)?)
+                .map_err(InvalidSnapshot::from)?,
+        )?;
+    }
+    stage_state(&mut import, manifest)?;
+    Ok(state_store.activate_import(manifest.header().id())?)
+}
+
+fn stage_state(import: &mut StateImport, manifest: &Manifest) -> Result<(), ImportError> {
+    let (summary, upper_pages) = manifest.verify_subtrees()?;
+    Ok(import.stage(manifest.header().clone(), summary, upper_pages)?)
+}

@@ -1,0 +1,187 @@
+//! Verifies an untrusted snapshot against the genesis file alone.
+
+use bytes::Bytes;
+use meterchain_crypto::verify_header;
+use meterchain_state::Changes;
+use meterchain_types::{
+    BlockHeader, BodyCommitments, EpochConfig, Genesis, Hash, SEED_HISTORY_LENGTH, SignedHeader,
+    TransactionId, decode,
+};
+
+use super::{HistoryManifest, InvalidSnapshot, Manifest, manifest::precedes_lifetime};
+
+/// What a node trusts before it has any block.
+#[derive(Clone, Debug)]
+pub struct TrustAnchor {
+    /// The chain id.
+    pub chain_id: Hash,
+    /// The producers of epoch 0.
+    pub epoch: EpochConfig,
+}
+
+impl TrustAnchor {
+    /// Returns the anchor of the chain that `genesis` starts.
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        Self {
+            chain_id: genesis.compute_chain_id(),
+            epoch: genesis.create_epoch_config(),
+        }
+    }
+}
+
+/// A verified manifest, and the recent history from the parts verified so far.
+pub struct SnapshotVerifier {
+    pub(super) manifest: Manifest,
+    pub(super) history: HistoryManifest,
+    pub(super) seeds_anchor: Hash,
+    pub(super) seeds: Vec<Hash>,
+    pub(super) transaction_ids: Vec<TransactionId>,
+    verified_part_count: usize,
+    next_ancestor_index: usize,
+}
+
+impl SnapshotVerifier {
+    /// Verifies that the block of `manifest` is final, and the manifest against that block.
+    pub fn new(manifest: Manifest, anchor: &TrustAnchor) -> Result<Self, InvalidSnapshot> {
+        let height = manifest.header().height;
+        if manifest.chain_id != anchor.chain_id {
+            return Err(InvalidSnapshot::WrongChain {
+                actual: manifest.chain_id,
+                expected: anchor.chain_id,
+            });
+        }
+        let (Some(history), Some(certificate)) =
+            (manifest.history.clone(), &manifest.block.certificate)
+        else {
+            return Err(InvalidSnapshot::StateOnly(height));
+        };
+        let mut epoch = &anchor.epoch;
+        for (boundary, certificate) in &history.boundaries {
+            verify_header(&anchor.chain_id, epoch, boundary, Some(certificate))?;
+            let next_epoch = boundary
+                .next_epoch
+                .as_ref()
+                .filter(|_| boundary.height < height);
+            epoch = next_epoch.ok_or(InvalidSnapshot::WrongBoundary(boundary.height))?;
+        }
+        verify_header(
+            &anchor.chain_id,
+            epoch,
+            manifest.header(),
+            Some(certificate),
+        )?;
+        if !manifest.block.block.has_matching_body() {
+            return Err(InvalidSnapshot::WrongTransactions(height));
+        }
+        verify_ancestors(&history, manifest.header())?;
+        manifest.verify_subtrees()?;
+        let transaction_ids = manifest
+            .block
+            .block
+            .entries
+            .iter()
+            .map(|entry| entry.transaction.id())
+            .collect();
+        Ok(Self {
+            manifest,
+            history,
+            seeds_anchor: Hash::ZERO,
+            seeds: Vec::new(),
+            transaction_ids,
+            verified_part_count: 0,
+            next_ancestor_index: 1,
+        })
+    }
+
+    /// Verifies the next part, and returns the state pages and keys that it holds. A refused part
+    /// changes nothing, so another copy of it can follow.
+    pub fn verify_part(&mut self, part: &Bytes) -> Result<Changes, InvalidSnapshot> {
+        let index = self.verified_part_count;
+        if index == self.manifest.count_parts() {
+            return Err(InvalidSnapshot::WrongPartCount {
+                actual: index + 1,
+                expected: index,
+            });
+        }
+        let mut changes = Changes::default();
+        match index.checked_sub(self.manifest.subtrees.len()) {
+            None => changes = self.manifest.subtrees[index].verify_records(part)?,
+            Some(0) => self.verify_seeds(part)?,
+            Some(history_index) => {
+                self.verify_ids(part, self.history.block_counts[history_index - 1].into())?
+            }
+        }
+        self.verified_part_count += 1;
+        Ok(changes)
+    }
+
+    /// Checks that every part has been verified.
+    pub fn check_complete(&self) -> Result<(), InvalidSnapshot> {
+        let (actual, expected) = (self.verified_part_count, self.manifest.count_parts());
+        if actual != expected {
+            return Err(InvalidSnapshot::WrongPartCount { actual, expected });
+        }
+        Ok(())
+    }
+
+    fn verify_seeds(&mut self, part: &[u8]) -> Result<(), InvalidSnapshot> {
+        let header = self.manifest.header();
+        let (anchor, seeds): (Hash, Vec<Hash>) = decode(part)?;
+        let seeds_hash = seeds.iter().fold(anchor, |hash, seed| {
+            BlockHeader::extend_seeds_hash(&hash, seed)
+        });
+        if seeds.len() as u64 != SEED_HISTORY_LENGTH.min(header.height + 1)
+            || seeds_hash != header.seeds_hash
+        {
+            return Err(InvalidSnapshot::WrongSeeds(header.height));
+        }
+        (self.seeds_anchor, self.seeds) = (anchor, seeds);
+        Ok(())
+    }
+
+    fn verify_ids(&mut self, part: &[u8], block_count: usize) -> Result<(), InvalidSnapshot> {
+        let id_lists: Vec<Vec<TransactionId>> = decode(part)?;
+        let header = self.manifest.header();
+        if id_lists.len() != block_count {
+            return Err(InvalidSnapshot::WrongAncestors(header.height));
+        }
+        for (ids, ancestor) in id_lists
+            .iter()
+            .zip(&self.history.ancestors[self.next_ancestor_index..])
+        {
+            if BodyCommitments::hash_transaction_ids(ids)
+                != ancestor.commitments.transaction_ids_hash
+            {
+                return Err(InvalidSnapshot::WrongTransactions(ancestor.height));
+            }
+        }
+        self.transaction_ids.extend(
+            id_lists
+                .into_iter()
+                .flatten()
+                .filter(|id| id.expiry_slot() >= header.slot),
+        );
+        self.next_ancestor_index += block_count;
+        Ok(())
+    }
+}
+
+fn verify_ancestors(
+    history: &HistoryManifest,
+    header: &SignedHeader,
+) -> Result<(), InvalidSnapshot> {
+    let ancestors = &history.ancestors;
+    let children = ancestors.iter().skip(1).chain([header]);
+    let is_linked = ancestors
+        .iter()
+        .zip(children)
+        .all(|(parent, child)| child.parent_id == parent.id());
+    let covered_count: usize = history.block_counts.iter().copied().map(usize::from).sum();
+    if !is_linked
+        || covered_count + 1 != ancestors.len()
+        || !precedes_lifetime(&ancestors[0], header)
+    {
+        return Err(InvalidSnapshot::WrongAncestors(header.height));
+    }
+    Ok(())
+}

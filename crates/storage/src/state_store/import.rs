@@ -1,0 +1,144 @@
+//! Replaces the stored state with one that arrives in subtrees.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meterchain_state::{Changes, Summary};
+use meterchain_types::{Hash, LocalFault, SignedHeader, Version};
+
+use super::{
+    StateStore,
+    layout::{
+        ACTIVE_RECORD, CheckpointRecord, STAGED_RECORD, encode_changes, encode_index_key,
+        encode_page_key,
+    },
+    open_active_checkpoint,
+};
+use crate::key_value::{Bank, Column, KeyValueStore};
+
+/// Keys arrive in hash order. Larger sorted runs leave less for the store to compact.
+const KEYS_PER_RUN: usize = 1 << 20;
+const PAGE_BYTES_PER_RUN: usize = 64 << 20;
+
+/// Fills the unused bank. The active state is unaffected until [`StateStore::activate_import`].
+pub(crate) struct StateImport {
+    store: Arc<dyn KeyValueStore>,
+    bank: Bank,
+    pages: Vec<(Vec<u8>, Bytes)>,
+    page_bytes: usize,
+    keys: Vec<Vec<u8>>,
+    _exclusive_use: Arc<()>,
+}
+
+impl StateStore {
+    /// Discards any earlier import that was not activated, and starts a new one.
+    pub(crate) fn begin_import(&self) -> Result<StateImport, LocalFault> {
+        let mut stored = self.0.stored.lock();
+        if stored.import.strong_count() > 0 {
+            return Err(LocalFault::Storage(
+                "another snapshot import is in progress".to_owned(),
+            ));
+        }
+        let store = self.0.store.clone();
+        let bank = if stored.bank == Bank::First {
+            Bank::Second
+        } else {
+            Bank::First
+        };
+        store.write(vec![(Column::Metadata, STAGED_RECORD.into(), None)])?;
+        store.sync()?;
+        clear_bank(&*store, bank)?;
+        let exclusive_use = Arc::new(());
+        stored.import = Arc::downgrade(&exclusive_use);
+        Ok(StateImport {
+            store,
+            bank,
+            pages: Vec::new(),
+            page_bytes: 0,
+            keys: Vec::new(),
+            _exclusive_use: exclusive_use,
+        })
+    }
+
+    /// Returns the header of the import that is complete but not active, if there is one.
+    pub(crate) fn read_staged_header(&self) -> Result<Option<SignedHeader>, LocalFault> {
+        Ok(CheckpointRecord::read(&*self.0.store, STAGED_RECORD)?.map(|record| record.header))
+    }
+
+    /// Makes the staged state of `block_id` the checkpoint and the newest final state.
+    pub(crate) fn activate_import(&self, block_id: Hash) -> Result<(), LocalFault> {
+        let store = &*self.0.store;
+        let mut stored = self.0.stored.lock();
+        let record = CheckpointRecord::read(store, STAGED_RECORD)?
+            .filter(|record| record.header.id() == block_id)
+            .ok_or_else(|| {
+                LocalFault::Storage(format!("no state is staged for block {block_id}"))
+            })?;
+        store.write(vec![
+            record.to_write(ACTIVE_RECORD)?,
+            (Column::Metadata, STAGED_RECORD.into(), None),
+        ])?;
+        store.sync()?;
+        let previous_bank = stored.bank;
+        (*stored, *self.0.latest.lock()) = open_active_checkpoint(store)?;
+        clear_bank(store, previous_bank)
+    }
+}
+
+fn clear_bank(store: &dyn KeyValueStore, bank: Bank) -> Result<(), LocalFault> {
+    store.clear(Column::Pages(bank))?;
+    store.clear(Column::Keys(bank))
+}
+
+impl StateImport {
+    /// Adds the pages and keys of the next verified subtree, in path order.
+    pub fn add_subtree(&mut self, subtree: Changes) -> Result<(), LocalFault> {
+        for (path, page) in subtree.pages {
+            self.page_bytes += page.as_ref().map_or(0, Bytes::len);
+            self.pages
+                .extend(page.map(|page| (encode_page_key(&path), page)));
+        }
+        self.keys
+            .extend(subtree.keys.iter().map(|(key, _)| encode_index_key(key)));
+        if self.keys.len() >= KEYS_PER_RUN || self.page_bytes >= PAGE_BYTES_PER_RUN {
+            self.write_run()?;
+        }
+        Ok(())
+    }
+
+    /// Adds the pages above the subtrees, and durably records that the import is complete.
+    pub fn stage(
+        &mut self,
+        header: SignedHeader,
+        summary: Summary,
+        upper_pages: Changes,
+    ) -> Result<(), LocalFault> {
+        self.write_run()?;
+        let record = CheckpointRecord {
+            version: Version,
+            bank: self.bank,
+            header,
+            summary,
+        };
+        let mut batch = encode_changes(self.bank, upper_pages);
+        batch.push(record.to_write(STAGED_RECORD)?);
+        self.store.write(batch)?;
+        self.store.sync()
+    }
+
+    fn write_run(&mut self) -> Result<(), LocalFault> {
+        let pages: Vec<_> = self
+            .pages
+            .iter()
+            .map(|(key, page)| (&key[..], &page[..]))
+            .collect();
+        self.store.ingest(Column::Pages(self.bank), &pages)?;
+        self.keys.sort_unstable();
+        let keys: Vec<_> = self.keys.iter().map(|key| (&key[..], &[][..])).collect();
+        self.store.ingest(Column::Keys(self.bank), &keys)?;
+        self.pages.clear();
+        self.keys.clear();
+        self.page_bytes = 0;
+        Ok(())
+    }
+}
