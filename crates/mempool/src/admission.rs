@@ -1,0 +1,217 @@
+//! The task that admits transactions in batches, behind bounded queues.
+
+use std::collections::VecDeque;
+use std::num::NonZeroU8;
+use std::sync::Arc;
+use std::time::Duration;
+
+use commonware_runtime::{Clock, Spawner};
+use meterchain_crypto::TransactionVerifier;
+use meterchain_platform::Clocks;
+use meterchain_types::{Refusal, SignedTransaction};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+use crate::cpu_budget::CpuBudget;
+use crate::{AdmissionResult, Mempool, Origin};
+
+/// Requests of up to this many transactions have their own queue, so bulk traffic cannot delay them.
+const SMALL_REQUEST_SIZE: usize = 16;
+/// A batch takes requests from each queue until it has this many transactions from it.
+const BATCH_SIZE: usize = 512;
+/// The pause after a partial batch of several requests, which lets the next batch grow.
+const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The limits of the admission task.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AdmissionConfig {
+    /// The encoded size of the transactions that may wait in each of the two queues.
+    pub max_queued_bytes: u32,
+    /// The percentage of time for which admission may run under sustained load.
+    pub max_busy_percent: NonZeroU8,
+}
+
+impl Default for AdmissionConfig {
+    fn default() -> Self {
+        Self {
+            max_queued_bytes: 24 << 20,
+            max_busy_percent: const { NonZeroU8::new(50).unwrap() },
+        }
+    }
+}
+
+struct Request {
+    transactions: Vec<SignedTransaction>,
+    origin: Origin,
+    reply: oneshot::Sender<Vec<AdmissionResult>>,
+    queue_space: OwnedSemaphorePermit,
+}
+
+fn get_queue_index(transactions: &[SignedTransaction]) -> usize {
+    usize::from(transactions.len() > SMALL_REQUEST_SIZE)
+}
+
+/// A handle to the admission task, which ends when the last handle is dropped.
+#[derive(Clone)]
+pub struct Admission {
+    mempool: Mempool,
+    requests: mpsc::UnboundedSender<Request>,
+    /// One permit for each byte that a queue can still take.
+    queue_space: [Arc<Semaphore>; 2],
+}
+
+impl Admission {
+    /// Starts the task on a dedicated thread of `context`.
+    pub fn start(
+        context: impl Spawner + Clock,
+        mempool: Mempool,
+        verifier: TransactionVerifier,
+        clocks: Clocks,
+        config: AdmissionConfig,
+    ) -> Self {
+        let (requests, receiver) = mpsc::unbounded_channel();
+        let budget = CpuBudget::new(config.max_busy_percent.get());
+        let worker = Worker {
+            mempool: mempool.clone(),
+            verifier,
+            clocks,
+            budget,
+            queues: Default::default(),
+        };
+        context
+            .dedicated()
+            .spawn(|context| worker.run(context, receiver));
+        let queue_space =
+            std::array::from_fn(|_| Arc::new(Semaphore::new(config.max_queued_bytes as usize)));
+        Self {
+            mempool,
+            requests,
+            queue_space,
+        }
+    }
+
+    /// Returns one answer for each of `transactions`, in order. If the queue is full, new
+    /// transactions are refused at once with `mempool_full`.
+    pub async fn submit(
+        &self,
+        transactions: Vec<SignedTransaction>,
+        origin: Origin,
+    ) -> Vec<AdmissionResult> {
+        let transaction_count = transactions.len();
+        if transaction_count == 0 {
+            return Vec::new();
+        }
+        let Some(queue_space) = self.reserve_queue_space(&transactions) else {
+            return self
+                .mempool
+                .refuse_unknown(&transactions, &Refusal::MempoolFull {});
+        };
+        let (reply, results) = oneshot::channel();
+        // A failed send drops `reply`, which the next line handles: the node is shutting down.
+        let _ = self.requests.send(Request {
+            transactions,
+            origin,
+            reply,
+            queue_space,
+        });
+        results.await.unwrap_or_else(|_| {
+            vec![AdmissionResult::Refused(Refusal::NotReady {}); transaction_count]
+        })
+    }
+
+    fn reserve_queue_space(
+        &self,
+        transactions: &[SignedTransaction],
+    ) -> Option<OwnedSemaphorePermit> {
+        let byte_count: usize = transactions
+            .iter()
+            .map(|transaction| transaction.as_bytes().len())
+            .sum();
+        let semaphore = self.queue_space[get_queue_index(transactions)].clone();
+        semaphore
+            .try_acquire_many_owned(byte_count.try_into().ok()?)
+            .ok()
+    }
+}
+
+struct Worker {
+    mempool: Mempool,
+    verifier: TransactionVerifier,
+    clocks: Clocks,
+    budget: CpuBudget,
+    queues: [VecDeque<Request>; 2],
+}
+
+impl Worker {
+    async fn run(mut self, clock: impl Clock, mut receiver: mpsc::UnboundedReceiver<Request>) {
+        loop {
+            if self.is_idle() {
+                let Some(request) = receiver.recv().await else {
+                    return;
+                };
+                self.enqueue_request(request);
+            }
+            while let Ok(request) = receiver.try_recv() {
+                self.enqueue_request(request);
+            }
+            let requests = self.take_batch();
+            let min_pause = if requests.len() > 1 && self.is_idle() {
+                BATCH_INTERVAL
+            } else {
+                Duration::ZERO
+            };
+            let start_us = self.clocks.wall.now_us();
+            self.answer_requests(requests);
+            let pause = self
+                .budget
+                .charge_interval(start_us, self.clocks.wall.now_us())
+                .max(min_pause);
+            if !pause.is_zero() {
+                clock.sleep(pause).await;
+            }
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.queues.iter().all(VecDeque::is_empty)
+    }
+
+    fn enqueue_request(&mut self, request: Request) {
+        self.queues[get_queue_index(&request.transactions)].push_back(request);
+    }
+
+    fn take_batch(&mut self) -> Vec<Request> {
+        let mut requests = Vec::new();
+        for queue in &mut self.queues {
+            let mut transaction_count = 0;
+            while transaction_count < BATCH_SIZE
+                && let Some(request) = queue.pop_front()
+            {
+                transaction_count += request.transactions.len();
+                requests.push(request);
+            }
+        }
+        requests
+    }
+
+    fn answer_requests(&self, requests: Vec<Request>) {
+        let batch: Vec<_> = requests
+            .iter()
+            .flat_map(|request| {
+                request
+                    .transactions
+                    .iter()
+                    .map(|transaction| (transaction, request.origin))
+            })
+            .collect();
+        let mut results = self.mempool.admit(&batch, &self.verifier).into_iter();
+        for request in requests {
+            drop(request.queue_space);
+            // The caller may have disconnected; its transactions stay admitted.
+            let _ = request
+                .reply
+                .send(results.by_ref().take(request.transactions.len()).collect());
+        }
+    }
+}

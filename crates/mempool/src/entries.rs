@@ -1,0 +1,156 @@
+//! The pooled transactions, their pending bills and the capacity limits.
+
+use std::collections::{BTreeMap, HashMap, hash_map};
+
+use meterchain_types::{Name, Refusal, SignedTransaction, TransactionId};
+use serde::{Deserialize, Serialize};
+
+/// The pool is nearly full when less than this fraction of it is free.
+const NEARLY_FULL_DIVISOR: usize = 4;
+/// In a nearly full pool, a sender may hold this fraction of the free space. The limit shrinks as
+/// the pool fills, which leaves room for senders with few pending transactions.
+const SENDER_SHARE_DIVISOR: usize = 16;
+
+/// The capacity of the mempool.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MempoolConfig {
+    /// The maximum number of pending transactions.
+    pub max_transactions: usize,
+    /// The maximum total encoded size of the pending transactions.
+    pub max_bytes: usize,
+}
+
+impl Default for MempoolConfig {
+    fn default() -> Self {
+        Self {
+            max_transactions: 200_000,
+            max_bytes: 64 << 20,
+        }
+    }
+}
+
+/// Totals over a set of pending transactions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MempoolStatus {
+    /// The number of transactions.
+    pub pending_count: usize,
+    /// The sum of their encoded sizes.
+    pub pending_bytes: usize,
+    /// The sum of their `max_cpu_us`.
+    pub pending_bill_us: u128,
+}
+
+impl MempoolStatus {
+    fn add_transaction(&mut self, transaction: &SignedTransaction) {
+        self.pending_count += 1;
+        self.pending_bytes += transaction.as_bytes().len();
+        self.pending_bill_us += u128::from(transaction.max_cpu_us);
+    }
+
+    fn subtract_transaction(&mut self, transaction: &SignedTransaction) {
+        self.pending_count -= 1;
+        self.pending_bytes -= transaction.as_bytes().len();
+        self.pending_bill_us -= u128::from(transaction.max_cpu_us);
+    }
+}
+
+/// Transactions by id and by order of arrival. The totals change only together with an entry.
+#[derive(Default)]
+pub(crate) struct Entries {
+    by_id: HashMap<TransactionId, u64>,
+    by_sequence: BTreeMap<u64, SignedTransaction>,
+    next_sequence: u64,
+    totals: MempoolStatus,
+    sender_totals: HashMap<Name, MempoolStatus>,
+}
+
+impl Entries {
+    pub fn totals(&self) -> MempoolStatus {
+        self.totals
+    }
+
+    pub fn by_sequence(&self) -> &BTreeMap<u64, SignedTransaction> {
+        &self.by_sequence
+    }
+
+    pub fn contains(&self, id: &TransactionId) -> bool {
+        self.by_id.contains_key(id)
+    }
+
+    pub fn get(&self, id: &TransactionId) -> Option<&SignedTransaction> {
+        self.by_sequence.get(self.by_id.get(id)?)
+    }
+
+    /// Checks that `transaction` fits the pool, its sender's share and, if given, `available_us`.
+    pub fn check_limits(
+        &self,
+        config: &MempoolConfig,
+        transaction: &SignedTransaction,
+        available_us: Option<u64>,
+    ) -> Result<(), Refusal> {
+        let free_count = config.max_transactions - self.totals.pending_count;
+        let free_bytes = config.max_bytes - self.totals.pending_bytes;
+        if free_count == 0 || free_bytes < transaction.as_bytes().len() {
+            return Err(Refusal::MempoolFull {});
+        }
+        let sender = self
+            .sender_totals
+            .get(&transaction.sender)
+            .copied()
+            .unwrap_or_default();
+        let exceeds_share = |held: usize, free: usize, capacity: usize| {
+            free < capacity / NEARLY_FULL_DIVISOR && held > free / SENDER_SHARE_DIVISOR
+        };
+        let bill_us = sender.pending_bill_us + u128::from(transaction.max_cpu_us);
+        if available_us.is_some_and(|available_us| bill_us > u128::from(available_us))
+            || exceeds_share(sender.pending_count, free_count, config.max_transactions)
+            || exceeds_share(sender.pending_bytes, free_bytes, config.max_bytes)
+        {
+            return Err(Refusal::PendingLimit {
+                account: transaction.sender,
+            });
+        }
+        Ok(())
+    }
+
+    /// Adds `transaction`, which must have passed [`Self::check_limits`], unless its id is present.
+    pub fn insert(&mut self, transaction: SignedTransaction) {
+        if let hash_map::Entry::Vacant(entry) = self.by_id.entry(transaction.id()) {
+            entry.insert(self.next_sequence);
+            self.totals.add_transaction(&transaction);
+            self.sender_totals
+                .entry(transaction.sender)
+                .or_default()
+                .add_transaction(&transaction);
+            self.by_sequence.insert(self.next_sequence, transaction);
+            self.next_sequence += 1;
+        }
+    }
+
+    /// Removes the entry with the id `id`, if there is one, and releases its pending bill.
+    pub fn remove(&mut self, id: &TransactionId) {
+        let Some(transaction) = self
+            .by_id
+            .remove(id)
+            .and_then(|sequence| self.by_sequence.remove(&sequence))
+        else {
+            return;
+        };
+        self.totals.subtract_transaction(&transaction);
+        if let hash_map::Entry::Occupied(mut sender) = self.sender_totals.entry(transaction.sender)
+        {
+            sender.get_mut().subtract_transaction(&transaction);
+            if sender.get().pending_count == 0 {
+                sender.remove();
+            }
+        }
+    }
+
+    pub fn remove_matching(&mut self, predicate: impl Fn(&TransactionId) -> bool) {
+        let ids: Vec<TransactionId> = self.by_id.keys().copied().filter(predicate).collect();
+        for id in &ids {
+            self.remove(id);
+        }
+    }
+}

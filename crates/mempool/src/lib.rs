@@ -1,0 +1,16 @@
+//! The transactions that this node has accepted and that are not final yet.
+//!
+//! [`Admission`] is the only way in and a final block is the only way out, so a fork switch cannot
+//! create or release a pending bill. Nothing here affects the validity of a block.
+
+mod admission;
+mod cpu_budget;
+mod entries;
+mod mempool;
+mod selection;
+mod throttle;
+
+pub use admission::{Admission, AdmissionConfig};
+pub use entries::{MempoolConfig, MempoolStatus};
+pub use mempool::{AdmissionResult, Mempool, Origin};
+pub use selection::Cursor;

@@ -1,0 +1,262 @@
+//! The pool and the last final state, under one lock so that admission is atomic with finalization.
+
+use std::sync::Arc;
+
+use meterchain_chain::ChainState;
+use meterchain_crypto::TransactionVerifier;
+use meterchain_types::{Block, Refusal, SignedTransaction, TransactionId};
+use parking_lot::RwLock;
+use tokio::sync::watch;
+
+use crate::entries::Entries;
+use crate::throttle::Throttle;
+use crate::{Cursor, MempoolConfig, MempoolStatus};
+
+/// Who submitted a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// A client of this node.
+    Client,
+    /// A follower that has already accepted it. The allowance is not checked again, because the
+    /// follower's client waits for a final answer, which may be a recorded rejection.
+    Relay,
+}
+
+/// The answer to one submitted transaction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AdmissionResult {
+    /// A transaction with this id is in the pool.
+    Pending,
+    /// A transaction with this id is in a final block.
+    Final,
+    /// The transaction was not added and left no pending bill.
+    Refused(Refusal),
+}
+
+/// The pending transactions of this node. Clones share one pool.
+#[derive(Clone)]
+pub struct Mempool {
+    pool: Arc<RwLock<Pool>>,
+    admitted_count: watch::Sender<u64>,
+}
+
+struct Pool {
+    config: MempoolConfig,
+    final_state: ChainState,
+    entries: Entries,
+    throttle: Throttle,
+}
+
+/// The limit on the sender's pending bills if a transaction has passed so far, or its answer.
+type Check = Result<Option<u64>, AdmissionResult>;
+
+impl Mempool {
+    /// Creates an empty pool on top of `final_state`.
+    pub fn new(config: MempoolConfig, final_state: ChainState) -> Self {
+        let throttle = Throttle::new(&final_state.epoch);
+        let pool = Pool {
+            config,
+            final_state,
+            entries: Entries::default(),
+            throttle,
+        };
+        Self {
+            pool: Arc::new(RwLock::new(pool)),
+            admitted_count: watch::Sender::new(0),
+        }
+    }
+
+    /// Removes what the final `block` includes or has outlived; `state` is the state after it.
+    /// Heights may be skipped, as after a snapshot. A block at or below the last height is ignored.
+    pub fn apply_final(&self, block: &Block, state: &ChainState) {
+        let mut pool = self.pool.write();
+        let height_step = block
+            .header
+            .height
+            .saturating_sub(pool.final_state.header.height);
+        if height_step == 0 {
+            return;
+        }
+        for entry in block.entries.iter() {
+            pool.entries.remove(&entry.transaction.id());
+        }
+        pool.entries.remove_matching(|id| {
+            id.expiry_slot() < block.header.slot || (height_step > 1 && state.history.contains(id))
+        });
+        pool.throttle.apply_final(block, &state.epoch);
+        let previous_state = std::mem::replace(&mut pool.final_state, state.clone());
+        // Freeing a state can take milliseconds, so the lock is released first.
+        drop(pool);
+        drop(previous_state);
+    }
+
+    /// Returns whether a transaction with the id `id` is pending.
+    pub fn contains(&self, id: &TransactionId) -> bool {
+        self.pool.read().entries.contains(id)
+    }
+
+    /// Returns whether the same bytes, keys and signatures included, passed admission.
+    pub fn is_verified(&self, transaction: &SignedTransaction) -> bool {
+        self.pool.read().entries.get(&transaction.id()) == Some(transaction)
+    }
+
+    /// Returns the totals over all pending transactions.
+    pub fn get_status(&self) -> MempoolStatus {
+        self.pool.read().entries.totals()
+    }
+
+    /// Returns a receiver of the number of transactions admitted so far.
+    pub fn subscribe(&self) -> watch::Receiver<u64> {
+        self.admitted_count.subscribe()
+    }
+
+    /// Returns up to `limit` transactions that `cursor` has not returned and `skip` does not match,
+    /// oldest first and round-robin across senders. It removes nothing. `skip` must not use the pool.
+    pub fn select(
+        &self,
+        cursor: &mut Cursor,
+        limit: usize,
+        skip: impl Fn(&TransactionId) -> bool,
+    ) -> Vec<SignedTransaction> {
+        let pool = self.pool.read();
+        cursor.select(&pool.entries, &pool.throttle, limit, skip)
+    }
+
+    /// Admits `batch` on the calling thread, with no CPU budget, and returns the answers in order.
+    /// Signatures are verified last, and without the lock.
+    pub fn admit(
+        &self,
+        batch: &[(&SignedTransaction, Origin)],
+        verifier: &TransactionVerifier,
+    ) -> Vec<AdmissionResult> {
+        let (state, mut checks): (_, Vec<Check>) = {
+            let pool = self.pool.read();
+            (
+                pool.final_state.clone(),
+                batch
+                    .iter()
+                    .map(|(transaction, _)| pool.check_not_pending(transaction).map(|()| None))
+                    .collect(),
+            )
+        };
+        refine_checks(&mut checks, batch, |transaction, origin, _| {
+            check_against_state(&state, transaction, origin)
+        });
+        let mut unverified = Vec::new();
+        {
+            let pool = self.pool.read();
+            refine_checks(&mut checks, batch, |transaction, _, available_us| {
+                pool.check_limits(transaction, available_us)
+                    .inspect(|_| unverified.push(transaction))
+            });
+        }
+        let mut verdicts = verifier.verify(&unverified).into_iter();
+        refine_checks(&mut checks, batch, |_, _, available_us| {
+            match verdicts.next() {
+                Some(true) => Ok(available_us),
+                _ => Err(AdmissionResult::Refused(Refusal::InvalidSignature {})),
+            }
+        });
+        if checks.iter().any(Check::is_ok) {
+            let mut pool = self.pool.write();
+            refine_checks(
+                &mut checks,
+                batch,
+                |transaction, origin, mut available_us| {
+                    pool.check_not_pending(transaction)?;
+                    if pool.final_state.header.height != state.header.height {
+                        available_us = check_against_state(&pool.final_state, transaction, origin)?;
+                    }
+                    pool.check_limits(transaction, available_us)?;
+                    pool.throttle.consume_budget(transaction);
+                    pool.entries.insert(transaction.clone());
+                    Ok(available_us)
+                },
+            );
+        }
+        let inserted_count = checks.iter().flatten().count() as u64;
+        if inserted_count > 0 {
+            self.admitted_count
+                .send_modify(|count| *count += inserted_count);
+        }
+        checks
+            .into_iter()
+            .map(|check| check.err().unwrap_or(AdmissionResult::Pending))
+            .collect()
+    }
+
+    /// Answers `refusal` for each of `transactions` that is neither pending nor final.
+    pub(crate) fn refuse_unknown(
+        &self,
+        transactions: &[SignedTransaction],
+        refusal: &Refusal,
+    ) -> Vec<AdmissionResult> {
+        let pool = self.pool.read();
+        let get_result = |id| match (
+            pool.entries.contains(&id),
+            pool.final_state.history.contains(&id),
+        ) {
+            (true, _) => AdmissionResult::Pending,
+            (_, true) => AdmissionResult::Final,
+            _ => AdmissionResult::Refused(refusal.clone()),
+        };
+        transactions
+            .iter()
+            .map(SignedTransaction::id)
+            .map(get_result)
+            .collect()
+    }
+}
+
+impl Pool {
+    fn check_not_pending(&self, transaction: &SignedTransaction) -> Result<(), AdmissionResult> {
+        if self.entries.contains(&transaction.id()) {
+            Err(AdmissionResult::Pending)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_limits(&self, transaction: &SignedTransaction, available_us: Option<u64>) -> Check {
+        self.throttle
+            .check_budget(transaction)
+            .map_err(AdmissionResult::Refused)?;
+        self.entries
+            .check_limits(&self.config, transaction, available_us)
+            .map_err(AdmissionResult::Refused)?;
+        Ok(available_us)
+    }
+}
+
+/// Applies `next_check` to each transaction that has passed so far.
+fn refine_checks<'a>(
+    checks: &mut [Check],
+    batch: &[(&'a SignedTransaction, Origin)],
+    mut next_check: impl FnMut(&'a SignedTransaction, Origin, Option<u64>) -> Check,
+) {
+    for (check, (transaction, origin)) in checks.iter_mut().zip(batch) {
+        if let Ok(available_us) = *check {
+            *check = next_check(transaction, *origin, available_us);
+        }
+    }
+}
+
+/// The checks whose answer depends only on the final block, and so is the same at every node.
+fn check_against_state(
+    state: &ChainState,
+    transaction: &SignedTransaction,
+    origin: Origin,
+) -> Check {
+    if state.history.contains(&transaction.id()) {
+        return Err(AdmissionResult::Final);
+    }
+    let verdict = state.check_admission(transaction).unwrap_or_else(|fault| {
+        tracing::error!(%fault, "admission cannot read the final state");
+        Err(Refusal::NotReady {})
+    });
+    match (verdict, origin) {
+        (Ok(_) | Err(Refusal::AllowanceExceeded { .. }), Origin::Relay) => Ok(None),
+        (Ok(available_us), Origin::Client) => Ok(Some(available_us)),
+        (Err(refusal), _) => Err(AdmissionResult::Refused(refusal)),
+    }
+}

@@ -1,0 +1,116 @@
+//! Limits the free work of senders whose transactions keep being rejected.
+//!
+//! The only evidence is receipts in final blocks. Those transactions were authorized, so a forged
+//! sender name has no effect, and a restarted node learns from the rejections at other nodes.
+
+use std::collections::HashMap;
+
+use meterchain_types::{Block, EpochConfig, Name, Outcome, Refusal, Transaction};
+
+/// The number of rejections from which an action of a sender is throttled.
+const MIN_REJECTION_COUNT: u64 = 4;
+/// Charged fuel cancels this fraction of rejected fuel, so a busy sender may have rare rejections.
+const REPAYMENT_DIVISOR: u64 = 4;
+/// A record is dropped this long after its last rejection.
+const RECORD_LIFETIME_SLOTS: u64 = 1_200;
+const MAX_RECORD_COUNT: usize = 100_000;
+/// All producers together admit this fraction of the block budget from throttled senders.
+const ADMISSION_DIVISOR: u64 = 10;
+/// Unused admission budget accumulates for this many slots.
+const BURST_SLOTS: i128 = 10;
+
+/// The sender, the contract and the action.
+type RecordKey = (Name, Name, Name);
+
+fn get_record_key(transaction: &Transaction) -> RecordKey {
+    (transaction.sender, transaction.contract, transaction.action)
+}
+
+#[derive(Default)]
+struct Record {
+    rejection_count: u64,
+    unpaid_fuel: u64,
+    /// The most fuel that one rejection used, which is the estimate for the next transaction.
+    max_fuel: u64,
+    last_rejection_slot: u64,
+}
+
+/// One token bucket of fuel, shared by all throttled senders.
+pub(crate) struct Throttle {
+    records: HashMap<RecordKey, Record>,
+    refill_fuel: u64,
+    /// Negative after a transaction whose estimate exceeded the level.
+    available_fuel: i128,
+}
+
+impl Throttle {
+    pub fn new(epoch: &EpochConfig) -> Self {
+        let refill_fuel = compute_refill_fuel(epoch);
+        Self {
+            records: HashMap::new(),
+            refill_fuel,
+            available_fuel: BURST_SLOTS * i128::from(refill_fuel),
+        }
+    }
+
+    pub fn apply_final(&mut self, block: &Block, epoch: &EpochConfig) {
+        let slot = block.header.slot;
+        self.refill_fuel = compute_refill_fuel(epoch);
+        let refill_fuel = i128::from(self.refill_fuel);
+        self.available_fuel = (self.available_fuel + refill_fuel).min(BURST_SLOTS * refill_fuel);
+        for entry in block.entries.iter() {
+            let (key, fuel) = (get_record_key(&entry.transaction), entry.receipt.fuel);
+            if entry.receipt.outcome() != Outcome::Rejected {
+                if let Some(record) = self.records.get_mut(&key) {
+                    record.unpaid_fuel =
+                        record.unpaid_fuel.saturating_sub(fuel / REPAYMENT_DIVISOR);
+                    if record.unpaid_fuel == 0 {
+                        self.records.remove(&key);
+                    }
+                }
+            } else if self.records.len() < MAX_RECORD_COUNT || self.records.contains_key(&key) {
+                let record = self.records.entry(key).or_default();
+                record.rejection_count += 1;
+                record.unpaid_fuel = record.unpaid_fuel.saturating_add(fuel);
+                record.max_fuel = record.max_fuel.max(fuel);
+                record.last_rejection_slot = slot;
+            }
+        }
+        self.records.retain(|_, record| {
+            slot.saturating_sub(record.last_rejection_slot) < RECORD_LIFETIME_SLOTS
+        });
+    }
+
+    /// Returns the fuel estimate for `transaction` if it is throttled.
+    pub fn get_throttled_fuel(&self, transaction: &Transaction) -> Option<u64> {
+        let record = self.records.get(&get_record_key(transaction))?;
+        (record.rejection_count >= MIN_REJECTION_COUNT).then_some(record.max_fuel)
+    }
+
+    /// Returns the fuel of throttled transactions that one cursor may select. It exceeds the
+    /// admission rate, so that what was admitted before the throttle applied drains too.
+    pub fn get_selection_fuel(&self) -> u64 {
+        self.refill_fuel * 2
+    }
+
+    pub fn check_budget(&self, transaction: &Transaction) -> Result<(), Refusal> {
+        if self.available_fuel <= 0 && self.get_throttled_fuel(transaction).is_some() {
+            let (account, contract, action) = get_record_key(transaction);
+            return Err(Refusal::SenderThrottled {
+                account,
+                contract,
+                action,
+            });
+        }
+        Ok(())
+    }
+
+    pub fn consume_budget(&mut self, transaction: &Transaction) {
+        self.available_fuel -= i128::from(self.get_throttled_fuel(transaction).unwrap_or(0));
+    }
+}
+
+fn compute_refill_fuel(epoch: &EpochConfig) -> u64 {
+    (epoch.parameters.fuel_per_slot / ADMISSION_DIVISOR / epoch.producers.len().max(1) as u64)
+        .max(1)
+}
