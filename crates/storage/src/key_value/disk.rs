@@ -1,6 +1,12 @@
 //! The key-value store on disk: one fjall keyspace for each column.
 
-use std::{collections::BTreeMap, ops::Bound, path::Path, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    fs,
+    ops::Bound,
+    path::Path,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use fjall::{
@@ -35,42 +41,75 @@ struct FjallView {
 impl FjallStore {
     /// Opens the store in `directory`, and creates it if it is missing.
     pub fn open(directory: impl AsRef<Path>) -> Result<Self, LocalFault> {
-        // With more than one worker, fjall's first worker spins while compactions are queued.
-        let database = Database::builder(directory)
-            .worker_threads(1)
-            .cache_size(BLOCK_CACHE_BYTES)
-            .max_journaling_size(JOURNAL_BYTES)
-            .journal_compression(CompressionType::None)
-            .open()
-            .map_err(convert_error)?;
+        Self::recover(directory.as_ref()).map_err(convert_error)
+    }
+
+    fn recover(directory: &Path) -> fjall::Result<Self> {
+        let path = directory.join("fjall");
+        if !path.try_exists()? {
+            // fjall cannot open a database whose creation was interrupted.
+            let temporary_path = directory.join("fjall.tmp");
+            if temporary_path.try_exists()? {
+                fs::remove_dir_all(&temporary_path)?;
+            }
+            drop(open_database(&temporary_path)?);
+            fs::rename(&temporary_path, &path)?;
+        }
+        fs::File::open(directory)?.sync_all()?;
+        let database = open_database(&path)?;
         let banks = [Bank::First, Bank::Second].into_iter();
         let columns = banks.flat_map(|bank| [Column::Pages(bank), Column::Keys(bank)]);
         let keyspaces = (columns.chain([Column::Metadata]))
+            .filter(|column| database.keyspace_exists(&get_keyspace_name(*column)))
             .map(|column| Ok((column, open_keyspace(&database, column)?)))
-            .collect::<Result<_, LocalFault>>()?;
+            .collect::<fjall::Result<_>>()?;
         Ok(Self {
             keyspaces: Mutex::new(keyspaces),
             database,
         })
     }
+
+    fn get_or_create_keyspace<'a>(
+        &self,
+        keyspaces: &'a mut BTreeMap<Column, Keyspace>,
+        column: Column,
+    ) -> Result<&'a Keyspace, LocalFault> {
+        Ok(match keyspaces.entry(column) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert(open_keyspace(&self.database, column).map_err(convert_error)?)
+            }
+        })
+    }
 }
 
-fn open_keyspace(database: &Database, column: Column) -> Result<Keyspace, LocalFault> {
+fn open_database(path: &Path) -> fjall::Result<Database> {
+    // With more than one worker, fjall's first worker spins while compactions are queued.
+    Database::builder(path)
+        .worker_threads(1)
+        .cache_size(BLOCK_CACHE_BYTES)
+        .max_journaling_size(JOURNAL_BYTES)
+        .journal_compression(CompressionType::None)
+        .open()
+}
+
+fn get_keyspace_name(column: Column) -> String {
+    match column {
+        Column::Metadata => "metadata".to_owned(),
+        Column::Pages(bank) => format!("pages{}", bank as u8),
+        Column::Keys(bank) => format!("keys{}", bank as u8),
+    }
+}
+
+fn open_keyspace(database: &Database, column: Column) -> fjall::Result<Keyspace> {
     let options = KeyspaceCreateOptions::default()
         .max_memtable_size(MEMTABLE_BYTES)
         .data_block_compression_policy(CompressionPolicy::disabled());
-    let (name, options) = match column {
-        Column::Metadata => ("metadata".to_owned(), options),
-        Column::Pages(bank) => (
-            format!("pages{}", bank as u8),
-            options.expect_point_read_hits(true),
-        ),
-        Column::Keys(bank) => (
-            format!("keys{}", bank as u8),
-            options.filter_policy(FilterPolicy::disabled()),
-        ),
-    };
-    database.keyspace(&name, || options).map_err(convert_error)
+    database.keyspace(&get_keyspace_name(column), || match column {
+        Column::Metadata => options,
+        Column::Pages(_) => options.expect_point_read_hits(true),
+        Column::Keys(_) => options.filter_policy(FilterPolicy::disabled()),
+    })
 }
 
 fn convert_error(error: fjall::Error) -> LocalFault {
@@ -99,12 +138,13 @@ impl KeyValueStore for FjallStore {
 
     fn write(&self, batch: WriteBatch) -> Result<(), LocalFault> {
         // The lock also keeps views from being created while the batch is partly applied.
-        let keyspaces = self.keyspaces.lock();
+        let mut keyspaces = self.keyspaces.lock();
         let mut transaction = self.database.batch();
         for (column, key, value) in batch {
+            let keyspace = self.get_or_create_keyspace(&mut keyspaces, column)?;
             match value {
-                Some(value) => transaction.insert(&keyspaces[&column], &key[..], &value[..]),
-                None => transaction.remove(&keyspaces[&column], &key[..]),
+                Some(value) => transaction.insert(keyspace, &key[..], &value[..]),
+                None => transaction.remove(keyspace, &key[..]),
             }
         }
         transaction.commit().map_err(convert_error)
@@ -117,7 +157,9 @@ impl KeyValueStore for FjallStore {
     }
 
     fn ingest(&self, column: Column, entries: &[(&[u8], &[u8])]) -> Result<(), LocalFault> {
-        let keyspace = self.keyspaces.lock()[&column].clone();
+        let keyspace = self
+            .get_or_create_keyspace(&mut self.keyspaces.lock(), column)?
+            .clone();
         while keyspace.l0_table_count() > MAX_UNCOMPACTED_TABLES {
             // Fails if the compaction worker has stopped with an error.
             self.database
@@ -134,21 +176,21 @@ impl KeyValueStore for FjallStore {
 
     fn clear(&self, column: Column) -> Result<(), LocalFault> {
         // `Keyspace::clear` is journaled, and its replay would also delete what was ingested later.
-        let mut keyspaces = self.keyspaces.lock();
-        self.database
-            .delete_keyspace(keyspaces[&column].clone())
-            .map_err(convert_error)?;
-        keyspaces.insert(column, open_keyspace(&self.database, column)?);
-        Ok(())
+        let keyspace = self.keyspaces.lock().remove(&column);
+        keyspace.map_or(Ok(()), |keyspace| {
+            self.database
+                .delete_keyspace(keyspace)
+                .map_err(convert_error)
+        })
     }
 }
 
 impl KeyValueView for FjallView {
     fn get(&self, column: Column, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
-        let value = self
-            .snapshot
-            .get(&self.keyspaces[&column], key)
-            .map_err(convert_error)?;
+        let Some(keyspace) = self.keyspaces.get(&column) else {
+            return Ok(None);
+        };
+        let value = self.snapshot.get(keyspace, key).map_err(convert_error)?;
         Ok(value.map(|value| Bytes::copy_from_slice(&value)))
     }
 
@@ -158,9 +200,10 @@ impl KeyValueView for FjallView {
         range: (Bound<&[u8]>, Bound<&[u8]>),
         limit: usize,
     ) -> Result<Vec<Bytes>, LocalFault> {
-        let entries = self
-            .snapshot
-            .range::<&[u8], _>(&self.keyspaces[&column], range);
+        let Some(keyspace) = self.keyspaces.get(&column) else {
+            return Ok(Vec::new());
+        };
+        let entries = self.snapshot.range::<&[u8], _>(keyspace, range);
         (entries.take(limit))
             .map(|entry| Ok(Bytes::copy_from_slice(&entry.key().map_err(convert_error)?)))
             .collect()

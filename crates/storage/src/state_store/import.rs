@@ -122,6 +122,7 @@ impl StateImport {
         };
         let mut batch = encode_changes(self.bank, upper_pages);
         batch.push(record.to_write(STAGED_RECORD)?);
+        batch.extend(record.encode_markers(None));
         self.store.write(batch)?;
         self.store.sync()
     }

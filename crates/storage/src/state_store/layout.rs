@@ -17,6 +17,9 @@ pub(super) const STAGED_RECORD: &[u8] = b"staged";
 /// Precedes each key in the key index, because the store has no empty keys.
 const INDEX_TAG: &[u8] = b"k";
 
+/// Precedes the height in a marker. It sorts between page keys and index keys.
+const MARKER_TAG: u8 = b'h';
+
 /// Names the block whose state a bank holds.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct CheckpointRecord {
@@ -46,6 +49,23 @@ impl CheckpointRecord {
         Ok((Column::Metadata, key.into(), Some(encode(self).into())))
     }
 
+    /// Returns the writes that replace the marker of `previous_height` in both columns of the bank.
+    ///
+    /// fjall silently skips the rest of a damaged journal file. If that loses a checkpoint's
+    /// writes to a column, an old marker remains there.
+    pub fn encode_markers(&self, previous_height: Option<u64>) -> WriteBatch {
+        let mut batch = WriteBatch::new();
+        for column in [Column::Pages(self.bank), Column::Keys(self.bank)] {
+            batch.extend(previous_height.map(|height| (column, encode_marker(height), None)));
+            batch.push((
+                column,
+                encode_marker(self.header.height),
+                Some(Bytes::new()),
+            ));
+        }
+        batch
+    }
+
     fn check_root(&self) -> Result<(), LocalFault> {
         if self.summary.hash == self.header.state_root {
             return Ok(());
@@ -55,6 +75,31 @@ impl CheckpointRecord {
             self.header.height, self.summary.hash, self.header.state_root
         )))
     }
+}
+
+fn encode_marker(height: u64) -> Bytes {
+    encode(&(MARKER_TAG, height)).into()
+}
+
+/// Checks that both columns of `bank` hold all checkpoints up to `height` and no later one.
+pub(super) fn check_markers(
+    store: &dyn KeyValueStore,
+    bank: Bank,
+    height: Option<u64>,
+) -> Result<(), LocalFault> {
+    let range = (
+        Bound::Included(&[MARKER_TAG][..]),
+        Bound::Excluded(&[MARKER_TAG + 1][..]),
+    );
+    for column in [Column::Pages(bank), Column::Keys(bank)] {
+        if store.create_view().scan_keys(column, range, 2)? != height.map(encode_marker).as_slice()
+        {
+            return Err(LocalFault::Corruption(format!(
+                "state column {column:?} does not match the checkpoint at height {height:?}"
+            )));
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn encode_page_key(path: &Path) -> Vec<u8> {

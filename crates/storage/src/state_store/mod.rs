@@ -10,7 +10,7 @@ use meterchain_types::{LocalFault, SignedHeader, Version};
 use parking_lot::Mutex;
 
 pub(crate) use self::import::StateImport;
-use self::layout::{ACTIVE_RECORD, CheckpointRecord, create_reader, encode_changes};
+use self::layout::{ACTIVE_RECORD, CheckpointRecord, check_markers, create_reader, encode_changes};
 use crate::key_value::{Bank, KeyValueStore};
 
 /// The durable state. After a crash, the node replays the blocks that follow the checkpoint.
@@ -117,6 +117,7 @@ impl StateStore {
             };
             let mut batch = encode_changes(bank, stored.checkpoint.collect_changes(&state)?);
             batch.push(record.to_write(ACTIVE_RECORD)?);
+            batch.extend(record.encode_markers(stored.height));
             store.write(batch)?;
             store.sync()?;
             stored
@@ -144,6 +145,7 @@ fn open_active_checkpoint(store: &dyn KeyValueStore) -> Result<(Stored, Latest),
     };
     let (checkpoint, state) = Checkpoint::open(create_reader(store, bank), &summary)?;
     let height = header.as_ref().map(|header| header.height);
+    check_markers(store, bank, height)?;
     Ok((
         Stored {
             checkpoint,

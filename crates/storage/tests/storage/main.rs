@@ -1,3 +1,6 @@
 //! Integration tests of the storage crate.
 
 mod history;
+mod key_value;
+mod state_header;
+mod state_store;
