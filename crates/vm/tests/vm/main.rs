@@ -1,0 +1,10 @@
+//! Integration tests of the contract engine.
+
+mod differential;
+mod host_functions;
+mod isolation;
+mod metering;
+mod reference;
+mod stack;
+mod support;
+mod validation;

@@ -1,0 +1,221 @@
+//! An in-memory host and helpers that build modules.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use meterchain_types::{ErrorCode, Hash, LocalFault, Name};
+use meterchain_vm::{Call, Engine, Execution, Halt, Host};
+
+pub const HEIGHT: u64 = 70;
+pub const SLOT: u64 = 900;
+pub const TIME_US: u64 = 1_234_567;
+pub const CPU_EXCEEDED: ErrorCode = ErrorCode::CpuExceeded {
+    checkpoint_index: 0,
+};
+
+const IMPORTS: [(&str, &str, &str); 21] = [
+    ("read_args", "i32 i32", "i32"),
+    ("set_return_value", "i32 i32", ""),
+    ("get_sender", "i32 i32", "i32"),
+    ("get_caller", "i32 i32", "i32"),
+    ("get_contract", "i32 i32", "i32"),
+    ("get_height", "", "i64"),
+    ("get_slot", "", "i64"),
+    ("get_time_us", "", "i64"),
+    ("get_cpu_us", "", "i64"),
+    ("reserve_fuel", "i64", ""),
+    ("draw_random", "i32 i32", ""),
+    ("get_block_seed", "i64 i32", ""),
+    ("get_row", "i32 i32 i32 i32", "i32"),
+    ("set_row", "i32 i32 i32 i32", ""),
+    ("remove_row", "i32 i32", ""),
+    ("get_next_key", "i32 i32 i32 i32 i32 i32", "i32"),
+    ("emit_event", "i32 i32 i32 i32", ""),
+    ("abort", "i32", ""),
+    ("abort_overflow", "", ""),
+    ("call_contract", "i32 i32 i32 i32 i32 i32", "i32"),
+    ("read_call_result", "i32 i32", "i32"),
+];
+
+pub fn parse_name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+/// Builds a one-page module from `fields`. It imports every host function as `$name`, and defines
+/// `$return`, which makes an `i64` the return value.
+pub fn build_module(fields: &str) -> Vec<u8> {
+    let imports = IMPORTS.map(|(name, parameters, result)| {
+        format!(r#"(import "meterchain" "{name}" (func ${name} (param {parameters}) (result {result})))"#)
+    });
+    let text = format!(
+        "(module {} (memory 1) {fields}
+           (func $return (param i64)
+             (i64.store (i32.const 60000) (local.get 0))
+             (call $set_return_value (i32.const 60000) (i32.const 8))))",
+        imports.concat()
+    );
+    wat::parse_str(text).unwrap()
+}
+
+/// Builds a module with `fields` and the action `run`.
+pub fn build_action(fields: &str, body: &str) -> Vec<u8> {
+    build_module(&format!(r#"{fields} (func (export "run") {body})"#))
+}
+
+/// Formats a call with constant `i32` arguments.
+pub fn format_call(function: &str, arguments: &[i32]) -> String {
+    let arguments: Vec<_> = arguments
+        .iter()
+        .map(|value| format!("(i32.const {value})"))
+        .collect();
+    format!("(call ${function} {})", arguments.concat())
+}
+
+pub fn run_action(fields: &str, body: &str) -> Execution {
+    TestHost::new(build_action(fields, body)).run_action("run")
+}
+
+/// Decodes the value passed to `$return`.
+pub fn decode_integer(execution: &Execution) -> i64 {
+    i64::from_le_bytes(execution.result.clone().unwrap().try_into().unwrap())
+}
+
+pub struct TestHost {
+    pub engine: Engine,
+    pub contracts: BTreeMap<Name, (Hash, Bytes)>,
+    pub rows: BTreeMap<Name, BTreeMap<Bytes, Bytes>>,
+    /// The fuel at each interval checkpoint.
+    pub checkpoints: Vec<u64>,
+    pub max_fuel: u64,
+    pub load_count: usize,
+    pub has_storage_fault: bool,
+    is_meter_paused: bool,
+}
+
+impl TestHost {
+    /// Creates a host with `code` deployed as `game`.
+    pub fn new(code: Vec<u8>) -> Self {
+        let mut host = Self {
+            engine: Engine::new(),
+            contracts: BTreeMap::new(),
+            rows: BTreeMap::new(),
+            checkpoints: Vec::new(),
+            max_fuel: 100_000_000,
+            load_count: 0,
+            has_storage_fault: false,
+            is_meter_paused: false,
+        };
+        host.deploy_contract("game", code);
+        host
+    }
+
+    pub fn deploy_contract(&mut self, name: &str, code: Vec<u8>) {
+        self.contracts
+            .insert(parse_name(name), (Hash::of_bytes(&code), code.into()));
+    }
+
+    pub fn call_action(&mut self, action: &str, args: &[u8]) -> Result<Execution, LocalFault> {
+        self.checkpoints.clear();
+        let call = Call {
+            sender: &parse_name("alice"),
+            contract: &parse_name("game"),
+            action,
+            args,
+            height: HEIGHT,
+            slot: SLOT,
+            initial_fuel: 0,
+        };
+        self.engine.clone().call(self, call)
+    }
+
+    pub fn run_action(&mut self, action: &str) -> Execution {
+        self.call_action(action, b"").unwrap()
+    }
+
+    pub fn get_rows(&mut self, contract: &Name) -> &mut BTreeMap<Bytes, Bytes> {
+        self.rows.entry(*contract).or_default()
+    }
+}
+
+impl Host for TestHost {
+    fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, LocalFault> {
+        Ok(self.contracts.get(contract).map(|(hash, _)| *hash))
+    }
+
+    fn load_code(&mut self, contract: &Name, _: &Hash) -> Result<Bytes, LocalFault> {
+        assert!(self.is_meter_paused, "compilation must not be billed");
+        self.load_count += 1;
+        Ok(self.contracts[contract].1.clone())
+    }
+
+    fn set_meter_paused(&mut self, is_paused: bool) {
+        assert_ne!(self.is_meter_paused, is_paused);
+        self.is_meter_paused = is_paused;
+    }
+
+    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
+        if self.has_storage_fault {
+            return Err(LocalFault::Storage("injected".to_owned()));
+        }
+        Ok(self.get_rows(contract).get(key).cloned())
+    }
+
+    fn set_row(&mut self, contract: &Name, key: &[u8], value: &[u8]) -> Result<(), Halt> {
+        self.get_rows(contract)
+            .insert(key.to_vec().into(), value.to_vec().into());
+        Ok(())
+    }
+
+    fn remove_row(&mut self, contract: &Name, key: &[u8]) -> Result<(), Halt> {
+        self.get_rows(contract).remove(key);
+        Ok(())
+    }
+
+    fn get_next_key(
+        &mut self,
+        contract: &Name,
+        prefix: &[u8],
+        after: Option<&[u8]>,
+    ) -> Result<Option<Bytes>, LocalFault> {
+        let mut keys = self.get_rows(contract).keys();
+        Ok(keys
+            .find(|key| key.starts_with(prefix) && Some(&key[..]) > after)
+            .cloned())
+    }
+
+    fn get_block_seed(&mut self, height: u64) -> Option<Hash> {
+        (height < HEIGHT).then_some(Hash([height as u8; 32]))
+    }
+
+    fn check_meter(&mut self, fuel: u64) -> Result<(), Halt> {
+        assert!(!self.is_meter_paused);
+        self.checkpoints.push(fuel);
+        if fuel > self.max_fuel {
+            Err(CPU_EXCEEDED.into())
+        } else {
+            Ok(())
+        }
+    }
+
+    fn read_time_us(&mut self) -> Result<u64, Halt> {
+        Ok(TIME_US)
+    }
+
+    /// Returns `fuel` itself, so that a test can observe the total.
+    fn read_cpu_us(&mut self, fuel: u64) -> Result<u64, Halt> {
+        Ok(fuel)
+    }
+
+    fn check_reservation(&mut self, total_fuel: u64) -> Result<(), Halt> {
+        if total_fuel > self.max_fuel {
+            Err(ErrorCode::ReservationExceeded.into())
+        } else {
+            Ok(())
+        }
+    }
+
+    fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt> {
+        output.fill(0x5a);
+        Ok(())
+    }
+}
