@@ -1,0 +1,170 @@
+use std::slice::from_ref;
+
+use commonware_runtime::{Runner, deterministic};
+use futures::future::join_all;
+use meterchain_mempool::{Admission, AdmissionConfig, MempoolConfig, MempoolStatus, Origin};
+use meterchain_types::ErrorCode;
+
+use crate::fixture::*;
+
+#[test]
+fn each_check_has_its_own_refusal_and_the_signature_comes_last() {
+    let node = TestNode::with_defaults();
+    let slot = node.final_state.header.slot;
+    let transactions = [
+        node.sign_modified(0, |body| body.expiry_slot = slot),
+        node.sign_modified(0, |body| body.expiry_slot = slot + 602),
+        node.sign_modified(0, |body| body.max_cpu_us = u64::MAX),
+        node.sign_modified(0, |body| body.sender = "absent".parse().unwrap()),
+        node.sign_modified(LIMITED_PLAYER, |body| body.max_cpu_us = 3 * MAX_CPU_US + 1),
+        node.sign_call(0, "play"),
+    ];
+    assert_eq!(
+        node.submit_batch(&transactions.each_ref().map(corrupt_signature)),
+        [
+            "expired",
+            "expiry_too_far",
+            "invalid_max_cpu",
+            "unknown_account",
+            "allowance_exceeded",
+            "invalid_signature"
+        ]
+    );
+    assert_eq!(node.mempool.get_status(), MempoolStatus::default());
+}
+
+#[test]
+fn an_allowance_refusal_does_not_depend_on_the_pool() {
+    let idle = TestNode::with_defaults();
+    let full = TestNode::new(
+        MempoolConfig {
+            max_transactions: 2,
+            ..MempoolConfig::default()
+        },
+        200,
+    );
+    assert_eq!(
+        full.submit_batch(&full.sign_calls([LIMITED_PLAYER; 3], "play")),
+        ["pending", "pending", "mempool_full"]
+    );
+    let excessive = [idle.sign_modified(LIMITED_PLAYER, |body| body.max_cpu_us = 4 * MAX_CPU_US)];
+    assert_eq!(idle.submit_batch(&excessive), ["allowance_exceeded"]);
+    assert_eq!(
+        idle.admit_from(Origin::Client, &excessive),
+        full.admit_from(Origin::Client, &excessive)
+    );
+}
+
+#[test]
+fn pending_bills_limit_a_sender_until_they_are_final() {
+    let mut node = TestNode::with_defaults();
+    let transactions = node.sign_calls([LIMITED_PLAYER; 4], "play");
+    assert_eq!(
+        node.submit_batch(&transactions),
+        ["pending", "pending", "pending", "pending_limit"]
+    );
+    assert_eq!(
+        node.mempool.get_status().pending_bill_us,
+        u128::from(3 * MAX_CPU_US)
+    );
+    node.produce_block();
+    assert_eq!(
+        node.submit_batch(&transactions),
+        ["final", "final", "final", "pending"]
+    );
+}
+
+#[test]
+fn a_relayed_transaction_over_its_allowance_gets_a_recorded_rejection() {
+    let mut node = TestNode::with_defaults();
+    let excessive = node.sign_modified(LIMITED_PLAYER, |body| body.max_cpu_us = 4 * MAX_CPU_US);
+    let results = node.admit_from(Origin::Relay, &[corrupt_signature(&excessive), excessive]);
+    assert_eq!(get_codes(&results), ["invalid_signature", "pending"]);
+    assert_eq!(
+        node.produce_block().entries[0].receipt.error_code,
+        Some(ErrorCode::AllowanceExceeded)
+    );
+}
+
+#[test]
+fn a_copy_with_a_bad_signature_neither_blocks_nor_replaces_the_original() {
+    let node = TestNode::with_defaults();
+    let original = node.sign_call(0, "play");
+    let copy = corrupt_signature(&original);
+    assert_eq!(
+        node.submit_batch(&[copy.clone(), original.clone(), original.clone()]),
+        ["invalid_signature", "pending", "pending"]
+    );
+    assert_eq!(node.submit_batch(from_ref(&copy)), ["pending"]);
+    assert!(node.mempool.is_verified(&original) && !node.mempool.is_verified(&copy));
+    assert_eq!(
+        node.mempool.get_status().pending_bill_us,
+        u128::from(MAX_CPU_US)
+    );
+    assert_eq!(node.select_all(), [original]);
+}
+
+fn start_admission(
+    context: deterministic::Context,
+    node: &TestNode,
+    config: AdmissionConfig,
+) -> Admission {
+    Admission::start(
+        context,
+        node.mempool.clone(),
+        node.chain.verifier().clone(),
+        create_clocks(),
+        config,
+    )
+}
+
+#[test]
+fn concurrent_callers_get_their_own_answers() {
+    deterministic::Runner::default().start(|context| async {
+        let node = TestNode::with_defaults();
+        let admission = start_admission(context, &node, AdmissionConfig::default());
+        join_all((1..60).map(async |count| {
+            let (mut transactions, mut expected) =
+                (node.sign_calls(0..count, "play"), vec!["pending"; count]);
+            transactions[count / 2] = corrupt_signature(&transactions[count / 2]);
+            expected[count / 2] = "invalid_signature";
+            assert_eq!(
+                get_codes(&admission.submit(transactions, Origin::Client).await),
+                expected
+            );
+        }))
+        .await;
+        assert_eq!(*node.mempool.subscribe().borrow(), (0..59).sum::<u64>());
+    });
+}
+
+#[test]
+fn a_bulk_flood_is_refused_at_the_queue_limit_and_small_requests_overtake_it() {
+    deterministic::Runner::default().start(|context| async {
+        let node = TestNode::with_defaults();
+        let mut requests: Vec<_> = (0..5).map(|_| node.sign_calls([0; 600], "play")).collect();
+        let request_bytes = 600 * requests[0][0].as_bytes().len() as u32;
+        node.submit_batch(&requests[4][..1]);
+        requests.push(node.sign_calls([0], "play"));
+        let config = AdmissionConfig {
+            max_queued_bytes: 4 * request_bytes,
+            ..AdmissionConfig::default()
+        };
+        let admission = start_admission(context, &node, config);
+        let results = join_all(
+            requests
+                .iter()
+                .map(|request| admission.submit(request.clone(), Origin::Client)),
+        )
+        .await;
+
+        assert_eq!(get_codes(&results[3]), ["pending"; 600]);
+        assert_eq!(get_codes(&results[4][..1]), ["pending"]);
+        assert_eq!(get_codes(&results[4][1..]), ["mempool_full"; 599]);
+        assert_eq!(node.select_all()[1], requests[5][0]);
+        assert_eq!(
+            get_codes(&admission.submit(requests[4].clone(), Origin::Client).await),
+            ["pending"; 600]
+        );
+    });
+}

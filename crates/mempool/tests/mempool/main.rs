@@ -1,0 +1,7 @@
+//! Tests of the mempool against real blocks.
+
+mod admission;
+mod finalization;
+mod fixture;
+mod overload;
+mod selection;

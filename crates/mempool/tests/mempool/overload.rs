@@ -1,0 +1,154 @@
+use std::collections::BTreeSet;
+
+use meterchain_mempool::{Mempool, MempoolConfig, MempoolStatus};
+use meterchain_types::{Block, Outcome};
+
+use crate::fixture::*;
+
+#[test]
+fn a_transaction_refused_by_a_full_pool_leaves_no_trace() {
+    let defaults = MempoolConfig::default();
+    for config in [
+        MempoolConfig {
+            max_transactions: 50,
+            ..defaults
+        },
+        MempoolConfig {
+            max_bytes: 8_000,
+            ..defaults
+        },
+    ] {
+        let mut node = TestNode::new(config.clone(), 200);
+        let transactions = node.sign_calls(0..PLAYER_COUNT, "play");
+        let codes = node.submit_batch(&transactions);
+        let status = node.mempool.get_status();
+        assert!(
+            status.pending_count <= config.max_transactions
+                && status.pending_bytes <= config.max_bytes
+        );
+        let admitted_count = codes.iter().take_while(|code| **code == "pending").count();
+        assert!((45..60).contains(&admitted_count), "{admitted_count}");
+        assert!(
+            codes[admitted_count..]
+                .iter()
+                .all(|code| *code == "mempool_full")
+        );
+        assert!(
+            node.produce_block()
+                .entries
+                .iter()
+                .map(|entry| &entry.transaction)
+                .eq(&transactions[..admitted_count])
+        );
+        assert_eq!(node.mempool.get_status(), MempoolStatus::default());
+    }
+}
+
+#[test]
+fn busy_senders_may_use_most_of_the_pool_but_leave_room_for_others() {
+    let node = TestNode::new(
+        MempoolConfig {
+            max_transactions: 2_000,
+            ..MempoolConfig::default()
+        },
+        200,
+    );
+    assert_eq!(
+        node.submit_batch(&node.sign_calls([0; 1_500], "play")),
+        ["pending"; 1_500]
+    );
+    for player in 0..20 {
+        assert_eq!(
+            node.submit_batch(&node.sign_calls([player; 100], "play"))[99],
+            "pending_limit"
+        );
+    }
+    assert_eq!(
+        node.submit_batch(&node.sign_calls(20..100, "play")),
+        ["pending"; 80]
+    );
+}
+
+fn sum_rejected_fuel(block: &Block) -> u64 {
+    let receipts = block.entries.iter().map(|entry| &entry.receipt);
+    receipts
+        .filter(|receipt| receipt.outcome() == Outcome::Rejected)
+        .map(|receipt| receipt.fuel)
+        .sum()
+}
+
+#[test]
+fn paying_players_are_in_the_next_block_during_a_flood_and_after_a_restart() {
+    let mut node = TestNode::with_defaults();
+    let fuel_per_slot = node.final_state.epoch.parameters.fuel_per_slot;
+    for _restart in 0..2 {
+        node.mempool = Mempool::new(MempoolConfig::default(), node.final_state.clone());
+        let mut flood_codes = BTreeSet::new();
+        for block_index in 0..12 {
+            let mut flood = node.sign_calls((0..800).map(|index| 80 + index % 10), "overflow");
+            flood.extend(
+                node.sign_calls(0..50, "overflow")
+                    .iter()
+                    .map(corrupt_signature),
+            );
+            flood.push(node.sign_modified(LIMITED_PLAYER, |body| body.max_cpu_us = 4 * MAX_CPU_US));
+            flood.extend_from_within(..100);
+            flood_codes.extend(node.submit_batch(&flood));
+            // Player 0 is a sponsor with half of the paying traffic.
+            let paying = node.sign_calls((0..50).chain([0; 50]), "play");
+            assert_eq!(node.submit_batch(&paying), ["pending"; 100]);
+            let block = node.produce_block();
+            // The first block's receipts identify the flooding senders.
+            if block_index > 0 {
+                assert_eq!(node.submit_batch(&paying), ["final"; 100]);
+                assert!((1..fuel_per_slot / 4).contains(&sum_rejected_fuel(&block)));
+                assert!(node.mempool.get_status().pending_count < 1_000);
+            }
+        }
+        assert_eq!(
+            flood_codes,
+            [
+                "allowance_exceeded",
+                "invalid_signature",
+                "pending",
+                "sender_throttled"
+            ]
+            .into()
+        );
+    }
+}
+
+#[test]
+fn the_throttle_spares_other_actions_forged_names_and_occasional_rejections() {
+    let mut node = TestNode::with_defaults();
+    let mut forged: Vec<_> = node
+        .sign_calls([2; 10], "overflow")
+        .iter()
+        .map(corrupt_signature)
+        .collect();
+    for _ in 0..10 {
+        forged.push(node.sign_modified(0, |body| {
+            *body = node.sign_call(2, "overflow").body().clone()
+        }));
+    }
+    assert_eq!(node.submit_batch(&forged), ["invalid_signature"; 20]);
+    node.submit_batch(&node.sign_calls([0, 0, 0, 0, 1, 1, 1], "overflow"));
+    node.produce_block();
+
+    let flood = node.sign_calls([0; 500], "overflow");
+    assert_eq!(node.submit_batch(&flood)[499], "sender_throttled");
+    assert_eq!(
+        node.submit_batch(&node.sign_calls([1, 2], "overflow")),
+        ["pending"; 2]
+    );
+    assert_eq!(
+        node.submit_batch(&node.sign_calls([0], "play")),
+        ["pending"]
+    );
+
+    node.advance_slots(1_200);
+    assert_eq!(
+        node.submit_batch(&node.sign_calls([0; 500], "overflow")),
+        ["pending"; 500]
+    );
+}
