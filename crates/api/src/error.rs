@@ -1,0 +1,145 @@
+//! The JSON error object and its HTTP status.
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use meterchain_abi::AbiError;
+use meterchain_types::{LocalFault, Name, Refusal};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+/// The failure of a whole request, or of one transaction in a batch.
+#[derive(Clone, Debug, Serialize, thiserror::Error)]
+#[error("{code}: {message}")]
+pub struct ApiError {
+    #[serde(skip)]
+    status: StatusCode,
+    code: &'static str,
+    message: String,
+    retryable: bool,
+    details: Value,
+}
+
+pub type ApiResult<T> = Result<T, ApiError>;
+
+impl ApiError {
+    pub fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
+        let retryable = matches!(
+            status,
+            StatusCode::REQUEST_TIMEOUT
+                | StatusCode::TOO_MANY_REQUESTS
+                | StatusCode::SERVICE_UNAVAILABLE
+        );
+        Self {
+            status,
+            code,
+            message: message.to_string(),
+            retryable,
+            details: json!({}),
+        }
+    }
+
+    pub fn with_details(self, details: Value) -> Self {
+        Self { details, ..self }
+    }
+
+    pub fn into_retryable(self) -> Self {
+        Self {
+            retryable: true,
+            ..self
+        }
+    }
+
+    pub fn malformed(message: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "malformed", message)
+    }
+
+    pub fn invalid_cursor() -> Self {
+        Self::malformed("cursor: expected the `next_cursor` of a previous page")
+    }
+
+    pub fn not_found(message: impl ToString) -> Self {
+        Self::new(StatusCode::NOT_FOUND, "not_found", message)
+    }
+
+    pub fn too_large(message: impl ToString) -> Self {
+        Self::new(StatusCode::PAYLOAD_TOO_LARGE, "request_too_large", message)
+    }
+
+    pub fn rate_limited(message: impl ToString) -> Self {
+        Self::new(StatusCode::TOO_MANY_REQUESTS, "rate_limited", message)
+    }
+
+    pub fn overloaded(message: impl ToString) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "overloaded", message)
+    }
+
+    pub fn internal(message: impl ToString) -> Self {
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, "internal_error", message).into_retryable()
+    }
+
+    pub fn unknown_contract(contract: Name) -> Self {
+        Self::new(
+            StatusCode::NOT_FOUND,
+            "unknown_contract",
+            format!("contract {contract} has no active code"),
+        )
+        .with_details(json!({ "contract": contract }))
+    }
+
+    pub fn history_unavailable(subject: &str, first_height: u64) -> Self {
+        let message = format!(
+            "this node's history starts at height {first_height} and does not cover {subject}; query an archive node"
+        );
+        Self::new(StatusCode::GONE, "history_unavailable", message)
+            .with_details(json!({ "first_height": first_height }))
+    }
+}
+
+impl From<Refusal> for ApiError {
+    fn from(refusal: Refusal) -> Self {
+        let status = match refusal {
+            Refusal::UnknownAccount { .. } => StatusCode::NOT_FOUND,
+            Refusal::NotReady {} => StatusCode::SERVICE_UNAVAILABLE,
+            _ => StatusCode::BAD_REQUEST,
+        };
+        Self {
+            status,
+            code: refusal.code(),
+            message: refusal.to_string(),
+            retryable: refusal.is_retryable(),
+            details: json!(refusal),
+        }
+    }
+}
+
+impl From<LocalFault> for ApiError {
+    fn from(fault: LocalFault) -> Self {
+        // The fault can contain file paths, so it goes only to the log.
+        tracing::error!(%fault, "an API request failed");
+        Self::internal("a local fault prevented the answer; the node's log has the cause")
+    }
+}
+
+impl From<AbiError> for ApiError {
+    fn from(error: AbiError) -> Self {
+        match error {
+            AbiError::MissingSection | AbiError::InvalidAbi(_) | AbiError::UnknownItem { .. } => {
+                Self::not_found(error)
+            }
+            AbiError::InvalidValue { .. } | AbiError::InvalidBytes(_) => Self::malformed(error),
+        }
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let mut response = (self.status, Json(json!({ "error": self }))).into_response();
+        if self.retryable {
+            response
+                .headers_mut()
+                .insert(header::RETRY_AFTER, HeaderValue::from(1));
+        }
+        response
+    }
+}

@@ -1,0 +1,21 @@
+//! The node's HTTP interface. `docs/api.md` and `openapi.json` describe it.
+//!
+//! Every answer comes from final state. The node hands each final block to
+//! [`Api::publish_final`], which only swaps a pointer; reads and simulations run on their own
+//! low-priority threads against immutable states, so they never delay replay.
+
+mod abi_cache;
+mod api;
+mod blocking_pool;
+mod client_limits;
+mod config;
+mod error;
+mod extract;
+mod final_head;
+mod json;
+mod routes;
+mod server;
+mod transaction_status;
+
+pub use api::{Api, Services};
+pub use config::ApiConfig;

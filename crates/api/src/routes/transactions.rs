@@ -1,0 +1,238 @@
+//! Submitting transactions and querying their status.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::State;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use meterchain_mempool::{AdmissionResult, Origin};
+use meterchain_types::{LocalFault, Refusal, SignedTransaction, TransactionId, decode};
+use serde::Deserialize;
+use tokio::time::Instant;
+
+use crate::api::Context;
+use crate::error::{ApiError, ApiResult};
+use crate::extract::{ApiState, Path, Query, RequestBody};
+use crate::json::{JsonObject, JsonText, ReceiptDetail, ReceiptWriter};
+use crate::server::Connection;
+use crate::transaction_status::{Status, StatusTracker, TransactionResult};
+
+pub const MAX_BATCH_SIZE: usize = 1_000;
+/// Exceeds the longest lifetime, so it elapses only while no block becomes final.
+const MAX_WAIT_MS: u64 = 330_000;
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum WaitCondition {
+    Final,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StatusOptions {
+    wait: Option<WaitCondition>,
+    timeout_ms: Option<u64>,
+    #[serde(default)]
+    receipts: ReceiptDetail,
+}
+
+impl StatusOptions {
+    fn compute_deadline(&self) -> Instant {
+        Instant::now() + Duration::from_millis(self.timeout_ms.unwrap_or(u64::MAX).min(MAX_WAIT_MS))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Batch<'a> {
+    #[serde(borrow)]
+    transactions: Vec<Base64Text<'a>>,
+}
+
+/// Borrows from the request body unless the text has JSON escapes.
+#[derive(Deserialize)]
+struct Base64Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+pub async fn submit_transactions(
+    State(context): ApiState,
+    Extension(connection): Extension<Arc<Connection>>,
+    options: ApiResult<Query<StatusOptions>>,
+    body: RequestBody,
+) -> ApiResult<JsonText> {
+    // Reported only after the body is read, so that the client receives the error.
+    let Query(options) = options?;
+    context.get_ready_head()?;
+    let Batch { transactions } = body.parse_json()?;
+    if transactions.len() > MAX_BATCH_SIZE {
+        return Err(ApiError::too_large(format!(
+            "expected at most {MAX_BATCH_SIZE} transactions, got {}",
+            transactions.len()
+        )));
+    }
+    connection
+        .permit
+        .charge_requests(transactions.len().saturating_sub(1))?;
+
+    let deadline = options.compute_deadline();
+    let final_blocks = options.wait.map(|_| context.final_blocks.subscribe());
+    let mut tracker = admit_transactions(&context, transactions).await?;
+    drop(body);
+    if let Some(final_blocks) = final_blocks {
+        tracker.wait_until_decided(final_blocks, deadline).await?;
+    }
+
+    let head = context.get_head();
+    let mut receipts = ReceiptWriter::new(&context.abis, &head.chain_state.state, options.receipts);
+    let mut output = Vec::with_capacity(tracker.results.len() * options.receipts.estimate_bytes());
+    JsonObject::open(&mut output).write_objects(
+        "results",
+        &tracker.results,
+        |object, result| write_result(object, result, &mut receipts),
+    )?;
+    Ok(JsonText(output))
+}
+
+async fn admit_transactions(
+    context: &Arc<Context>,
+    batch: Vec<Base64Text<'_>>,
+) -> ApiResult<StatusTracker> {
+    let mut transactions = Vec::with_capacity(batch.len());
+    let mut buffer = Vec::new();
+    let mut decode_item =
+        |Base64Text(text): Base64Text<'_>| match decode_transaction(&text, &mut buffer) {
+            Ok(transaction) => {
+                let id = Some(transaction.id());
+                transactions.push(transaction);
+                TransactionResult {
+                    id,
+                    status: Status::Pending,
+                }
+            }
+            Err(refusal) => TransactionResult {
+                id: None,
+                status: Status::Refused(Box::new(refusal)),
+            },
+        };
+    let mut results: Vec<_> = batch.into_iter().map(&mut decode_item).collect();
+
+    // The mempool learns of a final block after the API does, so it can report a transaction of
+    // this head as pending.
+    let head = context.get_head();
+    let admissions = context
+        .services
+        .admission
+        .submit(transactions, Origin::Client)
+        .await;
+    let decoded_results = results
+        .iter_mut()
+        .enumerate()
+        .filter_map(|(index, result)| Some((index, result.id?, &mut result.status)));
+    let mut search_indexes = Vec::new();
+    for ((index, id, status), admission) in decoded_results.zip(admissions) {
+        let may_be_final = match admission {
+            AdmissionResult::Pending => head.chain_state.history.contains(&id),
+            AdmissionResult::Final => true,
+            AdmissionResult::Refused(refusal) => {
+                // Admission forgets an id at its expiry, and under overload does not look it up.
+                let is_past_expiry = matches!(refusal, Refusal::Expired { .. })
+                    || id.expiry_slot() <= head.chain_state.header.slot;
+                *status = Status::Refused(Box::new(refusal));
+                is_past_expiry || head.chain_state.history.contains(&id)
+            }
+        };
+        if may_be_final {
+            search_indexes.push(index);
+        }
+    }
+    let mut tracker = StatusTracker::new(context.clone(), results);
+    tracker.search_history(search_indexes).await?;
+    Ok(tracker)
+}
+
+pub fn decode_transaction(text: &str, buffer: &mut Vec<u8>) -> Result<SignedTransaction, Refusal> {
+    buffer.clear();
+    STANDARD
+        .decode_vec(text, buffer)
+        .map_err(|error| Refusal::Malformed {
+            reason: format!("invalid base64: {error}"),
+        })?;
+    decode(buffer).map_err(|error| Refusal::Malformed {
+        reason: error.to_string(),
+    })
+}
+
+pub async fn get_transaction(
+    State(context): ApiState,
+    Path(id): Path<TransactionId>,
+    Query(options): Query<StatusOptions>,
+) -> ApiResult<JsonText> {
+    context.get_ready_head()?;
+    let deadline = options.compute_deadline();
+    let final_blocks = options.wait.map(|_| context.final_blocks.subscribe());
+    // A transaction enters the history before it leaves the mempool, so this order cannot miss it.
+    let status = if context.services.mempool.contains(&id) {
+        Status::Pending
+    } else {
+        Status::Unknown
+    };
+    let mut tracker = StatusTracker::new(
+        context.clone(),
+        vec![TransactionResult {
+            id: Some(id),
+            status,
+        }],
+    );
+    tracker.search_history(vec![0]).await?;
+    if let Some(final_blocks) = final_blocks {
+        tracker.wait_until_decided(final_blocks, deadline).await?;
+    }
+
+    let result = tracker.results.remove(0);
+    if let Status::HistoryUnavailable(error) = result.status {
+        return Err(*error);
+    }
+    let head = context.get_head();
+    let mut receipts = ReceiptWriter::new(&context.abis, &head.chain_state.state, options.receipts);
+    let mut output = Vec::with_capacity(options.receipts.estimate_bytes());
+    write_result(&mut JsonObject::open(&mut output), &result, &mut receipts)?;
+    Ok(JsonText(output))
+}
+
+fn write_result(
+    object: &mut JsonObject<'_>,
+    result: &TransactionResult,
+    receipts: &mut ReceiptWriter<'_>,
+) -> Result<(), LocalFault> {
+    match &result.id {
+        Some(id) => object.write_hex("id", &id.0),
+        None => object.write_value("id", &()),
+    };
+    object.write_unescaped("status", result.status.as_str());
+    match &result.status {
+        Status::Final(entry) if receipts.detail != ReceiptDetail::None => {
+            receipts.write_receipt(
+                &mut object.open_object("receipt"),
+                entry.height,
+                entry.slot,
+                entry.entry(),
+            )?;
+        }
+        // Written without an `ApiError`, whose allocations would dominate the cost of a flood.
+        Status::Refused(refusal) => {
+            object
+                .open_object("error")
+                .write_unescaped("code", refusal.code())
+                .write_value("message", &format_args!("{refusal}"))
+                .write_value("retryable", &refusal.is_retryable())
+                .write_value("details", refusal);
+        }
+        Status::HistoryUnavailable(error) => {
+            object.write_value("error", error);
+        }
+        _ => {}
+    }
+    Ok(())
+}

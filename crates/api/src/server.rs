@@ -1,0 +1,138 @@
+//! Accepts connections and closes idle ones.
+
+use std::convert::Infallible;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::response::IntoResponse;
+use hyper::Request;
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{interval, sleep, timeout};
+use tower::ServiceExt;
+
+use crate::api::Context;
+use crate::client_limits::ConnectionPermit;
+use crate::error::ApiError;
+use crate::extract::discard_body;
+use crate::routes::create_router;
+
+/// A connection is closed after one to two such periods without a complete request.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Beyond this many excess connections, further ones are closed without a response.
+const MAX_REFUSING_CONNECTIONS: usize = 64;
+const MAX_HTTP2_STREAMS: u32 = 1_024;
+const MAX_HTTP1_BUFFER_BYTES: usize = 64 << 10;
+
+/// Each request in progress holds a reference, which keeps the connection from being idle.
+pub struct Connection {
+    pub permit: ConnectionPermit,
+    was_active: AtomicBool,
+}
+
+pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> io::Result<()> {
+    let router = create_router(context.clone())?;
+    let refusal_slots = Arc::new(Semaphore::new(MAX_REFUSING_CONNECTIONS));
+    let mut tasks = JoinSet::new();
+    let mut cleanup_timer = interval(IDLE_TIMEOUT);
+    loop {
+        let accepted = tokio::select! {
+            accepted = listener.accept() => accepted,
+            Some(_) = tasks.join_next() => continue,
+            _ = cleanup_timer.tick() => {
+                context.client_limits.remove_idle_clients();
+                continue;
+            }
+        };
+        let (socket, address) = match accepted {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an API connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        match context.client_limits.admit_connection(address.ip()) {
+            Ok(permit) => {
+                tasks.spawn(serve_connection(socket, permit, router.clone()));
+            }
+            Err(error) => {
+                if let Ok(slot) = refusal_slots.clone().try_acquire_owned() {
+                    tasks.spawn(async move {
+                        refuse_connection(socket, error).await;
+                        drop(slot);
+                    });
+                }
+            }
+        }
+    }
+}
+
+fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    // Closes the connection of a client that stops reading its response.
+    #[cfg(target_os = "linux")]
+    rustix::net::sockopt::set_tcp_user_timeout(socket, IDLE_TIMEOUT.as_millis() as u32)?;
+    Ok(())
+}
+
+async fn serve_connection(socket: TcpStream, permit: ConnectionPermit, router: Router) {
+    if let Err(error) = configure_socket(&socket) {
+        tracing::debug!(%error, "cannot set the options of an API socket");
+    }
+    let connection = Arc::new(Connection {
+        permit,
+        was_active: AtomicBool::new(false),
+    });
+    let service = service_fn(|mut request: Request<Incoming>| {
+        connection.was_active.store(true, Ordering::Relaxed);
+        let (connection, router) = (connection.clone(), router.clone());
+        async move {
+            if let Err(error) = connection.permit.charge_requests(1) {
+                discard_body(Body::new(request.into_body()));
+                return Ok(error.into_response());
+            }
+            request.extensions_mut().insert(connection.clone());
+            router.oneshot(request).await
+        }
+    });
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.http1().max_buf_size(MAX_HTTP1_BUFFER_BYTES);
+    builder.http2().max_concurrent_streams(MAX_HTTP2_STREAMS);
+    let mut serving = pin!(builder.serve_connection(TokioIo::new(socket), service));
+    while timeout(IDLE_TIMEOUT, &mut serving).await.is_err() {
+        let has_open_request = Arc::strong_count(&connection) > 1;
+        if !connection
+            .was_active
+            .swap(has_open_request, Ordering::Relaxed)
+        {
+            break;
+        }
+    }
+}
+
+/// Answers the first request with `error` and closes the connection.
+async fn refuse_connection(socket: TcpStream, error: ApiError) {
+    let service =
+        service_fn(|_| std::future::ready(Ok::<_, Infallible>(error.clone().into_response())));
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.http1().keep_alive(false);
+    timeout(
+        REFUSAL_TIMEOUT,
+        builder.serve_connection(TokioIo::new(socket), service),
+    )
+    .await
+    .ok();
+}
