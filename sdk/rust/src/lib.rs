@@ -44,6 +44,8 @@ mod random;
 #[cfg(target_arch = "wasm32")]
 mod runtime;
 mod table;
+#[cfg(not(target_arch = "wasm32"))]
+pub mod testing;
 
 pub use call::Call;
 pub use context::{

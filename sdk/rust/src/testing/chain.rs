@@ -1,0 +1,235 @@
+//! The handle to a test chain.
+
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::string::String;
+use std::vec::Vec;
+use std::{env, fs, mem};
+
+use super::Receipt;
+use super::protocol::{
+    self, Deployment, RequestKind, Row, Script, Transaction, read_frame, write_frame,
+};
+use crate::{Call, Data, Key, Name, Table};
+
+const SLOT_DURATION_US: u64 = 500_000;
+/// 2030-01-01T00:00:00Z.
+const INITIAL_TIME_US: u64 = 1_893_456_000_000_000;
+const HARNESS_FAILURE: &str = "`meterchain contract harness` has exited; its error is on stderr";
+
+/// An empty chain on which the project's contract is deployed under its package name.
+///
+/// Every account exists, without a limit on allowance or storage. Transactions are metered as on
+/// the slowest permitted producer. Inputs that are not scripted are deterministic too.
+pub struct TestChain {
+    harness: Child,
+    contract: Name,
+    height: u64,
+    time_us: u64,
+    seed: u64,
+    max_cpu_us: Option<u64>,
+    script: Script,
+    allows_warnings: bool,
+}
+
+impl TestChain {
+    /// Starts the chain at height 1.
+    ///
+    /// # Panics
+    /// If the test does not run under `meterchain contract test`.
+    #[expect(clippy::new_without_default, reason = "it starts a process")]
+    #[track_caller]
+    pub fn new() -> Self {
+        let read_variable = |name| {
+            env::var(name).unwrap_or_else(|_| {
+                panic!("{name} is not set; run the tests with `meterchain contract test`")
+            })
+        };
+        let harness = Command::new(read_variable(protocol::BINARY_VARIABLE))
+            .args(["contract", "harness"])
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()
+            .expect("cannot start `meterchain contract harness`");
+        let contract = read_variable(protocol::CONTRACT_VARIABLE);
+        let mut chain = Self {
+            harness,
+            contract: Name::new(&contract),
+            height: 1,
+            time_us: INITIAL_TIME_US,
+            seed: 0,
+            max_cpu_us: None,
+            script: Script::default(),
+            allows_warnings: false,
+        };
+        assert_eq!(
+            chain.read_response::<u32>(),
+            protocol::VERSION,
+            "the binary and the SDK have different versions; replace sdk/ with the one from `meterchain contract new`"
+        );
+        chain.deploy_module(&contract, read_variable(protocol::MODULE_VARIABLE));
+        chain
+    }
+
+    /// Deploys the module at `path` as `contract`, effective at once. An upgrade keeps the rows.
+    #[track_caller]
+    pub fn deploy_module(&mut self, contract: &str, path: impl AsRef<Path>) {
+        let path = path.as_ref();
+        let code = fs::read(path)
+            .unwrap_or_else(|error| panic!("cannot read {}: {error}", path.display()));
+        let deployment = Deployment {
+            contract: Name::new(contract),
+            code,
+        };
+        if let Some::<String>(error) = self.send_request(RequestKind::Deploy, &deployment) {
+            panic!("{} is not a valid contract: {error}", path.display());
+        }
+    }
+
+    /// Directs later transactions and row accesses to `contract`.
+    pub fn select_contract(&mut self, contract: &str) -> &mut Self {
+        self.contract = Name::new(contract);
+        self
+    }
+
+    /// Runs `call` as a transaction of `sender` in the current block.
+    ///
+    /// # Panics
+    /// If the action fails after a draw or uses more fuel than it reserved, unless
+    /// [`allow_warnings`](Self::allow_warnings) was called. Either lets a player cancel a loss.
+    #[track_caller]
+    pub fn send_call<R: Data>(&mut self, sender: &str, call: Call<R>) -> Receipt<R> {
+        let transaction = Transaction {
+            sender: Name::new(sender),
+            contract: self.contract,
+            action: call.action.into(),
+            args: call.arguments,
+            max_cpu_us: self.max_cpu_us,
+            height: self.height,
+            time_us: self.time_us,
+            seed: self.seed,
+            script: mem::take(&mut self.script),
+        };
+        let receipt =
+            Receipt::from_execution(self.send_request(RequestKind::Execute, &transaction));
+        assert!(
+            self.allows_warnings || receipt.warnings.is_empty(),
+            "action `{}`: {}",
+            call.action,
+            receipt.warnings.join("; ")
+        );
+        receipt
+    }
+
+    /// Reports unfair draws in [`Receipt::warnings`] instead of panicking.
+    pub fn allow_warnings(&mut self) {
+        self.allows_warnings = true;
+    }
+
+    /// Returns a row of the selected contract.
+    #[track_caller]
+    pub fn get_row<K: Key, V: Data>(&mut self, table: &Table<K, V>, key: &K) -> Option<V> {
+        let row = Row {
+            contract: self.contract,
+            key: table.encode_row_key(key),
+            value: Vec::new(),
+        };
+        let bytes: Option<Vec<u8>> = self.send_request(RequestKind::GetRow, &row);
+        Some(V::from_bytes(&bytes?).expect("the row does not match the table's type"))
+    }
+
+    /// Writes a row of the selected contract without a transaction.
+    pub fn set_row<K: Key, V: Data>(&mut self, table: &Table<K, V>, key: &K, value: &V) {
+        let row = Row {
+            contract: self.contract,
+            key: table.encode_row_key(key),
+            value: value.to_bytes(),
+        };
+        self.send_request(RequestKind::SetRow, &row)
+    }
+
+    /// Returns the current height.
+    pub fn get_height(&self) -> u64 {
+        self.height
+    }
+
+    /// Returns the current time, which every reading returns unless it is scripted.
+    pub fn get_time_us(&self) -> u64 {
+        self.time_us
+    }
+
+    /// Sets the current time, in microseconds since the Unix epoch.
+    pub fn set_time_us(&mut self, time_us: u64) {
+        self.time_us = time_us;
+    }
+
+    /// Advances the height by `block_count`, and the time by 500 ms for each block.
+    pub fn advance_blocks(&mut self, block_count: u64) {
+        self.height += block_count;
+        self.time_us += block_count * SLOT_DURATION_US;
+    }
+
+    /// Changes all block seeds and all draws that are not scripted.
+    pub fn set_seed(&mut self, seed: u64) {
+        self.seed = seed;
+    }
+
+    /// Sets the `max_cpu_us` of later transactions. The default is the chain's maximum.
+    pub fn set_max_cpu_us(&mut self, max_cpu_us: u64) {
+        self.max_cpu_us = Some(max_cpu_us);
+    }
+
+    /// Sets the first time readings of the next transaction.
+    pub fn script_times_us(&mut self, times_us: impl IntoIterator<Item = u64>) -> &mut Self {
+        self.script.times_us.extend(times_us);
+        assert!(
+            self.script.times_us.is_sorted(),
+            "time never decreases within a transaction"
+        );
+        self
+    }
+
+    /// Sets the first CPU readings of the next transaction.
+    pub fn script_cpu_readings_us(
+        &mut self,
+        readings_us: impl IntoIterator<Item = u64>,
+    ) -> &mut Self {
+        self.script.cpu_readings_us.extend(readings_us);
+        assert!(
+            self.script.cpu_readings_us.is_sorted(),
+            "CPU readings never decrease within a transaction"
+        );
+        self
+    }
+
+    /// Sets the first `next_u64` draws of the next transaction. `next_below(bound)` returns the
+    /// scripted value modulo `bound`.
+    pub fn script_draws(&mut self, values: impl IntoIterator<Item = u64>) -> &mut Self {
+        self.script_random_bytes(values.into_iter().flat_map(u64::to_le_bytes))
+    }
+
+    /// Sets the first random bytes of the next transaction.
+    pub fn script_random_bytes(&mut self, bytes: impl IntoIterator<Item = u8>) -> &mut Self {
+        self.script.random_bytes.extend(bytes);
+        self
+    }
+
+    fn send_request<T: Data>(&mut self, kind: RequestKind, payload: &impl Data) -> T {
+        let stdin = self.harness.stdin.as_mut().expect("stdin is piped");
+        write_frame(stdin, &kind)
+            .and_then(|()| write_frame(stdin, payload))
+            .expect(HARNESS_FAILURE);
+        self.read_response()
+    }
+
+    fn read_response<T: Data>(&mut self) -> T {
+        read_frame(self.harness.stdout.as_mut().expect("stdout is piped")).expect(HARNESS_FAILURE)
+    }
+}
+
+impl Drop for TestChain {
+    fn drop(&mut self) {
+        // `wait` closes stdin, at which the harness exits.
+        self.harness.wait().ok();
+    }
+}

@@ -1,0 +1,12 @@
+//! Tests a built contract on the node's own engine, with scripted time, randomness and CPU
+//! readings. Run the tests with `meterchain contract test`.
+//!
+//! The engine runs in a `meterchain` child process, so a test needs no other dependency.
+
+mod chain;
+#[doc(hidden)]
+pub mod protocol;
+mod receipt;
+
+pub use chain::TestChain;
+pub use receipt::{EmittedEvent, Outcome, Receipt};

@@ -1,0 +1,115 @@
+//! The result of a test transaction.
+
+use std::string::String;
+use std::vec::Vec;
+
+use super::protocol::Execution;
+use crate::{ContractError, Data, Event, Name};
+
+/// The effect of a transaction on state.
+#[derive(Data, Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// Its writes are kept.
+    Executed,
+    /// It aborted, trapped or exceeded a limit. Its writes are dropped.
+    Failed,
+    /// Arithmetic overflowed. Its writes are dropped.
+    Rejected,
+}
+
+/// An event in its encoded form.
+#[derive(Data, Clone, Debug, PartialEq, Eq)]
+pub struct EmittedEvent {
+    /// The emitting contract.
+    pub contract: Name,
+    /// See [`Event::NAME`].
+    pub name: Name,
+    /// The encoded fields.
+    pub data: Vec<u8>,
+}
+
+/// The result of an action that returns `R`.
+#[derive(Clone, Debug)]
+#[must_use = "the transaction may have failed; call `unwrap` or check `outcome`"]
+pub struct Receipt<R> {
+    /// The effect on state.
+    pub outcome: Outcome,
+    /// The code that the HTTP API would report, such as `aborted` or `arithmetic_overflow`.
+    pub error_code: Option<String>,
+    /// The contract's error number, if it aborted.
+    pub abort_code: Option<u32>,
+    /// The name of `abort_code` in the ABI.
+    pub abort_name: Option<String>,
+    /// The fuel used, which is the same on a real chain.
+    pub fuel: u64,
+    /// The return value, if the transaction executed.
+    pub return_value: Option<R>,
+    /// The events of all contracts.
+    pub events: Vec<EmittedEvent>,
+    /// The ways in which this execution lets a player cancel a losing draw.
+    pub warnings: Vec<String>,
+}
+
+impl<R: Data> Receipt<R> {
+    #[track_caller]
+    pub(super) fn from_execution(execution: Execution) -> Self {
+        let Execution {
+            outcome,
+            error_code,
+            abort_code,
+            abort_name,
+            fuel,
+            return_value,
+            events,
+            warnings,
+        } = execution;
+        let return_value = match outcome {
+            Outcome::Executed => Some(
+                R::from_bytes(&return_value)
+                    .expect("the return value does not match the call's type"),
+            ),
+            _ => None,
+        };
+        Self {
+            outcome,
+            error_code,
+            abort_code,
+            abort_name,
+            fuel,
+            return_value,
+            events,
+            warnings,
+        }
+    }
+
+    /// Returns the return value.
+    ///
+    /// # Panics
+    /// If the transaction did not execute.
+    #[track_caller]
+    pub fn unwrap(self) -> R {
+        let Some(return_value) = self.return_value else {
+            let cause = self.abort_name.or(self.error_code).unwrap_or_default();
+            panic!(
+                "expected the outcome Executed, got {:?}: {cause}",
+                self.outcome
+            );
+        };
+        return_value
+    }
+
+    /// Returns whether a contract aborted with `error`.
+    pub fn has_error(&self, error: impl ContractError) -> bool {
+        self.abort_code == Some(error.get_code())
+    }
+
+    /// Returns the events of type `E`.
+    pub fn get_events<E: Event>(&self) -> Vec<E> {
+        let events = self.events.iter().filter(|event| event.name == E::NAME);
+        events
+            .map(|event| {
+                E::from_bytes(&event.data).expect("the event's data does not match its type")
+            })
+            .collect()
+    }
+}
