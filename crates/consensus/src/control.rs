@@ -17,36 +17,57 @@ use crate::mesh::{ChannelSender, MeshReceiver};
 use crate::status::HEARTBEAT_MS;
 use crate::{Application, ConsensusStatus, Event};
 
+/// A message on the control channel.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct ControlMessage {
+pub struct ControlMessage {
     version: Version<1>,
-    epoch: u64,
-    body: Body,
+    /// The sender's epoch.
+    pub epoch: u64,
+    /// The contents.
+    pub body: Body,
 }
 
+/// The contents of a [`ControlMessage`].
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Body {
-    Heartbeat { wall_time_us: u64 },
-    PollRequest { nonce: u128 },
+pub enum Body {
+    /// Shows that the sender is alive.
+    Heartbeat {
+        /// The sender's time of day.
+        wall_time_us: u64,
+    },
+    /// Asks a producer in the same epoch what it knows.
+    PollRequest {
+        /// A random value that the reply must repeat.
+        nonce: u128,
+    },
+    /// The answer to a request.
     PollReply(PollReply),
 }
 
+/// What a producer knows about the epoch. Only the certificates can be verified.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct PollReply {
+pub struct PollReply {
+    /// The nonce of the request.
     pub nonce: u128,
     /// The highest finalization and the highest certificate, in the engine's encoding.
     pub certificates: Vec<Vec<u8>>,
+    /// The highest view of the sender's notarize votes.
     pub notarize_view: u64,
+    /// The highest view that the sender has entered.
     pub current_view: u64,
 }
 
+/// Sends the control messages of one epoch.
 #[derive(Clone)]
-pub(crate) struct ControlSender {
+pub struct ControlSender {
+    /// The epoch that each message names.
     pub epoch: u64,
+    /// The control channel.
     pub sender: ChannelSender,
 }
 
 impl ControlSender {
+    /// Sends `body` to the `recipients` that pass the peer filter.
     pub fn send(&self, recipients: &Recipients<PublicKey>, body: Body) {
         let message = ControlMessage {
             version: Version,

@@ -5,40 +5,34 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_consensus::simplex::elector::RoundRobin;
-use commonware_consensus::simplex::scheme::ed25519;
 use commonware_consensus::simplex::{self, Engine, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
 use commonware_consensus::types::{Epoch, ViewDelta};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::{Sha256, Signer, sha256};
-use commonware_p2p::{Address, AddressableManager, Message};
+use commonware_p2p::Message;
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
-use commonware_utils::ordered::{Map, Set};
 use commonware_utils::{NZDuration, NZUsize};
-use meterchain_crypto::{get_vote_namespace, verify_certificate};
-use meterchain_types::{EpochConfig, Name};
+use meterchain_crypto::verify_certificate;
 use tokio::sync::{mpsc, watch};
 
 use crate::automaton::EngineAutomaton;
 use crate::control::{ControlActor, ControlSender};
 use crate::gate::journal::{self, BUFFER_BYTES};
 use crate::gate::poll::{BOOT_GRACE_PERIOD, Poller};
-use crate::mesh::{Mesh, UNKNOWN_SOCKET, parse_addresses};
+use crate::mesh::Mesh;
 use crate::reporter::EngineReporter;
 use crate::scheme::{
-    GatedScheme, ViewCertificate, decode_array, export_certificate, get_private_key,
-    import_certificate,
+    GatedScheme, ViewCertificate, export_certificate, get_private_key, import_certificate,
 };
 use crate::{
-    Application, ConsensusConfig, ConsensusError, ConsensusStatus, EpochStart, Event, GateState,
-    RuntimeContext,
+    Application, ConsensusConfig, ConsensusError, EpochStart, Event, GateState, RuntimeContext,
 };
 
 pub(crate) struct Driver<A> {
     pub config: ConsensusConfig,
     pub application: A,
     pub mesh: Mesh,
-    pub status: ConsensusStatus,
 }
 
 impl<A: Application> Driver<A> {
@@ -86,11 +80,15 @@ impl<A: Application> Driver<A> {
     ) -> Result<Infallible, ConsensusError> {
         self.config.timeouts.validate()?;
         let epoch = start.config.epoch;
-        let Some(scheme) = self.join_producer_set(&start.config)? else {
-            self.status.set_gate_state(GateState::NotProducer);
+        let Some(scheme) = self.mesh.join_producer_set(&self.config, &start.config)? else {
+            self.mesh.status.set_gate_state(GateState::NotProducer);
             return std::future::pending().await;
         };
-        self.status.set_gate_state(GateState::Polling);
+        let scheme = GatedScheme {
+            inner: Arc::new(scheme),
+            gate: Arc::default(),
+        };
+        self.mesh.status.set_gate_state(GateState::Polling);
         journal::load_journal(&context, epoch, &scheme).await?;
         if let Some(certificate) = &self.config.final_certificate
             && verify_certificate(&self.config.chain_id, &start.config, certificate).is_ok()
@@ -114,7 +112,7 @@ impl<A: Application> Driver<A> {
             poll_replies,
             gate: scheme.gate.clone(),
             oracle: self.mesh.oracle.clone(),
-            status: self.status.clone(),
+            status: self.mesh.status.clone(),
             clocks: self.config.clocks.clone(),
             application: self.application.clone(),
         };
@@ -155,48 +153,6 @@ impl<A: Application> Driver<A> {
         Err(ConsensusError::Stopped("engine"))
     }
 
-    /// Connects to the producers of `epoch` and returns its scheme. If this node is not one of
-    /// them, it leaves the mesh and returns `None`.
-    fn join_producer_set(
-        &self,
-        epoch: &EpochConfig,
-    ) -> Result<Option<GatedScheme>, ConsensusError> {
-        let mut peers: Vec<(PublicKey, Name)> = Vec::new();
-        for producer in &epoch.producers {
-            let key = decode_array(&producer.public_key.0)
-                .ok_or(ConsensusError::InvalidPublicKey(producer.name))?;
-            peers.push((key, producer.name));
-        }
-        let private_key = get_private_key(&self.config.keys);
-        let local_key = private_key.public_key();
-        // `Set` sorts by key bytes, as `EpochConfig` does, so both give a producer the same index.
-        let participants = Set::from_iter_dedup(peers.iter().map(|(key, _)| key.clone()));
-        let scheme = ed25519::Scheme::signer(
-            &get_vote_namespace(&self.config.chain_id),
-            participants,
-            private_key,
-        );
-        peers.retain(|(key, _)| scheme.is_some() && *key != local_key);
-
-        let addresses = parse_addresses(&self.config.peer_addresses)?;
-        let tracked_peers = peers.iter().map(|(key, name)| {
-            let address = addresses.get(name).cloned().unwrap_or_else(|| {
-                tracing::warn!(producer = %name, "no address is configured, waiting for an inbound connection");
-                Address::Symmetric(UNKNOWN_SOCKET)
-            });
-            (key.clone(), address)
-        });
-        self.status.set_peers(&peers);
-        self.mesh
-            .oracle
-            .clone()
-            .track(epoch.epoch, Map::from_iter_dedup(tracked_peers));
-        Ok(scheme.map(|scheme| GatedScheme {
-            inner: Arc::new(scheme),
-            gate: Arc::default(),
-        }))
-    }
-
     async fn start_engine(
         &self,
         context: &impl RuntimeContext,
@@ -218,7 +174,7 @@ impl<A: Application> Driver<A> {
             application: self.application.clone(),
             epoch: start.config.clone(),
             gate,
-            status: self.status.clone(),
+            status: self.mesh.status.clone(),
         };
         reporter.enter_view(1);
         let config = simplex::Config {

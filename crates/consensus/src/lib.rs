@@ -6,11 +6,10 @@
 mod application;
 mod automaton;
 mod config;
-mod control;
+pub mod control;
 mod driver;
-mod epoch_channel;
 pub mod gate;
-mod mesh;
+pub mod mesh;
 mod reporter;
 mod scheme;
 mod status;
@@ -87,19 +86,18 @@ pub fn start<E: RuntimeContext>(
     application: impl Application,
     epochs: watch::Receiver<EpochStart>,
 ) -> Consensus {
-    let status = ConsensusStatus::new(&config);
     let mesh::StartedMesh {
         mesh,
         task,
         sender,
         blocks,
         transactions,
-    } = mesh::start(context.child("mesh"), &config, &status);
+    } = mesh::start(context.child("mesh"), &config);
+    let status = mesh.status.clone();
     let driver = driver::Driver {
         config,
         application,
         mesh,
-        status: status.clone(),
     };
     let failure = context
         .child("driver")

@@ -1,5 +1,7 @@
 //! Authenticated, encrypted connections between all producers of the current epoch.
 
+mod epoch_channel;
+
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
@@ -7,19 +9,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use commonware_cryptography::ChaCha20Poly1305;
+use commonware_consensus::simplex::scheme::ed25519;
 use commonware_cryptography::ed25519::PublicKey;
+use commonware_cryptography::{ChaCha20Poly1305, Signer};
 use commonware_p2p::authenticated::lookup;
-use commonware_p2p::{Address, Ingress, Receiver as _, Recipients, Sender as _};
+use commonware_p2p::{
+    Address, AddressableManager, Ingress, Receiver as _, Recipients, Sender as _,
+};
 use commonware_runtime::{Handle, IoBuf, IoBufs, Quota};
 use commonware_stream::cups::{self, Cups};
 use commonware_stream::sake::{self, Sake};
+use commonware_utils::ordered::{Map, Set};
 use commonware_utils::{Hostname, NZU32, NZUsize};
-use meterchain_types::Name;
+use meterchain_crypto::get_vote_namespace;
+use meterchain_types::{EpochConfig, Name};
 use tokio::sync::Mutex;
 
-use crate::epoch_channel::EngineChannel;
-use crate::scheme::get_private_key;
+pub use self::epoch_channel::{EngineChannel, EpochReceiver, EpochSender};
+use crate::scheme::{decode_array, get_private_key};
 use crate::{ConsensusConfig, ConsensusError, ConsensusStatus, RuntimeContext};
 
 /// The largest message that [`MeshSender::send`] accepts.
@@ -79,7 +86,8 @@ impl MeshReceiver {
         Some((name, message.into()))
     }
 
-    pub(crate) async fn recv_with_key(&mut self) -> Option<(PublicKey, Name, IoBuf)> {
+    /// As [`Self::recv`], with the sender's key.
+    pub async fn recv_with_key(&mut self) -> Option<(PublicKey, Name, IoBuf)> {
         loop {
             let (key, message) = self.receiver.recv().await.ok()?;
             if let Some(name) = self.status.accept_message(&key) {
@@ -95,7 +103,7 @@ impl MeshReceiver {
 
 /// Sends on one channel. It erases the runtime's type, so that its users need no type parameter.
 #[derive(Clone)]
-pub(crate) struct ChannelSender {
+pub struct ChannelSender {
     send: Arc<dyn Fn(Vec<PublicKey>, IoBufs) + Send + Sync>,
     status: ConsensusStatus,
 }
@@ -119,28 +127,77 @@ impl ChannelSender {
 }
 
 /// The parts of the mesh that consensus itself uses.
-pub(crate) struct Mesh {
-    pub oracle: lookup::Oracle<PublicKey>,
+pub struct Mesh {
+    pub(crate) oracle: lookup::Oracle<PublicKey>,
+    pub(crate) status: ConsensusStatus,
+    /// Carries the engine's votes.
     pub votes: EngineChannel,
+    /// Carries the engine's certificates.
     pub certificates: EngineChannel,
+    /// Carries the engine's requests for missing certificates.
     pub resolver: EngineChannel,
+    /// Carries [`ControlMessage`](crate::control::ControlMessage)s.
     pub control: EngineChannel,
 }
 
+impl Mesh {
+    /// Connects to the producers of `epoch` and returns its scheme. If this node is not one of
+    /// them, it leaves the mesh and returns `None`.
+    pub fn join_producer_set(
+        &self,
+        config: &ConsensusConfig,
+        epoch: &EpochConfig,
+    ) -> Result<Option<ed25519::Scheme>, ConsensusError> {
+        let mut peers: Vec<(PublicKey, Name)> = Vec::new();
+        for producer in &epoch.producers {
+            let key = decode_array(&producer.public_key.0)
+                .ok_or(ConsensusError::InvalidPublicKey(producer.name))?;
+            peers.push((key, producer.name));
+        }
+        let private_key = get_private_key(&config.keys);
+        let local_key = private_key.public_key();
+        // `Set` sorts by key bytes, as `EpochConfig` does, so both give a producer the same index.
+        let participants = Set::from_iter_dedup(peers.iter().map(|(key, _)| key.clone()));
+        let scheme = ed25519::Scheme::signer(
+            &get_vote_namespace(&config.chain_id),
+            participants,
+            private_key,
+        );
+        peers.retain(|(key, _)| scheme.is_some() && *key != local_key);
+
+        let addresses = parse_addresses(&config.peer_addresses)?;
+        let tracked_peers = peers.iter().map(|(key, name)| {
+            let address = addresses.get(name).cloned().unwrap_or_else(|| {
+                tracing::warn!(producer = %name, "no address is configured, waiting for an inbound connection");
+                Address::Symmetric(UNKNOWN_SOCKET)
+            });
+            (key.clone(), address)
+        });
+        self.status.set_peers(&peers);
+        self.oracle
+            .clone()
+            .track(epoch.epoch, Map::from_iter_dedup(tracked_peers));
+        Ok(scheme)
+    }
+}
+
 /// A running mesh.
-pub(crate) struct StartedMesh {
+pub struct StartedMesh {
+    /// The channels of consensus.
     pub mesh: Mesh,
+    /// Resolves if the mesh stops.
     pub task: Handle<()>,
+    /// Sends the application's messages.
     pub sender: MeshSender,
+    /// Receives [`Channel::Blocks`].
     pub blocks: MeshReceiver,
+    /// Receives [`Channel::Transactions`].
     pub transactions: MeshReceiver,
 }
 
-pub(crate) fn start<E: RuntimeContext>(
-    context: E,
-    config: &ConsensusConfig,
-    status: &ConsensusStatus,
-) -> StartedMesh {
+/// Starts listening. No peer is admitted before [`Mesh::join_producer_set`].
+pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> StartedMesh {
+    let status = ConsensusStatus::new(config);
     // A wrong clock must not prevent connections. Both sides contribute ephemeral keys, so a
     // replayed handshake fails whatever its timestamp is.
     let clock_tolerance = Duration::from_hours(100 * 365 * 24);
@@ -208,6 +265,7 @@ pub(crate) fn start<E: RuntimeContext>(
     StartedMesh {
         mesh: Mesh {
             oracle,
+            status,
             votes,
             certificates,
             resolver,

@@ -79,7 +79,11 @@ impl<E: RuntimeContext> Poller<E> {
                 producer_count - get_quorum(producer_count)
             };
             if may_release_nullify(view, &poll, ignored_peer_count) {
-                tracing::info!(self.control.epoch, view, "gate released a nullify vote");
+                tracing::info!(
+                    epoch = self.control.epoch,
+                    view,
+                    "gate released a nullify vote"
+                );
                 gate.lock().limits.released_view = view;
             }
         }

@@ -14,8 +14,10 @@ use tokio::sync::{Mutex, OwnedMutexGuard, mpsc};
 use crate::mesh::{ChannelSender, MeshReceiver};
 
 /// A mesh channel that outlives epochs.
-pub(crate) struct EngineChannel {
+pub struct EngineChannel {
+    /// The sending half.
     pub sender: ChannelSender,
+    /// The receiving half, locked by the epoch that reads it.
     pub receiver: Arc<Mutex<MeshReceiver>>,
 }
 
@@ -43,8 +45,9 @@ impl EngineChannel {
     }
 }
 
+/// Sends the messages of one epoch.
 #[derive(Clone)]
-pub(crate) struct EpochSender {
+pub struct EpochSender {
     prefix: [u8; 8],
     sender: ChannelSender,
 }
@@ -64,7 +67,7 @@ impl LimitedSender for EpochSender {
     }
 }
 
-pub(crate) struct FilteredSender<'a> {
+pub struct FilteredSender<'a> {
     channel: &'a EpochSender,
     keys: Vec<PublicKey>,
 }
@@ -84,8 +87,9 @@ impl CheckedSender for FilteredSender<'_> {
     }
 }
 
+/// Receives the messages of one epoch and drops all others.
 #[derive(Debug)]
-pub(crate) struct EpochReceiver {
+pub struct EpochReceiver {
     prefix: [u8; 8],
     receiver: OwnedMutexGuard<MeshReceiver>,
     local_messages: Option<mpsc::Receiver<Message<PublicKey>>>,

@@ -1,0 +1,306 @@
+//! Producers on loopback sockets and real disks, with an application whose blocks are only ids.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use commonware_runtime::{Runner, Supervisor, tokio as runtime};
+use meterchain_consensus::{
+    Application, Consensus, ConsensusConfig, EpochStart, Event, SteadyContext, Timeouts,
+    ViewContext,
+};
+use meterchain_crypto::{ProducerKeys, verify_certificate};
+use meterchain_platform::{Clocks, PeerFilter};
+use meterchain_types::{Certificate, EpochConfig, Hash, Name, Parameters, Producer, Version};
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::sync::{oneshot, watch};
+
+pub const CHAIN_ID: Hash = Hash([7; 32]);
+/// In an epoch that has a successor, the first block from this view on is the boundary.
+const BOUNDARY_VIEW: u64 = 8;
+
+pub fn create_keys(index: usize) -> ProducerKeys {
+    ProducerKeys::from_seed([index as u8; 32])
+}
+
+pub fn create_name(index: usize) -> Name {
+    format!("producer{index}").parse().unwrap()
+}
+
+pub fn create_epoch(epoch: u64, producer_indexes: &[usize]) -> Arc<EpochConfig> {
+    let create_producer = |&index: &usize| {
+        let keys = create_keys(index);
+        Producer {
+            name: create_name(index),
+            public_key: keys.signing_key().public_key(),
+            seed_key: keys.seed_key(),
+        }
+    };
+    let mut producers: Vec<_> = producer_indexes.iter().map(create_producer).collect();
+    producers.sort_by_key(|producer| producer.public_key);
+    // Consensus reads no parameter, so they are all zero.
+    let parameters: Parameters =
+        borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+    Arc::new(EpochConfig {
+        version: Version,
+        epoch,
+        activation_height: 0,
+        protocol_version: 1,
+        producers,
+        parameters,
+    })
+}
+
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !condition() {
+        assert!(
+            Instant::now() < deadline,
+            "timeout while waiting until {description}"
+        );
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// Returns a socket that stays free across restarts: the loopback address encodes the process id,
+/// and the port is below the ephemeral range.
+fn allocate_address() -> SocketAddr {
+    static NEXT_PORT: AtomicU16 = AtomicU16::new(4_100);
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    SocketAddr::from((
+        [127, high + 128, middle, low],
+        NEXT_PORT.fetch_add(1, Ordering::Relaxed),
+    ))
+}
+
+fn create_reply<T>(value: T) -> oneshot::Receiver<T> {
+    let (sender, receiver) = oneshot::channel();
+    let _ = sender.send(value);
+    receiver
+}
+
+/// What outlives a producer's process and disk.
+#[derive(Default)]
+pub struct Record {
+    pub final_certificate: Option<Certificate>,
+    pub proposals: Vec<(u64, u64)>,
+    pub equivocations: Vec<Name>,
+    pub is_isolated: bool,
+}
+
+#[derive(Clone)]
+struct TestApplication {
+    record: Arc<Mutex<Record>>,
+    epochs: Arc<Vec<Arc<EpochConfig>>>,
+    /// Shared by all producers, in place of the node's block transfer.
+    current_epoch: watch::Sender<EpochStart>,
+}
+
+fn is_boundary(block_id: &Hash) -> bool {
+    block_id.0[0] == 1
+}
+
+impl Application for TestApplication {
+    fn propose(&self, context: ViewContext) -> oneshot::Receiver<Hash> {
+        self.record
+            .lock()
+            .proposals
+            .push((context.epoch, context.view));
+        let mut block_id =
+            Hash::of_value("block", &(context.epoch, context.view, context.parent_id));
+        block_id.0[0] =
+            u8::from(context.view >= BOUNDARY_VIEW && context.epoch + 1 < self.epochs.len() as u64);
+        create_reply(block_id)
+    }
+
+    fn verify(&self, context: ViewContext, _block_id: Hash) -> oneshot::Receiver<bool> {
+        assert!(context.parent_view == 0 || !is_boundary(&context.parent_id));
+        create_reply(true)
+    }
+
+    fn certify(&self, _epoch: u64, _view: u64, _block_id: Hash) -> oneshot::Receiver<bool> {
+        create_reply(true)
+    }
+
+    fn is_epoch_boundary(&self, block_id: Hash) -> oneshot::Receiver<bool> {
+        create_reply(is_boundary(&block_id))
+    }
+
+    fn report(&self, event: Event) {
+        match event {
+            Event::Finalized(certificate) => {
+                let epoch = certificate.epoch as usize;
+                verify_certificate(&CHAIN_ID, &self.epochs[epoch], &certificate).unwrap();
+                if is_boundary(&certificate.block_id) {
+                    self.current_epoch.send_modify(|start| {
+                        if start.config.epoch == certificate.epoch {
+                            *start = EpochStart {
+                                config: self.epochs[epoch + 1].clone(),
+                                anchor_id: certificate.block_id,
+                            };
+                        }
+                    });
+                }
+                self.record.lock().final_certificate = Some(certificate);
+            }
+            Event::Equivocation { producer } => self.record.lock().equivocations.push(producer),
+            _ => {}
+        }
+    }
+}
+
+impl PeerFilter for TestApplication {
+    fn is_reachable(&self, _node_name: &str) -> bool {
+        !self.record.lock().is_isolated
+    }
+}
+
+/// A running producer. Dropping it stops its runtime without a shutdown sequence.
+pub struct Process {
+    pub consensus: Option<Consensus>,
+    stop_signal: watch::Sender<()>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.consensus = None;
+        self.stop_signal.send_replace(());
+        let result = self.thread.take().unwrap().join();
+        assert!(
+            result.is_ok() || std::thread::panicking(),
+            "a producer panicked"
+        );
+    }
+}
+
+pub struct Cluster {
+    pub processes: BTreeMap<usize, Process>,
+    pub records: Vec<Arc<Mutex<Record>>>,
+    pub directories: Vec<TempDir>,
+    addresses: Vec<SocketAddr>,
+    epochs: Arc<Vec<Arc<EpochConfig>>>,
+    current_epoch: watch::Sender<EpochStart>,
+}
+
+impl Cluster {
+    /// Starts every producer. `producer_sets` lists the producer indexes of each epoch.
+    pub fn start(producer_sets: &[&[usize]]) -> Self {
+        let epochs: Vec<_> = (0..)
+            .zip(producer_sets)
+            .map(|(epoch, indexes)| create_epoch(epoch, indexes))
+            .collect();
+        let indexes = 0..=producer_sets.concat().into_iter().max().unwrap();
+
+        let mut cluster = Self {
+            processes: BTreeMap::new(),
+            records: indexes.clone().map(|_| Arc::default()).collect(),
+            directories: indexes.clone().map(|_| TempDir::new().unwrap()).collect(),
+            addresses: indexes.clone().map(|_| allocate_address()).collect(),
+            current_epoch: watch::Sender::new(EpochStart {
+                config: epochs[0].clone(),
+                anchor_id: Hash::ZERO,
+            }),
+            epochs: Arc::new(epochs),
+        };
+        indexes.for_each(|index| cluster.start_producer(index));
+        cluster
+    }
+
+    pub fn start_producer(&mut self, index: usize) {
+        let application = TestApplication {
+            record: self.records[index].clone(),
+            epochs: self.epochs.clone(),
+            current_epoch: self.current_epoch.clone(),
+        };
+        let config = ConsensusConfig {
+            chain_id: CHAIN_ID,
+            keys: create_keys(index),
+            listen_address: self.addresses[index],
+            peer_addresses: self
+                .addresses
+                .iter()
+                .enumerate()
+                .map(|(index, address)| (create_name(index), address.to_string()))
+                .collect(),
+            peer_filter: Arc::new(application.clone()),
+            clocks: Clocks::system(),
+            timeouts: Timeouts::default(),
+            final_certificate: application.record.lock().final_certificate.clone(),
+        };
+        let runner = runtime::Runner::new(
+            runtime::Config::new().with_storage_directory(self.directories[index].path()),
+        );
+        let (stop_signal, mut stop_receiver) = watch::channel(());
+        let (consensus_sender, consensus_receiver) = oneshot::channel();
+        let thread = std::thread::spawn(move || {
+            runner.start(|context| async move {
+                let epochs = application.current_epoch.subscribe();
+                let context = SteadyContext::new(context.child("consensus"));
+                let _ = consensus_sender.send(meterchain_consensus::start(
+                    context,
+                    config,
+                    application,
+                    epochs,
+                ));
+                let _ = stop_receiver.changed().await;
+            });
+        });
+        let consensus = consensus_receiver.blocking_recv().ok();
+        self.processes.insert(
+            index,
+            Process {
+                consensus,
+                stop_signal,
+                thread: Some(thread),
+            },
+        );
+    }
+
+    pub fn get_consensus(&mut self, index: usize) -> &mut Consensus {
+        self.processes
+            .get_mut(&index)
+            .unwrap()
+            .consensus
+            .as_mut()
+            .unwrap()
+    }
+
+    /// Returns the epoch and view of the last certificate that producer `index` reported.
+    pub fn get_final_round(&self, index: usize) -> (u64, u64) {
+        self.records[index]
+            .lock()
+            .final_certificate
+            .as_ref()
+            .map_or((0, 0), |value| (value.epoch, value.view))
+    }
+
+    /// Waits until every running producer has finalized `view_count` more views.
+    pub fn wait_for_views(&self, view_count: u64) {
+        let (epoch, view) = (0..self.records.len())
+            .map(|index| self.get_final_round(index))
+            .max()
+            .unwrap();
+        wait_until("the producers finalize", || {
+            self.processes
+                .keys()
+                .all(|&index| self.get_final_round(index) >= (epoch, view + view_count))
+        });
+    }
+
+    pub fn assert_no_equivocation(&self) {
+        for record in &self.records {
+            let record = record.lock();
+            assert_eq!(record.equivocations, []);
+            assert!(
+                record.proposals.is_sorted_by(|left, right| left < right),
+                "{:?}",
+                record.proposals
+            );
+        }
+    }
+}

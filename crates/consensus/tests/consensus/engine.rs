@@ -1,0 +1,126 @@
+//! The adapter, the mesh and the gate on the production runtime.
+
+use bytes::Bytes;
+use meterchain_consensus::{Channel, GateState, MAX_MESSAGE_BYTES};
+use tempfile::TempDir;
+
+use crate::cluster::{Cluster, create_epoch, create_name, wait_until};
+
+#[test]
+fn single_producer_resumes_above_its_final_block_without_a_journal() {
+    let mut cluster = Cluster::start(&[&[0]]);
+    // Views above 127 need two bytes in the signed message.
+    cluster.wait_for_views(130);
+    cluster.processes.clear();
+    let final_round = cluster.get_final_round(0);
+    cluster.records[0].lock().proposals.clear();
+    cluster.directories[0] = TempDir::new().unwrap();
+    cluster.start_producer(0);
+    cluster.wait_for_views(5);
+    assert!(cluster.records[0].lock().proposals[0] > final_round);
+}
+
+#[test]
+fn twenty_one_producers_follow_the_schedule_and_skip_six_dead_leaders() {
+    let indexes: Vec<usize> = (0..21).collect();
+    let mut cluster = Cluster::start(&[&indexes]);
+    cluster.wait_for_views(25);
+    cluster.processes.retain(|&index, _| index < 15);
+    cluster.wait_for_views(25);
+    wait_until("the quorum margin is 0", || {
+        cluster.get_consensus(0).status.get_quorum_margin() == 0
+    });
+    assert!(
+        !cluster
+            .get_consensus(0)
+            .status
+            .is_peer_active(&create_name(20))
+    );
+    let epoch = create_epoch(0, &indexes);
+    for (index, record) in cluster.records.iter().enumerate() {
+        for &(_, view) in &record.lock().proposals {
+            assert_eq!(epoch.get_leader(view).unwrap().name, create_name(index));
+        }
+    }
+}
+
+#[test]
+fn all_producers_restart_with_an_empty_disk_and_then_a_corrupt_journal() {
+    let mut cluster = Cluster::start(&[&[0, 1, 2, 3]]);
+    cluster.wait_for_views(10);
+    cluster.processes.clear();
+    cluster.directories[1] = TempDir::new().unwrap();
+    cluster.records[1].lock().final_certificate = None;
+    (0..4).for_each(|index| cluster.start_producer(index));
+    cluster.wait_for_views(10);
+
+    cluster.processes.clear();
+    for file in std::fs::read_dir(cluster.directories[2].path().join("votes-0")).unwrap() {
+        std::fs::write(file.unwrap().path(), [0x5a; 10_000]).unwrap();
+    }
+    (0..4).for_each(|index| cluster.start_producer(index));
+    cluster.wait_for_views(10);
+    cluster.assert_no_equivocation();
+}
+
+#[test]
+fn producer_with_an_empty_disk_restores_a_lost_quorum() {
+    let mut cluster = Cluster::start(&[&[0, 1, 2, 3]]);
+    cluster.wait_for_views(10);
+    cluster.processes.retain(|&index, _| index < 2);
+    cluster.directories[2] = TempDir::new().unwrap();
+    cluster.records[2].lock().final_certificate = None;
+    cluster.start_producer(2);
+    cluster.wait_for_views(10);
+}
+
+#[test]
+fn epochs_replace_producers() {
+    let mut cluster = Cluster::start(&[&[0, 1, 2, 3], &[1, 2, 3, 4], &[4]]);
+    wait_until("epoch 2 finalizes", || cluster.get_final_round(4) >= (2, 5));
+    wait_until("producer 0 has left", || {
+        cluster.get_consensus(0).status.get_gate_state() == GateState::NotProducer
+    });
+    cluster.assert_no_equivocation();
+}
+
+#[test]
+fn peer_filter_isolates_a_producer_until_it_is_cleared() {
+    let mut cluster = Cluster::start(&[&[0, 1, 2, 3]]);
+    cluster.wait_for_views(5);
+    cluster.records[3].lock().is_isolated = true;
+    wait_until("producer 3 receives nothing", || {
+        cluster.get_consensus(3).status.get_active_peer_count() == 0
+    });
+    wait_until("producer 3 sends nothing", || {
+        !cluster
+            .get_consensus(0)
+            .status
+            .is_peer_active(&create_name(3))
+    });
+    cluster.records[3].lock().is_isolated = false;
+    cluster.wait_for_views(5);
+}
+
+#[test]
+fn mesh_delivers_a_message_of_the_maximum_size() {
+    let mut cluster = Cluster::start(&[&[0, 1]]);
+    cluster.wait_for_views(3);
+    let message = Bytes::from(vec![9; MAX_MESSAGE_BYTES]);
+    cluster
+        .get_consensus(0)
+        .sender
+        .send(Channel::Blocks, &[create_name(1)], message.clone());
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .build()
+        .unwrap();
+    let received = runtime.block_on(async {
+        tokio::time::timeout(
+            std::time::Duration::from_secs(120),
+            cluster.get_consensus(1).blocks.recv(),
+        )
+        .await
+    });
+    assert!(received == Ok(Some((create_name(0), message))));
+}
