@@ -107,6 +107,10 @@ enum Action {
     ReceiveReply {
         peer_index: usize,
     },
+    /// A poll as one step, which keeps the state space small when every producer polls.
+    ReceiveAllReplies {
+        silent_index: usize,
+    },
 }
 
 impl State {
@@ -209,6 +213,13 @@ impl GateModel {
                 }
             }
             Action::ReceiveReply { peer_index } => self.receive_reply(state, index, peer_index),
+            Action::ReceiveAllReplies { silent_index } => {
+                for peer_index in
+                    (0..PRODUCER_COUNT).filter(|peer| ![index, silent_index].contains(peer))
+                {
+                    self.receive_reply(state, index, peer_index);
+                }
+            }
         }
     }
 
@@ -359,8 +370,15 @@ impl Model for GateModel {
             {
                 let peers = (0..PRODUCER_COUNT)
                     .filter(|&peer| peer != index && !state.producers[peer].has_replied);
-                actions
-                    .extend(peers.map(|peer_index| (index, Action::ReceiveReply { peer_index })));
+                actions.extend(peers.map(|peer_index| match self.restarts_all {
+                    true => (
+                        index,
+                        Action::ReceiveAllReplies {
+                            silent_index: peer_index,
+                        },
+                    ),
+                    false => (index, Action::ReceiveReply { peer_index }),
+                }));
             }
             if producer.limits != VoteLimits::CLOSED {
                 actions.extend(
@@ -377,15 +395,6 @@ impl Model for GateModel {
         self.apply_action(&mut state, index, action);
         state.producers.sort_unstable();
         Some(state)
-    }
-
-    /// Without a safety property, [`GateModel::can_recover`] alone explores what follows a restart.
-    fn within_boundary(&self, state: &State) -> bool {
-        self.property_names != [RECOVERY]
-            || state
-                .producers
-                .iter()
-                .all(|producer| producer.poll.is_none())
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
