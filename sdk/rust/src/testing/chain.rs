@@ -38,6 +38,10 @@ impl TestChain {
     /// # Panics
     /// If the test does not run under `meterchain contract test`.
     #[expect(clippy::new_without_default, reason = "it starts a process")]
+    #[allow(
+        clippy::disallowed_methods,
+        reason = "the test runner passes its settings in the environment"
+    )]
     #[track_caller]
     pub fn new() -> Self {
         let read_variable = |name| {
