@@ -1,7 +1,6 @@
 //! Starts the network layer, and takes the node's calls.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use meterchain_storage::HistoryStore;
@@ -85,10 +84,7 @@ impl Network {
 
     /// Asks peers at once for the blocks after the last one that was delivered or published.
     pub fn request_catch_up(&self) {
-        self.shared
-            .is_catch_up_requested
-            .store(true, Ordering::Relaxed);
-        self.shared.delivery_signal.notify_one();
+        self.shared.request_catch_up();
     }
 
     /// Replaces the parent, which has sent an invalid stream message.

@@ -15,6 +15,8 @@ use crate::shared::{Shared, TICK};
 
 /// The mean time between probes while blocks arrive.
 const PROBE_INTERVAL_TICKS: u32 = 8;
+/// A producer probes in each of its first ticks, which makes its address known.
+const ANNOUNCEMENT_TICKS: u64 = 8;
 /// After this time without a new block, probes start at once and back off exponentially.
 const STALL_TICKS: u32 = 2;
 /// One in this many probes goes to a seed, so false addresses cannot isolate the node.
@@ -56,7 +58,7 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
     let mut progress = (0, 0);
     let mut stalled_ticks: u32 = 0;
     let mut lateness_score = 0;
-    loop {
+    for tick in 0_u64.. {
         context.sleep(shared.add_jitter(TICK)).await;
         let status = shared.status.borrow().clone();
         let previous = progress;
@@ -70,6 +72,7 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
             lateness_score = 0;
         }
         let is_due = lateness_score > 0
+            || (status.depth == Some(0) && tick < ANNOUNCEMENT_TICKS)
             || (stalled_ticks >= STALL_TICKS && stalled_ticks.is_power_of_two())
             || shared.draw_one_in(PROBE_INTERVAL_TICKS);
         // A node without a path is searching for a parent, or its ancestor is.

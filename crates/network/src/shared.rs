@@ -106,6 +106,11 @@ impl Shared {
             .send_modify(|relayed| *relayed = height.max(*relayed));
     }
 
+    pub(crate) fn request_catch_up(&self) {
+        self.is_catch_up_requested.store(true, Ordering::Relaxed);
+        self.delivery_signal.notify_one();
+    }
+
     /// Records that the certified height is at least that of a ready peer.
     pub(crate) fn record_ready_peer(&self) {
         let height = Some(self.verifier.get_certified_height());
@@ -121,7 +126,7 @@ impl Shared {
         let mut addresses = self.addresses.lock();
         match error {
             PeerError::OwnAddress => addresses.record_own_address(address),
-            PeerError::Declined | PeerError::NoPath => {}
+            PeerError::Declined => {}
             _ if error.is_protocol_violation() => {
                 tracing::warn!(address, %error, "peer violated the protocol");
                 addresses.suspend_address(address, VIOLATION_SUSPENSION_TICKS);

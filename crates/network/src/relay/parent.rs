@@ -72,6 +72,10 @@ async fn follow_parent<E: Runtime>(
         "attached to a parent"
     );
     shared.record_relayed(shared.verifier.get_certified_height());
+    if status.path.len() == 1 {
+        // A producer does not repeat what it streamed before the subscription.
+        shared.request_catch_up();
+    }
     let (frames, commands) =
         shared
             .tree

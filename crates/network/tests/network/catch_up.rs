@@ -1,0 +1,110 @@
+//! Catch-up by block ranges.
+
+use std::time::Duration;
+
+use commonware_runtime::Clock;
+
+use crate::cluster::{Cluster, get_address, run_simulation};
+use crate::scripted_peer::{BLOCK_FAULTS, Fault, start_scripted_peer};
+
+/// One honest peer, which at first is unreachable, among peers with every fault.
+fn catch_up_among_faulty_peers(height: u64, max_slots: usize) {
+    run_simulation(async |mut cluster| {
+        cluster.extend_chain(height);
+        cluster.add_producers(1).await;
+        cluster.isolated_names.lock().insert("n0".to_owned());
+        for fault in BLOCK_FAULTS {
+            // This peer serves ranges correctly.
+            if fault != Fault::CyclicPath {
+                let address = start_scripted_peer(&cluster, fault).await;
+                cluster.seed_addresses.push(address);
+            }
+        }
+        cluster.add_followers(1).await;
+        cluster.run_slots(60).await;
+        assert!(cluster.get_last_node().host.get_height() < height / 2);
+        cluster.isolated_names.lock().clear();
+        cluster.run_until(max_slots, Cluster::is_converged).await;
+        assert_eq!(
+            cluster
+                .get_last_node()
+                .host
+                .state
+                .lock()
+                .installed_snapshot_height,
+            None
+        );
+    });
+}
+
+#[test]
+fn catch_up_completes_while_one_honest_peer_remains() {
+    catch_up_among_faulty_peers(5_000, 120);
+}
+
+#[test]
+#[ignore = "slow: signs and verifies a day of blocks"]
+fn catch_up_of_a_day_completes_while_one_honest_peer_remains() {
+    catch_up_among_faulty_peers(172_800, 600);
+}
+
+#[test]
+fn request_fetches_a_missing_block_at_once() {
+    run_simulation(async |mut cluster| {
+        cluster.add_producers(3).await;
+        cluster.run_slots(10).await;
+        cluster.isolated_names.lock().insert("n2".to_owned());
+        cluster.extend_chain(cluster.get_height() + 1);
+        cluster.isolated_names.lock().clear();
+        cluster.nodes[2].host.get_network().request_catch_up();
+        cluster.context.sleep(Duration::from_millis(20)).await;
+        assert!(cluster.is_converged());
+    });
+}
+
+#[test]
+fn producer_notices_its_lag_without_a_request() {
+    run_simulation(async |mut cluster| {
+        cluster.add_producers(2).await;
+        cluster.isolated_names.lock().insert("n1".to_owned());
+        cluster.run_slots(60).await;
+        cluster.isolated_names.lock().clear();
+        cluster.context.sleep(Duration::from_secs(10)).await;
+        assert!(cluster.is_converged());
+    });
+}
+
+/// Checks the progress of a follower that fetches 25 MiB at 1 MiB/s per peer.
+async fn check_rate_limited_catch_up(mut cluster: Cluster, producer_count: usize) {
+    cluster.limits.serving_bytes_per_second = 1 << 20;
+    cluster.chain.lock().payload_bytes = 128 << 10;
+    cluster.extend_chain(200 * producer_count as u64);
+    cluster.chain.lock().payload_bytes = 0;
+    cluster.seed_addresses = (0..producer_count)
+        .map(|index| get_address(index).to_string())
+        .collect();
+    cluster.add_producers(producer_count).await;
+    cluster.add_followers(1).await;
+    cluster.context.sleep(Duration::from_secs(15)).await;
+
+    let progress = cluster.get_last_node().get_status().sync.unwrap();
+    assert_eq!(progress.target_height, cluster.get_height());
+    let rate_per_peer = progress.blocks_per_second / producer_count as f64;
+    assert!((6.5..9.5).contains(&rate_per_peer), "{progress:?}");
+    let remaining_time = progress.remaining_time.unwrap();
+    cluster.context.sleep(remaining_time.mul_f64(0.6)).await;
+    assert!(!cluster.is_converged());
+    cluster.context.sleep(remaining_time.mul_f64(0.8)).await;
+    assert!(cluster.is_converged());
+    assert_eq!(cluster.get_last_node().get_status().sync, None);
+}
+
+#[test]
+fn serving_rate_is_limited_and_the_estimate_holds() {
+    run_simulation(async |cluster| check_rate_limited_catch_up(cluster, 1).await);
+}
+
+#[test]
+fn rates_of_several_peers_add_up() {
+    run_simulation(async |cluster| check_rate_limited_catch_up(cluster, 3).await);
+}

@@ -1,0 +1,114 @@
+//! The switch to a snapshot, and its transfer.
+
+use meterchain_network::SnapshotPolicy;
+
+use crate::cluster::{Cluster, get_address, run_simulation};
+use crate::scripted_peer::{Fault, start_scripted_peer};
+
+/// Starts producers that have pruned the start of a chain of 300 blocks.
+async fn add_pruned_producers(cluster: &mut Cluster, count: usize) {
+    cluster.chain.lock().payload_bytes = 1 << 10;
+    cluster.extend_chain(300);
+    let archive_config = cluster.history_config.clone();
+    cluster.history_config.segment_bytes = 32 << 10;
+    cluster.history_config.retention_bytes = Some(64 << 10);
+    cluster.seed_addresses = (0..count)
+        .map(|index| get_address(index).to_string())
+        .collect();
+    cluster.add_producers(count).await;
+    cluster.history_config = archive_config;
+    for _ in 0..40 {
+        cluster.extend_chain(cluster.get_height() + 30);
+        for producer in &cluster.nodes {
+            producer
+                .host
+                .history
+                .maintain(cluster.get_height())
+                .unwrap();
+        }
+    }
+    assert!(cluster.nodes[0].host.history.get_first_height().unwrap() > Some(1));
+}
+
+fn has_installed_snapshot(cluster: &Cluster) -> bool {
+    cluster
+        .get_last_node()
+        .host
+        .state
+        .lock()
+        .installed_snapshot_height
+        .is_some()
+}
+
+#[test]
+fn follower_behind_every_history_takes_a_snapshot_from_several_peers() {
+    run_simulation(async |mut cluster| {
+        add_pruned_producers(&mut cluster, 3).await;
+        cluster.add_followers(1).await;
+        cluster.run_until(20, Cluster::is_converged).await;
+        assert!(has_installed_snapshot(&cluster));
+        assert!(
+            cluster.nodes[..3]
+                .iter()
+                .all(|node| node.host.state.lock().served_part_count >= 10)
+        );
+        cluster.assert_stays_converged(30).await;
+    });
+}
+
+#[test]
+fn snapshot_completes_while_one_honest_peer_remains() {
+    run_simulation(async |mut cluster| {
+        add_pruned_producers(&mut cluster, 1).await;
+        for fault in [
+            Fault::CorruptSnapshot,
+            Fault::TruncatedSnapshot,
+            Fault::NoHandshake,
+            Fault::Withhold,
+        ] {
+            let address = start_scripted_peer(&cluster, fault).await;
+            cluster.seed_addresses.push(address);
+        }
+        cluster.add_followers(1).await;
+        cluster.run_until(80, Cluster::is_converged).await;
+        assert!(has_installed_snapshot(&cluster));
+    });
+}
+
+#[test]
+fn one_archive_peer_makes_a_snapshot_unnecessary() {
+    run_simulation(async |mut cluster| {
+        add_pruned_producers(&mut cluster, 3).await;
+        cluster.limits.serving_bytes_per_second = 256 << 10;
+        cluster.add_producers(1).await;
+        cluster.run_slots(10).await;
+        cluster.add_followers(1).await;
+        cluster.run_until(60, Cluster::is_converged).await;
+        assert!(!has_installed_snapshot(&cluster));
+    });
+}
+
+#[test]
+fn archive_node_never_takes_a_snapshot() {
+    run_simulation(async |mut cluster| {
+        add_pruned_producers(&mut cluster, 1).await;
+        cluster.snapshot_policy = SnapshotPolicy::Never;
+        cluster.add_followers(1).await;
+        cluster.run_slots(60).await;
+        assert_eq!(cluster.get_last_node().host.get_height(), 0);
+    });
+}
+
+#[test]
+fn new_node_prefers_a_snapshot_only_from_the_configured_height() {
+    for (height, expects_snapshot) in [(50, false), (150, true)] {
+        run_simulation(async |mut cluster| {
+            cluster.snapshot_policy = SnapshotPolicy::Preferred { min_height: 100 };
+            cluster.extend_chain(height);
+            cluster.add_producers(1).await;
+            cluster.add_followers(1).await;
+            cluster.run_until(10, Cluster::is_converged).await;
+            assert_eq!(has_installed_snapshot(&cluster), expects_snapshot);
+        });
+    }
+}
