@@ -68,21 +68,23 @@ impl Network {
         self.shared.tree.lock().relay_stream(message);
     }
 
-    /// Reports consecutive final blocks that the node has assembled itself; it must have all of
-    /// their ancestors. A follower relays them to its children. Repeating a call has no effect.
+    /// Reports consecutive final blocks that the node has assembled itself. A follower relays them
+    /// to its children, and missing ancestors are fetched. Repeating a call has no effect.
     pub fn publish_final(&self, blocks: &[FinalBlock]) {
-        let Some(last) = blocks.last() else {
+        let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else {
             return;
         };
-        self.shared.record_delivered(last.block.header.height);
+        self.shared
+            .record_published(first.block.header.height, last.block.header.height);
         for certified in blocks.iter().filter_map(CertifiedHeader::from_block) {
             self.shared.verifier.record_header(certified);
         }
         relay_newest_blocks(&self.shared, blocks);
         self.shared.record_relayed(last.block.header.height);
+        self.shared.delivery_signal.notify_one();
     }
 
-    /// Asks peers at once for the blocks after the last one that was delivered or published.
+    /// Delivers at once the blocks after the last applied or delivered one, published ones included.
     pub fn request_catch_up(&self) {
         self.shared.request_catch_up();
     }

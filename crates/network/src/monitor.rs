@@ -15,6 +15,8 @@ use crate::shared::{Shared, TICK};
 
 /// The mean time between probes while blocks arrive.
 const PROBE_INTERVAL_TICKS: u32 = 8;
+/// A node that applies nothing for this long may have dropped the blocks that it was given.
+const REDELIVERY_TICKS: u64 = 16;
 /// A producer probes in each of its first ticks, which makes its address known.
 const ANNOUNCEMENT_TICKS: u64 = 8;
 /// After this time without a new block, probes start at once and back off exponentially.
@@ -32,23 +34,30 @@ const LATE_BLOCK_PENALTY: u32 = 2;
 /// The score at which the parent is replaced.
 const MAX_LATENESS_SCORE: u32 = 6;
 
-/// Sends heartbeats, and keeps the tree informed of the node's role and lag.
+/// Sends heartbeats, keeps the tree informed of the node's role and lag, and repeats deliveries
+/// that the node has not applied.
 pub(crate) async fn maintain_tree<E: Runtime>(context: E, shared: Arc<Shared>) {
     let mut local = shared.local.clone();
     let mut tick = pin!(context.sleep(TICK));
+    let (mut applied_height, mut idle_ticks) = (0, 0_u64);
     loop {
         let status = local.borrow_and_update().clone();
         let certified_height = shared.verifier.get_certified_height();
         shared.tree.lock().update_local(&status, certified_height);
         tokio::select! {
-            biased;
-            () = &mut tick => {
-                tick.set(context.sleep(TICK));
-                shared.tree.lock().advance_tick();
-                shared.addresses.lock().advance_tick();
-            }
-            result = local.changed() => if result.is_err() { return },
+                    biased;
+                    () = &mut tick => {
+                        tick.set(context.sleep(TICK));
+                        shared.tree.lock().advance_tick();
+                        shared.addresses.lock().advance_tick();
+        idle_ticks = if status.header.height == applied_height { idle_ticks + 1 } else { 0 };
+        applied_height = status.header.height;
+        if idle_ticks >= REDELIVERY_TICKS && idle_ticks.is_power_of_two() {
+        shared.restart_delivery();
         }
+                    }
+                    result = local.changed() => if result.is_err() { return },
+                }
     }
 }
 

@@ -36,8 +36,10 @@ pub(crate) struct Shared {
     /// Signals that the delivery task may have work.
     pub delivery_signal: Notify,
     pub is_catch_up_requested: AtomicBool,
-    /// The highest height that was delivered to the node or published by it.
+    /// The highest height that was delivered to the node.
     delivered_height: AtomicU64,
+    /// The highest height up to which the node has assembled the remaining blocks itself.
+    published_height: AtomicU64,
     advertised_address: String,
     rng: Mutex<ChaCha8Rng>,
 }
@@ -86,6 +88,7 @@ impl Shared {
             delivery_signal: Notify::new(),
             is_catch_up_requested: AtomicBool::new(false),
             delivered_height: AtomicU64::new(0),
+            published_height: AtomicU64::new(0),
             advertised_address,
             rng: Mutex::new(rng),
         })
@@ -94,7 +97,24 @@ impl Shared {
     /// Returns the lowest height that the node has neither applied nor queued.
     pub(crate) fn get_next_height(&self) -> u64 {
         let applied_height = self.local.borrow().header.height;
-        applied_height.max(self.delivered_height.load(Ordering::Relaxed)) + 1
+        let delivered_height = self.delivered_height.load(Ordering::Relaxed);
+        let published_height = self.published_height.load(Ordering::Relaxed);
+        applied_height.max(delivered_height).max(published_height) + 1
+    }
+
+    /// Blocks above a gap do not count, because the node cannot apply them.
+    pub(crate) fn record_published(&self, first_height: u64, last_height: u64) {
+        if first_height <= self.get_next_height() {
+            self.published_height
+                .fetch_max(last_height, Ordering::Relaxed);
+        }
+    }
+
+    /// Makes delivery resume after the last applied block.
+    pub(crate) fn restart_delivery(&self) {
+        self.delivered_height.store(0, Ordering::Relaxed);
+        self.published_height.store(0, Ordering::Relaxed);
+        self.delivery_signal.notify_one();
     }
 
     pub(crate) fn record_delivered(&self, height: u64) {
@@ -107,6 +127,7 @@ impl Shared {
     }
 
     pub(crate) fn request_catch_up(&self) {
+        self.published_height.store(0, Ordering::Relaxed);
         self.is_catch_up_requested.store(true, Ordering::Relaxed);
         self.delivery_signal.notify_one();
     }

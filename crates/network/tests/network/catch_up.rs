@@ -63,6 +63,37 @@ fn request_fetches_a_missing_block_at_once() {
 }
 
 #[test]
+fn blocks_that_the_node_dropped_are_delivered_again() {
+    run_simulation(async |mut cluster| {
+        cluster.extend_chain(100);
+        cluster.add_producers(1).await;
+        cluster.add_followers(1).await;
+        cluster.nodes[1].host.state.lock().dropped_delivery_count = u32::MAX;
+        cluster.context.sleep(Duration::from_secs(2)).await;
+        assert!(
+            std::mem::take(&mut cluster.nodes[1].host.state.lock().dropped_delivery_count)
+                < u32::MAX
+        );
+        cluster.context.sleep(Duration::from_secs(10)).await;
+        assert!(cluster.is_converged());
+    });
+}
+
+#[test]
+fn published_block_above_a_gap_does_not_hide_the_gap() {
+    run_simulation(async |mut cluster| {
+        cluster.add_producers(2).await;
+        cluster.isolated_names.lock().insert("n1".to_owned());
+        cluster.extend_chain(2);
+        cluster.isolated_names.lock().clear();
+        let blocks = cluster.chain.lock().get_range(2, 2);
+        cluster.nodes[1].host.get_network().publish_final(&blocks);
+        cluster.context.sleep(Duration::from_millis(20)).await;
+        assert!(cluster.is_converged());
+    });
+}
+
+#[test]
 fn producer_notices_its_lag_without_a_request() {
     run_simulation(async |mut cluster| {
         cluster.add_producers(2).await;

@@ -27,6 +27,8 @@ pub struct HostState {
     pub replay_time: Duration,
     /// The transactions that have reached this node while it was a producer.
     pub transactions: Vec<SignedTransaction>,
+    /// The number of further `deliver_final` calls whose blocks are dropped.
+    pub dropped_delivery_count: u32,
     pub served_part_count: u32,
     pub installed_snapshot_height: Option<u64>,
     /// The height of the unfinished import, and the index of its next part.
@@ -93,7 +95,11 @@ impl Host for TestHost {
     async fn deliver_final(&self, blocks: Vec<FinalBlock>) {
         let replay_time = self.state.lock().replay_time;
         self.context.sleep(replay_time).await;
-        self.apply_blocks(blocks);
+        let remaining_count = self.state.lock().dropped_delivery_count.checked_sub(1);
+        match remaining_count {
+            Some(count) => self.state.lock().dropped_delivery_count = count,
+            None => self.apply_blocks(blocks),
+        }
     }
 
     /// The stream of these tests carries whole certified segments.
