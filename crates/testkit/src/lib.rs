@@ -1,0 +1,20 @@
+//! In-memory chains, scripted clocks and forged blocks for tests and benchmarks.
+//!
+//! This crate is only ever a development dependency, so the node cannot forge a block. Its
+//! functions panic on failure.
+
+mod clock;
+mod forgery;
+mod genesis;
+mod probe;
+mod rebuild;
+mod test_chain;
+mod workload;
+
+pub use clock::{create_scripted_clocks, create_steady_clocks};
+pub use forgery::{Forgery, forge_block};
+pub use genesis::*;
+pub use probe::{Step, compile_probe, encode_script};
+pub use rebuild::{rebuild_block, sign_block};
+pub use test_chain::TestChain;
+pub use workload::{Mix, Workload};
