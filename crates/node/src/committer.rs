@@ -1,0 +1,72 @@
+//! Syncs blocks to disk, and reports a block as final only after that.
+
+use std::sync::Arc;
+
+use meterchain_chain::ChainState;
+use meterchain_mempool::Mempool;
+use meterchain_platform::WallClock;
+use meterchain_storage::{HistoryStore, StateStore};
+use meterchain_types::{Block, FinalBlock, LocalFault};
+use tokio::sync::{mpsc, watch};
+use tracing::debug;
+
+use crate::ledger::{LedgerMailbox, LedgerMessage};
+use crate::metrics::NodeMetrics;
+use crate::node::NodeListener;
+
+pub(crate) enum Commit {
+    /// A valid block that this node may vote to finalize once it is on disk.
+    Candidate(Block),
+    /// Consecutive final blocks with their states. The last block has a certificate.
+    Final(Vec<(FinalBlock, ChainState)>),
+}
+
+pub(crate) struct Committer {
+    pub history: HistoryStore,
+    pub state_store: StateStore,
+    pub mempool: Mempool,
+    pub ledger: LedgerMailbox,
+    pub listener: Arc<dyn NodeListener>,
+    pub metrics: Arc<NodeMetrics>,
+    pub wall_clock: Arc<dyn WallClock>,
+    pub final_state: watch::Sender<ChainState>,
+}
+
+impl Committer {
+    pub async fn run(self, mut commits: mpsc::Receiver<Commit>) -> Result<(), LocalFault> {
+        while let Some(commit) = commits.recv().await {
+            match commit {
+                Commit::Candidate(block) => {
+                    self.history.store_candidate(&block)?;
+                    self.ledger.send(LedgerMessage::CandidateStored(block.id()));
+                }
+                Commit::Final(blocks) => self.commit_final(blocks)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn commit_final(&self, blocks: Vec<(FinalBlock, ChainState)>) -> Result<(), LocalFault> {
+        let (blocks, states): (Vec<_>, Vec<_>) = blocks.into_iter().unzip();
+        self.history.append_final(&blocks)?;
+        for (final_block, state) in blocks.iter().zip(states) {
+            let block = &final_block.block;
+            self.listener.publish_final(final_block, &state);
+            self.mempool.apply_final(block, &state);
+            self.state_store.finalize(&block.header, &state.state);
+            self.metrics.record_final_block(
+                block,
+                self.final_state.borrow().header.slot,
+                self.wall_clock.now_us(),
+            );
+            debug!(
+                height = block.header.height,
+                slot = block.header.slot,
+                entry_count = block.entries.len(),
+                "finalized a block"
+            );
+            self.final_state.send_replace(state);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,153 @@
+//! The node's configuration file.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use meterchain_api::ApiConfig;
+use meterchain_consensus::Timeouts;
+use meterchain_mempool::{AdmissionConfig, MempoolConfig};
+use meterchain_types::Name;
+use serde::{Deserialize, Serialize};
+
+/// The settings of one node. None of them can change a block verdict.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The node's name in logs and handshakes.
+    pub name: String,
+    /// The genesis file.
+    pub genesis_file: PathBuf,
+    /// The directory of blocks, state and journals. It is created if missing.
+    pub data_directory: PathBuf,
+    /// The address of the HTTP API.
+    #[serde(default = "get_default_api_address")]
+    pub api_address: SocketAddr,
+    /// The size of the worker pool. The default is the number of cores, at most 16.
+    pub worker_threads: Option<usize>,
+    /// A JSON file of [`FaultControls`](crate::FaultControls). Only a devnet genesis accepts it.
+    pub fault_controls_file: Option<PathBuf>,
+    /// Present on a node that votes.
+    pub producer: Option<ProducerConfig>,
+    /// The connections for block relay and catch-up.
+    pub relay: RelayConfig,
+    /// The timeouts of the consensus engine.
+    #[serde(default)]
+    pub timeouts: Timeouts,
+    /// The limits of the HTTP API.
+    #[serde(default)]
+    pub api: ApiConfig,
+    /// The limits of the mempool.
+    #[serde(default)]
+    pub mempool: MempoolConfig,
+    /// The limits of transaction admission.
+    #[serde(default)]
+    pub admission: AdmissionConfig,
+    /// The retention of final blocks.
+    #[serde(default)]
+    pub storage: StorageConfig,
+}
+
+/// The settings of a node that votes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProducerConfig {
+    /// The producer's 32-byte seed in hex, readable by its owner alone.
+    pub key_file: PathBuf,
+    /// The address on which other producers connect.
+    pub listen_address: SocketAddr,
+    /// Each producer's `host:port`, by producer name.
+    #[serde(default)]
+    pub peers: BTreeMap<Name, String>,
+}
+
+/// The connections for block relay and catch-up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelayConfig {
+    /// The address on which followers and syncing nodes connect.
+    pub listen_address: SocketAddr,
+    /// The `host:port` under which other nodes reach `listen_address`.
+    pub advertised_address: Option<String>,
+    /// The relay `host:port` of a few other nodes. A producer lists the other producers.
+    #[serde(default)]
+    pub seeds: Vec<String>,
+}
+
+/// The retention of final blocks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct StorageConfig {
+    /// The byte budget of history. By default a producer keeps everything and a follower 20 GiB.
+    pub retention_bytes: Option<u64>,
+    /// Keeps every block, whatever the node's role.
+    pub archive: bool,
+    /// The node stops cleanly when the disk has less free space.
+    pub min_free_bytes: Option<u64>,
+}
+
+const DEFAULT_FOLLOWER_RETENTION_BYTES: u64 = 20 << 30;
+
+fn get_default_api_address() -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, 1], 8480))
+}
+
+impl NodeConfig {
+    /// Returns a follower's configuration with default limits.
+    pub fn new(
+        name: String,
+        genesis_file: PathBuf,
+        data_directory: PathBuf,
+        relay: RelayConfig,
+    ) -> Self {
+        Self {
+            name,
+            genesis_file,
+            data_directory,
+            relay,
+            api_address: get_default_api_address(),
+            worker_threads: None,
+            fault_controls_file: None,
+            producer: None,
+            timeouts: Timeouts::default(),
+            api: ApiConfig::default(),
+            mempool: MempoolConfig::default(),
+            admission: AdmissionConfig::default(),
+            storage: StorageConfig::default(),
+        }
+    }
+
+    /// Reads a TOML file. Relative paths in it are relative to the file's directory.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read configuration {}", path.display()))?;
+        let mut config: Self = toml::from_str(&text)
+            .with_context(|| format!("invalid configuration {}", path.display()))?;
+        let directory = path.parent().unwrap_or(Path::new(""));
+        let key_file = config
+            .producer
+            .as_mut()
+            .map(|producer| &mut producer.key_file);
+        for file in [&mut config.genesis_file, &mut config.data_directory]
+            .into_iter()
+            .chain(key_file)
+            .chain(&mut config.fault_controls_file)
+        {
+            *file = directory.join(&file);
+        }
+        Ok(config)
+    }
+
+    /// Returns the byte budget of history, or `None` if every block is kept.
+    pub fn get_retention_bytes(&self) -> Option<u64> {
+        let default_bytes = self
+            .producer
+            .is_none()
+            .then_some(DEFAULT_FOLLOWER_RETENTION_BYTES);
+        self.storage
+            .retention_bytes
+            .or(default_bytes)
+            .filter(|_| !self.storage.archive)
+    }
+}

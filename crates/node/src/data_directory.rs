@@ -1,0 +1,89 @@
+//! The layout and the exclusive lock of a node's data directory.
+
+use std::fs::{File, OpenOptions, TryLockError};
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use meterchain_storage::{DiskFileSystem, FjallStore, HistoryConfig, HistoryStore, StateStore};
+use meterchain_types::Hash;
+
+/// A data directory that this process alone uses, for as long as the value lives.
+pub struct DataDirectory {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl DataDirectory {
+    /// Creates or opens `path`, refusing one that another process or another chain uses.
+    pub fn open(path: &Path, chain_id: &Hash) -> anyhow::Result<Self> {
+        let lock = lock_directory(path, chain_id)
+            .with_context(|| format!("cannot open data directory {}", path.display()))?;
+        Ok(Self {
+            path: path.to_owned(),
+            _lock: lock,
+        })
+    }
+
+    /// Opens the block log.
+    pub fn open_history(&self, config: HistoryConfig) -> anyhow::Result<HistoryStore> {
+        Ok(HistoryStore::open(
+            Arc::new(DiskFileSystem::open(&self.path.join("history"))?),
+            config,
+        )?)
+    }
+
+    /// Opens the state checkpoints.
+    pub fn open_state_store(&self) -> anyhow::Result<StateStore> {
+        Ok(StateStore::open(Arc::new(FjallStore::open(
+            &self.path.join("state"),
+        )?))?)
+    }
+
+    /// Returns the directory of the consensus journals.
+    pub fn get_consensus_path(&self) -> PathBuf {
+        self.path.join("consensus")
+    }
+
+    /// Returns the directory of divergence records.
+    pub fn get_evidence_path(&self) -> PathBuf {
+        self.path.join("evidence")
+    }
+}
+
+fn lock_directory(path: &Path, chain_id: &Hash) -> anyhow::Result<File> {
+    for name in ["history", "state", "consensus"] {
+        std::fs::create_dir_all(path.join(name))?;
+    }
+    let mut file = OpenOptions::new()
+        .read(true)
+        .append(true)
+        .create(true)
+        .open(path.join("chain_id"))?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("another process is using it"),
+        result => result?,
+    }
+    let mut stored_id = String::new();
+    file.read_to_string(&mut stored_id)?;
+    if stored_id.is_empty() {
+        file.write_all(format!("{chain_id}\n").as_bytes())?;
+        file.sync_all()?;
+        // A synced block survives a power loss only if the directories above it do.
+        for directory in path
+            .canonicalize()?
+            .ancestors()
+            .map_while(|directory| File::open(directory).ok())
+        {
+            directory.sync_all()?;
+        }
+    } else {
+        ensure!(
+            stored_id.trim() == chain_id.to_string(),
+            "it holds chain {}, but the genesis file describes chain {chain_id}",
+            stored_id.trim()
+        );
+    }
+    Ok(file)
+}

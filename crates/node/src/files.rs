@@ -1,0 +1,46 @@
+//! The genesis file and secret key files.
+
+use std::fs::OpenOptions;
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use meterchain_types::Genesis;
+
+/// Reads a genesis JSON file.
+pub fn load_genesis(path: &Path) -> anyhow::Result<Genesis> {
+    let text = std::fs::read_to_string(path)
+        .with_context(|| format!("cannot read genesis {}", path.display()))?;
+    serde_json::from_str(text.trim_start_matches('\u{feff}'))
+        .with_context(|| format!("invalid genesis {}", path.display()))
+}
+
+/// Reads a 32-byte secret seed, refusing a file that other users can access.
+pub fn read_key_file(path: &Path) -> anyhow::Result<[u8; 32]> {
+    let file_name = path.display();
+    let text = std::fs::read_to_string(path)
+        .with_context(|| format!("cannot read key file {file_name}"))?;
+    let mode = path.metadata()?.permissions().mode() & 0o777;
+    ensure!(
+        mode & 0o077 == 0,
+        "key file {file_name} has mode {mode:o}, which other users can access; run `chmod 600` on it"
+    );
+    let mut seed = [0; 32];
+    ensure!(
+        hex::decode_to_slice(text.trim(), &mut seed).is_ok(),
+        "key file {file_name} does not hold 64 hex digits"
+    );
+    Ok(seed)
+}
+
+/// Writes a secret seed to a new file that only its owner can access.
+pub fn write_key_file(path: &Path, seed: &[u8; 32]) -> anyhow::Result<()> {
+    OpenOptions::new()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(path)
+        .and_then(|mut file| writeln!(file, "{}", hex::encode(seed)).and_then(|()| file.sync_all()))
+        .with_context(|| format!("cannot create key file {}", path.display()))
+}

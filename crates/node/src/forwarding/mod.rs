@@ -1,0 +1,15 @@
+//! Moves pending transactions to the leader.
+//!
+//! The node that admitted a transaction offers it to each leader in turn until it is on the
+//! branch. A leader holds forwarded transactions for its own round only, outside its mempool.
+
+mod inbox;
+mod sender;
+
+pub(crate) use inbox::Inbox;
+pub(crate) use sender::Forwarder;
+
+/// How many transactions a producer may forward in a round before the leader grants more.
+const INITIAL_CREDIT: u64 = 512;
+/// The maximum number of transactions in one message.
+const BATCH_TRANSACTION_COUNT: usize = 256;

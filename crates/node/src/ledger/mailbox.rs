@@ -1,0 +1,110 @@
+//! The ledger's input from the consensus engine, the committer and peers.
+
+use meterchain_consensus::{Application, Event, ViewContext};
+use meterchain_types::{Certificate, Hash, Name};
+use tokio::sync::{mpsc, oneshot};
+
+use super::query::{Query, Question};
+use crate::wire::{BlockPart, Round};
+
+/// Holds every part of one block of the maximum size, twice.
+const PEER_QUEUE_LENGTH: usize = 128;
+
+pub(crate) enum LedgerMessage {
+    Propose {
+        view: ViewContext,
+        reply: oneshot::Sender<Hash>,
+    },
+    Query(Query),
+    Consensus(Event),
+    CandidateStored(Hash),
+    CertificateRelayed(Certificate),
+    BlockRequested {
+        peer: Name,
+        block_id: Hash,
+    },
+    PartReceived {
+        peer: Name,
+        part: BlockPart,
+    },
+}
+
+/// Sends to the ledger without waiting.
+#[derive(Clone)]
+pub(crate) struct LedgerMailbox {
+    local: mpsc::UnboundedSender<LedgerMessage>,
+    peer: mpsc::Sender<LedgerMessage>,
+}
+
+pub(crate) struct LedgerMessages {
+    local: mpsc::UnboundedReceiver<LedgerMessage>,
+    peer: mpsc::Receiver<LedgerMessage>,
+}
+
+impl LedgerMessages {
+    pub async fn recv(&mut self) -> Option<LedgerMessage> {
+        tokio::select! {
+            biased;
+            message = self.local.recv() => message,
+            message = self.peer.recv() => message,
+        }
+    }
+}
+
+impl LedgerMailbox {
+    pub fn new() -> (Self, LedgerMessages) {
+        let (local, local_receiver) = mpsc::unbounded_channel();
+        let (peer, peer_receiver) = mpsc::channel(PEER_QUEUE_LENGTH);
+        (
+            Self { local, peer },
+            LedgerMessages {
+                local: local_receiver,
+                peer: peer_receiver,
+            },
+        )
+    }
+
+    /// Queues a message of this node's own, of which there are a few per view.
+    pub fn send(&self, message: LedgerMessage) {
+        let _ = self.local.send(message);
+    }
+
+    /// Queues a message that a peer caused, or drops it if the queue is full.
+    pub fn offer(&self, message: LedgerMessage) {
+        let _ = self.peer.try_send(message);
+    }
+
+    fn send_query(&self, block_id: Hash, question: Question) -> oneshot::Receiver<bool> {
+        let (reply, receiver) = oneshot::channel();
+        self.send(LedgerMessage::Query(Query {
+            block_id,
+            question,
+            reply,
+        }));
+        receiver
+    }
+}
+
+impl Application for LedgerMailbox {
+    fn propose(&self, view: ViewContext) -> oneshot::Receiver<Hash> {
+        let (reply, receiver) = oneshot::channel();
+        self.send(LedgerMessage::Propose { view, reply });
+        receiver
+    }
+
+    fn verify(&self, view: ViewContext, block_id: Hash) -> oneshot::Receiver<bool> {
+        self.send_query(block_id, Question::Verify(view))
+    }
+
+    fn certify(&self, epoch: u64, view: u64, block_id: Hash) -> oneshot::Receiver<bool> {
+        self.send_query(block_id, Question::Certify(Round { epoch, view }))
+    }
+
+    fn is_epoch_boundary(&self, block_id: Hash) -> oneshot::Receiver<bool> {
+        self.send_query(block_id, Question::IsEpochBoundary)
+    }
+
+    fn report(&self, event: Event) {
+        self.send(LedgerMessage::Consensus(event));
+    }
+}

@@ -1,0 +1,57 @@
+//! What the ledger tells the tasks around it.
+
+use std::sync::Arc;
+
+use meterchain_chain::{ChainState, RecentHistory};
+use meterchain_types::EpochConfig;
+
+use crate::wire::{Round, StreamPosition};
+
+/// Streams are kept for this many views on either side of the current one.
+const VIEW_WINDOW: u64 = 16;
+/// A node that is more blocks behind a stream ignores it and fetches final blocks instead.
+const HEIGHT_WINDOW: u64 = 8;
+
+#[derive(Clone)]
+pub(crate) struct Progress {
+    /// The epoch after the last final block.
+    pub epoch: Arc<EpochConfig>,
+    pub final_round: Round,
+    /// The round whose leader builds the next block.
+    pub open_round: Round,
+    /// The height of the block that the open round is expected to extend.
+    pub head_height: u64,
+    /// The transaction ids on that block's branch.
+    pub head_history: RecentHistory,
+    /// Increases whenever the head moves to a block that does not extend the previous head.
+    pub branch_generation: u64,
+}
+
+impl Progress {
+    /// Returns the progress of a node whose next block extends `head`.
+    pub fn new(final_state: &ChainState, head: &ChainState) -> Self {
+        let epoch_start = Round {
+            epoch: final_state.epoch.epoch,
+            view: 0,
+        };
+        Self {
+            epoch: final_state.epoch.clone(),
+            final_round: Round::of_header(&final_state.header),
+            open_round: Round::of_header(&head.header).max(epoch_start).add_views(1),
+            head_height: head.header.height,
+            head_history: head.history.clone(),
+            branch_generation: 0,
+        }
+    }
+
+    pub fn is_round_relevant(&self, round: Round) -> bool {
+        round > self.final_round
+            && round <= self.open_round.add_views(VIEW_WINDOW)
+            && round.add_views(VIEW_WINDOW) >= self.open_round
+    }
+
+    pub fn is_position_relevant(&self, position: &StreamPosition) -> bool {
+        self.is_round_relevant(position.round())
+            && position.height <= self.head_height + HEIGHT_WINDOW
+    }
+}

@@ -1,0 +1,120 @@
+//! Answers the consensus engine's questions about blocks.
+
+use std::time::Duration;
+
+use meterchain_consensus::ViewContext;
+use meterchain_types::{Hash, SignedHeader, get_block_time_us};
+use tokio::sync::oneshot;
+
+use super::Ledger;
+use super::tree::Verdict;
+use crate::wire::Round;
+
+/// A producer votes once its clock is at most this far before the block time.
+const EARLY_VOTE_US: u64 = 100_000;
+
+pub(crate) enum Question {
+    /// Is the block valid, and built for this view and parent?
+    Verify(ViewContext),
+    /// Is the block valid and on this node's disk?
+    Certify(Round),
+    IsEpochBoundary,
+}
+
+/// A question that stays open while data is missing or the block is early. `false` is permanent.
+pub(crate) struct Query {
+    pub block_id: Hash,
+    pub question: Question,
+    pub reply: oneshot::Sender<bool>,
+}
+
+impl Query {
+    pub(super) fn round(&self) -> Option<Round> {
+        match &self.question {
+            Question::Verify(view) => Some(Round {
+                epoch: view.epoch,
+                view: view.view,
+            }),
+            Question::Certify(round) => Some(*round),
+            Question::IsEpochBoundary => None,
+        }
+    }
+}
+
+enum Answer {
+    Known(bool),
+    AwaitingData,
+    AwaitingClock(Duration),
+}
+
+impl Ledger {
+    /// Returns the shortest time for which an open query waits on the clock alone.
+    pub(super) fn answer_queries(&mut self) -> Option<Duration> {
+        let mut clock_delays = Vec::new();
+        for query in std::mem::take(&mut self.queries)
+            .into_iter()
+            .filter(|query| !query.reply.is_closed())
+        {
+            match self.evaluate_query(&query) {
+                Answer::Known(answer) => {
+                    let _ = query.reply.send(answer);
+                    continue;
+                }
+                Answer::AwaitingClock(delay) => clock_delays.push(delay),
+                Answer::AwaitingData => {}
+            }
+            self.queries.push(query);
+        }
+        clock_delays.into_iter().min()
+    }
+
+    fn evaluate_query(&self, query: &Query) -> Answer {
+        let (header, is_valid, is_durable) = match (
+            self.tree.get_node(&query.block_id),
+            self.tree.get_final_header(&query.block_id),
+        ) {
+            (Some(node), _) => (
+                node.block.header.as_ref(),
+                matches!(node.verdict, Verdict::Valid(_)),
+                node.is_durable,
+            ),
+            (None, Some(header)) => (header, true, true),
+            (None, None) => return Answer::AwaitingData,
+        };
+        match &query.question {
+            Question::IsEpochBoundary => Answer::Known(header.next_epoch.is_some()),
+            Question::Verify(view) if !is_built_for(header, view) => Answer::Known(false),
+            Question::Verify(_) if is_valid => match self
+                .get_time_until_slot(header.slot)
+                .checked_sub(Duration::from_micros(EARLY_VOTE_US))
+            {
+                Some(delay) if !delay.is_zero() => Answer::AwaitingClock(delay),
+                _ => Answer::Known(true),
+            },
+            Question::Certify(_) if is_valid && is_durable => Answer::Known(true),
+            _ if self
+                .tree
+                .walk_ancestry(&query.block_id)
+                .any(|node| matches!(node.verdict, Verdict::Invalid(_))) =>
+            {
+                Answer::Known(false)
+            }
+            _ => Answer::AwaitingData,
+        }
+    }
+
+    /// Returns how far the block time of `slot` is ahead of this node's wall clock.
+    pub(super) fn get_time_until_slot(&self, slot: u64) -> Duration {
+        let block_time_us = get_block_time_us(slot).unwrap_or(u64::MAX);
+        Duration::from_micros(block_time_us.saturating_sub(self.services.clocks.wall.now_us()))
+    }
+}
+
+fn is_built_for(header: &SignedHeader, view: &ViewContext) -> bool {
+    (
+        header.epoch,
+        header.view,
+        header.parent_view,
+        header.parent_id,
+    ) == (view.epoch, view.view, view.parent_view, view.parent_id)
+}

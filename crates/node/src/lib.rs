@@ -1,0 +1,40 @@
+//! One meterchain node.
+//!
+//! A block moves through four tasks, so that the stages of consecutive chunks overlap:
+//!
+//! 1. `stream` authenticates the leader's chunks and puts them in order.
+//! 2. `signature_stage` verifies the transactions' signatures.
+//! 3. `ledger` replays or builds blocks, answers the consensus engine and decides what is final.
+//! 4. `committer` syncs blocks to disk and only then reports them as final.
+//!
+//! [`Node`] runs on any Commonware runtime; [`run_node`] gives it real sockets, disks and clocks.
+
+mod committer;
+mod config;
+mod data_directory;
+mod evidence;
+mod fault_controls;
+mod files;
+mod forwarding;
+mod ledger;
+mod maintenance;
+mod metrics;
+mod node;
+mod peers;
+mod process;
+mod readiness;
+mod recovery;
+mod relay_host;
+mod signature_stage;
+mod stream;
+mod timer;
+pub mod wire;
+
+pub use config::{NodeConfig, ProducerConfig, RelayConfig, StorageConfig};
+pub use data_directory::DataDirectory;
+pub use evidence::Divergence;
+pub use fault_controls::FaultControls;
+pub use files::{load_genesis, read_key_file, write_key_file};
+pub use metrics::NodeMetrics;
+pub use node::{Node, NodeListener, NodeResources};
+pub use process::run_node;

@@ -1,0 +1,398 @@
+//! Connects the node's tasks to each other, on any runtime.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::anyhow;
+use commonware_runtime::Spawner;
+use futures::future::{self, BoxFuture, FutureExt};
+use meterchain_chain::{Chain, ChainState};
+use meterchain_consensus::{ConsensusConfig, RuntimeContext};
+use meterchain_crypto::ProducerKeys;
+use meterchain_mempool::{Admission, Mempool};
+use meterchain_network::{NetworkConfig, NetworkLimits, SnapshotPolicy};
+use meterchain_platform::{Clocks, PeerFilter, WorkerPool};
+use meterchain_storage::{HistoryStore, StateStore};
+use meterchain_types::{FinalBlock, Genesis, Hash, LocalFault};
+use tokio::sync::{mpsc, watch};
+use tracing::error;
+
+use crate::committer::Committer;
+use crate::config::NodeConfig;
+use crate::forwarding::{Forwarder, Inbox};
+use crate::ledger::{Ledger, LedgerInputs, LedgerMailbox, LedgerServices, LedgerStop, Progress};
+use crate::maintenance::{run_checkpoints, run_compiler};
+use crate::metrics::NodeMetrics;
+use crate::peers::Mesh;
+use crate::readiness::{StatusPublisher, create_local_status, find_epoch_start};
+use crate::recovery::{RecoveredChain, recover_chain};
+use crate::relay_host::RelayHost;
+use crate::signature_stage::SignatureStage;
+use crate::stream::StreamReceiver;
+
+/// The chunks that wait before each stage: several blocks' worth.
+const STREAM_QUEUE_LENGTH: usize = 256;
+/// How far replay may run ahead of the disk.
+const COMMIT_QUEUE_LENGTH: usize = 4;
+
+/// Receives what a node may tell its clients.
+pub trait NodeListener: Send + Sync {
+    /// Takes each final block, in order, once it and a certificate that covers it are on disk.
+    fn publish_final(&self, block: &FinalBlock, state: &ChainState);
+
+    /// Takes `true` once the node has caught up, and `false` if it stops applying blocks.
+    fn set_ready(&self, is_ready: bool);
+}
+
+/// What a node gets from its machine. A simulation supplies its own of each.
+pub struct NodeResources {
+    /// The keys that `NodeConfig::producer` refers to.
+    pub producer_keys: Option<ProducerKeys>,
+    /// The block log.
+    pub history: HistoryStore,
+    /// The state checkpoints.
+    pub state_store: StateStore,
+    /// The wall and CPU clocks.
+    pub clocks: Clocks,
+    /// The threads for signatures, execution and hashing.
+    pub workers: WorkerPool,
+    /// The peers that the node may exchange messages with.
+    pub peer_filter: Arc<dyn PeerFilter>,
+    /// Where a [`Divergence`](crate::Divergence) is saved. With `None`, one ends [`Node::run`].
+    pub evidence_directory: Option<PathBuf>,
+}
+
+/// A node that has recovered its state and has not joined the network yet.
+pub struct Node {
+    /// Builds, replays and simulates.
+    pub chain: Chain,
+    /// The pending transactions.
+    pub mempool: Mempool,
+    /// Where transactions are submitted.
+    pub admission: Admission,
+    /// The node's counters.
+    pub metrics: Arc<NodeMetrics>,
+    chain_id: Hash,
+    config: NodeConfig,
+    resources: NodeResources,
+    recovered: RecoveredChain,
+}
+
+impl Node {
+    /// Recovers the final state from `resources`. The paths in `config` are not used.
+    pub fn open(
+        context: &impl RuntimeContext,
+        config: NodeConfig,
+        genesis: &Genesis,
+        resources: NodeResources,
+    ) -> anyhow::Result<Self> {
+        let chain_id = genesis.compute_chain_id();
+        let chain = Chain::new(chain_id, resources.workers.clone());
+        let recovered = recover_chain(&chain, genesis, &resources.history, &resources.state_store)?;
+        let mempool = Mempool::new(config.mempool.clone(), recovered.state.clone());
+        let admission = Admission::start(
+            context.child("admission"),
+            mempool.clone(),
+            chain.verifier().clone(),
+            resources.clocks.clone(),
+            config.admission.clone(),
+        );
+        Ok(Self {
+            chain,
+            mempool,
+            admission,
+            metrics: Arc::default(),
+            chain_id,
+            config,
+            resources,
+            recovered,
+        })
+    }
+
+    /// Returns the state after the last final block on disk.
+    pub fn final_state(&self) -> &ChainState {
+        &self.recovered.state
+    }
+
+    /// Runs the node until a local fault stops one of its tasks.
+    pub async fn run(
+        self,
+        context: impl RuntimeContext,
+        listener: Arc<dyn NodeListener>,
+    ) -> anyhow::Result<()> {
+        let consensus_config = self.create_consensus_config()?;
+        let network_config = self.create_network_config();
+        let Self {
+            chain,
+            mempool,
+            admission,
+            metrics,
+            chain_id,
+            resources,
+            recovered,
+            ..
+        } = self;
+        let NodeResources {
+            producer_keys,
+            history,
+            state_store,
+            clocks,
+            evidence_directory,
+            ..
+        } = resources;
+        let producer_key = producer_keys
+            .as_ref()
+            .map(|keys| keys.signing_key().public_key());
+        let mut tasks = TaskSet {
+            context: &context,
+            tasks: Vec::new(),
+        };
+
+        let final_state = watch::Sender::new(recovered.state.clone());
+        let progress = watch::Sender::new(Progress::new(&recovered.state, &recovered.state));
+        let local_status = watch::Sender::new(create_local_status(&recovered.state, producer_key));
+        let epochs = watch::Sender::new(find_epoch_start(&recovered.state, &history)?);
+        let network_round = watch::Sender::new(None);
+        let has_diverged = watch::Sender::new(false);
+        let (mailbox, messages) = LedgerMailbox::new();
+        let (stream_messages, parent_messages) = mpsc::channel(STREAM_QUEUE_LENGTH);
+        let (assembled_events, stream_input) = mpsc::channel(STREAM_QUEUE_LENGTH);
+        let (stream_output, stream_events) = mpsc::channel(STREAM_QUEUE_LENGTH);
+        let (fetched_ranges, range_input) = mpsc::channel(1);
+        let (range_output, ranges) = mpsc::channel(1);
+        let (commit_sender, commits) = mpsc::channel(COMMIT_QUEUE_LENGTH);
+        let inbox = Inbox::default();
+
+        let host = RelayHost {
+            admission,
+            ranges: fetched_ranges,
+            stream_messages,
+        };
+        let network = meterchain_network::start(
+            context.child("network"),
+            network_config,
+            history.clone(),
+            host,
+            local_status.subscribe(),
+        )
+        .await?;
+        let (mut mesh, mut block_messages, mut forward_messages) = (None, None, None);
+        if let Some(config) = consensus_config {
+            let keys = config.keys.clone();
+            let consensus = meterchain_consensus::start(
+                context.child("consensus"),
+                config,
+                mailbox.clone(),
+                epochs.subscribe(),
+            );
+            mesh = Some(Mesh {
+                keys,
+                sender: consensus.sender,
+                status: consensus.status,
+            });
+            (block_messages, forward_messages) =
+                (Some(consensus.blocks), Some(consensus.transactions));
+            tasks.spawn_shared("consensus_failure", async {
+                Err(consensus.failure.await?.into())
+            });
+        }
+
+        let receiver = StreamReceiver::new(
+            chain_id,
+            progress.subscribe(),
+            network.clone(),
+            mailbox.clone(),
+            assembled_events,
+        );
+        tasks.spawn_shared(
+            "stream",
+            receiver.run(block_messages, parent_messages).map(Ok),
+        );
+
+        let forwarder = Forwarder::new(
+            mempool.clone(),
+            mesh.clone(),
+            network.clone(),
+            inbox.clone(),
+        );
+        tasks.spawn_shared(
+            "forwarder",
+            forwarder
+                .run(
+                    context.child("clock"),
+                    progress.subscribe(),
+                    forward_messages,
+                )
+                .map(Ok),
+        );
+
+        let signature_stage = SignatureStage {
+            chain: chain.clone(),
+            mempool: mempool.clone(),
+            stream_input,
+            stream_output,
+            range_input,
+            range_output,
+        };
+        tasks.spawn_dedicated("signatures", signature_stage.run().map(|_| Ok(())));
+
+        let publisher = StatusPublisher {
+            producer_key,
+            history: history.clone(),
+            listener: listener.clone(),
+            final_state: final_state.subscribe(),
+            network_round: network_round.subscribe(),
+            network_status: network.subscribe(),
+            has_diverged: has_diverged.subscribe(),
+            local_status,
+            epochs,
+        };
+        tasks.spawn_shared("status", async { Ok(publisher.run().await?) });
+
+        let checkpoints = run_checkpoints(
+            context.child("clock"),
+            state_store.clone(),
+            history.clone(),
+            final_state.subscribe(),
+        );
+        tasks.spawn_dedicated("checkpoints", async { Ok(checkpoints.await?) });
+        let compiler = run_compiler(chain.clone(), final_state.subscribe());
+        tasks.spawn_dedicated("compiler", async { Ok(compiler.await?) });
+
+        let committer = Committer {
+            history,
+            state_store,
+            mempool: mempool.clone(),
+            ledger: mailbox,
+            listener,
+            metrics: metrics.clone(),
+            wall_clock: clocks.wall.clone(),
+            final_state,
+        };
+        tasks.spawn_dedicated("committer", async { Ok(committer.run(commits).await?) });
+
+        let services = LedgerServices {
+            chain_id,
+            chain,
+            clocks,
+            mempool,
+            inbox,
+            mesh,
+            network,
+            metrics,
+            committer: commit_sender,
+            progress,
+            network_round,
+        };
+        let ledger = Ledger::new(context.child("clock"), services, recovered);
+        tasks.spawn_dedicated(
+            "ledger",
+            run_ledger(
+                ledger,
+                LedgerInputs {
+                    messages,
+                    stream_events,
+                    ranges,
+                },
+                evidence_directory,
+                has_diverged,
+            ),
+        );
+
+        future::try_join_all(tasks.tasks).await.map(drop)
+    }
+
+    fn create_consensus_config(&self) -> Result<Option<ConsensusConfig>, LocalFault> {
+        let (Some(producer), Some(keys)) = (&self.config.producer, &self.resources.producer_keys)
+        else {
+            return Ok(None);
+        };
+        let final_block = self
+            .resources
+            .history
+            .read_block(self.recovered.state.header.height)?;
+        Ok(Some(ConsensusConfig {
+            chain_id: self.chain_id,
+            keys: keys.clone(),
+            listen_address: producer.listen_address,
+            peer_addresses: producer.peers.clone(),
+            peer_filter: self.resources.peer_filter.clone(),
+            clocks: self.resources.clocks.clone(),
+            timeouts: self.config.timeouts,
+            final_certificate: final_block.and_then(|block| block.certificate),
+        }))
+    }
+
+    fn create_network_config(&self) -> NetworkConfig {
+        let relay = &self.config.relay;
+        NetworkConfig {
+            node_name: self.config.name.clone(),
+            chain_id: self.chain_id,
+            listen_address: relay.listen_address,
+            advertised_address: relay.advertised_address.clone(),
+            seed_addresses: relay.seeds.clone(),
+            peer_filter: self.resources.peer_filter.clone(),
+            snapshot_policy: SnapshotPolicy::Never,
+            limits: NetworkLimits::default(),
+        }
+    }
+}
+
+/// After a divergence the process stays up, unready, so that its state can be compared with a peer's.
+async fn run_ledger(
+    ledger: Ledger,
+    inputs: LedgerInputs,
+    evidence_directory: Option<PathBuf>,
+    has_diverged: watch::Sender<bool>,
+) -> anyhow::Result<()> {
+    let divergence = match ledger.run(inputs).await {
+        Err(LedgerStop::Fault(fault)) => return Err(fault.into()),
+        Err(LedgerStop::Diverged(divergence)) => divergence,
+    };
+    has_diverged.send_replace(true);
+    let cause = anyhow!(
+        "replay disagrees with certified block {}: {}",
+        divergence.block.header.height,
+        divergence.reason
+    );
+    let Some(directory) = evidence_directory else {
+        return Err(cause);
+    };
+    error!("{cause}; this node applies no more blocks");
+    error!(path = %divergence.save(&directory)?.display(), "saved the evidence");
+    future::pending().await
+}
+
+/// Tasks of which any one's error stops the node. A task may end without one, when its input closes.
+struct TaskSet<'a, E> {
+    context: &'a E,
+    tasks: Vec<BoxFuture<'static, anyhow::Result<()>>>,
+}
+
+impl<E: Spawner> TaskSet<'_, E> {
+    fn spawn_shared(
+        &mut self,
+        label: &'static str,
+        task: impl Future<Output = anyhow::Result<()>> + Send + 'static,
+    ) {
+        self.spawn_on(self.context.child(label), task);
+    }
+
+    /// For a task that blocks on the CPU or the disk.
+    fn spawn_dedicated(
+        &mut self,
+        label: &'static str,
+        task: impl Future<Output = anyhow::Result<()>> + Send + 'static,
+    ) {
+        self.spawn_on(self.context.child(label).dedicated(), task);
+    }
+
+    fn spawn_on(
+        &mut self,
+        context: E,
+        task: impl Future<Output = anyhow::Result<()>> + Send + 'static,
+    ) {
+        self.tasks
+            .push(context.spawn(|_| task).map(|result| result?).boxed());
+    }
+}

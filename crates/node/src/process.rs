@@ -1,0 +1,160 @@
+//! Runs a node as an operating-system process, with real sockets, disks and clocks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use commonware_runtime::{Runner as _, tokio as runtime};
+use meterchain_api::{Api, Services};
+use meterchain_chain::ChainState;
+use meterchain_consensus::SteadyContext;
+use meterchain_crypto::ProducerKeys;
+use meterchain_platform::{AllowAllPeers, Clocks, PeerFilter, WorkerPool};
+use meterchain_storage::HistoryConfig;
+use meterchain_types::{FinalBlock, Genesis};
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::{info, warn};
+
+use crate::config::NodeConfig;
+use crate::data_directory::DataDirectory;
+use crate::fault_controls::FaultInjector;
+use crate::files::{load_genesis, read_key_file};
+use crate::node::{Node, NodeListener, NodeResources};
+
+const MAX_DEFAULT_WORKER_THREADS: usize = 16;
+const FAULT_CONTROLS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl NodeListener for Api {
+    fn publish_final(&self, block: &FinalBlock, state: &ChainState) {
+        Api::publish_final(self, block, state);
+    }
+
+    fn set_ready(&self, is_ready: bool) {
+        Api::set_ready(self, is_ready);
+    }
+}
+
+/// Runs a node until SIGTERM, SIGINT or a local fault. Stopping needs no shutdown sequence.
+pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
+    let genesis = load_genesis(&config.genesis_file)?;
+    ensure!(
+        genesis.is_devnet || config.fault_controls_file.is_none(),
+        "fault_controls_file is allowed only with a devnet genesis"
+    );
+    let directory = DataDirectory::open(&config.data_directory, &genesis.compute_chain_id())?;
+    let thread_count = config.worker_threads.unwrap_or(
+        std::thread::available_parallelism()?
+            .get()
+            .min(MAX_DEFAULT_WORKER_THREADS),
+    );
+    let runtime_config = runtime::Config::new()
+        .with_worker_threads(thread_count.div_ceil(2).max(2))
+        .with_thread_stack_size(WorkerPool::STACK_BYTES)
+        .with_catch_panics(false)
+        .with_tcp_nodelay(Some(true))
+        .with_storage_directory(directory.get_consensus_path());
+    runtime::Runner::new(runtime_config).start(|context| {
+        serve_node(
+            SteadyContext::new(context),
+            config,
+            genesis,
+            &directory,
+            thread_count,
+        )
+    })
+}
+
+async fn serve_node(
+    context: SteadyContext<runtime::Context>,
+    config: NodeConfig,
+    genesis: Genesis,
+    directory: &DataDirectory,
+    thread_count: usize,
+) -> anyhow::Result<()> {
+    let resources = open_resources(&config, directory, thread_count)?;
+    let (history, clocks) = (resources.history.clone(), resources.clocks.clone());
+    let node = Node::open(&context, config.clone(), &genesis, resources)?;
+    drop(genesis);
+
+    let mut registry = Registry::with_prefix("meterchain");
+    node.metrics.register(&mut registry);
+    let render_metrics = Arc::new(move || {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry)
+            .expect("writing to a String cannot fail");
+        text
+    });
+    let services = Services {
+        chain: node.chain.clone(),
+        history,
+        mempool: node.mempool.clone(),
+        admission: node.admission.clone(),
+        clocks,
+        render_metrics,
+    };
+    let api = Api::new(config.api, services, node.final_state().clone());
+    let api_listener = TcpListener::bind(config.api_address)
+        .await
+        .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;
+    info!(name = config.name, api_address = %config.api_address, height = node.final_state().header.height, "started");
+
+    let (mut terminate, mut interrupt) = (
+        signal(SignalKind::terminate())?,
+        signal(SignalKind::interrupt())?,
+    );
+    tokio::select! {
+        result = node.run(context, Arc::new(api.clone())) => result,
+        result = api.serve(api_listener) => result.context("the HTTP API failed"),
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+    }
+}
+
+fn open_resources(
+    config: &NodeConfig,
+    directory: &DataDirectory,
+    thread_count: usize,
+) -> anyhow::Result<NodeResources> {
+    let mut clocks = Clocks::system();
+    let mut peer_filter: Arc<dyn PeerFilter> = Arc::new(AllowAllPeers);
+    if let Some(path) = &config.fault_controls_file {
+        let injector = Arc::new(FaultInjector::open(path.clone())?);
+        clocks.wall = injector.clone();
+        peer_filter = injector.clone();
+        tokio::spawn(poll_fault_controls(injector));
+    }
+    let defaults = HistoryConfig::default();
+    let history_config = HistoryConfig {
+        retention_bytes: config.get_retention_bytes(),
+        min_free_bytes: config
+            .storage
+            .min_free_bytes
+            .unwrap_or(defaults.min_free_bytes),
+        ..defaults
+    };
+    Ok(NodeResources {
+        producer_keys: config
+            .producer
+            .as_ref()
+            .map(|producer| read_key_file(&producer.key_file))
+            .transpose()?
+            .map(ProducerKeys::from_seed),
+        history: directory.open_history(history_config)?,
+        state_store: directory.open_state_store()?,
+        clocks,
+        workers: WorkerPool::new(thread_count)?,
+        peer_filter,
+        evidence_directory: Some(directory.get_evidence_path()),
+    })
+}
+
+async fn poll_fault_controls(injector: Arc<FaultInjector>) {
+    loop {
+        tokio::time::sleep(FAULT_CONTROLS_POLL_INTERVAL).await;
+        if let Err(error) = injector.reload() {
+            warn!("{error:#}");
+        }
+    }
+}

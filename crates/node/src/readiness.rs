@@ -1,0 +1,121 @@
+//! Decides when a node has caught up, and tells the relay and the consensus engine what is final.
+
+use std::sync::Arc;
+
+use meterchain_chain::ChainState;
+use meterchain_consensus::EpochStart;
+use meterchain_network::{LocalStatus, NetworkStatus};
+use meterchain_storage::HistoryStore;
+use meterchain_types::{LocalFault, PROTOCOL_VERSION, PublicKey};
+use tokio::sync::watch;
+use tracing::info;
+
+use crate::node::NodeListener;
+use crate::wire::Round;
+
+pub(crate) struct StatusPublisher {
+    pub producer_key: Option<PublicKey>,
+    pub history: HistoryStore,
+    pub listener: Arc<dyn NodeListener>,
+    pub final_state: watch::Receiver<ChainState>,
+    pub network_round: watch::Receiver<Option<Round>>,
+    pub network_status: watch::Receiver<NetworkStatus>,
+    pub has_diverged: watch::Receiver<bool>,
+    pub local_status: watch::Sender<LocalStatus>,
+    pub epochs: watch::Sender<EpochStart>,
+}
+
+impl StatusPublisher {
+    pub async fn run(mut self) -> Result<(), LocalFault> {
+        let mut is_ready = false;
+        loop {
+            tokio::select! {
+                biased;
+                Ok(()) = self.has_diverged.changed() => {
+                    self.listener.set_ready(false);
+                    self.local_status.send_modify(|status| status.is_ready = false);
+                    return Ok(());
+                }
+                Ok(()) = self.final_state.changed() => {}
+                Ok(()) = self.network_round.changed(), if !is_ready => {}
+                Ok(()) = self.network_status.changed(), if !is_ready => {}
+                else => return Ok(()),
+            }
+            let state = self.final_state.borrow_and_update().clone();
+            let mut status = create_local_status(&state, self.producer_key);
+            if !is_ready && self.has_caught_up(&status) {
+                is_ready = true;
+                info!(height = state.header.height, "the node is ready");
+                self.listener.set_ready(true);
+            }
+            status.is_ready = is_ready;
+            self.local_status.send_replace(status);
+            if self.epochs.borrow().config.epoch != state.epoch.epoch {
+                self.epochs
+                    .send_replace(find_epoch_start(&state, &self.history)?);
+            }
+        }
+    }
+
+    /// Compares the final block with what peers reported after this node started. No clock is read.
+    fn has_caught_up(&self, status: &LocalStatus) -> bool {
+        let header = &status.header;
+        header.height > 0
+            && if status.is_producer {
+                self.network_round
+                    .borrow()
+                    .is_some_and(|round| Round::of_header(header) >= round)
+            } else {
+                self.network_status
+                    .borrow()
+                    .ready_height
+                    .is_some_and(|height| header.height >= height)
+            }
+    }
+}
+
+pub(crate) fn create_local_status(
+    state: &ChainState,
+    producer_key: Option<PublicKey>,
+) -> LocalStatus {
+    LocalStatus {
+        header: state.header.clone(),
+        epoch: state.epoch.clone(),
+        is_ready: false,
+        is_producer: producer_key.is_some_and(|key| state.epoch.find_producer(&key).is_some()),
+    }
+}
+
+/// Returns the epoch after `state` with the block that it starts from.
+pub(crate) fn find_epoch_start(
+    state: &ChainState,
+    history: &HistoryStore,
+) -> Result<EpochStart, LocalFault> {
+    let config = state.epoch.clone();
+    if config.protocol_version > PROTOCOL_VERSION {
+        return Err(LocalFault::UpgradeRequired {
+            height: state.header.height + 1,
+            required: config.protocol_version,
+            supported: PROTOCOL_VERSION,
+        });
+    }
+    let boundary = history
+        .read_epoch_boundaries()?
+        .into_iter()
+        .map(|(header, _)| header)
+        .find(|header| header.epoch + 1 == config.epoch);
+    let anchor = match boundary {
+        Some(header) => Some(header),
+        None => history.read_header(0)?.filter(|_| config.epoch == 0),
+    };
+    let anchor = anchor.ok_or_else(|| {
+        LocalFault::Corruption(format!(
+            "the block log lacks the block before epoch {}",
+            config.epoch
+        ))
+    })?;
+    Ok(EpochStart {
+        config,
+        anchor_id: anchor.id(),
+    })
+}

@@ -1,0 +1,98 @@
+//! Rebuilds the final state at startup from the last checkpoint and the block log.
+
+use std::sync::Arc;
+
+use meterchain_chain::{BlockError, Chain, ChainState, RecentHistory};
+use meterchain_storage::{HistoryStore, StateStore};
+use meterchain_types::{Block, FinalBlock, Genesis, LocalFault, SignedHeader};
+use tracing::info;
+
+use crate::ledger::FINAL_HEADER_COUNT;
+
+/// A long replay checkpoints at this interval, which bounds its memory and lets it resume.
+const CHECKPOINT_BLOCK_COUNT: u64 = 256;
+
+pub(crate) struct RecoveredChain {
+    pub state: ChainState,
+    /// The latest final headers, oldest first.
+    pub final_headers: Vec<Arc<SignedHeader>>,
+    /// The stored blocks above the final height.
+    pub candidates: Vec<Block>,
+}
+
+pub(crate) fn recover_chain(
+    chain: &Chain,
+    genesis: &Genesis,
+    history: &HistoryStore,
+    state_store: &StateStore,
+) -> anyhow::Result<RecoveredChain> {
+    let mut state = match state_store.load_checkpoint()? {
+        Some((header, state)) => {
+            if history
+                .read_header(header.height)?
+                .is_none_or(|stored| stored.id() != header.id())
+            {
+                return Err(LocalFault::Corruption(format!(
+                    "the block log lacks block {} of the state checkpoint",
+                    header.height
+                ))
+                .into());
+            }
+            let (seeds, ids) = history.read_recent_history(&header)?;
+            let recent_history = RecentHistory::restore(&header, seeds, ids.into_iter())?;
+            ChainState::restore(header, state, recent_history)?
+        }
+        None => {
+            let (block, state) = chain.create_genesis(genesis, state_store.get_empty_state())?;
+            if history.get_final_height()?.is_none() {
+                history.append_final(&[FinalBlock {
+                    block,
+                    certificate: None,
+                }])?;
+            }
+            state_store.finalize(&state.header, &state.state);
+            state
+        }
+    };
+    chain.prepare_contracts(&state)?;
+    let final_height = history.get_final_height()?.unwrap_or_default();
+    info!(
+        checkpoint_height = state.header.height,
+        final_height, "replaying the block log"
+    );
+    for height in state.header.height + 1..=final_height {
+        state = replay_stored_block(chain, history, &state, height)?;
+        state_store.finalize(&state.header, &state.state);
+        if height % CHECKPOINT_BLOCK_COUNT == 0 {
+            state_store.checkpoint()?;
+        }
+    }
+    let mut final_headers = Vec::new();
+    for height in (final_height + 1).saturating_sub(FINAL_HEADER_COUNT as u64)..=final_height {
+        final_headers.extend(history.read_header(height)?.map(Arc::new));
+    }
+    Ok(RecoveredChain {
+        state,
+        final_headers,
+        candidates: history.load_candidates()?,
+    })
+}
+
+fn replay_stored_block(
+    chain: &Chain,
+    history: &HistoryStore,
+    parent: &ChainState,
+    height: u64,
+) -> Result<ChainState, LocalFault> {
+    let stored = history
+        .read_block(height)?
+        .ok_or_else(|| LocalFault::Corruption(format!("the block log lacks block {height}")))?;
+    chain
+        .apply_block(parent, &stored.block)
+        .map_err(|error| match error {
+            BlockError::Fault(fault) => fault,
+            BlockError::Invalid(error) => {
+                LocalFault::Corruption(format!("stored block {height} does not replay: {error}"))
+            }
+        })
+}

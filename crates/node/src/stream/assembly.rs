@@ -1,0 +1,98 @@
+//! Puts one view's authenticated chunks in order and joins them with the seal.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use meterchain_types::{Block, BlockEntry, Hash, SignedHeader, decode};
+
+use super::StreamEvent;
+use crate::wire::{Chunk, StreamPosition};
+
+/// Bounds the memory that a leader can occupy with chunks that hold no entries.
+const MAX_CHUNK_COUNT: u32 = 4096;
+
+/// The state of one view's stream. An inconsistent stream never completes, and the block is fetched.
+pub(super) struct Assembly {
+    position: StreamPosition,
+    early_chunks: BTreeMap<u32, (Hash, Chunk)>,
+    next_index: u32,
+    previous_digest: Hash,
+    remaining_bytes: u64,
+    entries: Vec<BlockEntry>,
+    seal: Option<(Arc<SignedHeader>, u32)>,
+    block: Option<Block>,
+}
+
+impl Assembly {
+    pub fn new(position: StreamPosition, max_block_bytes: u64) -> Self {
+        let length_prefix_bytes = u64::from(MAX_CHUNK_COUNT) * 4;
+        Self {
+            position,
+            early_chunks: BTreeMap::new(),
+            next_index: 0,
+            previous_digest: Hash::ZERO,
+            remaining_bytes: max_block_bytes + length_prefix_bytes,
+            entries: Vec::new(),
+            seal: None,
+            block: None,
+        }
+    }
+
+    /// Returns the joined block. Its body has not been compared with its header.
+    pub fn block(&self) -> Option<&Block> {
+        self.block.as_ref()
+    }
+
+    pub fn needs_chunk(&self, chunk: &Chunk) -> bool {
+        self.block.is_none()
+            && chunk.position == self.position
+            && (self.next_index..MAX_CHUNK_COUNT).contains(&chunk.index)
+            && !self.early_chunks.contains_key(&chunk.index)
+            && chunk.entries.len() as u64 <= self.remaining_bytes
+    }
+
+    pub fn needs_seal(&self) -> bool {
+        self.seal.is_none()
+    }
+
+    pub fn add_chunk(&mut self, digest: Hash, chunk: Chunk) {
+        if self.needs_chunk(&chunk) {
+            self.remaining_bytes -= chunk.entries.len() as u64;
+            self.early_chunks.insert(chunk.index, (digest, chunk));
+        }
+    }
+
+    pub fn add_seal(&mut self, header: Arc<SignedHeader>, chunk_count: u32) {
+        self.seal = Some((header, chunk_count));
+    }
+
+    /// Returns the next chunk in order, and after the last one the sealed block.
+    pub fn poll_event(&mut self) -> Option<StreamEvent<Arc<Vec<BlockEntry>>>> {
+        if self.block.is_some() {
+            return None;
+        }
+        if let Some((header, chunk_count)) = &self.seal
+            && *chunk_count == self.next_index
+        {
+            self.block = Some(Block {
+                header: header.clone(),
+                entries: Arc::new(std::mem::take(&mut self.entries)),
+            });
+            return self.block.clone().map(StreamEvent::Sealed);
+        }
+        let (digest, chunk) = self.early_chunks.remove(&self.next_index)?;
+        if chunk.previous_digest != self.previous_digest {
+            return None;
+        }
+        let entries: Vec<BlockEntry> = decode(&chunk.entries).ok()?;
+        let offset = self.entries.len();
+        self.entries.extend_from_slice(&entries);
+        self.previous_digest = digest;
+        self.next_index += 1;
+        Some(StreamEvent::Entries {
+            position: self.position,
+            offset,
+            entries: Arc::new(entries),
+        })
+    }
+}

@@ -1,0 +1,194 @@
+//! Authenticates block messages and passes them on. It never waits for replay, so a slow node
+//! does not delay the nodes that it relays to.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meterchain_consensus::MeshReceiver;
+use meterchain_crypto::{verify_certificate, verify_signature};
+use meterchain_network::Network;
+use meterchain_types::{
+    Block, BlockEntry, Certificate, EpochConfig, FinalBlock, Hash, Name, Signature, SignedHeader,
+};
+use tokio::sync::{mpsc, watch};
+use tracing::debug;
+
+use super::assembly::Assembly;
+use crate::ledger::{LedgerMailbox, LedgerMessage, Progress};
+use crate::wire::{BlockMessage, Chunk, Round, StreamPosition, decode_message};
+
+/// Progress of one block's stream. `Entries` differs before and after signature verification.
+pub(crate) enum StreamEvent<Entries> {
+    /// The entries that follow the first `offset` entries of the block.
+    Entries {
+        position: StreamPosition,
+        offset: usize,
+        entries: Entries,
+    },
+    /// The header with all streamed entries, which may differ from those that it commits to.
+    Sealed(Block),
+}
+
+pub(crate) struct StreamReceiver {
+    chain_id: Hash,
+    progress: watch::Receiver<Progress>,
+    network: Network,
+    ledger: LedgerMailbox,
+    events: mpsc::Sender<StreamEvent<Arc<Vec<BlockEntry>>>>,
+    assemblies: BTreeMap<Round, Assembly>,
+}
+
+impl StreamReceiver {
+    pub fn new(
+        chain_id: Hash,
+        progress: watch::Receiver<Progress>,
+        network: Network,
+        ledger: LedgerMailbox,
+        events: mpsc::Sender<StreamEvent<Arc<Vec<BlockEntry>>>>,
+    ) -> Self {
+        Self {
+            chain_id,
+            progress,
+            network,
+            ledger,
+            events,
+            assemblies: BTreeMap::new(),
+        }
+    }
+
+    pub async fn run(
+        mut self,
+        mut mesh_messages: Option<MeshReceiver>,
+        mut parent_messages: mpsc::Receiver<Bytes>,
+    ) {
+        loop {
+            let (peer, bytes) = tokio::select! {
+                biased;
+                Some((peer, bytes)) = async { mesh_messages.as_mut()?.recv().await } => (Some(peer), bytes),
+                Some(bytes) = parent_messages.recv() => (None, bytes),
+                else => return,
+            };
+            self.handle_message(peer, bytes);
+        }
+    }
+
+    /// `peer` is the sending producer, or `None` for the relay parent.
+    fn handle_message(&mut self, peer: Option<Name>, bytes: Bytes) {
+        let accepted_round = match (decode_message(&bytes), peer) {
+            (Ok(BlockMessage::Chunk(chunk)), _) => self.accept_chunk(chunk),
+            (
+                Ok(BlockMessage::Seal {
+                    header,
+                    chunk_count,
+                }),
+                _,
+            ) if peer.is_none_or(|peer| peer == header.producer) => {
+                self.accept_seal(header, chunk_count)
+            }
+            (Ok(BlockMessage::Certificate(certificate)), None) => {
+                return self.accept_certificate(certificate);
+            }
+            (Ok(BlockMessage::Request { block_id }), Some(peer)) => {
+                return self
+                    .ledger
+                    .offer(LedgerMessage::BlockRequested { peer, block_id });
+            }
+            (Ok(BlockMessage::Part(part)), Some(peer)) => {
+                return self
+                    .ledger
+                    .offer(LedgerMessage::PartReceived { peer, part });
+            }
+            (result, _) => {
+                return debug!(?peer, error = ?result.err(), "dropped an unexpected block message");
+            }
+        };
+        let Some(assembly) = accepted_round.and_then(|round| self.assemblies.get_mut(&round))
+        else {
+            return;
+        };
+        if peer.is_some() {
+            self.network.publish_stream(bytes);
+        }
+        while let Some(event) = assembly.poll_event() {
+            // If the queue is full, the ledger replays the sealed block whole, or fetches it.
+            let _ = self.events.try_send(event);
+        }
+    }
+
+    fn accept_chunk(&mut self, chunk: Chunk) -> Option<Round> {
+        let round = chunk.position.round();
+        if self
+            .assemblies
+            .get(&round)
+            .is_some_and(|assembly| !assembly.needs_chunk(&chunk))
+        {
+            return None;
+        }
+        let digest = chunk.compute_digest(&self.chain_id);
+        self.authenticate(chunk.position, &digest, &chunk.signature)?
+            .add_chunk(digest, chunk);
+        Some(round)
+    }
+
+    fn accept_seal(&mut self, header: Arc<SignedHeader>, chunk_count: u32) -> Option<Round> {
+        let round = Round::of_header(&header);
+        if self
+            .assemblies
+            .get(&round)
+            .is_some_and(|assembly| !assembly.needs_seal())
+        {
+            return None;
+        }
+        let message = header.compute_signing_message(&self.chain_id);
+        self.authenticate(
+            StreamPosition::of_header(&header),
+            &message,
+            header.signature(),
+        )?
+        .add_seal(header, chunk_count);
+        Some(round)
+    }
+
+    /// Returns the assembly at `position` if the ledger can use it and its leader signed `message`.
+    fn authenticate(
+        &mut self,
+        position: StreamPosition,
+        message: &Hash,
+        signature: &Signature,
+    ) -> Option<&mut Assembly> {
+        let progress = self.progress.borrow().clone();
+        self.assemblies
+            .retain(|round, _| progress.is_round_relevant(*round));
+        let leader = progress.epoch.get_leader(position.context.view)?;
+        (progress.is_position_relevant(&position)
+            && verify_signature(&leader.public_key, message, signature))
+        .then(|| {
+            self.assemblies.entry(position.round()).or_insert_with(|| {
+                Assembly::new(position, progress.epoch.parameters.max_block_bytes)
+            })
+        })
+    }
+
+    fn accept_certificate(&mut self, certificate: Certificate) {
+        let epoch: Arc<EpochConfig> = self.progress.borrow().epoch.clone();
+        if let Err(error) = verify_certificate(&self.chain_id, &epoch, &certificate) {
+            return debug!(%error, "dropped a certificate from the relay parent");
+        }
+        self.ledger
+            .offer(LedgerMessage::CertificateRelayed(certificate.clone()));
+        let block = self
+            .assemblies
+            .values()
+            .filter_map(Assembly::block)
+            .find(|block| block.id() == certificate.block_id);
+        if let Some(block) = block
+            && block.has_matching_body()
+        {
+            self.network.publish_final(&[FinalBlock {
+                block: block.clone(),
+                certificate: Some(certificate),
+            }]);
+        }
+    }
+}
