@@ -397,6 +397,16 @@ impl Model for GateModel {
         Some(state)
     }
 
+    /// Without a safety property, [`GateModel::can_recover`] alone explores what follows a restart.
+    fn within_boundary(&self, state: &State) -> bool {
+        self.property_names != [RECOVERY]
+            || !state.has_restarted
+            || state
+                .producers
+                .iter()
+                .all(|producer| producer.limits == VoteLimits::CLOSED)
+    }
+
     fn properties(&self) -> Vec<Property<Self>> {
         let mut properties = vec![
             Property::<Self>::always(NO_DOUBLE_VOTE, |_, state| !state.has_double_vote),
