@@ -15,9 +15,9 @@ const MIN_BLOCK_BYTES: u64 = 1 << 20;
 pub const MAX_PRODUCERS: usize = 128;
 /// The maximum ratio of `max_fuel_per_us` to `min_fuel_per_us`.
 const MAX_BAND_RATIO: u64 = 16;
-const DEFAULT_MIN_FUEL_PER_US: u64 = 1_000;
+const DEFAULT_MIN_FUEL_PER_US: u64 = 2_000;
 /// The mean fuel of a transaction of the `arcade` workload.
-const ARCADE_TRANSACTION_FUEL: u64 = 100_000;
+const ARCADE_TRANSACTION_FUEL: u64 = 160_000;
 
 /// Why producers and parameters cannot govern an epoch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -40,6 +40,9 @@ fn compare_times(code: &[u8], action: &str, args: &[u8]) -> wasmtime::Result<()>
             write_memory(caller, output, &vec![0x5a; length as usize]);
         },
     )?;
+    linker.func_wrap("meterchain", "get_row", |_: u32, _: u32, _: u32, _: u32| {
+        -1_i32
+    })?;
     linker.define_unknown_imports_as_default_values(&mut store, &module)?;
 
     let mut host = TestHost::new(code.to_vec());
