@@ -1,0 +1,13 @@
+//! Tests of building and replaying blocks.
+
+mod billing;
+mod builder;
+mod fair_draws;
+mod genesis;
+mod history;
+mod honest_blocks;
+mod rows;
+mod rules;
+mod simulation;
+mod support;
+mod system_actions;

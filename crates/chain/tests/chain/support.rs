@@ -1,0 +1,98 @@
+//! Helpers that several test modules share.
+
+use meterchain_chain::BlockError;
+use meterchain_metering::FuelBand;
+use meterchain_metering::window::{Usage, compute_usage};
+use meterchain_testkit::{Step, TestChain, create_steady_clocks, rebuild_block, sign_block};
+use meterchain_types::{
+    Block, BlockEntry, BlockHeader, Receipt, SignedTransaction, Transaction, decode,
+};
+use proptest::test_runner::{Config, RngSeed};
+
+/// `Ok` for a valid block, otherwise the broken rule.
+pub type Verdict = Result<(), &'static str>;
+
+pub fn get_verdict(chain: &TestChain, block: &Block) -> Verdict {
+    chain
+        .clone()
+        .apply_block(block)
+        .map_err(|error| match error {
+            BlockError::Invalid(error) => error.rule(),
+            BlockError::Fault(fault) => panic!("unexpected local fault: {fault}"),
+        })
+}
+
+/// Returns the verdict on `block` after `edit`, with new commitments and the leader's signature.
+pub fn check_edited(
+    chain: &TestChain,
+    block: &Block,
+    edit: impl FnOnce(&mut BlockHeader, &mut Vec<BlockEntry>),
+) -> Verdict {
+    let (mut header, mut entries) = (block.header.header().clone(), block.entries.to_vec());
+    edit(&mut header, &mut entries);
+    get_verdict(
+        chain,
+        &sign_block(&chain.chain, header, entries, &chain.get_leader_keys()),
+    )
+}
+
+/// Like [`check_edited`] for the last entry, and makes the results and the root match the edit.
+pub fn check_rebuilt(
+    chain: &TestChain,
+    block: &Block,
+    edit: impl FnOnce(&mut BlockEntry),
+) -> Verdict {
+    check_edited(chain, block, |header, entries| {
+        edit(entries.last_mut().unwrap());
+        rebuild_block(&chain.head, header, entries);
+    })
+}
+
+pub fn sign_script(chain: &TestChain, script: &[Step], max_cpu_us: u64) -> SignedTransaction {
+    chain.sign_transaction(Transaction {
+        max_cpu_us,
+        ..chain.create_script("player0", script)
+    })
+}
+
+pub fn build_script_block(chain: &TestChain, script: &[Step], max_cpu_us: u64) -> Block {
+    chain
+        .build_block(&[sign_script(chain, script, max_cpu_us)])
+        .0
+}
+
+pub fn get_band(chain: &TestChain) -> FuelBand {
+    FuelBand::new(&chain.head.epoch.parameters)
+}
+
+/// Returns the probe's checksum, which equals the value if the script read only one.
+pub fn decode_checksum(receipt: &Receipt) -> u64 {
+    assert_eq!(receipt.error_code, None);
+    decode(&receipt.return_value).unwrap()
+}
+
+/// Returns a fork whose producers measure a second per clock read, so every meter is at its ceiling.
+pub fn create_slow_producer(chain: &TestChain) -> TestChain {
+    let mut fork = chain.clone();
+    fork.clocks = create_steady_clocks(u64::MAX, 1_000_000_000);
+    fork
+}
+
+/// Returns a fixed-seed configuration. `PROPTEST_CASES` raises the number of cases.
+pub fn create_proptest_config() -> Config {
+    Config {
+        rng_seed: RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..Config::default()
+    }
+}
+
+pub fn get_usage(chain: &TestChain, name: &str) -> Usage {
+    compute_usage(&chain.get_account(name).window, chain.head.header.slot).unwrap()
+}
+
+/// Appends an empty block `slot_count` slots after the head.
+pub fn advance_slots(chain: &mut TestChain, slot_count: u64) {
+    chain.next_slot = chain.head.header.slot + slot_count;
+    chain.append_block(&[]);
+}
