@@ -6,6 +6,7 @@
 mod clock;
 mod forgery;
 mod genesis;
+mod golden;
 mod probe;
 mod rebuild;
 mod test_chain;
@@ -14,6 +15,7 @@ mod workload;
 pub use clock::{create_scripted_clocks, create_steady_clocks};
 pub use forgery::{Forgery, forge_block};
 pub use genesis::*;
+pub use golden::{assert_golden, is_updating_golden};
 pub use probe::{Step, compile_probe, encode_script};
 pub use rebuild::{rebuild_block, sign_block};
 pub use test_chain::TestChain;

@@ -3,6 +3,7 @@
 mod billing;
 mod builder;
 mod fair_draws;
+mod formats;
 mod genesis;
 mod history;
 mod honest_blocks;

@@ -3,9 +3,12 @@
 use meterchain_chain::BlockError;
 use meterchain_metering::FuelBand;
 use meterchain_metering::window::{Usage, compute_usage};
-use meterchain_testkit::{Step, TestChain, create_steady_clocks, rebuild_block, sign_block};
+use meterchain_testkit::{
+    Step, TestChain, create_steady_clocks, derive_full_key, parse_name, rebuild_block, sign_block,
+};
 use meterchain_types::{
-    Block, BlockEntry, BlockHeader, Receipt, SignedTransaction, Transaction, decode,
+    AccountKey, Block, BlockEntry, BlockHeader, KeyScope, Receipt, SignedTransaction, Transaction,
+    decode,
 };
 use proptest::test_runner::{Config, RngSeed};
 
@@ -95,4 +98,14 @@ pub fn get_usage(chain: &TestChain, name: &str) -> Usage {
 pub fn advance_slots(chain: &mut TestChain, slot_count: u64) {
     chain.next_slot = chain.head.header.slot + slot_count;
     chain.append_block(&[]);
+}
+
+pub fn create_session_key(key_name: &str, contract: &str, expiry_slot: u64) -> AccountKey {
+    AccountKey {
+        scope: KeyScope::Session {
+            contract: parse_name(contract),
+            expiry_slot,
+        },
+        ..derive_full_key(key_name)
+    }
 }

@@ -7,19 +7,9 @@ use meterchain_testkit::{
 };
 use meterchain_types::ErrorCode::*;
 use meterchain_types::SystemAction::{self, *};
-use meterchain_types::{AccountKey, KeyScope, LocalFault, Name, PROTOCOL_VERSION, Parameters};
+use meterchain_types::{LocalFault, Name, PROTOCOL_VERSION, Parameters};
 
 use crate::support::*;
-
-fn create_session_key(key_name: &str, contract: &str, expiry_slot: u64) -> AccountKey {
-    AccountKey {
-        scope: KeyScope::Session {
-            contract: parse_name(contract),
-            expiry_slot,
-        },
-        ..derive_full_key(key_name)
-    }
-}
 
 fn is_authorized(chain: &TestChain, sender: &str, contract: &str, key_names: &[&str]) -> bool {
     let transaction = chain.sign_with_keys(

@@ -1,0 +1,242 @@
+//! Pins every signed format, every state record and every hash derivation of `docs/protocol.md`.
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterchain_metering::{compute_seed_input, derive_draw};
+use meterchain_state::StateReader;
+use meterchain_testkit::{
+    TestChain, assert_golden, create_genesis, create_producer, derive_full_key, parse_name,
+    sign_block,
+};
+use meterchain_types::*;
+
+const PARAMETERS: Parameters = Parameters {
+    min_fuel_per_us: 2_000,
+    max_fuel_per_us: 32_000,
+    min_transaction_cpu_us: 10,
+    max_transaction_cpu_us: 200_000,
+    fuel_per_slot: 480_000_000,
+    max_block_bytes: 4 << 20,
+    deployment_delay_slots: 10,
+};
+/// A module that defines one page of memory and nothing else.
+const MODULE: &[u8] = b"\0asm\x01\0\0\0\x05\x03\x01\0\x01";
+
+#[track_caller]
+fn assert_encoding<T: BorshSerialize + BorshDeserialize + Debug + PartialEq>(
+    name: &str,
+    value: &T,
+) {
+    assert_golden(name, encode(value));
+    assert_eq!(&decode::<T>(&encode(value)).unwrap(), value);
+}
+
+fn create_session_key() -> AccountKey {
+    crate::support::create_session_key("session", "arcade", 4_000_000_000)
+}
+
+fn create_fixed_genesis() -> Genesis {
+    let rows = vec![GenesisRow {
+        key: b"key".to_vec(),
+        value: b"value".to_vec(),
+    }];
+    let contracts = vec![GenesisContract {
+        name: parse_name("arcade"),
+        code: MODULE.to_vec(),
+        rows,
+    }];
+    let mut genesis = Genesis {
+        parameters: PARAMETERS,
+        contracts,
+        ..create_genesis(4, 1)
+    };
+    genesis.accounts[0].keys.push(create_session_key());
+    genesis.accounts[0].used_us = 7;
+    genesis
+}
+
+#[test]
+fn genesis_and_state_records_are_stable() {
+    let genesis = create_fixed_genesis();
+    let head = TestChain::new(&genesis).head;
+    assert_encoding("genesis", &genesis);
+    assert_golden("chain_id", genesis.compute_chain_id());
+    assert_encoding("genesis_header", &head.header);
+    let records = head.state.scan(&[], None, usize::MAX).unwrap();
+    assert_encoding(
+        "state_records",
+        &Vec::from_iter(
+            records
+                .iter()
+                .map(|(key, value)| (key.to_vec(), value.to_vec())),
+        ),
+    );
+}
+
+#[test]
+fn transactions_blocks_and_certificates_are_stable() {
+    let chain = TestChain::new(&create_fixed_genesis());
+    let transaction = chain.sign_transaction(chain.create_transaction(
+        "player0",
+        "arcade",
+        "raid",
+        vec![1, 0, 0, 0],
+    ));
+    assert_encoding("signed_transaction", &transaction);
+    assert_golden("transaction_id", transaction.id());
+
+    let final_block = chain.clone().append_final_block(&[]);
+    assert_encoding("final_block", &final_block);
+    let header = final_block.block.header.header().clone();
+    assert_golden(
+        "seed_input",
+        compute_seed_input(
+            &chain.chain.id(),
+            &header.context(),
+            &chain.head.header.seed(),
+        ),
+    );
+    let mut draw = vec![0; 40];
+    derive_draw(&header.seed(), &transaction.id(), 1, &mut draw);
+    assert_golden("second_draw", &draw);
+
+    let events = vec![Event {
+        contract: parse_name("arcade"),
+        name: parse_name("jackpot"),
+        data: vec![7],
+    }];
+    let receipt = Receipt {
+        error_code: None,
+        fuel: 1,
+        cpu_us: 2,
+        scaled_usage: 3,
+        inputs: vec![Input::Time(4), Input::Cpu(5), Input::Random(draw)],
+        return_value: vec![6],
+        events,
+    };
+    assert_encoding("receipt", &receipt);
+    let header = BlockHeader {
+        next_epoch: Some(Arc::clone(&chain.head.epoch)),
+        ..header
+    };
+    assert_encoding(
+        "block_with_every_field",
+        &sign_block(
+            &chain.chain,
+            header,
+            vec![BlockEntry {
+                transaction,
+                receipt,
+            }],
+            &chain.get_leader_keys(),
+        ),
+    );
+}
+
+#[test]
+fn error_code_indexes_are_stable() {
+    use ErrorCode::*;
+    let codes = vec![
+        AllowanceExceeded,
+        ArithmeticOverflow,
+        CpuExceeded {
+            checkpoint_index: 1,
+        },
+        ReservationExceeded,
+        Aborted {
+            contract: parse_name("arcade"),
+            code: 2,
+        },
+        Unreachable,
+        MemoryOutOfBounds,
+        InvalidArithmetic,
+        InvalidIndirectCall,
+        StackOverflow,
+        CallDepthExceeded,
+        ReentrantCall,
+        DrawWithoutReservation,
+        NestedDraw,
+        CallAfterDraw,
+        SeedUnavailable,
+        RowLimitExceeded,
+        DataLimitExceeded,
+        EventLimitExceeded,
+        InputLimitExceeded,
+        QuotaExceeded,
+        UnknownContract,
+        UnknownAction,
+        InvalidArguments,
+        Unauthorized,
+        AccountExists,
+        UnknownAccount,
+        InvalidModule,
+    ];
+    assert_encoding("error_codes", &codes);
+}
+
+#[test]
+fn system_action_arguments_are_stable() {
+    use SystemAction::*;
+    let (account, key) = (parse_name("alice"), derive_full_key("alice"));
+    let actions = [
+        CreateAccount {
+            name: account,
+            keys: vec![key],
+            threshold: 1,
+            allowance_us: 2,
+            used_us: 3,
+        },
+        SetAllowance {
+            account,
+            allowance_us: 4,
+        },
+        SetQuota {
+            account,
+            storage_quota_bytes: 5,
+        },
+        SetDeployPermission {
+            account,
+            can_deploy: true,
+        },
+        SetKeys {
+            account,
+            keys: vec![key],
+            threshold: 1,
+        },
+        AddKey {
+            key: create_session_key(),
+        },
+        RemoveKey {
+            public_key: key.public_key,
+        },
+        Deploy {
+            code: MODULE.to_vec(),
+        },
+        ScheduleEpoch {
+            activation_height: 6,
+            protocol_version: 1,
+            producers: vec![create_producer("p0")],
+            parameters: PARAMETERS,
+        },
+    ];
+    assert_encoding(
+        "system_actions",
+        &Vec::from_iter(
+            actions
+                .iter()
+                .map(|action| (action.name(), action.encode_args())),
+        ),
+    );
+    for action in actions {
+        assert_eq!(
+            SystemAction::from_json(action.name().as_str(), &action.to_json()).unwrap(),
+            action
+        );
+        assert_eq!(
+            SystemAction::decode(&action.name(), &action.encode_args()),
+            Ok(action)
+        );
+    }
+}
