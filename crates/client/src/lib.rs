@@ -1,0 +1,14 @@
+//! A client for the HTTP API. [`NodeClient`] talks to one node, and [`Client`] fails over between several.
+
+mod client;
+mod error;
+mod models;
+mod node_client;
+
+pub use client::{Client, DEFAULT_LIFETIME_SLOTS};
+pub use error::{ApiError, ClientError};
+pub use models::{
+    ChainInfo, HeaderPage, HeaderSummary, NodeStatus, ReceiptSummary, Simulation,
+    TransactionResult, TransactionStatus,
+};
+pub use node_client::{MAX_BATCH_SIZE, NodeClient, Protocol, encode_transaction};

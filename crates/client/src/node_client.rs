@@ -1,0 +1,263 @@
+//! Requests to one node.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
+use meterchain_abi::Abi;
+use meterchain_types::{FinalBlock, Name, SignedTransaction, decode};
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{RequestBuilder, Url};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::{ApiError, ClientError, HeaderPage, HeaderSummary, NodeStatus, TransactionResult};
+
+/// The most transactions that one request may carry.
+pub const MAX_BATCH_SIZE: usize = 1_000;
+const MAX_PAGE_SIZE: u64 = 1_000;
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(20);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The HTTP version of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    /// HTTP/1.1, with one connection per request in progress.
+    Http1,
+    /// Cleartext HTTP/2, with all requests on one connection.
+    Http2,
+}
+
+/// A client of one node. Clones share their connections.
+#[derive(Clone, Debug)]
+pub struct NodeClient {
+    url: String,
+    http: reqwest::Client,
+    timeout: Duration,
+}
+
+impl NodeClient {
+    /// Creates an HTTP/1.1 client for `url`, in which `http://` is optional.
+    pub fn new(url: &str) -> Result<Self, ClientError> {
+        let url = url.trim();
+        let parsed = if url.contains("://") {
+            Url::parse(url)
+        } else {
+            Url::parse(&format!("http://{url}"))
+        };
+        let parsed = parsed
+            .ok()
+            .filter(|parsed| parsed.scheme() == "http")
+            .ok_or_else(|| ClientError::InvalidUrl {
+                url: url.to_owned(),
+            })?;
+        Ok(Self {
+            url: parsed.as_str().trim_end_matches('/').to_owned(),
+            http: create_http_client(Protocol::Http1),
+            timeout: DEFAULT_TIMEOUT,
+        })
+    }
+
+    /// Returns a client of the same node that shares no connection with this one.
+    pub fn with_new_connection(&self, protocol: Protocol) -> Self {
+        Self {
+            http: create_http_client(protocol),
+            ..self.clone()
+        }
+    }
+
+    /// Returns a client whose requests fail after `timeout`.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self {
+            timeout,
+            ..self.clone()
+        }
+    }
+
+    /// Returns the node's URL, without a trailing slash.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Returns the response body of `GET path`.
+    pub async fn get_bytes(&self, path: &str) -> Result<Bytes, ClientError> {
+        self.send_request(self.http.get(format!("{}{path}", self.url)))
+            .await
+    }
+
+    /// Returns the parsed response of `GET path`.
+    pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        self.parse_json(&self.get_bytes(path).await?)
+    }
+
+    /// Sends the JSON text `body` and returns the parsed response.
+    pub async fn post_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: Bytes,
+    ) -> Result<T, ClientError> {
+        let request = self
+            .http
+            .post(format!("{}{path}", self.url))
+            .header(CONTENT_TYPE, "application/json")
+            .body(body);
+        self.parse_json(&self.send_request(request).await?)
+    }
+
+    /// Returns the node's readiness and latest final block.
+    pub async fn get_status(&self) -> Result<NodeStatus, ClientError> {
+        self.with_timeout(self.timeout.min(STATUS_TIMEOUT))
+            .get_json("/v1/status")
+            .await
+    }
+
+    /// Returns the ABI of the active version of `contract`.
+    pub async fn get_abi(&self, contract: Name) -> Result<Abi, ClientError> {
+        Abi::from_json(
+            self.get_bytes(&format!("/v1/contracts/{contract}/abi"))
+                .await?,
+        )
+        .map_err(|error| self.create_response_error(error))
+    }
+
+    /// Returns the final block at `height` with its certificate, both unverified.
+    pub async fn get_final_block(&self, height: u64) -> Result<FinalBlock, ClientError> {
+        decode(&self.get_bytes(&format!("/v1/blocks/{height}/raw")).await?)
+            .map_err(|error| self.create_response_error(error))
+    }
+
+    /// Returns the headers of the part of `heights` that the node stores.
+    pub async fn list_headers(
+        &self,
+        heights: RangeInclusive<u64>,
+    ) -> Result<Vec<HeaderSummary>, ClientError> {
+        let stored: HeaderPage = self.get_json("/v1/blocks?limit=1").await?;
+        let last_height = stored.final_height.min(*heights.end());
+        let mut headers = Vec::new();
+        for height in (stored.first_height.max(*heights.start())..=last_height)
+            .step_by(MAX_PAGE_SIZE as usize)
+        {
+            let limit = (last_height - height).min(MAX_PAGE_SIZE - 1) + 1;
+            let page: HeaderPage = self
+                .get_json(&format!("/v1/blocks?from_height={height}&limit={limit}"))
+                .await?;
+            if !page
+                .blocks
+                .iter()
+                .map(|header| header.height)
+                .eq(height..=height + (limit - 1))
+            {
+                return Err(self.create_response_error(format!(
+                    "expected {limit} consecutive headers from height {height}"
+                )));
+            }
+            headers.extend(page.blocks);
+        }
+        Ok(headers)
+    }
+
+    /// Submits `transactions` once, with a `query` such as `wait=final`, and returns a result for each.
+    pub async fn submit_batch<R: DeserializeOwned>(
+        &self,
+        transactions: &[&SignedTransaction],
+        query: &str,
+    ) -> Result<Vec<TransactionResult<R>>, ClientError> {
+        #[derive(Deserialize)]
+        struct Response<R> {
+            results: Vec<TransactionResult<R>>,
+        }
+        let Response { results } = self
+            .post_json(
+                &format!("/v1/transactions?{query}"),
+                encode_batch(transactions),
+            )
+            .await?;
+        if results.len() != transactions.len() {
+            return Err(self.create_response_error(format!(
+                "expected {} results, got {}",
+                transactions.len(),
+                results.len()
+            )));
+        }
+        Ok(results)
+    }
+
+    async fn send_request(&self, request: RequestBuilder) -> Result<Bytes, ClientError> {
+        #[derive(Deserialize)]
+        struct Failure {
+            error: ApiError,
+        }
+        let convert_error = |source: reqwest::Error| ClientError::Transport {
+            url: self.url.clone(),
+            source: source.without_url(),
+        };
+        let response = request
+            .timeout(self.timeout)
+            .send()
+            .await
+            .map_err(convert_error)?;
+        let status = response.status();
+        let body = response.bytes().await.map_err(convert_error)?;
+        if status.is_success() {
+            return Ok(body);
+        }
+        Err(match serde_json::from_slice(&body) {
+            Ok(Failure { error }) => ClientError::Api {
+                status: status.as_u16(),
+                error,
+            },
+            Err(_) => self.create_response_error(format!("HTTP status {status}")),
+        })
+    }
+
+    fn parse_json<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T, ClientError> {
+        serde_json::from_slice(body).map_err(|error| self.create_response_error(error))
+    }
+
+    fn create_response_error(&self, reason: impl ToString) -> ClientError {
+        ClientError::InvalidResponse {
+            url: self.url.clone(),
+            reason: reason.to_string(),
+        }
+    }
+}
+
+fn create_http_client(protocol: Protocol) -> reqwest::Client {
+    // Nodes are on the local network, which a proxy from the environment cannot reach.
+    let builder = reqwest::Client::builder()
+        .no_proxy()
+        .connect_timeout(CONNECT_TIMEOUT)
+        .redirect(reqwest::redirect::Policy::none());
+    let builder = match protocol {
+        Protocol::Http1 => builder.http1_only(),
+        Protocol::Http2 => builder.http2_prior_knowledge(),
+    };
+    builder
+        .build()
+        .expect("a client without TLS settings has no fallible part")
+}
+
+/// Returns `transaction` as the API takes it: base64 of the canonical encoding.
+pub fn encode_transaction(transaction: &SignedTransaction) -> String {
+    STANDARD.encode(transaction.as_bytes())
+}
+
+fn encode_batch(transactions: &[&SignedTransaction]) -> Bytes {
+    #[derive(serde::Serialize)]
+    struct Request {
+        transactions: Vec<String>,
+    }
+    let request = Request {
+        transactions: transactions
+            .iter()
+            .copied()
+            .map(encode_transaction)
+            .collect(),
+    };
+    serde_json::to_vec(&request)
+        .expect("strings serialize as JSON")
+        .into()
+}
