@@ -1,0 +1,132 @@
+//! The genesis of a devnet.
+
+use anyhow::ensure;
+use meterchain_abi::Abi;
+use meterchain_crypto::{ProducerKeys, derive_devnet_key};
+use meterchain_types::{
+    AccountKey, Genesis, GenesisAccount, GenesisContract, GenesisRow, Name, PROTOCOL_VERSION,
+    Parameters, Producer, Version,
+};
+use rayon::prelude::*;
+use serde_json::json;
+
+/// The built `arcade` contract.
+pub const ARCADE_CODE: &[u8] = include_bytes!("../../../contracts/arcade/arcade.wasm");
+/// More CPU time than ten cores have in a day, so that no benchmark exhausts it.
+pub const DEFAULT_ALLOWANCE_US: u64 = 1_000_000_000_000;
+/// The `arcade` coins of a generated player.
+pub const DEFAULT_BALANCE: u64 = 1_000_000_000_000;
+/// The key of a balance of `u64::MAX` that belongs to no account. Every transfer to it overflows.
+pub const FULL_BALANCE_HOLDER: &str = "overflow.sink";
+
+/// An account with a derived key and `arcade` coins.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Player {
+    /// The account name.
+    pub name: Name,
+    /// The CPU allowance.
+    pub allowance_us: u64,
+    /// The usage charged at the genesis slot.
+    pub used_us: u64,
+    /// The `arcade` coins.
+    pub balance: u64,
+}
+
+/// What determines a devnet's genesis, besides the number of producers.
+#[derive(Clone, Debug)]
+pub struct GenesisSettings {
+    /// The slot of the block at height 0.
+    pub slot: u64,
+    /// The block budget, in `arcade` transactions per second.
+    pub capacity: u64,
+    /// The accounts besides `operator` and `arcade`.
+    pub players: Vec<Player>,
+}
+
+/// Returns the name of the generated player at `index`.
+pub fn get_player_name(index: u32) -> Name {
+    format!("player{index}")
+        .parse()
+        .expect("`player` and ten digits are a valid name")
+}
+
+pub(crate) fn create_genesis(
+    settings: &GenesisSettings,
+    producer_names: &[Name],
+) -> anyhow::Result<Genesis> {
+    let (arcade, full_balance_holder): (Name, Name) =
+        ("arcade".parse()?, FULL_BALANCE_HOLDER.parse()?);
+    for Player { name, .. } in &settings.players {
+        ensure!(
+            ![Name::OPERATOR, Name::SYSTEM, arcade, full_balance_holder].contains(name),
+            "account name {name} is reserved on a devnet"
+        );
+    }
+    let mut accounts = vec![
+        create_account(Name::OPERATOR, u64::MAX, 0),
+        GenesisAccount {
+            storage_quota_bytes: u64::MAX,
+            can_deploy: true,
+            ..create_account(arcade, DEFAULT_ALLOWANCE_US, 0)
+        },
+    ];
+    accounts.par_extend(
+        settings
+            .players
+            .par_iter()
+            .map(|player| create_account(player.name, player.allowance_us, player.used_us)),
+    );
+
+    let abi = Abi::from_wasm(ARCADE_CODE)?;
+    let balances = settings
+        .players
+        .iter()
+        .map(|player| (player.name, player.balance))
+        .chain([(full_balance_holder, u64::MAX)]);
+    let rows = balances.map(|(name, balance)| {
+        abi.encode_row("balances", &json!(name), &json!(balance))
+            .map(|(key, value)| GenesisRow { key, value })
+    });
+    Ok(Genesis {
+        version: Version,
+        protocol_version: PROTOCOL_VERSION,
+        is_devnet: true,
+        slot: settings.slot,
+        producers: producer_names
+            .iter()
+            .copied()
+            .map(create_producer)
+            .collect(),
+        parameters: Parameters::for_capacity(settings.capacity),
+        accounts,
+        contracts: vec![GenesisContract {
+            name: arcade,
+            code: ARCADE_CODE.to_vec(),
+            rows: rows.collect::<Result<_, _>>()?,
+        }],
+    })
+}
+
+fn create_account(name: Name, allowance_us: u64, used_us: u64) -> GenesisAccount {
+    let keys = vec![AccountKey::full(
+        derive_devnet_key(name.as_str()).public_key(),
+    )];
+    GenesisAccount {
+        name,
+        keys,
+        threshold: 1,
+        allowance_us,
+        used_us,
+        storage_quota_bytes: 0,
+        can_deploy: false,
+    }
+}
+
+fn create_producer(name: Name) -> Producer {
+    let keys = ProducerKeys::from_seed(derive_devnet_key(name.as_str()).to_seed());
+    Producer {
+        name,
+        public_key: keys.signing_key().public_key(),
+        seed_key: keys.seed_key(),
+    }
+}

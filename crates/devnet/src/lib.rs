@@ -1,0 +1,27 @@
+//! Test networks with publicly derivable keys, one process per node.
+//!
+//! A devnet is a directory. Every command is a short-lived process that locks it, acts and records
+//! what it did in `control.json`. One supervisor process per devnet holds the port reservations
+//! and enforces CPU limits.
+
+mod control;
+mod directory;
+mod faults;
+mod genesis;
+mod lifecycle;
+mod manifest;
+mod node_files;
+mod ports;
+mod process;
+mod status;
+mod supervisor;
+
+pub use directory::{Devnet, Placement, Topology};
+pub use genesis::{
+    ARCADE_CODE, DEFAULT_ALLOWANCE_US, DEFAULT_BALANCE, FULL_BALANCE_HOLDER, GenesisSettings,
+    Player, get_player_name,
+};
+pub use lifecycle::StartedNodes;
+pub use manifest::{NodeEntry, Role};
+pub use status::{NodeReport, ProcessState};
+pub use supervisor::run_supervisor;

@@ -1,0 +1,126 @@
+//! Each node's key and configuration file.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use meterchain_api::ApiConfig;
+use meterchain_crypto::derive_devnet_key;
+use meterchain_node::{NodeConfig, ProducerConfig, RelayConfig, write_key_file};
+
+use crate::directory::{get_node_directory, replace_file};
+use crate::{Devnet, NodeEntry, Role};
+
+pub(crate) const FAULT_CONTROLS_FILE: &str = "faults.json";
+const KEY_FILE: &str = "producer.key";
+const FOLLOWER_SEED_COUNT: usize = 4;
+const MAX_WORKER_THREADS: usize = 16;
+
+impl Devnet {
+    pub(crate) fn create_node_files(&self, worker_threads: Option<usize>) -> anyhow::Result<()> {
+        // The nodes are rarely all busy at once, so each gets twice its share of the cores.
+        let core_count = std::thread::available_parallelism()?.get();
+        let shared_threads =
+            (2 * core_count / self.nodes().len()).clamp(1, core_count.min(MAX_WORKER_THREADS));
+        let worker_threads =
+            worker_threads.or((!self.manifest.is_distributed).then_some(shared_threads));
+        for (index, node) in self.nodes().iter().enumerate() {
+            let node_directory = get_node_directory(&self.directory, &node.name);
+            fs::create_dir_all(&node_directory)?;
+            if node.role != Role::Follower && !node_directory.join(KEY_FILE).exists() {
+                write_key_file(
+                    &node_directory.join(KEY_FILE),
+                    &derive_devnet_key(&node.name).to_seed(),
+                )?;
+            }
+            let config = NodeConfig {
+                worker_threads,
+                fault_controls_file: Some(FAULT_CONTROLS_FILE.into()),
+                api: ApiConfig::for_devnet(),
+                ..NodeConfig::new(
+                    node.name.clone(),
+                    "../../genesis.json".into(),
+                    node.data_directory.clone(),
+                    self.create_relay_config(index),
+                )
+            };
+            self.write_config(index, config)?;
+        }
+        Ok(())
+    }
+
+    /// Brings the configuration files in line with the manifest and keeps their other settings.
+    pub(crate) fn update_node_files(&self) -> anyhow::Result<()> {
+        for (index, node) in self.nodes().iter().enumerate() {
+            self.write_config(
+                index,
+                toml::from_str(&fs::read_to_string(self.get_config_path(&node.name))?)?,
+            )?;
+        }
+        Ok(())
+    }
+
+    fn write_config(&self, index: usize, mut config: NodeConfig) -> anyhow::Result<()> {
+        let node = &self.nodes()[index];
+        config.data_directory = node.data_directory.clone();
+        config.api_address = self.get_listen_address(node.api_port);
+        config.relay = self.create_relay_config(index);
+        if node.role != Role::Follower {
+            let peers = self.list_voters().map(|peer| {
+                Ok((
+                    peer.name.parse()?,
+                    format!("{}:{}", peer.host, peer.consensus_port()),
+                ))
+            });
+            config.producer = Some(ProducerConfig {
+                key_file: KEY_FILE.into(),
+                listen_address: self.get_listen_address(node.consensus_port()),
+                peers: peers.collect::<anyhow::Result<_>>()?,
+            });
+        }
+        replace_file(
+            &self.get_config_path(&node.name),
+            toml::to_string(&config)?.as_bytes(),
+        )
+    }
+
+    fn create_relay_config(&self, index: usize) -> RelayConfig {
+        let node = &self.nodes()[index];
+        let mut seeds: Vec<_> = self
+            .list_voters()
+            .filter(|peer| peer.name != node.name)
+            .map(NodeEntry::get_relay_address)
+            .collect();
+        if node.role == Role::Follower {
+            // Evenly spaced, so that a failure of consecutive producers leaves a seed.
+            let seed_count = seeds.len().min(FOLLOWER_SEED_COUNT);
+            seeds = (0..seed_count)
+                .map(|seed_index| {
+                    seeds[(index + seed_index * seeds.len() / seed_count) % seeds.len()].clone()
+                })
+                .collect();
+        }
+        RelayConfig {
+            listen_address: self.get_listen_address(node.relay_port()),
+            advertised_address: Some(node.get_relay_address()),
+            seeds,
+        }
+    }
+
+    fn list_voters(&self) -> impl Iterator<Item = &NodeEntry> {
+        self.nodes()
+            .iter()
+            .take_while(|node| node.role != Role::Follower)
+    }
+
+    fn get_listen_address(&self, port: u16) -> SocketAddr {
+        (
+            if self.manifest.is_distributed {
+                Ipv4Addr::UNSPECIFIED
+            } else {
+                Ipv4Addr::LOCALHOST
+            },
+            port,
+        )
+            .into()
+    }
+}
