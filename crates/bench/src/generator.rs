@@ -1,0 +1,266 @@
+//! Turns a workload into signed transactions.
+
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use meterchain_abi::Abi;
+use meterchain_client::{Client, Simulation};
+use meterchain_crypto::{SecretKey, derive_devnet_key, sign_transaction};
+use meterchain_types::{Hash, Name, SLOT_DURATION_US, SignedTransaction, Transaction, Version};
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rand_distr::Zipf;
+use serde_json::{Value, json};
+use tracing::warn;
+
+use crate::workload::{ActionTemplate, Argument, Workload};
+
+/// Covers `roll` and `transfer` on every devnet.
+pub(crate) const DEFAULT_MAX_CPU_US: u64 = 5_000;
+
+/// A signed transaction with its position in the run.
+pub(crate) struct ScheduledTransaction {
+    pub transaction: SignedTransaction,
+    pub due_time: Duration,
+}
+
+/// The expiry slots and salts of one run.
+#[derive(Clone, Copy)]
+pub(crate) struct RunIdentity {
+    pub chain_id: Hash,
+    /// The expiry of a transaction that is due at the start.
+    pub first_expiry_slot: u64,
+    /// Random, so that runs with the same seed do not send duplicates of each other.
+    pub first_salt: u64,
+}
+
+impl RunIdentity {
+    pub fn get_expiry_slot(&self, due_time: Duration) -> u64 {
+        self.first_expiry_slot + due_time.as_micros() as u64 / SLOT_DURATION_US
+    }
+}
+
+pub(crate) struct Generator {
+    actions: Vec<ActionTemplate>,
+    abis: BTreeMap<Name, Abi>,
+    action_distribution: WeightedIndex<f64>,
+    accounts: Vec<(Name, OnceLock<Box<SecretKey>>)>,
+    account_distribution: Zipf<f64>,
+    seed: u64,
+}
+
+impl Generator {
+    /// Checks the workload's arguments against `abis`. `accounts` are in descending order of activity.
+    pub fn new(
+        workload: &Workload,
+        abis: BTreeMap<Name, Abi>,
+        accounts: &[Name],
+        seed: u64,
+    ) -> anyhow::Result<Self> {
+        ensure!(
+            !accounts.is_empty(),
+            "the chain has no player account to send from"
+        );
+        let generator = Self {
+            actions: workload.actions.clone(),
+            abis,
+            action_distribution: WeightedIndex::new(
+                workload.actions.iter().map(|action| action.weight),
+            )?,
+            accounts: accounts
+                .iter()
+                .map(|name| (*name, OnceLock::new()))
+                .collect(),
+            account_distribution: Zipf::new(accounts.len() as f64, workload.zipf_exponent)?,
+            seed: SmallRng::seed_from_u64(seed).random(),
+        };
+        for template in &generator.actions {
+            generator
+                .encode_args(template, &generator.create_largest_args(template))
+                .with_context(|| {
+                    format!(
+                        "invalid workload action {}.{}",
+                        template.contract, template.action
+                    )
+                })?;
+        }
+        Ok(generator)
+    }
+
+    /// Chooses each missing `max_cpu_us` as a game client would: from a simulation.
+    pub async fn estimate_cpu_limits(&mut self, client: &Client) -> anyhow::Result<()> {
+        let max_transaction_cpu_us = client.get_chain().await?.parameters.max_transaction_cpu_us;
+        for index in 0..self.actions.len() {
+            let template @ ActionTemplate {
+                contract,
+                action,
+                max_cpu_us: None,
+                ..
+            } = &self.actions[index]
+            else {
+                continue;
+            };
+            let request = json!({ "sender": self.accounts[0].0, "contract": contract, "action": action, "args": self.create_largest_args(template) });
+            let simulation: Simulation = client.simulate_transaction(&request).await?;
+            match simulation.error_code {
+                Some(code) => warn!(
+                    "the simulation of {contract}.{action} ends with {code}; using max_cpu_us {DEFAULT_MAX_CPU_US}"
+                ),
+                // Other senders and draws can take a longer path than the simulated one.
+                None => {
+                    self.actions[index].max_cpu_us = Some(
+                        simulation
+                            .suggested_max_cpu_us
+                            .saturating_add(simulation.suggested_max_cpu_us / 2)
+                            .min(max_transaction_cpu_us),
+                    )
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns transaction `index`, whose sender, action and arguments depend only on the seed and `index`.
+    pub fn create_transaction(
+        &self,
+        run: &RunIdentity,
+        index: u64,
+        due_time: Duration,
+    ) -> ScheduledTransaction {
+        let mut rng = SmallRng::seed_from_u64(self.seed.wrapping_add(index));
+        let template = &self.actions[rng.sample(&self.action_distribution)];
+        let (sender, key) = self.sample_account(&mut rng);
+        let args = template.args.iter().map(|(name, argument)| {
+            let value = match argument {
+                Argument::Account => json!(self.sample_account(&mut rng).0),
+                Argument::Range(min, max) => json!(rng.random_range(*min..=*max)),
+                Argument::Constant(value) => value.clone(),
+            };
+            (name.clone(), value)
+        });
+        let body = Transaction {
+            version: Version,
+            sender: *sender,
+            contract: template.contract,
+            action: template.action,
+            args: self
+                .encode_args(template, &args.collect())
+                .expect("`new` has encoded the largest arguments"),
+            max_cpu_us: template.max_cpu_us.unwrap_or(DEFAULT_MAX_CPU_US),
+            expiry_slot: run.get_expiry_slot(due_time),
+            salt: run.first_salt.wrapping_add(index),
+        };
+        let key = key.get_or_init(|| Box::new(derive_devnet_key(sender.as_str())));
+        ScheduledTransaction {
+            transaction: sign_transaction(&run.chain_id, body, &[key]),
+            due_time,
+        }
+    }
+
+    fn sample_account(&self, rng: &mut SmallRng) -> &(Name, OnceLock<Box<SecretKey>>) {
+        &self.accounts
+            [(rng.sample(self.account_distribution) as usize).clamp(1, self.accounts.len()) - 1]
+    }
+
+    fn create_largest_args(&self, template: &ActionTemplate) -> Value {
+        let create_value = |argument: &Argument| match argument {
+            Argument::Account => json!(self.accounts[self.accounts.len() - 1].0),
+            Argument::Range(_, max) => json!(max),
+            Argument::Constant(value) => value.clone(),
+        };
+        template
+            .args
+            .iter()
+            .map(|(name, argument)| (name.clone(), create_value(argument)))
+            .collect()
+    }
+
+    fn encode_args(&self, template: &ActionTemplate, args: &Value) -> anyhow::Result<Vec<u8>> {
+        Ok(self
+            .abis
+            .get(&template.contract)
+            .context("the contract has no ABI")?
+            .encode_args(template.action.as_str(), args)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workload::get_arcade_name;
+
+    fn generate_transactions(seed: u64, first_salt: u64, count: u64) -> Vec<SignedTransaction> {
+        let abis = [(
+            get_arcade_name(),
+            Abi::from_wasm(include_bytes!("../../../contracts/arcade/arcade.wasm")).unwrap(),
+        )]
+        .into();
+        let accounts: Vec<Name> = (0..60_000)
+            .map(|index| format!("player{index}").parse().unwrap())
+            .collect();
+        let generator =
+            Generator::new(&Workload::load("arcade").unwrap(), abis, &accounts, seed).unwrap();
+        let run = RunIdentity {
+            chain_id: Hash::ZERO,
+            first_expiry_slot: 120,
+            first_salt,
+        };
+        (0..count)
+            .map(|index| {
+                generator
+                    .create_transaction(&run, index, Duration::ZERO)
+                    .transaction
+            })
+            .collect()
+    }
+
+    #[test]
+    fn traffic_follows_the_weights_and_zipf() {
+        let transactions = generate_transactions(1, 0, 10_000);
+        let roll_count = transactions
+            .iter()
+            .filter(|transaction| transaction.action.as_str() == "roll")
+            .count();
+        let top_sender_count = transactions
+            .iter()
+            .filter(|transaction| transaction.sender.as_str() == "player0")
+            .count();
+        assert!((5_800..6_200).contains(&roll_count), "{roll_count}");
+        // 1 / H(60,000) is 8.6%.
+        assert!((760..960).contains(&top_sender_count), "{top_sender_count}");
+    }
+
+    #[test]
+    fn a_seed_repeats_the_actions_but_not_the_ids() {
+        let list_actions = |transactions: &[SignedTransaction]| {
+            transactions
+                .iter()
+                .map(|transaction| {
+                    (
+                        transaction.sender,
+                        transaction.action,
+                        transaction.args.clone(),
+                    )
+                })
+                .collect::<Vec<_>>()
+        };
+        let (first, repeated) = (
+            generate_transactions(1, 0, 50),
+            generate_transactions(1, 1_000, 50),
+        );
+        assert_eq!(list_actions(&first), list_actions(&repeated));
+        assert_ne!(
+            list_actions(&first),
+            list_actions(&generate_transactions(2, 0, 50))
+        );
+        assert!(
+            first
+                .iter()
+                .zip(&repeated)
+                .all(|(left, right)| left.id() != right.id())
+        );
+    }
+}

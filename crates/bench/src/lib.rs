@@ -1,0 +1,19 @@
+//! An open-loop load generator: the schedule never waits for a response, and latency runs from
+//! each transaction's scheduled time until its receipt arrives.
+
+mod chain_check;
+mod flood;
+mod generator;
+mod pacing;
+mod recorder;
+mod report;
+mod run;
+mod schedule;
+mod submission;
+mod targets;
+mod workload;
+
+pub use flood::{FloodConfig, FloodKind};
+pub use report::Report;
+pub use run::{BenchConfig, run_bench};
+pub use workload::Workload;

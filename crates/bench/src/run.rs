@@ -1,0 +1,214 @@
+//! One run, from preparation to the report.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use meterchain_abi::Abi;
+use meterchain_client::{Client, NodeClient, Protocol};
+use meterchain_types::{Hash, Name, SLOT_DURATION_US};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use tracing::{info, warn};
+
+use crate::chain_check::ChainSummary;
+use crate::flood::{FloodGenerator, FloodSubmitter};
+use crate::generator::{Generator, RunIdentity};
+use crate::pacing::BatchQueue;
+use crate::schedule::Schedule;
+use crate::submission::Submitter;
+use crate::targets::Targets;
+use crate::{FloodConfig, Report, Workload};
+
+/// The time for the first signatures and health probes.
+const START_DELAY: Duration = Duration::from_micros(SLOT_DURATION_US);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+/// How long open requests may still complete after an interruption.
+const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The settings of a run.
+pub struct BenchConfig {
+    /// The chain that the transactions are signed for.
+    pub chain_id: Hash,
+    /// The nodes that receive the load, round-robin.
+    pub targets: Vec<NodeClient>,
+    /// The HTTP version of the submissions.
+    pub protocol: Protocol,
+    /// The senders, busiest first. They have devnet keys.
+    pub accounts: Vec<Name>,
+    /// The traffic mix.
+    pub workload: Workload,
+    /// The ABI of each contract that the workload calls.
+    pub abis: BTreeMap<Name, Abi>,
+    /// Determines the senders, actions and arguments.
+    pub seed: u64,
+    /// Transactions per second.
+    pub rate: f64,
+    /// The length of the schedule.
+    pub duration: Duration,
+    /// The most transactions in one request.
+    pub max_batch_size: usize,
+    /// The longest that a transaction waits for the others in its request.
+    pub batch_window: Duration,
+    /// The time from a transaction's due time to its expiry.
+    pub lifetime: Duration,
+    /// Bad traffic, which is counted apart.
+    pub flood: Option<FloodConfig>,
+}
+
+/// Offers the load and compares the state roots of all of `client`'s nodes. If `interruption`
+/// completes, the run ends early and reports what it has offered.
+pub async fn run_bench(
+    client: &Client,
+    config: BenchConfig,
+    interruption: impl Future<Output = ()>,
+) -> anyhow::Result<Report> {
+    let BenchConfig {
+        chain_id,
+        rate,
+        duration,
+        max_batch_size,
+        batch_window,
+        lifetime,
+        ..
+    } = config;
+    let mut generator =
+        Generator::new(&config.workload, config.abis, &config.accounts, config.seed)?;
+    let (targets, probes) = Targets::start(&config.targets, config.protocol);
+    let flood = match &config.flood {
+        Some(flood) => Some((
+            flood.rate,
+            FloodGenerator::prepare(flood, client, &chain_id, &config.accounts)
+                .await
+                .context("cannot create the flood's accounts")?,
+        )),
+        None => None,
+    };
+    let first_height = match client.select_node().await {
+        Ok(status) => {
+            generator
+                .estimate_cpu_limits(client)
+                .await
+                .unwrap_or_else(|error| warn!("cannot simulate the workload: {error:#}"));
+            status.final_height
+        }
+        Err(error) => {
+            warn!("{error}; transactions are lost unless a node answers before they expire");
+            0
+        }
+    };
+
+    let start = Instant::now() + START_DELAY;
+    let first_expiry_slot =
+        client.get_current_slot() + (START_DELAY + lifetime).as_micros() as u64 / SLOT_DURATION_US;
+    let run = RunIdentity {
+        chain_id,
+        first_expiry_slot,
+        first_salt: rand::random(),
+    };
+    let schedule = Schedule {
+        rate,
+        duration,
+        burst: config.workload.burst,
+        max_batch_size,
+        batch_window,
+    };
+    let (requests, stop) = (TaskTracker::new(), CancellationToken::new());
+    // Ends the dispatcher threads if the caller drops this future.
+    let _stop_guard = stop.clone().drop_guard();
+    let submitter = Arc::new(Submitter {
+        targets: targets.clone(),
+        rotation: Default::default(),
+        recorder: Default::default(),
+        start,
+        lifetime,
+        abort: CancellationToken::new(),
+    });
+    let flood_submitter = Arc::new(FloodSubmitter {
+        targets,
+        rotation: Default::default(),
+        report: Default::default(),
+    });
+
+    let offer_load = {
+        let (requests, submitter) = (requests.clone(), submitter.clone());
+        BatchQueue::start(schedule, move |index, due_time| {
+            generator.create_transaction(&run, index, due_time)
+        })
+        .dispatch_batches(start, stop.clone(), move |batch| {
+            drop(requests.spawn(submitter.clone().submit_batch(batch)))
+        })
+    };
+    let offer_flood = futures::future::OptionFuture::from(flood.map(|(rate, generator)| {
+        let (requests, submitter) = (requests.clone(), flood_submitter.clone());
+        BatchQueue::start(
+            Schedule {
+                rate,
+                burst: None,
+                ..schedule
+            },
+            move |index, due_time| generator.create_transaction(&run, index, due_time),
+        )
+        .dispatch_batches(start, stop.clone(), move |batch| {
+            drop(requests.spawn(submitter.clone().submit_batch(batch)))
+        })
+    }));
+    let complete_requests = async {
+        let (max_send_delay, _) = tokio::join!(offer_load, offer_flood);
+        let offered_duration = if stop.is_cancelled() {
+            start.elapsed()
+        } else {
+            duration
+        };
+        requests.close();
+        requests.wait().await;
+        (max_send_delay, offered_duration)
+    };
+    let handle_interruption = async {
+        interruption.await;
+        warn!(
+            "interrupted; transactions that are not final within {INTERRUPTION_TIMEOUT:?} count as lost"
+        );
+        stop.cancel();
+        tokio::time::sleep(INTERRUPTION_TIMEOUT).await;
+        submitter.abort.cancel();
+    };
+    let (max_send_delay, offered_duration) = tokio::select! {
+        result = complete_requests => result,
+        (never, ()) = futures::future::join(log_progress(&submitter), handle_interruption) => match never {},
+    };
+    drop(probes);
+
+    let chain = ChainSummary::collect(client, first_height).await;
+    let recorder = submitter.recorder.lock();
+    Ok(Report {
+        counts: recorder.counts.clone(),
+        final_per_second: recorder.compute_final_rate(offered_duration),
+        latency_ms: recorder.compute_latency(),
+        max_send_delay_ms: max_send_delay.as_micros() as f64 / 1_000.0,
+        bills: recorder.compute_bills(&chain.headers),
+        flood: config.flood.map(|_| flood_submitter.report.lock().clone()),
+        series: recorder.compute_series(),
+        chain,
+    })
+}
+
+async fn log_progress(submitter: &Submitter) -> std::convert::Infallible {
+    let mut timer = tokio::time::interval_at(
+        (submitter.start + PROGRESS_INTERVAL).into(),
+        PROGRESS_INTERVAL,
+    );
+    loop {
+        timer.tick().await;
+        let counts = submitter.recorder.lock().counts.clone();
+        info!(
+            "{} s: {} offered, {} final, {} refused, {} lost",
+            submitter.start.elapsed().as_secs(),
+            counts.offered_count,
+            counts.get_final_count(),
+            counts.refused_count,
+            counts.lost_count
+        );
+    }
+}

@@ -1,0 +1,127 @@
+//! Follows one request's transactions until each is final, refused or lost.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use meterchain_client::{
+    ApiError, ClientError, ReceiptSummary, TransactionResult, TransactionStatus,
+};
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use crate::generator::ScheduledTransaction;
+use crate::recorder::Recorder;
+use crate::targets::{Rotation, Target, Targets};
+
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Covers the finalization of a block in the expiry slot.
+const EXPIRY_MARGIN: Duration = Duration::from_secs(3);
+
+type Response = Result<Vec<TransactionResult<ReceiptSummary>>, ClientError>;
+
+pub(crate) struct Submitter {
+    pub targets: Arc<Targets>,
+    pub rotation: Rotation,
+    pub recorder: Mutex<Recorder>,
+    pub start: Instant,
+    pub lifetime: Duration,
+    /// Ends all requests, whose open transactions then count as lost.
+    pub abort: CancellationToken,
+}
+
+impl Submitter {
+    pub async fn submit_batch(self: Arc<Self>, mut batch: Vec<ScheduledTransaction>) {
+        let Some(last) = batch.last() else { return };
+        let deadline = self.start + last.due_time + self.lifetime + EXPIRY_MARGIN;
+        self.recorder.lock().record_offered(&batch);
+        self.abort
+            .run_until_cancelled(tokio::time::timeout_at(
+                deadline.into(),
+                self.send_until_decided(&mut batch),
+            ))
+            .await;
+        self.recorder.lock().counts.lost_count += batch.len() as u64;
+    }
+
+    /// Removes each transaction from `batch` when it records its result.
+    async fn send_until_decided(&self, batch: &mut Vec<ScheduledTransaction>) {
+        let mut may_be_pending = false;
+        loop {
+            let target = self.targets.wait_for_healthy(&self.rotation).await;
+            let connection = target.acquire_connection();
+            let transactions: Vec<_> = batch
+                .iter()
+                .map(|scheduled| &scheduled.transaction)
+                .collect();
+            let response: Option<Response> = tokio::select! {
+                biased;
+                response = connection.submit_batch(&transactions, "wait=final&receipts=brief") => Some(response),
+                () = self.targets.wait_for_failover(target) => None,
+            };
+            match response {
+                Some(Ok(results)) => self.record_results(target, batch, results, may_be_pending),
+                Some(Err(ClientError::Api { status, error })) if status != 500 => {
+                    if !should_resend(target, &error, may_be_pending) {
+                        self.recorder
+                            .lock()
+                            .record_refused(&error.code, std::mem::take(batch).len() as u64);
+                    }
+                }
+                _ => {
+                    target.set_healthy(false);
+                    may_be_pending = true;
+                }
+            }
+            if batch.is_empty() {
+                return;
+            }
+            self.recorder.lock().counts.resent_count += batch.len() as u64;
+            if target.is_healthy() {
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    fn record_results(
+        &self,
+        target: &Target,
+        batch: &mut Vec<ScheduledTransaction>,
+        results: Vec<TransactionResult<ReceiptSummary>>,
+        may_be_pending: bool,
+    ) {
+        let received_time = self.start.elapsed();
+        let mut recorder = self.recorder.lock();
+        for (scheduled, result) in std::mem::take(batch).into_iter().zip(results) {
+            match result {
+                TransactionResult {
+                    status: TransactionStatus::Final,
+                    receipt: Some(receipt),
+                    id,
+                    ..
+                } if id == Some(scheduled.transaction.id()) => {
+                    recorder.record_final(&scheduled, &receipt, received_time)
+                }
+                TransactionResult {
+                    status: TransactionStatus::Expired,
+                    ..
+                } => recorder.counts.lost_count += 1,
+                TransactionResult {
+                    error: Some(error), ..
+                } if !should_resend(target, &error, may_be_pending) => {
+                    recorder.record_refused(&error.code, 1)
+                }
+                _ => batch.push(scheduled),
+            }
+        }
+    }
+}
+
+/// A refusal is the transaction's result, unless the node is not ready or an earlier node can
+/// still make the transaction final.
+fn should_resend(target: &Target, error: &ApiError, may_be_pending: bool) -> bool {
+    if error.code == "not_ready" {
+        target.set_healthy(false);
+        return true;
+    }
+    may_be_pending && error.is_local_refusal()
+}

@@ -1,0 +1,149 @@
+//! The nodes that receive load, with their health and connections.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use meterchain_client::{NodeClient, Protocol};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+
+/// A node that takes longer to report its status counts as hung.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// Limits the probes of all nodes to 500 a second.
+const PROBE_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
+/// A node that finalizes nothing for this long while another node is ahead counts as hung.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Half of the streams that a node allows on one HTTP/2 connection.
+const MAX_REQUESTS_PER_CONNECTION: usize = 512;
+/// Longer than any lifetime, because the caller applies the deadline.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
+
+pub(crate) struct Target {
+    node: NodeClient,
+    protocol: Protocol,
+    /// Each request in progress holds a reference to its connection.
+    connections: Mutex<Vec<Arc<NodeClient>>>,
+    is_healthy: watch::Sender<bool>,
+}
+
+impl Target {
+    pub fn acquire_connection(&self) -> Arc<NodeClient> {
+        let mut connections = self.connections.lock();
+        if let Some(connection) = connections
+            .iter()
+            .find(|connection| Arc::strong_count(connection) <= MAX_REQUESTS_PER_CONNECTION)
+        {
+            return connection.clone();
+        }
+        let connection = Arc::new(
+            self.node
+                .with_new_connection(self.protocol)
+                .with_timeout(REQUEST_TIMEOUT),
+        );
+        connections.push(connection.clone());
+        connection
+    }
+
+    /// Returns whether the value has changed.
+    pub fn set_healthy(&self, is_healthy: bool) -> bool {
+        self.is_healthy
+            .send_if_modified(|value| std::mem::replace(value, is_healthy) != is_healthy)
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        *self.is_healthy.borrow()
+    }
+}
+
+pub(crate) struct Targets {
+    targets: Vec<Target>,
+    highest_height: AtomicU64,
+    recovery: Notify,
+}
+
+/// A position in the round-robin order of the targets.
+#[derive(Default)]
+pub(crate) struct Rotation(AtomicUsize);
+
+impl Targets {
+    /// Probes `nodes` until the returned tasks are dropped.
+    pub fn start(nodes: &[NodeClient], protocol: Protocol) -> (Arc<Self>, JoinSet<()>) {
+        let create_target = |node: &NodeClient| Target {
+            node: node.with_timeout(PROBE_TIMEOUT),
+            protocol,
+            connections: Mutex::default(),
+            is_healthy: watch::Sender::new(false),
+        };
+        let targets = Arc::new(Self {
+            targets: nodes.iter().map(create_target).collect(),
+            highest_height: AtomicU64::new(0),
+            recovery: Notify::new(),
+        });
+        let probes = (0..nodes.len())
+            .map(|index| targets.clone().probe_node(index))
+            .collect();
+        (targets, probes)
+    }
+
+    pub fn find_healthy(&self, rotation: &Rotation) -> Option<&Target> {
+        let mut candidates = (0..self.targets.len()).map(|_| {
+            &self.targets[rotation.0.fetch_add(1, Ordering::Relaxed) % self.targets.len()]
+        });
+        // Concurrent callers advance the rotation too, so it can skip a target.
+        candidates
+            .find(|target| target.is_healthy())
+            .or_else(|| self.targets.iter().find(|target| target.is_healthy()))
+    }
+
+    pub async fn wait_for_healthy(&self, rotation: &Rotation) -> &Target {
+        loop {
+            let recovery = self.recovery.notified();
+            if let Some(target) = self.find_healthy(rotation) {
+                return target;
+            }
+            recovery.await;
+        }
+    }
+
+    /// Returns once `target` is unhealthy and another node is healthy.
+    pub async fn wait_for_failover(&self, target: &Target) {
+        loop {
+            target
+                .is_healthy
+                .subscribe()
+                .wait_for(|is_healthy| !is_healthy)
+                .await
+                .map(drop)
+                .expect("the target owns the sender");
+            self.wait_for_healthy(&Rotation::default()).await;
+            if !target.is_healthy() {
+                return;
+            }
+        }
+    }
+
+    async fn probe_node(self: Arc<Self>, index: usize) {
+        let target = &self.targets[index];
+        let interval = MIN_PROBE_INTERVAL.max(PROBE_INTERVAL_PER_NODE * self.targets.len() as u32);
+        let (mut height, mut progressed_at) = (0, Instant::now());
+        loop {
+            let is_healthy = target.node.get_status().await.is_ok_and(|status| {
+                let highest_height = self
+                    .highest_height
+                    .fetch_max(status.final_height, Ordering::Relaxed);
+                if status.final_height != height || status.final_height >= highest_height {
+                    (height, progressed_at) = (status.final_height, Instant::now());
+                }
+                status.ready && progressed_at.elapsed() < STALL_TIMEOUT
+            });
+            if target.set_healthy(is_healthy) && is_healthy {
+                self.recovery.notify_waiters();
+            }
+            // The jitter keeps the probes of many nodes from coinciding.
+            tokio::time::sleep(interval.mul_f64(rand::random_range(0.5..1.5))).await;
+        }
+    }
+}
