@@ -1,0 +1,225 @@
+//! `meterchain bench`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::value_parser;
+use meterchain_bench::{BenchConfig, FloodConfig, FloodKind, Report, Workload, run_bench};
+use meterchain_client::{Client, MAX_BATCH_SIZE, NodeClient, Protocol};
+use meterchain_devnet::{Devnet, FULL_BALANCE_HOLDER, get_player_name};
+use meterchain_node::load_genesis;
+use meterchain_types::Name;
+use serde::de::IgnoredAny;
+use strum::VariantNames;
+
+use crate::options::{Network, NetworkOptions, parse_positive, parse_seconds};
+use crate::output::Output;
+use crate::runtime::listen_for_interruption;
+
+const MAX_RATE: f64 = 10_000_000.0;
+const MAX_ACCOUNT_COUNT: u32 = 1 << 25;
+
+#[derive(clap::Args)]
+pub struct BenchOptions {
+    #[command(flatten)]
+    network: NetworkOptions,
+    /// Transactions per second
+    #[arg(long, value_name = "N", value_parser = parse_rate)]
+    rate: f64,
+    /// The length of the schedule
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    duration: Duration,
+    #[command(flatten)]
+    traffic: TrafficOptions,
+}
+
+#[derive(clap::Parser)]
+pub struct TrafficOptions {
+    /// arcade, transfer, or a TOML file that describes another mix
+    #[arg(long, default_value = "arcade")]
+    workload: String,
+    /// Determines the senders, actions and arguments
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    seed: u64,
+    /// The nodes that receive the load: names, URLs, `producers` or `followers` [default: all nodes]
+    #[arg(long, value_name = "NODE", num_args = 1.., value_delimiter = ',')]
+    targets: Vec<String>,
+    /// Sends only from the first N accounts [default: all players]
+    #[arg(long, value_name = "N")]
+    accounts: Option<usize>,
+    /// The most transactions in one request
+    #[arg(long, value_name = "N", default_value_t = MAX_BATCH_SIZE as u64, value_parser = value_parser!(u64).range(1..=MAX_BATCH_SIZE as u64))]
+    batch_size: u64,
+    /// The longest that a transaction waits for the others in its request; it counts as latency
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u64).range(..=1_000))]
+    batch_window_ms: u64,
+    /// The time from a transaction's scheduled send to its expiry
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = value_parser!(u64).range(1..=290))]
+    lifetime: u64,
+    /// Submits over HTTP/1.1, with a connection per open request, instead of HTTP/2
+    #[arg(long)]
+    http1: bool,
+    /// Also sends N bad submissions per second, which the report counts apart
+    #[arg(long, value_name = "N", value_parser = parse_rate)]
+    flood: Option<f64>,
+    /// The kinds of bad submissions, in equal shares
+    #[arg(long, value_name = "KIND", value_delimiter = ',', requires = "flood", default_values = FloodKind::VARIANTS,
+        value_parser = PossibleValuesParser::new(FloodKind::VARIANTS).try_map(|name| name.parse::<FloodKind>()))]
+    flood_kinds: Vec<FloodKind>,
+}
+
+pub fn parse_rate(text: &str) -> anyhow::Result<f64> {
+    parse_positive(text)
+        .ok()
+        .filter(|rate| *rate <= MAX_RATE)
+        .with_context(|| format!("expected a positive number of at most {MAX_RATE}"))
+}
+
+impl BenchOptions {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let report = self
+            .traffic
+            .offer_load(
+                &self.network.open()?,
+                self.rate,
+                self.duration,
+                listen_for_interruption()?,
+            )
+            .await?;
+        output.print_result(&report, &report)?;
+        report.check_state_roots()
+    }
+}
+
+impl Default for TrafficOptions {
+    fn default() -> Self {
+        clap::Parser::parse_from(["bench"])
+    }
+}
+
+impl TrafficOptions {
+    pub async fn offer_load(
+        self,
+        network: &Network,
+        rate: f64,
+        duration: Duration,
+        interruption: impl Future<Output = ()>,
+    ) -> anyhow::Result<Report> {
+        let (workload, targets) = (
+            Workload::load(&self.workload)?,
+            self.resolve_targets(network)?,
+        );
+        // The run starts even while no node answers, and reports what happened.
+        network.client.select_node().await.ok();
+        let mut abis = BTreeMap::new();
+        for contract in workload.list_contracts() {
+            abis.insert(contract, network.get_abi(contract).await?);
+        }
+        let mut accounts = match &network.devnet {
+            Some(devnet) => list_genesis_players(devnet)?,
+            None => (0..count_players(&network.client).await?)
+                .map(get_player_name)
+                .collect(),
+        };
+        if let Some(count) = self.accounts {
+            ensure!(
+                count <= accounts.len(),
+                "--accounts {count} exceeds the chain's {} players",
+                accounts.len()
+            );
+            accounts.truncate(count);
+        }
+        let flood = match self.flood {
+            Some(rate) => Some(FloodConfig {
+                rate,
+                kinds: self.flood_kinds,
+                arcade_abi: network.get_abi("arcade".parse()?).await?,
+                overflow_recipient: FULL_BALANCE_HOLDER.parse()?,
+            }),
+            None => None,
+        };
+        let config = BenchConfig {
+            chain_id: network.get_chain_id().await?,
+            protocol: if self.http1 {
+                Protocol::Http1
+            } else {
+                Protocol::Http2
+            },
+            seed: self.seed,
+            max_batch_size: self.batch_size as usize,
+            batch_window: Duration::from_millis(self.batch_window_ms),
+            lifetime: Duration::from_secs(self.lifetime),
+            targets,
+            accounts,
+            workload,
+            abis,
+            rate,
+            duration,
+            flood,
+        };
+        run_bench(&network.client, config, interruption).await
+    }
+
+    fn resolve_targets(&self, network: &Network) -> anyhow::Result<Vec<NodeClient>> {
+        if self.targets.is_empty() {
+            return Ok(network.client.nodes().to_vec());
+        }
+        let mut urls = Vec::new();
+        for target in &self.targets {
+            if target.contains(':') {
+                urls.push(target);
+                continue;
+            }
+            let devnet = network.devnet.as_ref().with_context(|| {
+                format!("target {target:?} is not a URL, and node names need --devnet")
+            })?;
+            let group: Vec<_> = devnet
+                .nodes()
+                .iter()
+                .filter(|node| *target == format!("{}s", node.role))
+                .map(|node| &node.api_url)
+                .collect();
+            urls.extend(if group.is_empty() {
+                vec![&devnet.get_node(target)?.api_url]
+            } else {
+                group
+            });
+        }
+        Ok(Client::new(urls)?.nodes().to_vec())
+    }
+}
+
+fn list_genesis_players(devnet: &Devnet) -> anyhow::Result<Vec<Name>> {
+    let genesis = load_genesis(&devnet.get_genesis_path())?;
+    let is_player = |name: &Name| {
+        *name != Name::OPERATOR
+            && genesis
+                .contracts
+                .iter()
+                .all(|contract| contract.name != *name)
+    };
+    Ok(genesis
+        .accounts
+        .iter()
+        .map(|account| account.name)
+        .filter(is_player)
+        .collect())
+}
+
+/// Finds the number of accounts `player0…` by bisection.
+async fn count_players(client: &Client) -> anyhow::Result<u32> {
+    let (mut low, mut high) = (0, MAX_ACCOUNT_COUNT);
+    while low < high {
+        let middle = u32::midpoint(low, high);
+        match client
+            .find_account::<IgnoredAny>(get_player_name(middle))
+            .await?
+        {
+            Some(_) => low = middle + 1,
+            None => high = middle,
+        }
+    }
+    Ok(low)
+}

@@ -1,0 +1,94 @@
+//! The `meterchain` binary: the node and its tools. Results go to stdout, logs to stderr.
+
+mod account_file;
+mod bench;
+mod demo;
+mod devnet;
+mod logging;
+mod options;
+mod output;
+mod runtime;
+mod tx;
+mod verify;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use meterchain_node::{NodeConfig, run_node};
+
+use crate::output::Output;
+use crate::runtime::block_on;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(version, about)]
+struct Arguments {
+    /// Prints the result as one JSON document
+    #[arg(long, global = true, display_order = 900)]
+    json: bool,
+    /// The format of the logs on stderr; METERCHAIN_LOG sets their level
+    #[arg(
+        long,
+        global = true,
+        display_order = 901,
+        value_enum,
+        default_value_t,
+        env = "METERCHAIN_LOG_FORMAT"
+    )]
+    log_format: logging::LogFormat,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Starts a local network, plays arcade traffic, shows latency and state roots, and stops
+    Demo(demo::DemoOptions),
+    /// Runs one node
+    Node {
+        /// The TOML configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Runs a test network and injects faults into it
+    #[command(subcommand)]
+    Devnet(devnet::DevnetCommand),
+    /// Signs, sends and inspects transactions
+    #[command(subcommand)]
+    Tx(tx::TxCommand),
+    /// Offers open-loop load through the HTTP API and reports the time to finality
+    Bench(bench::BenchOptions),
+    /// Replays the final chain from genesis and compares every node's state roots
+    Verify(verify::VerifyOptions),
+}
+
+fn main() -> ExitCode {
+    let Arguments {
+        json,
+        log_format,
+        command,
+    } = Arguments::parse();
+    logging::install_subscriber(log_format, matches!(command, Command::Node { .. }));
+    runtime::raise_open_file_limit();
+    match run_command(command, Output { is_json: json }) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            logging::report_failure(log_format, &error);
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
+    match command {
+        Command::Demo(options) => block_on(options.run(output)),
+        Command::Node { config } => run_node(NodeConfig::load(&config)?),
+        Command::Devnet(command) => command.run(output),
+        Command::Tx(command) => block_on(command.run(output)),
+        Command::Bench(options) => block_on(options.run(output)),
+        Command::Verify(options) => block_on(options.run(output)),
+    }
+}

@@ -1,0 +1,144 @@
+//! Options that several commands share.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use meterchain_abi::Abi;
+use meterchain_client::Client;
+use meterchain_crypto::{SecretKey, derive_devnet_key};
+use meterchain_devnet::{ARCADE_CODE, Devnet};
+use meterchain_node::read_key_file;
+use meterchain_types::{Hash, Name, SignedTransaction, Transaction};
+
+/// Selects the chain that a command talks to.
+#[derive(Clone, clap::Args)]
+pub struct NetworkOptions {
+    /// The directory of a devnet
+    #[arg(long, value_name = "DIRECTORY", env = "METERCHAIN_DEVNET")]
+    pub devnet: Option<PathBuf>,
+    /// The API of a node, instead of the devnet's nodes; repeat it or separate URLs by commas
+    #[arg(
+        long = "url",
+        value_name = "URL",
+        value_delimiter = ',',
+        env = "METERCHAIN_URL"
+    )]
+    pub urls: Vec<String>,
+}
+
+impl NetworkOptions {
+    /// Resolves the options without contacting a node.
+    pub fn open(&self) -> anyhow::Result<Network> {
+        match self.devnet.as_deref().map(Devnet::open).transpose()? {
+            Some(devnet) if self.urls.is_empty() => Network::from_devnet(devnet),
+            devnet => {
+                ensure!(
+                    !self.urls.is_empty(),
+                    "expected --devnet DIRECTORY or --url URL"
+                );
+                Ok(Network {
+                    client: Client::new(&self.urls)?,
+                    devnet,
+                })
+            }
+        }
+    }
+
+    /// Resolves the options and selects the most advanced node.
+    pub async fn connect(&self) -> anyhow::Result<Network> {
+        let network = self.open()?;
+        network
+            .client
+            .select_node()
+            .await
+            .context("no node answers")?;
+        Ok(network)
+    }
+}
+
+/// The chain that a command talks to.
+pub struct Network {
+    pub client: Client,
+    pub devnet: Option<Devnet>,
+}
+
+impl Network {
+    pub fn from_devnet(devnet: Devnet) -> anyhow::Result<Self> {
+        Ok(Self {
+            client: Client::new(devnet.nodes().iter().map(|node| &node.api_url))?,
+            devnet: Some(devnet),
+        })
+    }
+
+    /// Needs no running node on a devnet.
+    pub async fn get_chain_id(&self) -> anyhow::Result<Hash> {
+        match &self.devnet {
+            Some(devnet) => Ok(devnet.chain_id()),
+            None => Ok(self.client.get_chain().await?.chain_id),
+        }
+    }
+
+    /// For a devnet's `arcade` contract, the genesis ABI applies while no node is ready.
+    pub async fn get_abi(&self, contract: Name) -> anyhow::Result<Abi> {
+        match self.client.get_abi(contract).await {
+            Err(error)
+                if error.is_node_specific()
+                    && self.devnet.is_some()
+                    && contract.as_str() == "arcade" =>
+            {
+                Ok(Abi::from_wasm(ARCADE_CODE)?)
+            }
+            result => result.with_context(|| format!("cannot get the ABI of contract {contract}")),
+        }
+    }
+}
+
+/// Selects the keys that sign.
+#[derive(Clone, clap::Args)]
+pub struct KeyOptions {
+    /// A secret key that signs; repeat it for an M-of-N account [default: the sender's devnet key]
+    #[arg(long = "key-file", value_name = "FILE", env = "METERCHAIN_KEY_FILE")]
+    pub key_files: Vec<PathBuf>,
+}
+
+impl KeyOptions {
+    pub fn load_keys(&self) -> anyhow::Result<Keys> {
+        Ok(Keys(
+            self.key_files
+                .iter()
+                .map(|path| read_key_file(path).map(SecretKey::from_seed))
+                .collect::<Result<_, _>>()?,
+        ))
+    }
+}
+
+/// The keys from `--key-file`. If there is none, each sender's devnet key signs.
+pub struct Keys(Vec<SecretKey>);
+
+impl Keys {
+    pub fn sign_transaction(&self, chain_id: &Hash, body: Transaction) -> SignedTransaction {
+        let devnet_key = self
+            .0
+            .is_empty()
+            .then(|| derive_devnet_key(body.sender.as_str()));
+        meterchain_crypto::sign_transaction(
+            chain_id,
+            body,
+            &self.0.iter().chain(&devnet_key).collect::<Vec<_>>(),
+        )
+    }
+}
+
+/// Parses a finite number above zero.
+pub fn parse_positive(text: &str) -> anyhow::Result<f64> {
+    text.parse()
+        .ok()
+        .filter(|value| (1e-3..=1e9).contains(value))
+        .context("expected a number from 0.001 to 1000000000")
+}
+
+/// Parses a positive number of seconds.
+pub fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
+    parse_positive(text.strip_suffix('s').unwrap_or(text)).map(Duration::from_secs_f64)
+}

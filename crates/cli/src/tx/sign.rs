@@ -1,0 +1,150 @@
+//! `meterchain tx sign`.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use anyhow::{Context, bail};
+use meterchain_abi::Abi;
+use meterchain_client::{DEFAULT_LIFETIME_SLOTS, encode_transaction};
+use meterchain_types::{
+    Name, SignedTransaction, SystemAction, Transaction, TransactionId, Version, decimal,
+};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::json_lines::{LineReader, LineWriter};
+use crate::options::{KeyOptions, Network, NetworkOptions};
+use crate::output::Output;
+
+const BATCH_LINE_COUNT: usize = 4_096;
+const MIN_SIGNATURES_PER_TASK: usize = 64;
+
+#[derive(clap::Args)]
+pub struct SignOptions {
+    #[command(flatten)]
+    network: NetworkOptions,
+    #[command(flatten)]
+    keys: KeyOptions,
+}
+
+#[derive(Deserialize)]
+struct Quantity(#[serde(with = "decimal")] u64);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SignRequest {
+    sender: Name,
+    contract: Name,
+    action: Name,
+    args: Option<Value>,
+    /// Encoded arguments, which are not checked against the ABI.
+    args_hex: Option<String>,
+    max_cpu_us: Quantity,
+    expiry_slot: Option<Quantity>,
+}
+
+#[derive(Serialize)]
+struct SignedLine {
+    id: TransactionId,
+    transaction: String,
+}
+
+impl SignOptions {
+    /// Writes the results of all lines before an invalid one, so that output line N answers request N.
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let (network, keys) = (self.network.open()?, self.keys.load_keys()?);
+        // A stopped devnet can still be signed for.
+        network.client.select_node().await.ok();
+        let chain_id = network.get_chain_id().await?;
+        let mut encoder = RequestEncoder {
+            network,
+            abis: BTreeMap::new(),
+        };
+        let (mut reader, mut writer) = (LineReader::from_stdin(), LineWriter::new(output));
+        while let Some(lines) = reader.read_batch(BATCH_LINE_COUNT) {
+            let (mut bodies, mut result) = (Vec::new(), Ok(()));
+            for (line_number, request) in lines {
+                result = encoder
+                    .create_body(request)
+                    .await
+                    .map(|body| bodies.push(body))
+                    .with_context(|| format!("line {line_number}"));
+                if result.is_err() {
+                    break;
+                }
+            }
+            let signed = bodies
+                .into_par_iter()
+                .with_min_len(MIN_SIGNATURES_PER_TASK)
+                .map(|body| keys.sign_transaction(&chain_id, body));
+            let create_line = |transaction: SignedTransaction| SignedLine {
+                id: transaction.id(),
+                transaction: encode_transaction(&transaction),
+            };
+            writer.write_batch(signed.map(create_line).collect())?;
+            result?;
+        }
+        writer.finish()
+    }
+}
+
+struct RequestEncoder {
+    network: Network,
+    abis: BTreeMap<Name, Abi>,
+}
+
+impl RequestEncoder {
+    async fn create_body(
+        &mut self,
+        request: anyhow::Result<SignRequest>,
+    ) -> anyhow::Result<Transaction> {
+        let SignRequest {
+            sender,
+            contract,
+            action,
+            args,
+            args_hex,
+            max_cpu_us,
+            expiry_slot,
+        } = request?;
+        let args = match (args, args_hex) {
+            (Some(_), Some(_)) => bail!("expected either args or args_hex"),
+            (None, Some(text)) => hex::decode(text).context("invalid args_hex")?,
+            (args, None) => {
+                self.encode_args(contract, action, &args.unwrap_or(json!({})))
+                    .await?
+            }
+        };
+        let expiry_slot = expiry_slot.map_or_else(
+            || self.network.client.get_current_slot() + DEFAULT_LIFETIME_SLOTS,
+            |slot| slot.0,
+        );
+        Ok(Transaction {
+            version: Version,
+            sender,
+            contract,
+            action,
+            args,
+            max_cpu_us: max_cpu_us.0,
+            expiry_slot,
+            salt: rand::random(),
+        })
+    }
+
+    async fn encode_args(
+        &mut self,
+        contract: Name,
+        action: Name,
+        args: &Value,
+    ) -> anyhow::Result<Vec<u8>> {
+        if contract == Name::SYSTEM {
+            return Ok(SystemAction::from_json(action.as_str(), args)?.encode_args());
+        }
+        let abi = match self.abis.entry(contract) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(self.network.get_abi(contract).await?),
+        };
+        Ok(abi.encode_args(action.as_str(), args)?)
+    }
+}

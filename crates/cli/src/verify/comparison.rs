@@ -1,0 +1,146 @@
+//! Compares each node's headers with the replayed ones.
+
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, stream};
+use meterchain_client::{ClientError, HeaderSummary, NodeClient};
+use meterchain_devnet::{NodeReport, ProcessState};
+use serde::Serialize;
+
+use crate::options::Network;
+
+const NODE_CONCURRENCY: usize = 64;
+const HEADERS_PER_STEP: usize = 10_000;
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Verdict {
+    /// The node has reached the last height, and every block that it stores matches.
+    Match,
+    /// The node has not reached the last height, and matches up to its own.
+    Behind,
+    /// A `devnet` command has stopped or paused the node.
+    Stopped,
+    Unreachable,
+    Diverged,
+}
+
+#[derive(Serialize)]
+pub struct NodeComparison {
+    pub name: String,
+    pub api_url: String,
+    pub verdict: Verdict,
+    pub compared_count: u64,
+    pub divergent_height: Option<u64>,
+    pub error: Option<String>,
+}
+
+/// `expected` holds at least one header, at consecutive heights.
+pub async fn compare_nodes(
+    network: &Network,
+    expected: &[HeaderSummary],
+    timeout: Duration,
+) -> anyhow::Result<Vec<NodeComparison>> {
+    let reports = network
+        .devnet
+        .as_ref()
+        .map(|devnet| devnet.inspect_processes())
+        .transpose()?
+        .unwrap_or_default();
+    let deadline = Instant::now() + timeout;
+    let compare_node = async |node: &NodeClient| {
+        let report = reports
+            .iter()
+            .find(|report| report.node.api_url.eq_ignore_ascii_case(node.url()));
+        let name = report
+            .map_or(node.url(), |report| &report.node.name)
+            .to_owned();
+        let mut comparison = NodeComparison {
+            name,
+            api_url: node.url().to_owned(),
+            verdict: Verdict::Stopped,
+            compared_count: 0,
+            divergent_height: None,
+            error: None,
+        };
+        if !matches!(
+            report,
+            Some(NodeReport {
+                state: ProcessState::Stopped | ProcessState::Paused,
+                ..
+            })
+        ) {
+            match comparison.compare_headers(node, expected, deadline).await {
+                Ok(verdict) => comparison.verdict = verdict,
+                Err(error) => {
+                    (comparison.verdict, comparison.error) =
+                        (Verdict::Unreachable, Some(error.to_string()))
+                }
+            }
+        }
+        comparison
+    };
+    Ok(stream::iter(network.client.nodes())
+        .map(&compare_node)
+        .buffered(NODE_CONCURRENCY)
+        .collect()
+        .await)
+}
+
+impl NodeComparison {
+    async fn compare_headers(
+        &mut self,
+        node: &NodeClient,
+        expected: &[HeaderSummary],
+        deadline: Instant,
+    ) -> Result<Verdict, ClientError> {
+        let has_caught_up =
+            wait_for_height(node, expected[expected.len() - 1].height, deadline).await?;
+        for step in expected.chunks(HEADERS_PER_STEP) {
+            for actual in node
+                .list_headers(step[0].height..=step[step.len() - 1].height)
+                .await?
+            {
+                let replayed = &step[(actual.height - step[0].height) as usize];
+                if actual != *replayed {
+                    self.divergent_height = Some(actual.height);
+                    self.error = Some(format!(
+                        "at height {} it has block {} with state root {}, but the replay gives block {} with state root {}",
+                        actual.height,
+                        actual.id,
+                        actual.state_root,
+                        replayed.id,
+                        replayed.state_root
+                    ));
+                    return Ok(Verdict::Diverged);
+                }
+                self.compared_count += 1;
+            }
+        }
+        Ok(if has_caught_up {
+            Verdict::Match
+        } else {
+            Verdict::Behind
+        })
+    }
+}
+
+/// Returns whether the node has reached `height` by `deadline`.
+async fn wait_for_height(
+    node: &NodeClient,
+    height: u64,
+    deadline: Instant,
+) -> Result<bool, ClientError> {
+    loop {
+        let result = node
+            .get_status()
+            .await
+            .map(|status| status.final_height >= height);
+        if matches!(result, Ok(true)) || Instant::now() >= deadline {
+            return result;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,182 @@
+//! `meterchain verify`: replays the final chain and compares every node with the result.
+
+mod comparison;
+mod replay;
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use meterchain_node::load_genesis;
+use meterchain_types::Hash;
+use serde::Serialize;
+
+use self::comparison::{NodeComparison, Verdict, compare_nodes};
+use self::replay::replay_chain;
+use crate::options::{Network, NetworkOptions, parse_seconds};
+use crate::output::{Output, format_table};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(20);
+/// The text output of a larger network omits the nodes that match.
+const MAX_LISTED_NODES: usize = 32;
+
+#[derive(clap::Args)]
+pub struct VerifyOptions {
+    #[command(flatten)]
+    network: NetworkOptions,
+    /// The chain's genesis [default: the devnet's]
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    #[command(flatten)]
+    scope: Scope,
+}
+
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct Scope {
+    /// The first height to compare. Earlier blocks are replayed without checking transaction signatures
+    #[arg(long, value_name = "HEIGHT", default_value_t = 0)]
+    from_height: u64,
+    /// The last height to replay and compare [default: the highest final height]
+    #[arg(long, value_name = "HEIGHT")]
+    to_height: Option<u64>,
+    /// How long to wait for a node that is behind or does not answer [default: 20]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    timeout: Option<Duration>,
+}
+
+#[derive(Serialize)]
+pub struct Report {
+    state_roots_match: bool,
+    chain_id: Hash,
+    from_height: u64,
+    to_height: u64,
+    transaction_count: u64,
+    state_root: Hash,
+    nodes: Vec<NodeComparison>,
+}
+
+impl VerifyOptions {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let network = self.network.connect().await?;
+        let genesis_path = self
+            .genesis
+            .or(network
+                .devnet
+                .as_ref()
+                .map(|devnet| devnet.get_genesis_path()))
+            .context("--url needs --genesis FILE, from which the replay starts")?;
+        let report = verify_chain(&network, &genesis_path, self.scope).await?;
+        output.print_result(&report, &report)?;
+        report.check_success()
+    }
+}
+
+pub async fn verify_chain(
+    network: &Network,
+    genesis_path: &Path,
+    scope: Scope,
+) -> anyhow::Result<Report> {
+    let genesis = load_genesis(genesis_path)?;
+    let chain_id = genesis.compute_chain_id();
+    let final_height = network
+        .client
+        .select_node()
+        .await
+        .context("no node answers")?
+        .final_height;
+    let served_chain_id = network.client.get_chain().await?.chain_id;
+    ensure!(
+        served_chain_id == chain_id,
+        "the nodes run chain {served_chain_id}, but {} describes chain {chain_id}",
+        genesis_path.display()
+    );
+    let (from_height, to_height) = (scope.from_height, scope.to_height.unwrap_or(final_height));
+    ensure!(
+        to_height <= final_height,
+        "--to-height {to_height} exceeds the final height {final_height}"
+    );
+    ensure!(
+        from_height <= to_height,
+        "--from-height {from_height} exceeds the last height {to_height}"
+    );
+
+    let replay = replay_chain(&network.client, genesis, from_height..=to_height).await?;
+    let nodes = compare_nodes(
+        network,
+        &replay.headers,
+        scope.timeout.unwrap_or(DEFAULT_TIMEOUT),
+    )
+    .await?;
+    Ok(Report {
+        state_roots_match: nodes.iter().all(|node| node.verdict != Verdict::Diverged)
+            && nodes.iter().any(|node| node.compared_count > 0),
+        chain_id,
+        from_height,
+        to_height,
+        transaction_count: replay.transaction_count,
+        state_root: replay.headers[replay.headers.len() - 1].state_root,
+        nodes,
+    })
+}
+
+impl Report {
+    /// Fails if a node differs from the replay, or should be running and does not answer.
+    pub fn check_success(&self) -> anyhow::Result<()> {
+        let failures: Vec<_> = self
+            .nodes
+            .iter()
+            .filter_map(|node| Some(format!("node {}: {}", node.name, node.error.as_ref()?)))
+            .collect();
+        ensure!(
+            failures.is_empty(),
+            "{} of {} nodes could not be verified:\n  {}",
+            failures.len(),
+            self.nodes.len(),
+            failures[..failures.len().min(MAX_LISTED_NODES)].join("\n  ")
+        );
+        ensure!(self.state_roots_match, "no node was compared");
+        Ok(())
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            from_height,
+            to_height,
+            transaction_count,
+            state_root,
+            nodes,
+            ..
+        } = self;
+        let listed = nodes
+            .iter()
+            .filter(|node| nodes.len() <= MAX_LISTED_NODES || node.verdict != Verdict::Match);
+        writeln!(
+            formatter,
+            "{}\n",
+            format_table(
+                ["NODE", "ROOTS COMPARED", "RESULT"],
+                listed.map(|node| [
+                    node.name.clone(),
+                    node.compared_count.to_string(),
+                    node.verdict.to_string()
+                ])
+            )
+        )?;
+        writeln!(
+            formatter,
+            "replayed {transaction_count} transactions in blocks {from_height} to {to_height}, ending at state root {state_root}"
+        )?;
+        write!(
+            formatter,
+            "{} of {} nodes match the replay",
+            nodes
+                .iter()
+                .filter(|node| node.verdict == Verdict::Match)
+                .count(),
+            nodes.len()
+        )
+    }
+}
