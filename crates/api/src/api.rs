@@ -12,17 +12,19 @@ use meterchain_types::{FinalBlock, Refusal};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, broadcast, watch};
 
-use crate::ApiConfig;
 use crate::abi_cache::AbiCache;
 use crate::blocking_pool::BlockingPool;
 use crate::client_limits::ClientLimits;
 use crate::error::ApiResult;
 use crate::final_head::{FinalHead, IndexedBlock};
+use crate::{ApiConfig, SnapshotQuery};
 
 const READ_QUEUE_LENGTH: usize = 4_096;
 const SIMULATION_QUEUE_LENGTH: usize = 256;
 /// A waiting request that falls further behind searches the history instead.
 const BLOCK_CHANNEL_LENGTH: usize = 16;
+
+type SnapshotFuture = futures::future::BoxFuture<'static, Result<bytes::Bytes, String>>;
 
 /// The parts of the node that the API uses.
 pub struct Services {
@@ -36,6 +38,8 @@ pub struct Services {
     pub admission: Admission,
     /// The clocks of simulations.
     pub clocks: Clocks,
+    /// Returns a snapshot manifest or part, or the reason why it is unavailable.
+    pub read_snapshot: Arc<dyn Fn(SnapshotQuery) -> SnapshotFuture + Send + Sync>,
     /// Returns the body of `/metrics`.
     pub render_metrics: Arc<dyn Fn() -> String + Send + Sync>,
 }

@@ -19,3 +19,4 @@ mod transaction_status;
 
 pub use api::{Api, Services};
 pub use config::ApiConfig;
+pub use routes::SnapshotQuery;

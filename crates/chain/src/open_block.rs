@@ -86,7 +86,7 @@ pub(crate) struct OpenBlock {
     pub time_range: TimeRange,
     pub budget: Budget,
     height: u64,
-    writes: WriteSet,
+    pub writes: WriteSet,
     ids: BTreeSet<TransactionId>,
     hasher: BodyHasher,
 }

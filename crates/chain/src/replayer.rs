@@ -3,7 +3,7 @@
 use meterchain_crypto::{verify_seed_proof, verify_signature};
 use meterchain_metering::window::compute_usage;
 use meterchain_metering::{FuelBand, InvalidReceipt, Replayer, find_wrong_draw};
-use meterchain_state::StateReader;
+use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::{
     Account, BlockContext, BlockEntry, ErrorCode, Receipt, SignedHeader, TransactionId,
 };
@@ -47,6 +47,11 @@ impl BlockReplayer {
     /// Returns the state on which the next entry runs.
     pub fn get_state(&self) -> impl StateReader {
         self.block.get_state()
+    }
+
+    /// Returns what the entries so far have written.
+    pub fn get_writes(&self) -> &WriteSet {
+        &self.block.writes
     }
 
     /// Replays the block's next `entries`.

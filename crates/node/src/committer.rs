@@ -5,20 +5,27 @@ use std::sync::Arc;
 use meterchain_chain::ChainState;
 use meterchain_mempool::Mempool;
 use meterchain_platform::WallClock;
+use meterchain_storage::snapshot::StagedSnapshot;
 use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{Block, FinalBlock, LocalFault};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tracing::debug;
 
 use crate::ledger::{LedgerMailbox, LedgerMessage};
 use crate::metrics::NodeMetrics;
 use crate::node::NodeListener;
+use crate::recovery::restore_checkpoint;
 
 pub(crate) enum Commit {
     /// A valid block that this node may vote to finalize once it is on disk.
     Candidate(Block),
     /// Consecutive final blocks with their states. The last block has a certificate.
     Final(Vec<(FinalBlock, ChainState)>),
+    /// A snapshot above the last final block. The reply is the state after its block.
+    Snapshot {
+        snapshot: StagedSnapshot,
+        reply: oneshot::Sender<ChainState>,
+    },
 }
 
 pub(crate) struct Committer {
@@ -41,6 +48,9 @@ impl Committer {
                     self.ledger.send(LedgerMessage::CandidateStored(block.id()));
                 }
                 Commit::Final(blocks) => self.commit_final(blocks)?,
+                Commit::Snapshot { snapshot, reply } => {
+                    drop(reply.send(self.commit_snapshot(snapshot)?))
+                }
             }
         }
         Ok(())
@@ -50,23 +60,38 @@ impl Committer {
         let (blocks, states): (Vec<_>, Vec<_>) = blocks.into_iter().unzip();
         self.history.append_final(&blocks)?;
         for (final_block, state) in blocks.iter().zip(states) {
-            let block = &final_block.block;
-            self.listener.publish_final(final_block, &state);
-            self.mempool.apply_final(block, &state);
-            self.state_store.finalize(&block.header, &state.state);
+            self.publish_final(final_block, state);
+        }
+        Ok(())
+    }
+
+    fn commit_snapshot(&self, snapshot: StagedSnapshot) -> Result<ChainState, LocalFault> {
+        let final_block = snapshot.block().clone();
+        let state = snapshot.install(&self.history, &self.state_store)?;
+        let state = restore_checkpoint(&self.history, (*final_block.block.header).clone(), state)?;
+        self.publish_final(&final_block, state.clone());
+        Ok(state)
+    }
+
+    fn publish_final(&self, final_block: &FinalBlock, state: ChainState) {
+        let block = &final_block.block;
+        self.listener.publish_final(final_block, &state);
+        self.mempool.apply_final(block, &state);
+        self.state_store.finalize(&block.header, &state.state);
+        // The slots that a snapshot skips were not missed.
+        if self.final_state.borrow().header.id() == block.header.parent_id {
             self.metrics.record_final_block(
                 block,
                 self.final_state.borrow().header.slot,
                 self.wall_clock.now_us(),
             );
-            debug!(
-                height = block.header.height,
-                slot = block.header.slot,
-                entry_count = block.entries.len(),
-                "finalized a block"
-            );
-            self.final_state.send_replace(state);
         }
-        Ok(())
+        debug!(
+            height = block.header.height,
+            slot = block.header.slot,
+            entry_count = block.entries.len(),
+            "finalized a block"
+        );
+        self.final_state.send_replace(state);
     }
 }

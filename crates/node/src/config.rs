@@ -8,6 +8,7 @@ use anyhow::Context;
 use meterchain_api::ApiConfig;
 use meterchain_consensus::Timeouts;
 use meterchain_mempool::{AdmissionConfig, MempoolConfig};
+use meterchain_network::SnapshotPolicy;
 use meterchain_types::Name;
 use serde::{Deserialize, Serialize};
 
@@ -85,8 +86,14 @@ pub struct StorageConfig {
     pub archive: bool,
     /// The node stops cleanly when the disk has less free space.
     pub min_free_bytes: Option<u64>,
+    /// The memory budget for state pages. The default is 384 MiB.
+    pub state_cache_bytes: Option<usize>,
+    /// An empty node that prunes starts from a snapshot if the chain has reached this height. The
+    /// default is 1,200.
+    pub snapshot_sync_min_height: Option<u64>,
 }
 
+const DEFAULT_SNAPSHOT_SYNC_MIN_HEIGHT: u64 = 1_200;
 const DEFAULT_FOLLOWER_RETENTION_BYTES: u64 = 20 << 30;
 
 fn get_default_api_address() -> SocketAddr {
@@ -137,6 +144,17 @@ impl NodeConfig {
             *file = directory.join(&file);
         }
         Ok(config)
+    }
+
+    /// A snapshot replaces the history, so a node that keeps every block never installs one.
+    pub(crate) fn get_snapshot_policy(&self) -> SnapshotPolicy {
+        let min_height = self.storage.snapshot_sync_min_height;
+        match self.get_retention_bytes() {
+            None => SnapshotPolicy::Never,
+            Some(_) => SnapshotPolicy::Preferred {
+                min_height: min_height.unwrap_or(DEFAULT_SNAPSHOT_SYNC_MIN_HEIGHT),
+            },
+        }
     }
 
     /// Returns the byte budget of history, or `None` if every block is kept.

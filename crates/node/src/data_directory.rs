@@ -9,6 +9,8 @@ use anyhow::{Context, bail, ensure};
 use meterchain_storage::{DiskFileSystem, FjallStore, HistoryConfig, HistoryStore, StateStore};
 use meterchain_types::Hash;
 
+use crate::NodeConfig;
+
 /// A data directory that this process alone uses, for as long as the value lives.
 pub struct DataDirectory {
     path: PathBuf,
@@ -26,19 +28,34 @@ impl DataDirectory {
         })
     }
 
-    /// Opens the block log.
-    pub fn open_history(&self, config: HistoryConfig) -> anyhow::Result<HistoryStore> {
-        Ok(HistoryStore::open(
-            Arc::new(DiskFileSystem::open(&self.path.join("history"))?),
-            config,
-        )?)
+    /// Opens the block log and the state checkpoints, with the limits of `config`.
+    pub fn open_stores(&self, config: &NodeConfig) -> anyhow::Result<(HistoryStore, StateStore)> {
+        let defaults = HistoryConfig::default();
+        let history_config = HistoryConfig {
+            retention_bytes: config.get_retention_bytes(),
+            min_free_bytes: config
+                .storage
+                .min_free_bytes
+                .unwrap_or(defaults.min_free_bytes),
+            ..defaults
+        };
+        let history_files = DiskFileSystem::open(self.path.join("history"))?;
+        let history = HistoryStore::open(Arc::new(history_files), history_config)?;
+        let (state_path, cache_bytes) = (self.path.join("state"), config.storage.state_cache_bytes);
+        let state_store = FjallStore::open(&state_path)
+            .and_then(|store| {
+                StateStore::open_with_cache(
+                    Arc::new(store),
+                    cache_bytes.unwrap_or(StateStore::DEFAULT_CACHE_BYTES),
+                )
+            })
+            .with_context(|| format!("cannot open the state in {}", state_path.display()))?;
+        Ok((history, state_store))
     }
 
-    /// Opens the state checkpoints.
-    pub fn open_state_store(&self) -> anyhow::Result<StateStore> {
-        Ok(StateStore::open(Arc::new(FjallStore::open(
-            &self.path.join("state"),
-        )?))?)
+    /// Opens the directory of the temporary files from which snapshots are served.
+    pub fn open_snapshot_files(&self) -> std::io::Result<DiskFileSystem> {
+        DiskFileSystem::open(self.path.join("snapshots"))
     }
 
     /// Returns the directory of the consensus journals.

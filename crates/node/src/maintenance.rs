@@ -19,10 +19,10 @@ pub(crate) async fn run_checkpoints(
 ) -> Result<(), LocalFault> {
     while final_state.changed().await.is_ok() {
         clock.sleep(CHECKPOINT_INTERVAL).await;
-        // Read first: the checkpoint is at this height or a later one.
-        let height = final_state.borrow_and_update().header.height;
-        state_store.checkpoint()?;
-        history.maintain(height)?;
+        final_state.mark_unchanged();
+        if let Some(height) = state_store.checkpoint()? {
+            history.maintain(height)?;
+        }
     }
     Ok(())
 }

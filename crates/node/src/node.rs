@@ -10,9 +10,10 @@ use meterchain_chain::{Chain, ChainState};
 use meterchain_consensus::{ConsensusConfig, RuntimeContext};
 use meterchain_crypto::ProducerKeys;
 use meterchain_mempool::{Admission, Mempool};
-use meterchain_network::{NetworkConfig, NetworkLimits, SnapshotPolicy};
+use meterchain_network::{NetworkConfig, NetworkLimits};
 use meterchain_platform::{Clocks, PeerFilter, WorkerPool};
-use meterchain_storage::{HistoryStore, StateStore};
+use meterchain_storage::snapshot::TrustAnchor;
+use meterchain_storage::{FileSystem, HistoryStore, StateStore};
 use meterchain_types::{FinalBlock, Genesis, Hash, LocalFault};
 use tokio::sync::{mpsc, watch};
 use tracing::error;
@@ -28,6 +29,7 @@ use crate::readiness::{StatusPublisher, create_local_status, find_epoch_start};
 use crate::recovery::{RecoveredChain, recover_chain};
 use crate::relay_host::RelayHost;
 use crate::signature_stage::SignatureStage;
+use crate::snapshots::{SnapshotImporter, SnapshotRequests, SnapshotServer, SnapshotWriter};
 use crate::stream::StreamReceiver;
 
 /// The chunks that wait before each stage: several blocks' worth.
@@ -52,13 +54,15 @@ pub struct NodeResources {
     pub history: HistoryStore,
     /// The state checkpoints.
     pub state_store: StateStore,
+    /// A directory for the snapshots that the node serves. The node deletes its contents.
+    pub snapshot_files: Arc<dyn FileSystem>,
     /// The wall and CPU clocks.
     pub clocks: Clocks,
     /// The threads for signatures, execution and hashing.
     pub workers: WorkerPool,
     /// The peers that the node may exchange messages with.
     pub peer_filter: Arc<dyn PeerFilter>,
-    /// Where a [`Divergence`](crate::Divergence) is saved. With `None`, one ends [`Node::run`].
+    /// Where [`Evidence`](crate::Evidence) is saved. With `None`, a divergence ends [`Node::run`].
     pub evidence_directory: Option<PathBuf>,
 }
 
@@ -72,6 +76,10 @@ pub struct Node {
     pub admission: Admission,
     /// The node's counters.
     pub metrics: Arc<NodeMetrics>,
+    /// Serves snapshots of the final state.
+    pub snapshots: SnapshotServer,
+    snapshot_requests: SnapshotRequests,
+    trust_anchor: TrustAnchor,
     chain_id: Hash,
     config: NodeConfig,
     resources: NodeResources,
@@ -97,7 +105,14 @@ impl Node {
             resources.clocks.clone(),
             config.admission.clone(),
         );
+        let (snapshots, snapshot_requests) = SnapshotServer::new(context.child("snapshots"));
         Ok(Self {
+            snapshots,
+            snapshot_requests,
+            trust_anchor: TrustAnchor {
+                chain_id,
+                epoch: genesis.create_epoch_config(),
+            },
             chain,
             mempool,
             admission,
@@ -122,7 +137,11 @@ impl Node {
     ) -> anyhow::Result<()> {
         let consensus_config = self.create_consensus_config()?;
         let network_config = self.create_network_config();
+        let min_free_bytes = self.config.storage.min_free_bytes.unwrap_or(0);
         let Self {
+            snapshots,
+            snapshot_requests,
+            trust_anchor,
             chain,
             mempool,
             admission,
@@ -133,6 +152,7 @@ impl Node {
             ..
         } = self;
         let NodeResources {
+            snapshot_files,
             producer_keys,
             history,
             state_store,
@@ -163,7 +183,29 @@ impl Node {
         let (commit_sender, commits) = mpsc::channel(COMMIT_QUEUE_LENGTH);
         let inbox = Inbox::default();
 
+        let snapshot_writer = SnapshotWriter {
+            server: snapshots.clone(),
+            chain_id,
+            history: history.clone(),
+            files: snapshot_files,
+            min_free_bytes,
+            final_state: final_state.subscribe(),
+        };
+        tasks.spawn_shared(
+            "snapshot_writer",
+            snapshot_writer
+                .run(context.child("clock"), snapshot_requests)
+                .map(Ok),
+        );
+
         let host = RelayHost {
+            snapshots,
+            importer: SnapshotImporter::new(
+                context.child("snapshot_import"),
+                trust_anchor,
+                state_store.clone(),
+                mailbox.clone(),
+            ),
             admission,
             ranges: fetched_ranges,
             stream_messages,
@@ -273,7 +315,7 @@ impl Node {
 
         let services = LedgerServices {
             chain_id,
-            chain,
+            chain: chain.clone(),
             clocks,
             mempool,
             inbox,
@@ -289,6 +331,7 @@ impl Node {
             "ledger",
             run_ledger(
                 ledger,
+                chain,
                 LedgerInputs {
                     messages,
                     stream_events,
@@ -332,7 +375,7 @@ impl Node {
             advertised_address: relay.advertised_address.clone(),
             seed_addresses: relay.seeds.clone(),
             peer_filter: self.resources.peer_filter.clone(),
-            snapshot_policy: SnapshotPolicy::Never,
+            snapshot_policy: self.config.get_snapshot_policy(),
             limits: NetworkLimits::default(),
         }
     }
@@ -341,6 +384,7 @@ impl Node {
 /// After a divergence the process stays up, unready, so that its state can be compared with a peer's.
 async fn run_ledger(
     ledger: Ledger,
+    chain: Chain,
     inputs: LedgerInputs,
     evidence_directory: Option<PathBuf>,
     has_diverged: watch::Sender<bool>,
@@ -352,14 +396,14 @@ async fn run_ledger(
     has_diverged.send_replace(true);
     let cause = anyhow!(
         "replay disagrees with certified block {}: {}",
-        divergence.block.header.height,
+        divergence.block.block.header.height,
         divergence.reason
     );
     let Some(directory) = evidence_directory else {
         return Err(cause);
     };
     error!("{cause}; this node applies no more blocks");
-    error!(path = %divergence.save(&directory)?.display(), "saved the evidence");
+    error!(path = %divergence.save_evidence(&chain, &directory)?.display(), "saved the evidence");
     future::pending().await
 }
 

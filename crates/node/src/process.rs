@@ -10,7 +10,6 @@ use meterchain_chain::ChainState;
 use meterchain_consensus::SteadyContext;
 use meterchain_crypto::ProducerKeys;
 use meterchain_platform::{AllowAllPeers, Clocks, PeerFilter, WorkerPool};
-use meterchain_storage::HistoryConfig;
 use meterchain_types::{FinalBlock, Genesis};
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
@@ -86,7 +85,9 @@ async fn serve_node(
             .expect("writing to a String cannot fail");
         text
     });
+    let snapshots = node.snapshots.clone();
     let services = Services {
+        read_snapshot: Arc::new(move |query| Box::pin(snapshots.clone().answer_query(query))),
         chain: node.chain.clone(),
         history,
         mempool: node.mempool.clone(),
@@ -125,15 +126,7 @@ fn open_resources(
         peer_filter = injector.clone();
         tokio::spawn(poll_fault_controls(injector));
     }
-    let defaults = HistoryConfig::default();
-    let history_config = HistoryConfig {
-        retention_bytes: config.get_retention_bytes(),
-        min_free_bytes: config
-            .storage
-            .min_free_bytes
-            .unwrap_or(defaults.min_free_bytes),
-        ..defaults
-    };
+    let (history, state_store) = directory.open_stores(config)?;
     Ok(NodeResources {
         producer_keys: config
             .producer
@@ -141,8 +134,9 @@ fn open_resources(
             .map(|producer| read_key_file(&producer.key_file))
             .transpose()?
             .map(ProducerKeys::from_seed),
-        history: directory.open_history(history_config)?,
-        state_store: directory.open_state_store()?,
+        history,
+        state_store,
+        snapshot_files: Arc::new(directory.open_snapshot_files()?),
         clocks,
         workers: WorkerPool::new(thread_count)?,
         peer_filter,

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use meterchain_chain::{BlockError, Chain, ChainState, RecentHistory};
+use meterchain_state::State;
+use meterchain_storage::snapshot::resume_installation;
 use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{Block, FinalBlock, Genesis, LocalFault, SignedHeader};
 use tracing::info;
@@ -26,22 +28,29 @@ pub(crate) fn recover_chain(
     history: &HistoryStore,
     state_store: &StateStore,
 ) -> anyhow::Result<RecoveredChain> {
+    let state = recover_final_state(chain, genesis, history, state_store)?;
+    let end_height = state.header.height + 1;
+    let mut final_headers = Vec::new();
+    for height in end_height.saturating_sub(FINAL_HEADER_COUNT as u64)..end_height {
+        final_headers.extend(history.read_header(height)?.map(Arc::new));
+    }
+    Ok(RecoveredChain {
+        state,
+        final_headers,
+        candidates: history.load_candidates()?,
+    })
+}
+
+/// Returns the state after the last block in `history`. Empty stores are started from `genesis`.
+pub fn recover_final_state(
+    chain: &Chain,
+    genesis: &Genesis,
+    history: &HistoryStore,
+    state_store: &StateStore,
+) -> anyhow::Result<ChainState> {
+    resume_installation(history, state_store)?;
     let mut state = match state_store.load_checkpoint()? {
-        Some((header, state)) => {
-            if history
-                .read_header(header.height)?
-                .is_none_or(|stored| stored.id() != header.id())
-            {
-                return Err(LocalFault::Corruption(format!(
-                    "the block log lacks block {} of the state checkpoint",
-                    header.height
-                ))
-                .into());
-            }
-            let (seeds, ids) = history.read_recent_history(&header)?;
-            let recent_history = RecentHistory::restore(&header, seeds, ids.into_iter())?;
-            ChainState::restore(header, state, recent_history)?
-        }
+        Some((header, state)) => restore_checkpoint(history, header, state)?,
         None => {
             let (block, state) = chain.create_genesis(genesis, state_store.get_empty_state())?;
             if history.get_final_height()?.is_none() {
@@ -67,15 +76,27 @@ pub(crate) fn recover_chain(
             state_store.checkpoint()?;
         }
     }
-    let mut final_headers = Vec::new();
-    for height in (final_height + 1).saturating_sub(FINAL_HEADER_COUNT as u64)..=final_height {
-        final_headers.extend(history.read_header(height)?.map(Arc::new));
+    Ok(state)
+}
+
+/// Joins the stored `state` of the block `header` with its recent history.
+pub(crate) fn restore_checkpoint(
+    history: &HistoryStore,
+    header: SignedHeader,
+    state: State,
+) -> Result<ChainState, LocalFault> {
+    if history
+        .read_header(header.height)?
+        .is_none_or(|stored| stored.id() != header.id())
+    {
+        return Err(LocalFault::Corruption(format!(
+            "the block log lacks block {} of the state checkpoint",
+            header.height
+        )));
     }
-    Ok(RecoveredChain {
-        state,
-        final_headers,
-        candidates: history.load_candidates()?,
-    })
+    let (seeds, ids) = history.read_recent_history(&header)?;
+    let recent_history = RecentHistory::restore(&header, seeds, ids.into_iter())?;
+    ChainState::restore(header, state, recent_history)
 }
 
 fn replay_stored_block(

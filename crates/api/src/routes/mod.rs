@@ -6,6 +6,7 @@ mod contracts;
 mod node;
 mod proof;
 mod simulate;
+mod snapshots;
 mod stream;
 mod transactions;
 
@@ -18,6 +19,7 @@ use axum::http::{HeaderName, HeaderValue, Method, StatusCode, Uri, header};
 use axum::routing::{get, post};
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
+pub use self::snapshots::SnapshotQuery;
 pub use self::transactions::MAX_BATCH_SIZE;
 use crate::api::Context;
 use crate::error::ApiError;
@@ -34,6 +36,11 @@ pub fn create_router(context: Arc<Context>) -> io::Result<Router> {
         .route("/v1/blocks", get(blocks::list_headers))
         .route("/v1/blocks/{height}", get(blocks::get_block))
         .route("/v1/blocks/{height}/raw", get(blocks::get_raw_block))
+        .route("/v1/snapshots", get(snapshots::get_manifest))
+        .route(
+            "/v1/snapshots/{height}/parts/{index}",
+            get(snapshots::get_part),
+        )
         .route("/v1/stream", get(stream::stream_blocks))
         .route("/v1/accounts/{name}", get(accounts::get_account))
         .route("/v1/accounts/{name}/history", get(accounts::list_history))

@@ -26,6 +26,11 @@ impl IdSet {
             .is_some_and(|runs| runs.iter().any(|run| run.contains(id)))
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = TransactionId> {
+        let runs = self.runs_by_expiry_slot.values().flatten();
+        runs.flat_map(|run| run.ids.iter().copied())
+    }
+
     /// Adds `ids`, and removes the ids that expire before `slot`.
     pub fn advance(&mut self, slot: u64, mut ids: Vec<TransactionId>) {
         ids.sort_unstable();

@@ -50,6 +50,11 @@ impl RecentHistory {
         Ok(history)
     }
 
+    /// Returns the seeds and the ids from which [`Self::restore`] rebuilds this history.
+    pub fn list_contents(&self) -> (Vec<Hash>, Vec<TransactionId>) {
+        (self.seeds.iter().collect(), self.ids.iter().collect())
+    }
+
     /// Returns whether the branch holds the transaction `id`. An id is kept until a block's slot
     /// exceeds its expiry slot.
     pub fn contains(&self, id: &TransactionId) -> bool {

@@ -45,6 +45,11 @@ impl SeedHistory {
         seed.copied()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = Hash> {
+        let chunks = self.full_chunks.iter().flat_map(|chunk| chunk.iter());
+        chunks.chain(self.tail.iter()).copied()
+    }
+
     pub fn push(&mut self, seed: Hash) {
         // A height is at most its slot, which R1 keeps below 2^46.
         self.end_height = self.end_height.saturating_add(1);

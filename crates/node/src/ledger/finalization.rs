@@ -53,8 +53,10 @@ impl Ledger {
                         state.clone(),
                     )),
                     Verdict::Invalid(reason) => {
+                        let parent = self.tree.get_state(&node.block.header.parent_id);
                         return Err(create_divergence(
                             &node.block,
+                            parent.expect("a block with a verdict has a valid parent"),
                             Some(&certificate),
                             reason.clone(),
                         ));
@@ -101,9 +103,12 @@ impl Ledger {
             );
             parent = result.map_err(|error| match error {
                 BlockError::Fault(fault) => fault.into(),
-                BlockError::Invalid(error) => {
-                    create_divergence(&final_block.block, certificate.as_ref(), error.to_string())
-                }
+                BlockError::Invalid(error) => create_divergence(
+                    &final_block.block,
+                    &parent,
+                    certificate.as_ref(),
+                    error.to_string(),
+                ),
             })?;
             blocks.push((final_block, parent.clone()));
         }
@@ -126,12 +131,17 @@ impl Ledger {
 
 fn create_divergence(
     block: &Block,
+    parent: &ChainState,
     certificate: Option<&Certificate>,
     reason: String,
 ) -> LedgerStop {
-    LedgerStop::Diverged(Box::new(Divergence::new(
-        block.clone(),
-        certificate.cloned(),
+    let block = FinalBlock {
+        block: block.clone(),
+        certificate: certificate.cloned(),
+    };
+    LedgerStop::Diverged(Box::new(Divergence {
+        block,
+        parent: parent.clone(),
         reason,
-    )))
+    }))
 }

@@ -1,7 +1,8 @@
 //! The ledger's input from the consensus engine, the committer and peers.
 
 use meterchain_consensus::{Application, Event, ViewContext};
-use meterchain_types::{Certificate, Hash, Name};
+use meterchain_storage::snapshot::StagedSnapshot;
+use meterchain_types::{Certificate, Hash, LocalFault, Name};
 use tokio::sync::{mpsc, oneshot};
 
 use super::query::{Query, Question};
@@ -19,6 +20,11 @@ pub(crate) enum LedgerMessage {
     Consensus(Event),
     CandidateStored(Hash),
     CertificateRelayed(Certificate),
+    SnapshotStaged {
+        snapshot: StagedSnapshot,
+        reply: oneshot::Sender<()>,
+    },
+    ImportFailed(LocalFault),
     BlockRequested {
         peer: Name,
         block_id: Hash,

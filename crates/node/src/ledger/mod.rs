@@ -10,6 +10,7 @@ mod progress;
 mod proposal;
 mod query;
 mod replay;
+mod snapshot;
 mod tree;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -128,7 +129,7 @@ impl Ledger {
             self.advance().await?;
             tokio::select! {
                 biased;
-                Some(message) = inputs.messages.recv() => self.handle_message(message),
+                Some(message) = inputs.messages.recv() => self.handle_message(message).await?,
                 Some(event) = async { Some(self.proposal.as_mut()?.wait_for_event().await) } => self.handle_proposal_event(event)?,
                 Some(event) = inputs.stream_events.recv() => self.handle_stream_event(event),
                 Some(range) = inputs.ranges.recv() => self.apply_range(range)?,
@@ -138,7 +139,7 @@ impl Ledger {
         }
     }
 
-    fn handle_message(&mut self, message: LedgerMessage) {
+    async fn handle_message(&mut self, message: LedgerMessage) -> Result<(), LocalFault> {
         match message {
             LedgerMessage::Propose { view, reply } => self.begin_proposal(view, reply),
             LedgerMessage::Query(query) => self.queries.push(query),
@@ -151,7 +152,13 @@ impl Ledger {
             LedgerMessage::CertificateRelayed(certificate) => self.add_certificate(certificate),
             LedgerMessage::BlockRequested { peer, block_id } => self.serve_block(peer, block_id),
             LedgerMessage::PartReceived { peer, part } => self.receive_part(peer, part),
+            LedgerMessage::SnapshotStaged { snapshot, reply } => {
+                self.install_snapshot(snapshot).await;
+                let _ = reply.send(());
+            }
+            LedgerMessage::ImportFailed(fault) => return Err(fault),
         }
+        Ok(())
     }
 
     fn handle_consensus_event(&mut self, event: Event) {

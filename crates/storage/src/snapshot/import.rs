@@ -4,6 +4,7 @@
 //! an installation that was interrupted after it.
 
 use bytes::Bytes;
+use meterchain_state::State;
 use meterchain_types::{FinalBlock, LocalFault};
 
 use super::{ImportError, InvalidSnapshot, Manifest, SnapshotVerifier};
@@ -51,7 +52,7 @@ impl StagedSnapshot {
         self,
         history: &HistoryStore,
         state_store: &StateStore,
-    ) -> Result<(), LocalFault> {
+    ) -> Result<State, LocalFault> {
         let verifier = self.0.verifier;
         let block = &verifier.manifest.block;
         history.install_snapshot(
@@ -91,7 +92,7 @@ pub fn import_state(
     manifest: &Manifest,
     mut read_part: impl FnMut(usize) -> Result<Bytes, LocalFault>,
     state_store: &StateStore,
-) -> Result<(), ImportError> {
+) -> Result<State, ImportError> {
     manifest.verify_subtrees()?;
     let mut import = state_store.begin_import()?;
     for (index, subtree) in manifest.subtrees.iter().enumerate() {

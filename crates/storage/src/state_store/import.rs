@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meterchain_state::{Changes, Summary};
+use meterchain_state::{Changes, State, Summary};
 use meterchain_types::{Hash, LocalFault, SignedHeader, Version};
 
 use super::{
@@ -66,7 +66,7 @@ impl StateStore {
     }
 
     /// Makes the staged state of `block_id` the checkpoint and the newest final state.
-    pub(crate) fn activate_import(&self, block_id: Hash) -> Result<(), LocalFault> {
+    pub(crate) fn activate_import(&self, block_id: Hash) -> Result<State, LocalFault> {
         let store = &*self.0.store;
         let mut stored = self.0.stored.lock();
         let record = CheckpointRecord::read(store, STAGED_RECORD)?
@@ -81,7 +81,8 @@ impl StateStore {
         store.sync()?;
         let previous_bank = stored.bank;
         (*stored, *self.0.latest.lock()) = open_active_checkpoint(store)?;
-        clear_bank(store, previous_bank)
+        clear_bank(store, previous_bank)?;
+        Ok(self.0.latest.lock().state.clone())
     }
 }
 

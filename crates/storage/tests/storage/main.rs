@@ -2,5 +2,6 @@
 
 mod history;
 mod key_value;
+mod snapshot;
 mod state_header;
 mod state_store;

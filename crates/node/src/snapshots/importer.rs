@@ -1,0 +1,102 @@
+//! Stores the snapshot that the relay network downloads, and hands it to the ledger.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use commonware_runtime::Spawner;
+use meterchain_network::{SnapshotInfo, SnapshotRejected};
+use meterchain_storage::StateStore;
+use meterchain_storage::snapshot::{
+    ImportError, InvalidSnapshot, Manifest, SnapshotImport, SnapshotVerifier, TrustAnchor,
+};
+use meterchain_types::{LocalFault, decode};
+use tokio::sync::{Mutex, oneshot};
+
+use super::JobRunner;
+use crate::ledger::{LedgerMailbox, LedgerMessage};
+
+#[derive(Clone)]
+pub(crate) struct SnapshotImporter {
+    anchor: Arc<TrustAnchor>,
+    state_store: StateStore,
+    ledger: LedgerMailbox,
+    import: Arc<Mutex<Option<SnapshotImport>>>,
+    runner: JobRunner,
+}
+
+impl SnapshotImporter {
+    pub fn new(
+        context: impl Spawner,
+        anchor: TrustAnchor,
+        state_store: StateStore,
+        ledger: LedgerMailbox,
+    ) -> Self {
+        Self {
+            anchor: Arc::new(anchor),
+            state_store,
+            ledger,
+            import: Arc::default(),
+            runner: JobRunner::new(context),
+        }
+    }
+
+    pub async fn begin_import(&self, manifest: Bytes) -> Result<SnapshotInfo, SnapshotRejected> {
+        let (anchor, state_store) = (self.anchor.clone(), self.state_store.clone());
+        self.run_step(move |import| {
+            *import = None;
+            let manifest: Manifest = decode(&manifest).map_err(InvalidSnapshot::from)?;
+            let info = SnapshotInfo {
+                height: manifest.header().height,
+                part_count: manifest.count_parts() as u32,
+            };
+            *import = Some(SnapshotImport::begin(
+                SnapshotVerifier::new(manifest, &anchor)?,
+                &state_store,
+            )?);
+            Ok(info)
+        })
+        .await
+    }
+
+    pub async fn import_part(&self, part: Bytes) -> Result<(), SnapshotRejected> {
+        self.run_step(move |import| {
+            import
+                .as_mut()
+                .ok_or_else(create_sequence_fault)?
+                .import_part(&part)
+        })
+        .await
+    }
+
+    /// Returns once the node has reached the snapshot's height.
+    pub async fn finish_import(&self) -> Result<(), SnapshotRejected> {
+        let snapshot = self
+            .run_step(|import| import.take().ok_or_else(create_sequence_fault)?.finish())
+            .await?;
+        let (reply, installed) = oneshot::channel();
+        self.ledger
+            .send(LedgerMessage::SnapshotStaged { snapshot, reply });
+        installed
+            .await
+            .map_err(|_| SnapshotRejected("this node applies no more blocks".to_owned()))
+    }
+
+    /// Steps run in the order of their calls, even if a caller stops waiting. A local fault stops the node.
+    async fn run_step<T: Send + 'static>(
+        &self,
+        step: impl FnOnce(&mut Option<SnapshotImport>) -> Result<T, ImportError> + Send + 'static,
+    ) -> Result<T, SnapshotRejected> {
+        let mut import = self.import.clone().lock_owned().await;
+        let result = self.runner.run_job(move || step(&mut import)).await;
+        if let Ok(Err(ImportError::Fault(fault))) = &result {
+            self.ledger.send(LedgerMessage::ImportFailed(fault.clone()));
+        }
+        result
+            .and_then(|result| Ok(result?))
+            .map_err(|error| SnapshotRejected(error.to_string()))
+    }
+}
+
+fn create_sequence_fault() -> LocalFault {
+    LocalFault::Storage("no snapshot import is in progress".to_owned())
+}

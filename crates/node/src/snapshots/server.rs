@@ -1,0 +1,292 @@
+//! Takes snapshots on demand, and keeps each in a temporary file while it is being downloaded.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use commonware_runtime::{Clock, Spawner};
+use meterchain_api::SnapshotQuery;
+use meterchain_chain::ChainState;
+use meterchain_storage::frame_file::{FrameFormat, FrameReader};
+use meterchain_storage::snapshot::SnapshotExport;
+use meterchain_storage::{FileSystem, HistoryStore};
+use meterchain_types::{Hash, encode};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tracing::{info, warn};
+
+use super::JobRunner;
+
+const MAX_SNAPSHOT_COUNT: usize = 4;
+const MAX_WAITING_REQUESTS: usize = 256;
+const MAX_CONCURRENT_READS: usize = 4;
+/// A request without a minimum height gets a snapshot that is at most this many blocks old.
+const MAX_AGE_BLOCKS: u64 = 120;
+/// A request can wait for a height that is at most this many blocks ahead.
+const MAX_LEAD_BLOCKS: u64 = 32;
+const HEIGHT_TIMEOUT: Duration = Duration::from_secs(20);
+const TICK_INTERVAL: Duration = Duration::from_secs(10);
+/// A snapshot is deleted after this many ticks without a request.
+const MAX_IDLE_TICKS: u32 = 9;
+/// The pause after a snapshot, relative to its duration. It limits snapshots to a quarter core.
+const PAUSE_FACTOR: u32 = 3;
+/// The disk space that a snapshot leaves for the blocks that arrive while it exists.
+const SPARE_BYTES: u64 = 1 << 30;
+const FILE_NAME: &str = "snapshot.tmp";
+
+pub(crate) struct Snapshot {
+    pub height: u64,
+    pub manifest: Bytes,
+    pub is_installable: bool,
+    frames: FrameReader,
+}
+
+struct Lease {
+    snapshot: Arc<Snapshot>,
+    idle_tick_count: u32,
+}
+
+impl Lease {
+    fn renew(&mut self) -> Arc<Snapshot> {
+        self.idle_tick_count = 0;
+        self.snapshot.clone()
+    }
+}
+
+pub(crate) struct Request {
+    min_height: Option<u64>,
+    reply: oneshot::Sender<anyhow::Result<Arc<Snapshot>>>,
+}
+
+pub(crate) type SnapshotRequests = mpsc::Receiver<Request>;
+
+/// Answers requests for snapshots while the node runs.
+#[derive(Clone)]
+pub struct SnapshotServer {
+    requests: mpsc::Sender<Request>,
+    leases_by_height: Arc<Mutex<BTreeMap<u64, Lease>>>,
+    read_permits: Arc<Semaphore>,
+    runner: JobRunner,
+}
+
+impl SnapshotServer {
+    pub(crate) fn new(context: impl Spawner) -> (Self, SnapshotRequests) {
+        let (requests, receiver) = mpsc::channel(MAX_WAITING_REQUESTS);
+        let read_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_READS));
+        (
+            Self {
+                requests,
+                leases_by_height: Arc::default(),
+                read_permits,
+                runner: JobRunner::new(context),
+            },
+            receiver,
+        )
+    }
+
+    /// Returns the bytes that `query` asks for, or the reason why they are unavailable.
+    pub async fn answer_query(self, query: SnapshotQuery) -> Result<Bytes, String> {
+        let result = match query {
+            SnapshotQuery::Manifest { min_height } => self
+                .get_snapshot(min_height)
+                .await
+                .map(|snapshot| snapshot.manifest.clone()),
+            SnapshotQuery::Part { height, index } => self.read_part(height, index).await,
+        };
+        result.map_err(|error| error.to_string())
+    }
+
+    pub(crate) async fn get_snapshot(
+        &self,
+        min_height: Option<u64>,
+    ) -> anyhow::Result<Arc<Snapshot>> {
+        let (reply, result) = oneshot::channel();
+        self.requests
+            .try_send(Request { min_height, reply })
+            .ok()
+            .context("too many requests wait for a snapshot")?;
+        result.await?
+    }
+
+    pub(crate) async fn read_part(&self, height: u64, index: u32) -> anyhow::Result<Bytes> {
+        let snapshot = self
+            .leases_by_height
+            .lock()
+            .get_mut(&height)
+            .map(Lease::renew);
+        let frame_index = index as usize + 1;
+        let snapshot = (snapshot.filter(|snapshot| frame_index < snapshot.frames.frame_count()))
+            .with_context(|| {
+                format!("the node holds no snapshot at height {height} with a part {index}")
+            })?;
+        let permit = self.read_permits.clone().acquire_owned().await?;
+        let (part, _) = self
+            .runner
+            .run_job(move || (snapshot.frames.read_frame(frame_index), permit))
+            .await?;
+        part.context("cannot read the snapshot file")
+    }
+
+    async fn expire_leases(self, clock: &impl Clock) {
+        loop {
+            clock.sleep(TICK_INTERVAL).await;
+            let is_expired = |_: &u64, lease: &mut Lease| {
+                lease.idle_tick_count += 1;
+                lease.idle_tick_count > MAX_IDLE_TICKS
+            };
+            let expired: Vec<_> = self
+                .leases_by_height
+                .lock()
+                .extract_if(.., is_expired)
+                .collect();
+            if !expired.is_empty() {
+                // Closing a large deleted file blocks.
+                self.runner.run_job(|| drop(expired)).await.ok();
+            }
+        }
+    }
+
+    /// Adds `snapshot`, in place of the least recently used one if there are too many.
+    fn add_lease(&self, snapshot: Arc<Snapshot>) {
+        let mut leases = self.leases_by_height.lock();
+        let idlest = leases
+            .iter()
+            .rev()
+            .max_by_key(|(_, lease)| lease.idle_tick_count)
+            .map(|(height, _)| *height);
+        let _replaced = idlest
+            .filter(|_| leases.len() >= MAX_SNAPSHOT_COUNT)
+            .and_then(|height| leases.remove(&height));
+        leases.insert(
+            snapshot.height,
+            Lease {
+                snapshot,
+                idle_tick_count: 0,
+            },
+        );
+        drop(leases);
+    }
+}
+
+/// The task that takes the snapshots of a [`SnapshotServer`], one at a time.
+#[derive(Clone)]
+pub(crate) struct SnapshotWriter {
+    pub server: SnapshotServer,
+    pub chain_id: Hash,
+    pub history: HistoryStore,
+    pub files: Arc<dyn FileSystem>,
+    pub min_free_bytes: u64,
+    pub final_state: watch::Receiver<ChainState>,
+}
+
+impl SnapshotWriter {
+    pub async fn run(self, clock: impl Clock, requests: SnapshotRequests) {
+        futures::join!(
+            self.server.clone().expire_leases(&clock),
+            self.answer_requests(&clock, requests)
+        );
+    }
+
+    async fn answer_requests(mut self, clock: &impl Clock, mut requests: SnapshotRequests) {
+        let mut pause_end = clock.current();
+        while let Some(Request {
+            min_height,
+            mut reply,
+        }) = requests.recv().await
+        {
+            let min_height = min_height.unwrap_or_else(|| {
+                let final_height = self.final_state.borrow().header.height;
+                final_height - MAX_AGE_BLOCKS.min(final_height / 2)
+            });
+            let existing = self
+                .server
+                .leases_by_height
+                .lock()
+                .range_mut(min_height..)
+                .next()
+                .map(|(_, lease)| lease.renew());
+            let provide_snapshot = async {
+                if let Some(snapshot) = existing {
+                    return Ok(snapshot);
+                }
+                clock.sleep_until(pause_end).await;
+                let state = tokio::select! {
+                    biased;
+                    () = reply.closed() => bail!("the request was cancelled"),
+                    state = self.wait_for_height(min_height) => state?,
+                    () = clock.sleep(HEIGHT_TIMEOUT) => bail!("min_height {min_height} did not become final in {HEIGHT_TIMEOUT:?}"),
+                };
+                let (writer, start) = (self.clone(), clock.current());
+                let result = self
+                    .server
+                    .runner
+                    .run_job(move || writer.write_snapshot(state))
+                    .await?;
+                pause_end = clock.current()
+                    + clock.current().duration_since(start).unwrap_or_default() * PAUSE_FACTOR;
+                result
+                    .inspect_err(|error| warn!("cannot take a snapshot: {error:#}"))
+                    .context("cannot take a snapshot; the node's log has the cause")
+            };
+            let result = provide_snapshot.await;
+            reply.send(result).ok();
+        }
+    }
+
+    async fn wait_for_height(&mut self, min_height: u64) -> anyhow::Result<ChainState> {
+        let final_height = self.final_state.borrow().header.height;
+        ensure!(
+            min_height <= final_height + MAX_LEAD_BLOCKS,
+            "min_height {min_height} exceeds the final height {final_height} by more than {MAX_LEAD_BLOCKS}"
+        );
+        Ok(self
+            .final_state
+            .wait_for(|state| state.header.height >= min_height)
+            .await?
+            .clone())
+    }
+
+    fn write_snapshot(&self, state: ChainState) -> anyhow::Result<Arc<Snapshot>> {
+        let (height, state_bytes) = (
+            state.header.height,
+            state.state.get_summary().byte_count as u64,
+        );
+        for name in self.files.list_files()? {
+            self.files.remove_file(&name)?;
+        }
+        let (available_bytes, required_bytes) = (
+            self.files.get_available_bytes()?,
+            self.min_free_bytes
+                .saturating_add(state_bytes + SPARE_BYTES),
+        );
+        ensure!(
+            available_bytes >= required_bytes,
+            "the disk has {available_bytes} free bytes, expected at least {required_bytes}"
+        );
+        // Without a name, the file disappears with its last handle, also after a crash.
+        let file = self.files.create_file(FILE_NAME)?;
+        self.files.remove_file(FILE_NAME)?;
+
+        let block = self
+            .history
+            .read_block(height)?
+            .with_context(|| format!("block {height} has been pruned"))?;
+        let export =
+            SnapshotExport::new(self.chain_id, block, state.state)?.add_history(&self.history)?;
+        export.write_file(file.clone())?;
+        let snapshot = Arc::new(Snapshot {
+            height,
+            manifest: encode(export.manifest()).into(),
+            is_installable: export.manifest().history.is_some(),
+            frames: FrameReader::new(file, FrameFormat::Snapshot)?,
+        });
+        info!(
+            height,
+            state_bytes, snapshot.is_installable, "took a snapshot"
+        );
+        self.server.add_lease(snapshot.clone());
+        Ok(snapshot)
+    }
+}
