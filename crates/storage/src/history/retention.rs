@@ -13,6 +13,9 @@ use super::error::{self, HistoryError};
 use super::log::{SegmentLog, check_certificate};
 use super::segment::Segment;
 
+/// A pruning node keeps this multiple of `min_free_bytes` free, so that it prunes instead of stopping.
+const FREE_SPACE_FACTOR: u64 = 4;
+
 impl HistoryStore {
     /// Atomically replaces the history with one that starts at the snapshot block `first_block`.
     ///
@@ -71,7 +74,7 @@ impl HistoryStore {
         Ok(self.remove_segments_below(first_segment_number)?)
     }
 
-    /// Removes the oldest segments until the history fits `retention_bytes`.
+    /// Removes the oldest segments until the history fits `retention_bytes` and the disk.
     pub(super) fn prune_segments(&self, checkpoint_height: u64) -> error::Result<()> {
         let catalog = self.get_catalog();
         let prune_count = self.count_prunable_segments(&catalog, checkpoint_height)?;
@@ -105,8 +108,24 @@ impl HistoryStore {
         catalog: &Catalog,
         checkpoint_height: u64,
     ) -> error::Result<usize> {
-        let retention_bytes = self.0.config.retention_bytes.unwrap_or(u64::MAX);
-        let mut excess_bytes = catalog.get_stored_bytes().saturating_sub(retention_bytes);
+        let Some(retention_bytes) = self.0.config.retention_bytes else {
+            return Ok(0);
+        };
+        let available_bytes = self
+            .0
+            .file_system
+            .get_available_bytes()
+            .map_err(HistoryError::wrap_io("stat", "."))?;
+        let missing_bytes = self
+            .0
+            .config
+            .min_free_bytes
+            .saturating_mul(FREE_SPACE_FACTOR)
+            .saturating_sub(available_bytes);
+        let mut excess_bytes = catalog
+            .get_stored_bytes()
+            .saturating_sub(retention_bytes)
+            .max(missing_bytes);
         if excess_bytes == 0 {
             return Ok(0);
         }

@@ -169,3 +169,25 @@ fn reads_that_race_with_appends_and_pruning_are_right_or_report_missing_history(
     });
     compare_with_chain(&store, &chain).unwrap();
 }
+
+#[test]
+fn low_disk_space_prunes_only_if_pruning_is_enabled() {
+    let chain = create_chain(60);
+    for retention_bytes in [None, Some(u64::MAX)] {
+        let (file_system, store) = create_store(
+            &chain,
+            &HistoryConfig {
+                retention_bytes,
+                min_free_bytes: 20_000,
+                ..create_config()
+            },
+        );
+        file_system.set_available_bytes(Some(60_000));
+        store.maintain(59).unwrap();
+        assert_eq!(
+            store.get_first_height().unwrap() > Some(0),
+            retention_bytes.is_some()
+        );
+        compare_with_chain(&store, &chain).unwrap();
+    }
+}
