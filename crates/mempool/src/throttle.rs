@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use meterchain_types::{Block, EpochConfig, Name, Outcome, Refusal, Transaction};
 
-/// The number of rejections from which an action of a sender is throttled.
+/// The number of rejections from which a sender is throttled.
 const MIN_REJECTION_COUNT: u64 = 4;
 /// Charged fuel cancels this fraction of rejected fuel, so a busy sender may have rare rejections.
 const REPAYMENT_DIVISOR: u64 = 4;
@@ -19,15 +19,13 @@ const ADMISSION_DIVISOR: u64 = 10;
 /// Unused admission budget accumulates for this many slots.
 const BURST_SLOTS: i128 = 10;
 
-/// The sender, the contract and the action.
-type RecordKey = (Name, Name, Name);
-
-fn get_record_key(transaction: &Transaction) -> RecordKey {
-    (transaction.sender, transaction.contract, transaction.action)
-}
+/// A sender with this many distinct rejected actions is throttled in all of its actions.
+const MAX_ACTION_COUNT: usize = 4;
 
 #[derive(Default)]
 struct Record {
+    /// The contracts and actions of the rejected transactions.
+    actions: Vec<(Name, Name)>,
     rejection_count: u64,
     unpaid_fuel: u64,
     /// The most fuel that one rejection used, which is the estimate for the next transaction.
@@ -35,9 +33,18 @@ struct Record {
     last_rejection_slot: u64,
 }
 
+impl Record {
+    fn covers_action(&self, transaction: &Transaction) -> bool {
+        self.actions.len() == MAX_ACTION_COUNT
+            || self
+                .actions
+                .contains(&(transaction.contract, transaction.action))
+    }
+}
+
 /// One token bucket of fuel, shared by all throttled senders.
 pub(crate) struct Throttle {
-    records: HashMap<RecordKey, Record>,
+    records: HashMap<Name, Record>,
     refill_fuel: u64,
     /// Negative after a transaction whose estimate exceeded the level.
     available_fuel: i128,
@@ -59,17 +66,22 @@ impl Throttle {
         let refill_fuel = i128::from(self.refill_fuel);
         self.available_fuel = (self.available_fuel + refill_fuel).min(BURST_SLOTS * refill_fuel);
         for entry in block.entries.iter() {
-            let (key, fuel) = (get_record_key(&entry.transaction), entry.receipt.fuel);
+            let (sender, fuel) = (entry.transaction.sender, entry.receipt.fuel);
             if entry.receipt.outcome() != Outcome::Rejected {
-                if let Some(record) = self.records.get_mut(&key) {
+                if let Some(record) = self.records.get_mut(&sender) {
                     record.unpaid_fuel =
                         record.unpaid_fuel.saturating_sub(fuel / REPAYMENT_DIVISOR);
                     if record.unpaid_fuel == 0 {
-                        self.records.remove(&key);
+                        self.records.remove(&sender);
                     }
                 }
-            } else if self.records.len() < MAX_RECORD_COUNT || self.records.contains_key(&key) {
-                let record = self.records.entry(key).or_default();
+            } else if self.records.len() < MAX_RECORD_COUNT || self.records.contains_key(&sender) {
+                let record = self.records.entry(sender).or_default();
+                if !record.covers_action(&entry.transaction) {
+                    record
+                        .actions
+                        .push((entry.transaction.contract, entry.transaction.action));
+                }
                 record.rejection_count += 1;
                 record.unpaid_fuel = record.unpaid_fuel.saturating_add(fuel);
                 record.max_fuel = record.max_fuel.max(fuel);
@@ -83,8 +95,9 @@ impl Throttle {
 
     /// Returns the fuel estimate for `transaction` if it is throttled.
     pub fn get_throttled_fuel(&self, transaction: &Transaction) -> Option<u64> {
-        let record = self.records.get(&get_record_key(transaction))?;
-        (record.rejection_count >= MIN_REJECTION_COUNT).then_some(record.max_fuel)
+        let record = self.records.get(&transaction.sender)?;
+        (record.rejection_count >= MIN_REJECTION_COUNT && record.covers_action(transaction))
+            .then_some(record.max_fuel)
     }
 
     /// Returns the fuel of throttled transactions that one cursor may select. It exceeds the
@@ -95,7 +108,12 @@ impl Throttle {
 
     pub fn check_budget(&self, transaction: &Transaction) -> Result<(), Refusal> {
         if self.available_fuel <= 0 && self.get_throttled_fuel(transaction).is_some() {
-            let (account, contract, action) = get_record_key(transaction);
+            let Transaction {
+                sender: account,
+                contract,
+                action,
+                ..
+            } = *transaction;
             return Err(Refusal::SenderThrottled {
                 account,
                 contract,

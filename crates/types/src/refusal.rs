@@ -49,7 +49,7 @@ pub enum Refusal {
     )]
     PendingLimit { account: Name },
     #[error(
-        "recent calls of account {account} to {contract}.{action} were rejected repeatedly, so further calls are rate limited; retry later"
+        "transactions of account {account} were rejected repeatedly, so its calls of {contract}.{action} are rate limited; retry later"
     )]
     SenderThrottled {
         account: Name,

@@ -113,7 +113,7 @@ fn start_admission(
         context,
         node.mempool.clone(),
         node.chain.verifier().clone(),
-        create_clocks(),
+        meterchain_testkit::create_steady_clocks(0, 0),
         config,
     )
 }

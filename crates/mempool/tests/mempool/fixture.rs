@@ -1,13 +1,13 @@
 //! A one-producer chain with a mempool.
 
 use std::cell::Cell;
-use std::sync::Arc;
 
 use meterchain_chain::{BlockBuilder, Chain, ChainState};
 use meterchain_crypto::{ProducerKeys, SecretKey, derive_devnet_key, sign_transaction};
 use meterchain_mempool::{AdmissionResult, Cursor, Mempool, MempoolConfig, Origin};
-use meterchain_platform::{Clocks, CpuClock, WallClock, WorkerPool};
+use meterchain_platform::WorkerPool;
 use meterchain_state::State;
+use meterchain_testkit::{create_genesis, create_steady_clocks, derive_producer_keys};
 use meterchain_types::*;
 
 pub const MAX_CPU_US: u64 = 1_000;
@@ -21,27 +21,6 @@ const CONTRACT: &str = r#"(module
     (func (export "play"))
     (func (export "trap") unreachable)
     (func (export "overflow") call $abort_overflow))"#;
-
-struct StoppedClock;
-
-impl WallClock for StoppedClock {
-    fn now_us(&self) -> u64 {
-        0
-    }
-}
-
-impl CpuClock for StoppedClock {
-    fn thread_cpu_ns(&self) -> u64 {
-        0
-    }
-}
-
-pub fn create_clocks() -> Clocks {
-    Clocks {
-        wall: Arc::new(StoppedClock),
-        cpu: Arc::new(StoppedClock),
-    }
-}
 
 pub fn get_player_name(player: usize) -> Name {
     format!("player{player}").parse().unwrap()
@@ -59,52 +38,21 @@ pub struct TestNode {
 impl TestNode {
     /// `capacity` sizes the block budget in `arcade` transactions per second.
     pub fn new(config: MempoolConfig, capacity: u64) -> Self {
-        let producer_keys = ProducerKeys::from_seed([1; 32]);
-        let game: Name = "game".parse().unwrap();
-        let create_account = |name: Name| GenesisAccount {
-            name,
-            keys: vec![AccountKey::full(
-                derive_devnet_key(name.as_str()).public_key(),
-            )],
-            threshold: 1,
-            allowance_us: if name == get_player_name(LIMITED_PLAYER) {
-                3 * MAX_CPU_US
-            } else {
-                u64::MAX
-            },
-            used_us: 0,
-            storage_quota_bytes: 1 << 20,
-            can_deploy: name == game,
-        };
-        let genesis = Genesis {
-            version: Version,
-            protocol_version: PROTOCOL_VERSION,
-            is_devnet: true,
-            slot: 1_000,
-            producers: vec![Producer {
-                name: "p0".parse().unwrap(),
-                public_key: producer_keys.signing_key().public_key(),
-                seed_key: producer_keys.seed_key(),
-            }],
-            parameters: Parameters::for_capacity(capacity),
-            accounts: (0..PLAYER_COUNT)
-                .map(get_player_name)
-                .chain([Name::OPERATOR, game])
-                .map(create_account)
-                .collect(),
-            contracts: vec![GenesisContract {
-                name: game,
-                code: wat::parse_str(CONTRACT).unwrap(),
-                rows: Vec::new(),
-            }],
-        };
+        let mut genesis = create_genesis(1, PLAYER_COUNT);
+        genesis.parameters = Parameters::for_capacity(capacity);
+        genesis.accounts[LIMITED_PLAYER].allowance_us = 3 * MAX_CPU_US;
+        genesis.contracts = vec![GenesisContract {
+            name: "probe".parse().unwrap(),
+            code: wat::parse_str(CONTRACT).unwrap(),
+            rows: Vec::new(),
+        }];
         let chain = Chain::new(genesis.compute_chain_id(), WorkerPool::inline());
         let (_, final_state) = chain.create_genesis(&genesis, State::empty()).unwrap();
         Self {
             mempool: Mempool::new(config, final_state.clone()),
             chain,
             final_state,
-            producer_keys,
+            producer_keys: derive_producer_keys("p0"),
             player_keys: (0..PLAYER_COUNT)
                 .map(|player| derive_devnet_key(get_player_name(player).as_str()))
                 .collect(),
@@ -140,7 +88,7 @@ impl TestNode {
         let mut body = Transaction {
             version: Version,
             sender: get_player_name(player),
-            contract: "game".parse().unwrap(),
+            contract: "probe".parse().unwrap(),
             action: "play".parse().unwrap(),
             args: Vec::new(),
             max_cpu_us: MAX_CPU_US,
@@ -191,7 +139,7 @@ impl TestNode {
             parent,
             context,
             &self.producer_keys,
-            create_clocks(),
+            create_steady_clocks(0, 0),
         )
         .unwrap();
         builder.execute(transactions).unwrap();

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use meterchain_mempool::{Mempool, MempoolConfig, MempoolStatus};
+use meterchain_mempool::{Mempool, MempoolConfig, MempoolStatus, Origin};
 use meterchain_types::{Block, Outcome};
 
 use crate::fixture::*;
@@ -150,5 +150,23 @@ fn the_throttle_spares_other_actions_forged_names_and_occasional_rejections() {
     assert_eq!(
         node.submit_batch(&node.sign_calls([0; 500], "overflow")),
         ["pending"; 500]
+    );
+}
+
+#[test]
+fn varying_the_action_name_does_not_evade_the_throttle() {
+    let mut node = TestNode::with_defaults();
+    let sign_excessive = |index| {
+        node.sign_modified(LIMITED_PLAYER, |body| {
+            body.max_cpu_us = 4 * MAX_CPU_US;
+            body.action = format!("action{index}").parse().unwrap();
+        })
+    };
+    let flood: Vec<_> = (0..2_000).map(sign_excessive).collect();
+    node.admit_from(Origin::Relay, &flood[..4]);
+    node.produce_block();
+    assert_eq!(
+        get_codes(&node.admit_from(Origin::Relay, &flood))[1_999],
+        "sender_throttled"
     );
 }
