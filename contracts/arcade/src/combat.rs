@@ -3,7 +3,7 @@
 
 use meterchain_sdk::{Random, SeededGenerator};
 
-const SQUAD_SIZE: usize = 8;
+const SQUAD_SIZE: usize = 11;
 const GRID_SIZE: u32 = 32;
 const ATTACK_RANGE: u32 = 4;
 const UNIT_HEALTH: u32 = 100;

@@ -21,7 +21,7 @@ pub const BOSS_HEALTH: u32 = 100_000;
 pub const CHEST_PRICE: u64 = 100;
 
 const BASE_RESERVED_FUEL: u64 = 300_000;
-const RESERVED_FUEL_PER_ROUND: u64 = 8_000;
+const RESERVED_FUEL_PER_ROUND: u64 = 16_000;
 const RESERVED_FUEL_PER_ITEM: u64 = 30_000;
 
 /// Coins by account.
