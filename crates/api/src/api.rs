@@ -42,6 +42,8 @@ pub struct Services {
     pub read_snapshot: Arc<dyn Fn(SnapshotQuery) -> SnapshotFuture + Send + Sync>,
     /// Returns the body of `/metrics`.
     pub render_metrics: Arc<dyn Fn() -> String + Send + Sync>,
+    /// Whether the genesis allows publicly derivable keys.
+    pub is_devnet: bool,
 }
 
 /// The HTTP interface of one node. Clones share it.

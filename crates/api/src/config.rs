@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// The `[api]` section of a node's configuration. A client is one IP address.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, documented::DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct ApiConfig {
     /// The largest request body.

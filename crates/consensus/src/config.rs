@@ -34,7 +34,9 @@ pub struct ConsensusConfig {
 }
 
 /// The engine's timeouts. They affect progress, never safety.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, documented::DocumentedFields,
+)]
 #[serde(default, deny_unknown_fields)]
 pub struct Timeouts {
     /// From entering a view until the vote to skip it, if there is no proposal. It must exceed one
@@ -60,7 +62,8 @@ impl Default for Timeouts {
 }
 
 impl Timeouts {
-    pub(crate) fn validate(self) -> Result<(), ConsensusError> {
+    /// Checks that the timeouts are in the order that the engine requires.
+    pub fn validate(self) -> Result<(), ConsensusError> {
         let is_valid = (1..self.certification_ms).contains(&self.leader_ms)
             && self.certification_ms < self.skip_ms
             && (1..self.skip_ms).contains(&self.retry_ms);

@@ -23,7 +23,7 @@ const BATCH_SIZE: usize = 512;
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The limits of the admission task.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, documented::DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct AdmissionConfig {
     /// The encoded size of the transactions that may wait in each of the two queues.

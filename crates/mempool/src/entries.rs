@@ -12,7 +12,7 @@ const NEARLY_FULL_DIVISOR: usize = 4;
 const SENDER_SHARE_DIVISOR: usize = 16;
 
 /// The capacity of the mempool.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, documented::DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct MempoolConfig {
     /// The maximum number of pending transactions.

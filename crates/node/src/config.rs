@@ -13,7 +13,7 @@ use meterchain_types::Name;
 use serde::{Deserialize, Serialize};
 
 /// The settings of one node. None of them can change a block verdict.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, documented::DocumentedFields)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
     /// The node's name in logs and handshakes.
@@ -51,7 +51,7 @@ pub struct NodeConfig {
 }
 
 /// The settings of a node that votes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, documented::DocumentedFields)]
 #[serde(deny_unknown_fields)]
 pub struct ProducerConfig {
     /// The producer's 32-byte seed in hex, readable by its owner alone.
@@ -64,7 +64,7 @@ pub struct ProducerConfig {
 }
 
 /// The connections for block relay and catch-up.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, documented::DocumentedFields)]
 #[serde(deny_unknown_fields)]
 pub struct RelayConfig {
     /// The address on which followers and syncing nodes connect.
@@ -77,7 +77,7 @@ pub struct RelayConfig {
 }
 
 /// The retention of final blocks.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, documented::DocumentedFields)]
 #[serde(deny_unknown_fields, default)]
 pub struct StorageConfig {
     /// The byte budget of history. By default a producer keeps everything and a follower 20 GiB.
@@ -127,7 +127,7 @@ impl NodeConfig {
 
     /// Reads a TOML file. Relative paths in it are relative to the file's directory.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let text = std::fs::read_to_string(path)
+        let text = crate::files::read_text_file(path)
             .with_context(|| format!("cannot read configuration {}", path.display()))?;
         let mut config: Self = toml::from_str(&text)
             .with_context(|| format!("invalid configuration {}", path.display()))?;

@@ -8,19 +8,25 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use meterchain_types::Genesis;
 
+/// Reads UTF-8, or the Unicode encoding that a byte order mark names.
+pub fn read_text_file(path: &Path) -> std::io::Result<String> {
+    Ok(encoding_rs::UTF_8
+        .decode(&std::fs::read(path)?)
+        .0
+        .into_owned())
+}
+
 /// Reads a genesis JSON file.
 pub fn load_genesis(path: &Path) -> anyhow::Result<Genesis> {
-    let text = std::fs::read_to_string(path)
-        .with_context(|| format!("cannot read genesis {}", path.display()))?;
-    serde_json::from_str(text.trim_start_matches('\u{feff}'))
-        .with_context(|| format!("invalid genesis {}", path.display()))
+    let text =
+        read_text_file(path).with_context(|| format!("cannot read genesis {}", path.display()))?;
+    serde_json::from_str(&text).with_context(|| format!("invalid genesis {}", path.display()))
 }
 
 /// Reads a 32-byte secret seed, refusing a file that other users can access.
 pub fn read_key_file(path: &Path) -> anyhow::Result<[u8; 32]> {
     let file_name = path.display();
-    let text = std::fs::read_to_string(path)
-        .with_context(|| format!("cannot read key file {file_name}"))?;
+    let text = read_text_file(path).with_context(|| format!("cannot read key file {file_name}"))?;
     let mode = path.metadata()?.permissions().mode() & 0o777;
     ensure!(
         mode & 0o077 == 0,

@@ -11,6 +11,7 @@
 
 mod committer;
 mod config;
+mod config_comments;
 mod data_directory;
 mod evidence;
 mod fault_controls;
@@ -21,6 +22,7 @@ mod maintenance;
 mod metrics;
 mod node;
 mod peers;
+mod preflight;
 mod process;
 mod readiness;
 mod recovery;
@@ -35,9 +37,10 @@ pub use config::{NodeConfig, ProducerConfig, RelayConfig, StorageConfig};
 pub use data_directory::DataDirectory;
 pub use evidence::{Evidence, ReplayOutcome};
 pub use fault_controls::FaultControls;
-pub use files::{load_genesis, read_key_file, write_key_file};
+pub use files::{load_genesis, read_key_file, read_text_file, write_key_file};
 pub use metrics::NodeMetrics;
 pub use node::{Node, NodeListener, NodeResources};
+pub use preflight::{check_config, check_key_is_private};
 pub use process::run_node;
 pub use recovery::recover_final_state;
 pub use snapshots::SnapshotServer;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use commonware_runtime::{Runner as _, tokio as runtime};
 use meterchain_api::{Api, Services};
 use meterchain_chain::ChainState;
@@ -21,6 +21,7 @@ use crate::data_directory::DataDirectory;
 use crate::fault_controls::FaultInjector;
 use crate::files::{load_genesis, read_key_file};
 use crate::node::{Node, NodeListener, NodeResources};
+use crate::preflight::check_config;
 
 const MAX_DEFAULT_WORKER_THREADS: usize = 16;
 const FAULT_CONTROLS_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -38,10 +39,7 @@ impl NodeListener for Api {
 /// Runs a node until SIGTERM, SIGINT or a local fault. Stopping needs no shutdown sequence.
 pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     let genesis = load_genesis(&config.genesis_file)?;
-    ensure!(
-        genesis.is_devnet || config.fault_controls_file.is_none(),
-        "fault_controls_file is allowed only with a devnet genesis"
-    );
+    check_config(&config, &genesis)?;
     let directory = DataDirectory::open(&config.data_directory, &genesis.compute_chain_id())?;
     let thread_count = config.worker_threads.unwrap_or(
         std::thread::available_parallelism()?
@@ -75,6 +73,7 @@ async fn serve_node(
     let resources = open_resources(&config, directory, thread_count)?;
     let (history, clocks) = (resources.history.clone(), resources.clocks.clone());
     let node = Node::open(&context, config.clone(), &genesis, resources)?;
+    let is_devnet = genesis.is_devnet;
     drop(genesis);
 
     let mut registry = Registry::with_prefix("meterchain");
@@ -94,6 +93,7 @@ async fn serve_node(
         admission: node.admission.clone(),
         clocks,
         render_metrics,
+        is_devnet,
     };
     let api = Api::new(config.api, services, node.final_state().clone());
     let api_listener = TcpListener::bind(config.api_address)

@@ -3,9 +3,11 @@
 use axum::Json;
 use axum::http::header;
 use axum::response::IntoResponse;
+use meterchain_chain::records::read_epoch;
 use meterchain_types::{MAX_LIFETIME_SLOTS, PRECISION, SLOT_DURATION_US, WINDOW_SLOTS};
 use serde_json::{Value, json};
 
+use crate::api::Context;
 use crate::error::ApiResult;
 use crate::extract::ApiState;
 
@@ -27,7 +29,11 @@ pub async fn get_status(context: ApiState) -> Json<Value> {
     }))
 }
 
-pub async fn get_chain(context: ApiState) -> Json<Value> {
+pub async fn get_chain(context: ApiState) -> ApiResult<Json<Value>> {
+    context.run_read(describe_chain).await.map(Json)
+}
+
+fn describe_chain(context: &Context) -> ApiResult<Value> {
     let head = context.get_head();
     let epoch = &head.chain_state.epoch;
     let mut parameters = json!(epoch.parameters);
@@ -35,12 +41,14 @@ pub async fn get_chain(context: ApiState) -> Json<Value> {
     parameters["precision"] = PRECISION.into();
     parameters["slot_duration_us"] = SLOT_DURATION_US.into();
     parameters["max_lifetime_slots"] = MAX_LIFETIME_SLOTS.into();
-    Json(json!({
+    Ok(json!({
         "chain_id": context.services.chain.id(),
         "protocol_version": epoch.protocol_version,
         "epoch": epoch.epoch,
         "producers": epoch.producers,
         "parameters": parameters,
+        "next_epoch": read_epoch(&head.chain_state.state, epoch.epoch + 1)?,
+        "is_devnet": context.services.is_devnet,
     }))
 }
 
