@@ -24,8 +24,6 @@ use crate::{FloodConfig, Report, Workload};
 /// The time for the first signatures and health probes.
 const START_DELAY: Duration = Duration::from_micros(SLOT_DURATION_US);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
-/// How long open requests may still complete after an interruption.
-const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The settings of a run.
 pub struct BenchConfig {
@@ -57,12 +55,12 @@ pub struct BenchConfig {
     pub flood: Option<FloodConfig>,
 }
 
-/// Offers the load and compares the state roots of all of `client`'s nodes. If `interruption`
-/// completes, the run ends early and reports what it has offered.
+/// Offers the load and compares the state roots of all of `client`'s nodes. The first
+/// interruption ends the schedule, and a second one counts the open transactions as lost.
 pub async fn run_bench(
     client: &Client,
     config: BenchConfig,
-    interruption: impl Future<Output = ()>,
+    mut wait_for_interruption: impl AsyncFnMut(),
 ) -> anyhow::Result<Report> {
     let BenchConfig {
         chain_id,
@@ -166,12 +164,10 @@ pub async fn run_bench(
         (max_send_delay, offered_duration)
     };
     let handle_interruption = async {
-        interruption.await;
-        warn!(
-            "interrupted; transactions that are not final within {INTERRUPTION_TIMEOUT:?} count as lost"
-        );
+        wait_for_interruption().await;
+        warn!("waiting for the open transactions; interrupt again to count them as lost");
         stop.cancel();
-        tokio::time::sleep(INTERRUPTION_TIMEOUT).await;
+        wait_for_interruption().await;
         submitter.abort.cancel();
     };
     let (max_send_delay, offered_duration) = tokio::select! {

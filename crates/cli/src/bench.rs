@@ -105,7 +105,7 @@ impl TrafficOptions {
         network: &Network,
         rate: f64,
         duration: Duration,
-        interruption: impl Future<Output = ()>,
+        wait_for_interruption: impl AsyncFnMut(),
     ) -> anyhow::Result<Report> {
         let (workload, targets) = (
             Workload::load(&self.workload)?,
@@ -159,7 +159,7 @@ impl TrafficOptions {
             duration,
             flood,
         };
-        run_bench(&network.client, config, interruption).await
+        run_bench(&network.client, config, wait_for_interruption).await
     }
 
     fn resolve_targets(&self, network: &Network) -> anyhow::Result<Vec<NodeClient>> {

@@ -79,7 +79,7 @@ impl DemoOptions {
             self.duration
         );
         let load = TrafficOptions::default()
-            .offer_load(&network, rate, self.duration, std::future::pending())
+            .offer_load(&network, rate, self.duration, std::future::pending)
             .await?;
         info!("replaying the chain from genesis");
         let replay = verify_chain(&network, &devnet.get_genesis_path(), Scope::default()).await?;

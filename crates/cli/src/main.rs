@@ -1,13 +1,22 @@
 //! The `meterchain` binary: the node and its tools. Results go to stdout, logs to stderr.
 
+mod account;
 mod account_file;
 mod bench;
+mod config;
 mod demo;
 mod devnet;
+mod epoch;
+mod files;
+mod genesis;
+mod key;
 mod logging;
 mod options;
 mod output;
+mod parameters;
 mod runtime;
+mod submit;
+mod time;
 mod tx;
 mod verify;
 
@@ -16,9 +25,13 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use meterchain_node::{NodeConfig, run_node};
+use meterchain_types::LocalFault;
 
 use crate::output::Output;
 use crate::runtime::block_on;
+
+/// Other failures exit with 1, and usage errors with 2.
+const UPGRADE_REQUIRED_EXIT_CODE: u8 = 3;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -63,6 +76,21 @@ enum Command {
     Bench(bench::BenchOptions),
     /// Replays the final chain from genesis and compares every node's state roots
     Verify(verify::VerifyOptions),
+    /// Creates, shows and changes accounts
+    #[command(subcommand)]
+    Account(account::AccountCommand),
+    /// Generates secret keys
+    #[command(subcommand)]
+    Key(key::KeyCommand),
+    /// Assembles and checks the genesis of a real network
+    #[command(subcommand)]
+    Genesis(genesis::GenesisCommand),
+    /// Writes and checks a node's configuration
+    #[command(subcommand)]
+    Config(config::ConfigCommand),
+    /// Changes the producers, the parameters or the protocol version
+    #[command(subcommand)]
+    Epoch(epoch::EpochCommand),
 }
 
 fn main() -> ExitCode {
@@ -77,7 +105,17 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             logging::report_failure(log_format, &error);
-            ExitCode::FAILURE
+            let needs_upgrade = error.chain().any(|cause| {
+                matches!(
+                    cause.downcast_ref(),
+                    Some(LocalFault::UpgradeRequired { .. })
+                )
+            });
+            if needs_upgrade {
+                UPGRADE_REQUIRED_EXIT_CODE.into()
+            } else {
+                ExitCode::FAILURE
+            }
         }
     }
 }
@@ -90,5 +128,10 @@ fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Tx(command) => block_on(command.run(output)),
         Command::Bench(options) => block_on(options.run(output)),
         Command::Verify(options) => block_on(options.run(output)),
+        Command::Account(command) => block_on(command.run(output)),
+        Command::Key(command) => command.run(output),
+        Command::Genesis(command) => command.run(output),
+        Command::Config(command) => command.run(output),
+        Command::Epoch(command) => block_on(command.run(output)),
     }
 }

@@ -1,11 +1,12 @@
 //! Options that several commands share.
 
 use std::path::PathBuf;
+use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use meterchain_abi::Abi;
-use meterchain_client::Client;
+use meterchain_client::{AccountInfo, Client};
 use meterchain_crypto::{SecretKey, derive_devnet_key};
 use meterchain_devnet::{ARCADE_CODE, Devnet};
 use meterchain_node::read_key_file;
@@ -79,6 +80,17 @@ impl Network {
         }
     }
 
+    pub async fn is_devnet(&self) -> anyhow::Result<bool> {
+        Ok(self.devnet.is_some() || self.client.get_chain().await?.is_devnet)
+    }
+
+    pub async fn get_account(&self, name: Name) -> anyhow::Result<AccountInfo> {
+        self.client
+            .find_account(name)
+            .await?
+            .with_context(|| format!("account {name} does not exist"))
+    }
+
     /// For a devnet's `arcade` contract, the genesis ABI applies while no node is ready.
     pub async fn get_abi(&self, contract: Name) -> anyhow::Result<Abi> {
         match self.client.get_abi(contract).await {
@@ -103,7 +115,11 @@ pub struct KeyOptions {
 }
 
 impl KeyOptions {
-    pub fn load_keys(&self) -> anyhow::Result<Keys> {
+    pub async fn load_keys(&self, network: &Network) -> anyhow::Result<Keys> {
+        ensure!(
+            !self.key_files.is_empty() || network.is_devnet().await?,
+            "expected --key-file, because the chain is not a devnet"
+        );
         Ok(Keys(
             self.key_files
                 .iter()
@@ -141,4 +157,37 @@ pub fn parse_positive(text: &str) -> anyhow::Result<f64> {
 /// Parses a positive number of seconds.
 pub fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
     parse_positive(text.strip_suffix('s').unwrap_or(text)).map(Duration::from_secs_f64)
+}
+
+pub fn parse_host(text: &str) -> anyhow::Result<String> {
+    let host = text.trim();
+    ensure!(
+        !host.is_empty()
+            && host
+                .chars()
+                .all(|character| character.is_ascii_alphanumeric() || ".-_".contains(character)),
+        "expected a host name or IPv4 address without a port"
+    );
+    Ok(host.to_owned())
+}
+
+/// Parses `NAME=VALUE`.
+pub fn parse_assignment<
+    K: FromStr<Err: Into<anyhow::Error>>,
+    V: FromStr<Err: Into<anyhow::Error>>,
+>(
+    text: &str,
+) -> anyhow::Result<(K, V)> {
+    let (name, value) = text
+        .split_once('=')
+        .context("expected a name, `=` and a value")?;
+    Ok((
+        name.parse().map_err(Into::into)?,
+        value.parse().map_err(Into::into)?,
+    ))
+}
+
+/// Returns the default threshold of an account with `key_count` keys.
+pub fn get_majority(key_count: usize) -> u8 {
+    (key_count / 2 + 1).try_into().unwrap_or(u8::MAX)
 }

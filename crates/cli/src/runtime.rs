@@ -18,13 +18,13 @@ pub fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// Takes over SIGINT and SIGTERM at once, and returns a future that completes on either.
-pub fn listen_for_interruption() -> anyhow::Result<impl Future<Output = ()>> {
+/// Takes over SIGINT and SIGTERM at once, and returns a function that waits for the next of either.
+pub fn listen_for_interruption() -> anyhow::Result<impl AsyncFnMut()> {
     let (mut interrupt, mut terminate) = (
         signal(SignalKind::interrupt())?,
         signal(SignalKind::terminate())?,
     );
-    Ok(async move {
+    Ok(async move || {
         tokio::select! {
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}

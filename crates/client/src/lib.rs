@@ -8,7 +8,7 @@ mod node_client;
 pub use client::{Client, DEFAULT_LIFETIME_SLOTS};
 pub use error::{ApiError, ClientError};
 pub use models::{
-    ChainInfo, HeaderPage, HeaderSummary, NodeStatus, ReceiptSummary, Simulation,
-    TransactionResult, TransactionStatus,
+    AccountInfo, ChainInfo, CpuUsage, HeaderPage, HeaderSummary, NodeStatus, ReceiptSummary,
+    Simulation, TransactionResult, TransactionStatus,
 };
 pub use node_client::{MAX_BATCH_SIZE, NodeClient, Protocol, encode_transaction};

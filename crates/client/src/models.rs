@@ -1,6 +1,8 @@
 //! The API's response bodies.
 
-use meterchain_types::{Hash, Name, Outcome, Parameters, Producer, TransactionId};
+use meterchain_types::{
+    AccountKey, EpochConfig, Hash, Name, Outcome, Parameters, Producer, TransactionId, decimal,
+};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 
@@ -37,6 +39,10 @@ pub struct ChainInfo {
     /// The epoch's parameters.
     #[serde(deserialize_with = "deserialize_parameters")]
     pub parameters: Parameters,
+    /// The epoch that the operator has scheduled.
+    pub next_epoch: Option<EpochConfig>,
+    /// Whether the chain allows publicly derivable keys.
+    pub is_devnet: bool,
 }
 
 /// Skips the protocol constants that the API lists among the parameters.
@@ -78,8 +84,9 @@ pub struct HeaderPage {
 }
 
 /// What a node knows about a transaction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum TransactionStatus {
     /// The node has not seen it.
     Unknown,
@@ -130,4 +137,40 @@ pub struct Simulation {
     pub error_code: Option<String>,
     /// A `max_cpu_us` with which no producer can fail the transaction as `cpu_exceeded`.
     pub suggested_max_cpu_us: u64,
+}
+
+/// The response of `GET /v1/accounts/{name}`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct AccountInfo {
+    /// The height of the block that the answer comes from.
+    pub height: u64,
+    /// That block's slot.
+    pub slot: u64,
+    /// The allowance and usage.
+    pub cpu: CpuUsage,
+    /// The full and session keys.
+    pub keys: Vec<AccountKey>,
+    /// How many full keys must sign.
+    pub threshold: u8,
+    /// Whether the account may deploy a contract.
+    pub can_deploy: bool,
+    /// The limit on the size of its contract's rows.
+    #[serde(with = "decimal")]
+    pub storage_quota_bytes: u64,
+}
+
+/// An account's usage window, decayed to the slot of the answer.
+#[derive(Clone, Debug, Deserialize)]
+pub struct CpuUsage {
+    /// The limit on usage.
+    #[serde(with = "decimal")]
+    pub allowance_us: u64,
+    /// The usage.
+    #[serde(with = "decimal")]
+    pub used_us: u128,
+    /// The largest `max_cpu_us` that the account can send.
+    #[serde(with = "decimal")]
+    pub available_us: u64,
+    /// The first slot in which the request's `required_us` is available.
+    pub retry_slot: Option<u64>,
 }

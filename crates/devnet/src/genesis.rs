@@ -12,6 +12,8 @@ use serde_json::json;
 
 /// The built `arcade` contract.
 pub const ARCADE_CODE: &[u8] = include_bytes!("../../../contracts/arcade/arcade.wasm");
+/// The block budget in `arcade` transactions per second.
+pub const DEFAULT_CAPACITY: u64 = 6_000;
 /// More CPU time than ten cores have in a day, so that no benchmark exhausts it.
 pub const DEFAULT_ALLOWANCE_US: u64 = 1_000_000_000_000;
 /// The `arcade` coins of a generated player.
@@ -77,16 +79,11 @@ pub(crate) fn create_genesis(
             .map(|player| create_account(player.name, player.allowance_us, player.used_us)),
     );
 
-    let abi = Abi::from_wasm(ARCADE_CODE)?;
     let balances = settings
         .players
         .iter()
         .map(|player| (player.name, player.balance))
         .chain([(full_balance_holder, u64::MAX)]);
-    let rows = balances.map(|(name, balance)| {
-        abi.encode_row("balances", &json!(name), &json!(balance))
-            .map(|(key, value)| GenesisRow { key, value })
-    });
     Ok(Genesis {
         version: Version,
         protocol_version: PROTOCOL_VERSION,
@@ -102,9 +99,22 @@ pub(crate) fn create_genesis(
         contracts: vec![GenesisContract {
             name: arcade,
             code: ARCADE_CODE.to_vec(),
-            rows: rows.collect::<Result<_, _>>()?,
+            rows: create_balance_rows(ARCADE_CODE, balances)?,
         }],
     })
+}
+
+/// Returns the rows of the table `balances` of the contract `code`.
+pub fn create_balance_rows(
+    code: &[u8],
+    balances: impl IntoIterator<Item = (Name, u64)>,
+) -> anyhow::Result<Vec<GenesisRow>> {
+    let abi = Abi::from_wasm(code)?;
+    let create_row = |(name, balance): (Name, u64)| {
+        let (key, value) = abi.encode_row("balances", &json!(name), &json!(balance))?;
+        Ok(GenesisRow { key, value })
+    };
+    balances.into_iter().map(create_row).collect()
 }
 
 fn create_account(name: Name, allowance_us: u64, used_us: u64) -> GenesisAccount {

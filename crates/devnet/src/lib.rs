@@ -18,10 +18,11 @@ mod supervisor;
 
 pub use directory::{Devnet, Placement, Topology};
 pub use genesis::{
-    ARCADE_CODE, DEFAULT_ALLOWANCE_US, DEFAULT_BALANCE, FULL_BALANCE_HOLDER, GenesisSettings,
-    Player, get_player_name,
+    ARCADE_CODE, DEFAULT_ALLOWANCE_US, DEFAULT_BALANCE, DEFAULT_CAPACITY, FULL_BALANCE_HOLDER,
+    GenesisSettings, Player, create_balance_rows, get_player_name,
 };
 pub use lifecycle::StartedNodes;
 pub use manifest::{NodeEntry, Role};
+pub use ports::{Reservation, reserve_ports};
 pub use status::{NodeReport, ProcessState};
 pub use supervisor::run_supervisor;

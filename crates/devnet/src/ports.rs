@@ -17,15 +17,16 @@ const FIRST_PORT: u16 = 16_384;
 const END_PORT: u16 = 32_768;
 const GROUP_COUNT: usize = ((END_PORT - FIRST_PORT) / PORTS_PER_NODE) as usize;
 
-/// Exclusive use of one node's ports.
-pub(crate) struct Reservation {
+/// Exclusive use of one node's ports, for as long as the value lives.
+pub struct Reservation {
+    /// The first of the three ports.
     pub api_port: u16,
-    pub lock: UdpSocket,
+    pub(crate) lock: UdpSocket,
 }
 
 impl Reservation {
     /// Locks the ports without checking for listeners.
-    pub fn lock_ports(api_port: u16) -> Option<Self> {
+    pub(crate) fn lock_ports(api_port: u16) -> Option<Self> {
         UdpSocket::bind((Ipv4Addr::LOCALHOST, api_port))
             .ok()
             .map(|lock| Self { api_port, lock })
@@ -50,7 +51,7 @@ pub(crate) fn get_preferred_port(directory: &Path, node_index: usize) -> u16 {
 }
 
 /// Returns a reservation for each of `preferred_ports`, or for a substitute where one is in use.
-pub(crate) fn reserve_ports(preferred_ports: &[u16]) -> anyhow::Result<Vec<Reservation>> {
+pub fn reserve_ports(preferred_ports: &[u16]) -> anyhow::Result<Vec<Reservation>> {
     let preferred: Vec<_> = preferred_ports
         .iter()
         .copied()

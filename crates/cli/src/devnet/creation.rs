@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use clap::value_parser;
 use meterchain_devnet::{
-    DEFAULT_ALLOWANCE_US, DEFAULT_BALANCE, Devnet, GenesisSettings, Placement, Player, Role,
-    Topology, get_player_name,
+    DEFAULT_ALLOWANCE_US, DEFAULT_BALANCE, DEFAULT_CAPACITY, Devnet, GenesisSettings, Placement,
+    Player, Role, Topology, get_player_name,
 };
 use meterchain_platform::{SystemClock, WallClock};
 use meterchain_types::get_slot;
@@ -68,7 +68,7 @@ impl CreationOptions {
             &topology,
             &GenesisSettings {
                 slot,
-                capacity: self.capacity.unwrap_or(6_000),
+                capacity: self.capacity.unwrap_or(DEFAULT_CAPACITY),
                 players: self.list_players()?,
             },
         )

@@ -11,7 +11,7 @@ use meterchain_devnet::{Devnet, Placement, run_supervisor};
 pub use self::creation::CreationOptions;
 use self::status::print_nodes;
 pub use self::up::{READINESS_TIMEOUT, run_until_interrupted, watch_nodes};
-use crate::options::parse_positive;
+use crate::options::{parse_host, parse_positive};
 use crate::output::Output;
 use crate::runtime::block_on;
 
@@ -90,25 +90,13 @@ pub struct GenerateOptions {
     #[arg(long, value_name = "HOST", required = true, num_args = 1.., value_delimiter = ',', requires = "genesis_slot", value_parser = parse_host)]
     hosts: Vec<String>,
     /// The API port of a host's first node; each node takes three consecutive ports
-    #[arg(long, value_name = "PORT", default_value_t = 8480)]
+    #[arg(long, value_name = "PORT", default_value_t = crate::config::DEFAULT_BASE_PORT)]
     base_port: u16,
     /// Each node keeps its data in a subdirectory with its name [default: DIRECTORY/data]
     #[arg(long, value_name = "PATH")]
     data_directory: Option<PathBuf>,
     #[command(flatten)]
     creation: CreationOptions,
-}
-
-fn parse_host(text: &str) -> anyhow::Result<String> {
-    let host = text.trim();
-    anyhow::ensure!(
-        !host.is_empty()
-            && host
-                .chars()
-                .all(|character| character.is_ascii_alphanumeric() || ".-_".contains(character)),
-        "expected a host name or IPv4 address without a port"
-    );
-    Ok(host.to_owned())
 }
 
 impl DevnetCommand {

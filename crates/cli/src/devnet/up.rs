@@ -67,10 +67,10 @@ impl UpOptions {
 pub async fn run_until_interrupted<T>(
     work: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<Option<T>> {
-    let interruption = listen_for_interruption()?;
+    let mut wait_for_interruption = listen_for_interruption()?;
     tokio::select! {
         result = work => result.map(Some),
-        () = interruption => Ok(None),
+        () = wait_for_interruption() => Ok(None),
     }
 }
 

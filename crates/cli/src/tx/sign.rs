@@ -53,7 +53,8 @@ struct SignedLine {
 impl SignOptions {
     /// Writes the results of all lines before an invalid one, so that output line N answers request N.
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let (network, keys) = (self.network.open()?, self.keys.load_keys()?);
+        let network = self.network.open()?;
+        let keys = self.keys.load_keys(&network).await?;
         // A stopped devnet can still be signed for.
         network.client.select_node().await.ok();
         let chain_id = network.get_chain_id().await?;

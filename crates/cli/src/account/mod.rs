@@ -1,0 +1,48 @@
+//! `meterchain account`: players and their keys, allowances and history.
+
+mod changes;
+mod import;
+mod queries;
+
+use meterchain_types::Name;
+
+use crate::options::NetworkOptions;
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub enum AccountCommand {
+    /// Shows an account's allowance, usage and keys
+    Show {
+        /// The account
+        name: Name,
+        /// Also shows when a transaction with this max_cpu_us can be sent
+        #[arg(long, value_name = "N")]
+        required_us: Option<u64>,
+        #[command(flatten)]
+        network: NetworkOptions,
+    },
+    /// Lists an account's transactions, newest first, with each charge and the usage after it
+    History(queries::HistoryOptions),
+    #[command(flatten)]
+    Change(changes::ChangeCommand),
+    /// Creates the accounts of a CSV file on a running chain; run it again to resume. The operator signs
+    Import(import::ImportOptions),
+}
+
+impl AccountCommand {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        match self {
+            Self::Show {
+                name,
+                required_us,
+                network,
+            } => {
+                queries::show_account(&network.connect().await?.client, name, required_us, output)
+                    .await
+            }
+            Self::History(options) => options.run(output).await,
+            Self::Change(command) => command.run(output).await,
+            Self::Import(options) => options.run(output).await,
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! The account commands that only read.
+
+use meterchain_client::{AccountInfo, Client};
+use meterchain_types::{KeyScope, Name};
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::options::NetworkOptions;
+use crate::output::{Output, format_table};
+use crate::time::format_slot_time;
+
+pub async fn show_account(
+    client: &Client,
+    name: Name,
+    required_us: Option<u64>,
+    output: Output,
+) -> anyhow::Result<()> {
+    let query = required_us
+        .map(|required_us| format!("?required_us={required_us}"))
+        .unwrap_or_default();
+    let response: Value = client
+        .get_json(&format!("/v1/accounts/{name}{query}"))
+        .await?;
+    let AccountInfo {
+        height,
+        slot,
+        cpu,
+        keys,
+        threshold,
+        can_deploy,
+        storage_quota_bytes,
+    } = AccountInfo::deserialize(&response)?;
+    let mut lines = vec![
+        format!(
+            "account    {name} at height {height}, {}",
+            format_slot_time(slot)
+        ),
+        format!(
+            "cpu        {} us available, {} of {} us used",
+            cpu.available_us, cpu.used_us, cpu.allowance_us
+        ),
+    ];
+    lines.extend(required_us.map(|required_us| match cpu.retry_slot {
+        _ if required_us <= cpu.available_us => {
+            format!("           {required_us} us are available now")
+        }
+        Some(retry_slot) => format!(
+            "           {required_us} us are available from {}",
+            format_slot_time(retry_slot)
+        ),
+        None => format!("           {required_us} us exceed the whole allowance"),
+    }));
+    lines.push(format!(
+        "contract   {}, with a quota of {storage_quota_bytes} bytes",
+        if can_deploy {
+            "may deploy"
+        } else {
+            "may not deploy"
+        }
+    ));
+    lines.push(format!("threshold  {threshold}"));
+    lines.extend(keys.iter().map(|key| match key.scope {
+        KeyScope::Full => format!("key        {} full", key.public_key),
+        KeyScope::Session {
+            contract,
+            expiry_slot,
+        } => format!(
+            "key        {} for {contract} until {}",
+            key.public_key,
+            format_slot_time(expiry_slot)
+        ),
+    }));
+    output.print_result(&response, lines.join("\n"))
+}
+
+#[derive(clap::Args)]
+pub struct HistoryOptions {
+    /// The account
+    name: Name,
+    /// The number of transactions on a page
+    #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u16).range(1..=1_000))]
+    limit: u16,
+    /// Continues after the page that returned this cursor
+    #[arg(long)]
+    cursor: Option<String>,
+    #[command(flatten)]
+    network: NetworkOptions,
+}
+
+impl HistoryOptions {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let Self {
+            name,
+            limit,
+            cursor,
+            network,
+        } = self;
+        let query = form_urlencoded::Serializer::new(format!("limit={limit}"))
+            .extend_pairs(cursor.map(|cursor| ("cursor", cursor)))
+            .finish();
+        let page: Value = network
+            .connect()
+            .await?
+            .client
+            .get_json(&format!("/v1/accounts/{name}/history?{query}"))
+            .await?;
+        let rows = page["transactions"]
+            .as_array()
+            .into_iter()
+            .flatten()
+            .map(format_history_row);
+        let mut text = format_table(
+            [
+                "TIME",
+                "HEIGHT",
+                "ACTION",
+                "RESULT",
+                "CHARGED US",
+                "USED US AFTER",
+                "ID",
+            ],
+            rows,
+        );
+        if let Some(cursor) = page["next_cursor"].as_str() {
+            text += &format!("\nolder transactions: --cursor {cursor}");
+        }
+        output.print_result(&page, text)
+    }
+}
+
+fn format_history_row(receipt: &Value) -> [String; 7] {
+    let get_field = |name: &str| match &receipt[name] {
+        Value::Null => "-".to_owned(),
+        Value::String(text) => text.clone(),
+        value => value.to_string(),
+    };
+    [
+        receipt["slot"]
+            .as_u64()
+            .map(format_slot_time)
+            .unwrap_or_default(),
+        get_field("height"),
+        format!("{}.{}", get_field("contract"), get_field("action")),
+        get_field(if receipt["error_code"].is_null() {
+            "outcome"
+        } else {
+            "error_code"
+        }),
+        get_field("charged_us"),
+        get_field("used_us_after"),
+        get_field("id"),
+    ]
+}

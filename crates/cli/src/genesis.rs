@@ -1,0 +1,197 @@
+//! `meterchain genesis`: assembles a real network's genesis from public parts.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use meterchain_chain::Chain;
+use meterchain_devnet::{DEFAULT_CAPACITY, create_balance_rows};
+use meterchain_node::{check_key_is_private, load_genesis};
+use meterchain_platform::{SystemClock, WallClock, WorkerPool};
+use meterchain_state::State;
+use meterchain_types::{
+    AccountKey, Genesis, GenesisAccount, GenesisContract, Name, PROTOCOL_VERSION, Parameters,
+    PublicKey, Version, get_slot,
+};
+use rayon::prelude::*;
+use serde_json::json;
+
+use crate::account_file::{AccountFile, AccountRow, Column};
+use crate::files::{create_new_file, read_json_file};
+use crate::options::{get_majority, parse_assignment};
+use crate::output::Output;
+use crate::parameters::ParameterOptions;
+
+#[derive(clap::Subcommand)]
+pub enum GenesisCommand {
+    /// Writes a genesis file; it needs no secret key
+    Create(CreateOptions),
+    /// Validates a genesis file and prints its chain id, which must be equal on every machine
+    Check {
+        /// The genesis file
+        #[arg(value_name = "FILE")]
+        path: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct CreateOptions {
+    /// The new genesis file
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// The producers' records, from `key generate --producer NAME`
+    #[arg(long = "producer", value_name = "FILE", required = true, num_args = 1..)]
+    producer_files: Vec<PathBuf>,
+    /// The public keys of the operator account
+    #[arg(long = "operator-key", value_name = "PUBLIC_KEY", required = true, num_args = 1..)]
+    operator_keys: Vec<PublicKey>,
+    /// How many of the operator's keys must sign [default: a majority]
+    #[arg(long, value_name = "M")]
+    operator_threshold: Option<u8>,
+    /// Accounts, in the columns name,allowance_us,public_key[,used_us][,balance]
+    #[arg(long, value_name = "CSV")]
+    accounts_file: Option<PathBuf>,
+    /// Deploys a module under one of those accounts. The `balances` table of the first contract gets the balances
+    #[arg(long = "contract", value_name = "NAME=WASM", requires = "accounts_file", value_parser = parse_assignment::<Name, PathBuf>)]
+    contracts: Vec<(Name, PathBuf)>,
+    /// The storage quota of each contract
+    #[arg(long, value_name = "BYTES", default_value_t = 1 << 40)]
+    contract_quota_bytes: u64,
+    /// The slot of the genesis block, which is Unix milliseconds / 500 [default: now]
+    #[arg(long, value_name = "SLOT")]
+    slot: Option<u64>,
+    #[command(flatten)]
+    parameters: ParameterOptions,
+}
+
+impl GenesisCommand {
+    pub fn run(self, output: Output) -> anyhow::Result<()> {
+        let genesis = match &self {
+            Self::Create(options) => options.assemble_genesis()?,
+            Self::Check { path } => load_genesis(path)?,
+        };
+        check_all_keys(&genesis)?;
+        let chain_id = genesis.compute_chain_id();
+        let state_root = Chain::new(chain_id, WorkerPool::inline())
+            .create_genesis(&genesis, State::empty())?
+            .0
+            .header
+            .state_root;
+        if let Self::Create(options) = &self {
+            create_new_file(&options.output, &serde_json::to_string_pretty(&genesis)?)?;
+        }
+        let (producer_count, account_count, contract_count) = (
+            genesis.producers.len(),
+            genesis.accounts.len(),
+            genesis.contracts.len(),
+        );
+        let kind = if genesis.is_devnet { "devnet" } else { "chain" };
+        output.print_result(
+            &json!({ "chain_id": chain_id, "state_root": state_root, "is_devnet": genesis.is_devnet, "producer_count": producer_count, "account_count": account_count, "contract_count": contract_count }),
+            format_args!("{kind} {chain_id}\nstate root {state_root}\nproducers: {producer_count}, accounts: {account_count}, contracts: {contract_count}"),
+        )
+    }
+}
+
+/// A starting node checks only the producers and the operator, because each key costs a derivation.
+fn check_all_keys(genesis: &Genesis) -> anyhow::Result<()> {
+    if genesis.is_devnet {
+        return Ok(());
+    }
+    genesis
+        .producers
+        .iter()
+        .try_for_each(|producer| check_key_is_private(producer.name, &producer.public_key))?;
+    genesis.accounts.par_iter().try_for_each(|account| {
+        account
+            .keys
+            .iter()
+            .try_for_each(|key| check_key_is_private(account.name, &key.public_key))
+    })
+}
+
+impl CreateOptions {
+    fn assemble_genesis(&self) -> anyhow::Result<Genesis> {
+        let rows = self
+            .accounts_file
+            .as_ref()
+            .map(|path| AccountFile::read_valid_rows(path, &[Column::PublicKey]))
+            .transpose()?
+            .unwrap_or_default();
+        let operator = GenesisAccount {
+            name: Name::OPERATOR,
+            keys: self
+                .operator_keys
+                .iter()
+                .copied()
+                .map(AccountKey::full)
+                .collect(),
+            threshold: self
+                .operator_threshold
+                .unwrap_or(get_majority(self.operator_keys.len())),
+            allowance_us: u64::MAX,
+            used_us: 0,
+            storage_quota_bytes: 0,
+            can_deploy: false,
+        };
+        Ok(Genesis {
+            version: Version,
+            protocol_version: PROTOCOL_VERSION,
+            is_devnet: false,
+            slot: self.slot.unwrap_or_else(|| get_slot(SystemClock.now_us())),
+            producers: self
+                .producer_files
+                .iter()
+                .map(|path| read_json_file(path, "producer record"))
+                .collect::<Result<_, _>>()?,
+            parameters: self
+                .parameters
+                .apply_changes(Parameters::for_capacity(DEFAULT_CAPACITY))?,
+            accounts: std::iter::once(operator)
+                .chain(rows.iter().map(|row| self.create_account(row)))
+                .collect(),
+            contracts: self.create_contracts(&rows)?,
+        })
+    }
+
+    fn create_account(&self, row: &AccountRow) -> GenesisAccount {
+        let has_contract = self.contracts.iter().any(|(name, _)| *name == row.name);
+        GenesisAccount {
+            name: row.name,
+            keys: row.public_key.map(AccountKey::full).into_iter().collect(),
+            threshold: 1,
+            allowance_us: row.allowance_us,
+            used_us: row.used_us,
+            storage_quota_bytes: if has_contract {
+                self.contract_quota_bytes
+            } else {
+                0
+            },
+            can_deploy: has_contract,
+        }
+    }
+
+    fn create_contracts(&self, rows: &[AccountRow]) -> anyhow::Result<Vec<GenesisContract>> {
+        let mut balances: Vec<_> = rows
+            .iter()
+            .filter(|row| row.balance > 0)
+            .map(|row| (row.name, row.balance))
+            .collect();
+        let mut contracts = Vec::new();
+        for (name, path) in &self.contracts {
+            let code = std::fs::read(path)
+                .with_context(|| format!("cannot read module {}", path.display()))?;
+            let rows = create_balance_rows(&code, std::mem::take(&mut balances))
+                .with_context(|| format!("contract {name}"))?;
+            contracts.push(GenesisContract {
+                name: *name,
+                code,
+                rows,
+            });
+        }
+        ensure!(
+            balances.is_empty(),
+            "the account list has balances, but there is no --contract to hold them"
+        );
+        Ok(contracts)
+    }
+}

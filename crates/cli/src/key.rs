@@ -1,0 +1,48 @@
+//! `meterchain key`: secret key files.
+
+use std::path::PathBuf;
+
+use meterchain_crypto::ProducerKeys;
+use meterchain_node::{read_key_file, write_key_file};
+use meterchain_types::Name;
+use serde_json::json;
+
+use crate::output::{Output, print_json};
+
+#[derive(clap::Subcommand)]
+pub enum KeyCommand {
+    /// Writes a new secret key that only its owner can read, and prints the public key
+    Generate(KeyFile),
+    /// Prints the public key of a key file
+    Show(KeyFile),
+}
+
+#[derive(clap::Args)]
+pub struct KeyFile {
+    /// The secret key file
+    #[arg(value_name = "FILE")]
+    path: PathBuf,
+    /// Prints the public record of a producer with this name, for `genesis create` and `epoch schedule`
+    #[arg(long, value_name = "NAME")]
+    producer: Option<Name>,
+}
+
+impl KeyCommand {
+    pub fn run(self, output: Output) -> anyhow::Result<()> {
+        if let Self::Generate(file) = &self {
+            // The thread's generator is ChaCha12, seeded by the operating system.
+            write_key_file(&file.path, &rand::random())?;
+        }
+        let (Self::Generate(file) | Self::Show(file)) = self;
+        let keys = ProducerKeys::from_seed(read_key_file(&file.path)?);
+        let public_key = keys.signing_key().public_key();
+        match file.producer {
+            Some(name) => print_json(&meterchain_types::Producer {
+                name,
+                public_key,
+                seed_key: keys.seed_key(),
+            }),
+            None => output.print_result(&json!({ "public_key": public_key }), public_key),
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! Sending one action: simulate, sign, submit and wait for finality.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, bail};
+use meterchain_client::{
+    Client, DEFAULT_LIFETIME_SLOTS, ReceiptSummary, Simulation, TransactionResult,
+    TransactionStatus, encode_transaction,
+};
+use meterchain_types::{
+    Authorization, Name, PublicKey, Signature, SignedTransaction, SystemAction, Transaction,
+    Version,
+};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use crate::options::{KeyOptions, Network, NetworkOptions};
+use crate::output::Output;
+use crate::time::parse_time_as_slot;
+use crate::tx::PreparedTransaction;
+
+/// An action with encoded arguments.
+pub struct Call {
+    pub sender: Name,
+    pub contract: Name,
+    pub action: Name,
+    pub args: Vec<u8>,
+}
+
+impl Call {
+    pub fn system(sender: Name, action: &SystemAction) -> Self {
+        Self {
+            sender,
+            contract: Name::SYSTEM,
+            action: action.name(),
+            args: action.encode_args(),
+        }
+    }
+
+    /// Returns the transaction with a fresh salt.
+    pub fn to_transaction(&self, max_cpu_us: u64, expiry_slot: u64) -> Transaction {
+        let Self {
+            sender,
+            contract,
+            action,
+            ..
+        } = *self;
+        Transaction {
+            version: Version,
+            sender,
+            contract,
+            action,
+            args: self.args.clone(),
+            max_cpu_us,
+            expiry_slot,
+            salt: rand::random(),
+        }
+    }
+
+    pub async fn simulate<T: DeserializeOwned>(&self, client: &Client) -> anyhow::Result<T> {
+        // A `max_cpu_us` of 0 selects the chain's maximum, and a simulation checks no signature.
+        let placeholder = Authorization {
+            scheme: Version,
+            public_key: PublicKey::ZERO,
+            signature: Signature::ZERO,
+        };
+        let transaction = SignedTransaction::new(self.to_transaction(0, 0), vec![placeholder]);
+        Ok(client
+            .simulate_transaction(&json!({ "transaction": encode_transaction(&transaction) }))
+            .await?)
+    }
+
+    /// Returns the suggested `max_cpu_us`, or fails if the action does not execute in a simulation.
+    async fn estimate_max_cpu_us(&self, client: &Client) -> anyhow::Result<u64> {
+        let response: Value = self.simulate(client).await?;
+        match describe_error(&response) {
+            Some(error) => bail!(
+                "{}.{} by {} fails in a simulation with {error}; nothing was sent",
+                self.contract,
+                self.action,
+                self.sender
+            ),
+            None => Ok(Simulation::deserialize(&response)?.suggested_max_cpu_us),
+        }
+    }
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Submission options")]
+pub struct SubmitOptions {
+    #[command(flatten)]
+    pub network: NetworkOptions,
+    #[command(flatten)]
+    keys: KeyOptions,
+    /// The largest bill to accept; giving it skips the simulation [default: from a simulation]
+    #[arg(long, value_name = "N")]
+    max_cpu_us: Option<u64>,
+    /// Writes the transaction to FILE for `tx cosign` and `tx submit`, instead of sending it
+    #[arg(long, value_name = "FILE")]
+    prepare: Option<PathBuf>,
+    /// The start of the five minutes in which the prepared transaction is valid: a delay such as
+    /// 2h, or a time such as 2027-03-01T09:00:00Z [default: now]
+    #[arg(long, value_name = "TIME", requires = "prepare", value_parser = parse_time_as_slot)]
+    valid_from: Option<u64>,
+}
+
+impl SubmitOptions {
+    /// Sends `call`, prints the result, and fails unless it executes.
+    pub async fn execute_call(&self, call: Call, output: Output) -> anyhow::Result<()> {
+        self.execute_call_on(&self.network.connect().await?, call, output)
+            .await
+    }
+
+    /// Like [`Self::execute_call`], for a command that has connected already.
+    pub async fn execute_call_on(
+        &self,
+        network: &Network,
+        call: Call,
+        output: Output,
+    ) -> anyhow::Result<()> {
+        let (client, chain_id) = (&network.client, network.get_chain_id().await?);
+        let max_cpu_us = match self.max_cpu_us {
+            Some(max_cpu_us) => max_cpu_us,
+            None => call.estimate_max_cpu_us(client).await?,
+        };
+        if let Some(path) = &self.prepare {
+            let expiry_slot = PreparedTransaction::compute_expiry_slot(
+                self.valid_from.unwrap_or(0).max(client.get_current_slot()),
+            );
+            let prepared =
+                PreparedTransaction::new(chain_id, call.to_transaction(max_cpu_us, expiry_slot));
+            prepared.create_file(path)?;
+            return prepared.print_summary(output);
+        }
+        let keys = self.keys.load_keys(network).await?;
+        let transaction = keys.sign_transaction(
+            &chain_id,
+            call.to_transaction(
+                max_cpu_us,
+                client.get_current_slot() + DEFAULT_LIFETIME_SLOTS,
+            ),
+        );
+        submit_transaction(client, transaction, output).await
+    }
+}
+
+/// Sends `transaction`, prints the result, and fails unless it executes.
+pub async fn submit_transaction(
+    client: &Client,
+    transaction: SignedTransaction,
+    output: Output,
+) -> anyhow::Result<()> {
+    let id = transaction.id();
+    let undecided_message = || {
+        format!(
+            "the status of the transaction is unknown; run `meterchain tx get {id}` before sending a replacement"
+        )
+    };
+    let result: TransactionResult = client
+        .submit_until_final(&[transaction])
+        .await
+        .with_context(undecided_message)?
+        .remove(0);
+    output.print_result(
+        &result,
+        format_args!("transaction {id}\n{}", describe_result(&result)?),
+    )?;
+    match (result.status, result.error, result.receipt) {
+        (_, Some(error), _) => bail!("the transaction was refused: {error}"),
+        (_, _, Some(receipt)) => describe_error(&receipt)
+            .map_or(Ok(()), |error| bail!("the transaction ended with {error}")),
+        (TransactionStatus::Expired, ..) => bail!("the transaction expired without effect"),
+        _ => bail!(undecided_message()),
+    }
+}
+
+fn describe_result(result: &TransactionResult) -> anyhow::Result<String> {
+    let Some(receipt) = &result.receipt else {
+        return Ok(result.status.to_string());
+    };
+    let ReceiptSummary { height, cpu_us, .. } = ReceiptSummary::deserialize(receipt)?;
+    let mut lines = vec![format!(
+        "{} at height {height}; bill {cpu_us} us, charged {} us",
+        receipt["outcome"].as_str().unwrap_or_default(),
+        receipt["charged_us"]
+    )];
+    lines.extend(
+        receipt
+            .get("return_value")
+            .filter(|value| !value.is_null())
+            .map(|value| format!("returned {value}")),
+    );
+    lines.extend(
+        receipt["events"]
+            .as_array()
+            .into_iter()
+            .flatten()
+            .map(|event| format!("event {event}")),
+    );
+    Ok(lines.join("\n"))
+}
+
+/// Returns a receipt's error code, with the contract's own error if it aborted.
+fn describe_error(receipt: &Value) -> Option<String> {
+    let code = receipt["error_code"].as_str()?;
+    Some(
+        receipt
+            .get("error_details")
+            .filter(|details| !details.is_null())
+            .map_or(code.to_owned(), |details| format!("{code} {details}")),
+    )
+}

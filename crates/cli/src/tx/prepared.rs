@@ -1,0 +1,266 @@
+//! A transaction file that several key holders sign one by one, offline.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use meterchain_crypto::{SecretKey, verify_signature};
+use meterchain_types::{
+    Authorization, Hash, KeyScope, MAX_LIFETIME_SLOTS, Name, PublicKey, SLOT_DURATION_US,
+    Signature, SignedTransaction, SystemAction, Transaction, Version,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::files::{create_new_file, read_json_file};
+use crate::options::Network;
+use crate::output::Output;
+use crate::submit::submit_transaction;
+use crate::time::format_slot_time;
+
+/// The longest lifetime, less a margin for the nodes' final slot lagging behind the clock.
+const VALIDITY_SLOTS: u64 = MAX_LIFETIME_SLOTS - 10;
+
+/// The JSON form. A system action is stored only in readable form, so what is read is what is signed.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Document {
+    version: Version<1>,
+    chain_id: Hash,
+    sender: Name,
+    contract: Name,
+    action: Name,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    args: Option<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    args_hex: Option<String>,
+    max_cpu_us: u64,
+    expiry_slot: u64,
+    #[serde(with = "meterchain_types::decimal")]
+    salt: u64,
+    signatures: BTreeMap<PublicKey, Signature>,
+}
+
+/// A transaction with the valid signatures collected so far.
+pub struct PreparedTransaction {
+    chain_id: Hash,
+    body: Transaction,
+    signatures: BTreeMap<PublicKey, Signature>,
+}
+
+impl PreparedTransaction {
+    pub fn new(chain_id: Hash, body: Transaction) -> Self {
+        Self {
+            chain_id,
+            body,
+            signatures: BTreeMap::new(),
+        }
+    }
+
+    pub fn compute_expiry_slot(first_valid_slot: u64) -> u64 {
+        first_valid_slot + VALIDITY_SLOTS
+    }
+
+    fn get_first_valid_slot(&self) -> u64 {
+        self.body.expiry_slot.saturating_sub(VALIDITY_SLOTS)
+    }
+
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        Self::from_document(read_json_file(path, "transaction file")?)
+            .with_context(|| format!("invalid transaction file {}", path.display()))
+    }
+
+    /// Loads copies of one transaction and joins their signatures.
+    pub fn load_copies(paths: &[PathBuf]) -> anyhow::Result<Self> {
+        let (first_path, other_paths) =
+            paths.split_first().context("expected a transaction file")?;
+        let mut merged = Self::load(first_path)?;
+        for path in other_paths {
+            let copy = Self::load(path)?;
+            ensure!(
+                (copy.chain_id, &copy.body) == (merged.chain_id, &merged.body),
+                "{} and {} hold different transactions",
+                first_path.display(),
+                path.display()
+            );
+            merged.signatures.extend(copy.signatures);
+        }
+        Ok(merged)
+    }
+
+    pub fn create_file(&self, path: &Path) -> anyhow::Result<()> {
+        create_new_file(path, &serde_json::to_string_pretty(&self.to_document())?)
+    }
+
+    /// Replaces `path` atomically, so that a failure loses no signature.
+    pub fn replace_file(&self, path: &Path) -> anyhow::Result<()> {
+        let temporary_path = path.with_added_extension(format!("{}.tmp", std::process::id()));
+        self.create_file(&temporary_path)?;
+        std::fs::rename(temporary_path, path)
+            .with_context(|| format!("cannot replace {}", path.display()))
+    }
+
+    pub fn add_signature(&mut self, key: &SecretKey) {
+        self.signatures.insert(
+            key.public_key(),
+            key.sign(&self.body.compute_signing_message(&self.chain_id)),
+        );
+    }
+
+    pub fn print_summary(&self, output: Output) -> anyhow::Result<()> {
+        let (document, id) = (self.to_document(), self.body.compute_id());
+        let [valid_from, valid_until] =
+            [self.get_first_valid_slot(), self.body.expiry_slot].map(format_slot_time);
+        let Document {
+            chain_id,
+            sender,
+            contract,
+            action,
+            ..
+        } = document;
+        let args = document.args.clone().unwrap_or(json!(document.args_hex));
+        let signers: String = self
+            .signatures
+            .keys()
+            .map(|public_key| format!("\n  {public_key}"))
+            .collect();
+        output.print_result(
+            &json!({ "id": id, "valid_from": valid_from, "valid_until": valid_until, "transaction": document }),
+            format_args!("transaction {id}\non chain {chain_id}\nvalid from {valid_from} until {valid_until}\n{sender} calls {contract}.{action} with {args:#}\nsignatures: {}{signers}", self.signatures.len()),
+        )
+    }
+
+    /// Checks the signatures against the sender's keys, waits until the transaction is valid, and sends it.
+    pub async fn submit(mut self, network: &Network, output: Output) -> anyhow::Result<()> {
+        let (client, sender) = (&network.client, self.body.sender);
+        let chain_id = network.get_chain_id().await?;
+        ensure!(
+            chain_id == self.chain_id,
+            "the transaction is for chain {}, but the nodes run chain {chain_id}",
+            self.chain_id
+        );
+        // After it has executed, the sender can have other keys, and sending it again only reports its receipt.
+        let is_final = client
+            .get_json::<Value>(&format!("/v1/transactions/{}", self.body.compute_id()))
+            .await?["status"]
+            == "final";
+        if !is_final {
+            let account = network.get_account(sender).await?;
+            self.signatures.retain(|public_key, _| {
+                let is_listed = account.keys.iter().any(|key| key.public_key == *public_key && key.scope == KeyScope::Full);
+                if !is_listed {
+                    tracing::warn!("omitting the signature of {public_key}, which is not a full key of {sender}");
+                }
+                is_listed
+            });
+            ensure!(
+                self.signatures.len() >= account.threshold.into(),
+                "the transaction has {} of the {} signatures that {sender} requires",
+                self.signatures.len(),
+                account.threshold
+            );
+        }
+        if client.get_current_slot() < self.get_first_valid_slot() {
+            tracing::info!(
+                "waiting until the transaction becomes valid at {}",
+                format_slot_time(self.get_first_valid_slot())
+            );
+        }
+        while client.get_current_slot() < self.get_first_valid_slot() {
+            tokio::time::sleep(Duration::from_micros(SLOT_DURATION_US)).await;
+        }
+        let authorizations =
+            self.signatures
+                .into_iter()
+                .map(|(public_key, signature)| Authorization {
+                    scheme: Version,
+                    public_key,
+                    signature,
+                });
+        submit_transaction(
+            client,
+            SignedTransaction::new(self.body, authorizations.collect()),
+            output,
+        )
+        .await
+    }
+
+    fn to_document(&self) -> Document {
+        let Transaction {
+            sender,
+            contract,
+            action,
+            max_cpu_us,
+            expiry_slot,
+            salt,
+            ..
+        } = self.body;
+        let args = SystemAction::decode(&action, &self.body.args)
+            .ok()
+            .filter(|_| contract == Name::SYSTEM)
+            .map(|action| action.to_json());
+        let args_hex = args.is_none().then(|| hex::encode(&self.body.args));
+        Document {
+            version: Version,
+            chain_id: self.chain_id,
+            sender,
+            contract,
+            action,
+            args,
+            args_hex,
+            max_cpu_us,
+            expiry_slot,
+            salt,
+            signatures: self.signatures.clone(),
+        }
+    }
+
+    fn from_document(document: Document) -> anyhow::Result<Self> {
+        let Document {
+            chain_id,
+            sender,
+            contract,
+            action,
+            args,
+            args_hex,
+            max_cpu_us,
+            expiry_slot,
+            salt,
+            signatures,
+            ..
+        } = document;
+        let args = match (args, args_hex) {
+            (Some(args), None) if contract == Name::SYSTEM => {
+                SystemAction::from_json(action.as_str(), &args)?.encode_args()
+            }
+            (None, Some(text)) if contract != Name::SYSTEM => hex::decode(text)?,
+            _ => bail!("expected args for a system action, and args_hex for any other"),
+        };
+        let body = Transaction {
+            version: Version,
+            sender,
+            contract,
+            action,
+            args,
+            max_cpu_us,
+            expiry_slot,
+            salt,
+        };
+        for (public_key, signature) in &signatures {
+            ensure!(
+                verify_signature(
+                    public_key,
+                    &body.compute_signing_message(&chain_id),
+                    signature
+                ),
+                "the signature of {public_key} does not verify; the file was changed after signing"
+            );
+        }
+        Ok(Self {
+            chain_id,
+            body,
+            signatures,
+        })
+    }
+}
