@@ -1,0 +1,123 @@
+use serde_json::{Value, json};
+
+use crate::support::{TestDevnet, Workspace};
+
+fn get_counts(report: &Value) -> [u64; 6] {
+    [
+        "offered", "executed", "failed", "rejected", "refused", "lost",
+    ]
+    .map(|name| report[format!("{name}_count")].as_u64().unwrap())
+}
+
+#[test]
+fn the_report_agrees_with_the_chain() {
+    let devnet = TestDevnet::start("--producers 2 --followers 1 --accounts 50");
+    let report = devnet.run_json("bench --devnet net --rate 200 --duration 3 --seed 7");
+    assert_eq!(get_counts(&report), [600, 600, 0, 0, 0, 0], "{report}");
+    assert_eq!(
+        json!([report["state_roots_match"], report["compared_node_count"]]),
+        json!([true, 3])
+    );
+    assert!(
+        ["p50", "p99", "p999", "max"]
+            .map(|name| report["latency_ms"][name].as_f64().unwrap())
+            .is_sorted()
+    );
+    assert_eq!(
+        report["series"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|second| second["final_count"].clone())
+            .collect::<Value>(),
+        json!([200, 200, 200])
+    );
+    assert!(report["bills"]["arcade.roll"]["producer_ratio"].as_f64() >= Some(1.0));
+
+    // The same seed again, through a bare URL, one transaction per request.
+    let report = devnet.run_json(&format!(
+        "bench --url {} --rate 50 --duration 1 --seed 7 --batch-size 1 --http1",
+        devnet.get_url("f0")
+    ));
+    assert_eq!(get_counts(&report), [50, 50, 0, 0, 0, 0], "{report}");
+    let report = devnet.run_json(
+        "bench --devnet net --targets followers,p1 --rate 50 --duration 1 --workload transfer",
+    );
+    assert_eq!(
+        report["bills"]
+            .as_object()
+            .unwrap()
+            .keys()
+            .collect::<Vec<_>>(),
+        ["arcade.transfer"]
+    );
+    assert_eq!(
+        devnet.run_json("verify --devnet net")["transaction_count"],
+        700
+    );
+}
+
+#[test]
+fn every_kind_of_result_is_counted() {
+    let workspace = Workspace::new();
+    workspace.write_file("accounts.csv", "name,allowance_us,balance\nann,100000,1\n");
+    let devnet = TestDevnet::start_in(workspace, "--producers 1 --accounts-file accounts.csv");
+    for (recipient, amount, max_cpu_us, expected) in [
+        ("ann", 2, 5_000, [4, 0, 4, 0, 0, 0]),
+        ("overflow.sink", 1, 5_000, [4, 0, 0, 4, 0, 0]),
+        ("ann", 1, 100_001, [4, 0, 0, 0, 4, 0]),
+    ] {
+        devnet.write_file("mix.toml", format!("[[actions]]\naction = 'transfer'\nmax_cpu_us = {max_cpu_us}\nargs = {{ to = '{recipient}', amount = {amount} }}"));
+        let report =
+            devnet.run_json("bench --devnet net --rate 4 --duration 1 --workload mix.toml");
+        assert_eq!(get_counts(&report), expected, "{report}");
+        assert_eq!(report["latency_ms"]["p50"].is_null(), expected[4] > 0);
+    }
+    devnet.write_file("mix.toml", "[[actions]]\naction = 'raid'");
+    devnet
+        .run_command("bench --devnet net --rate 4 --duration 1 --workload mix.toml")
+        .expect_failure("boss");
+
+    devnet.run_verb("kill p0");
+    let report = devnet
+        .run_command("bench --devnet net --rate 4 --duration 1 --lifetime 1 --json")
+        .expect_failure("no node answers")
+        .parse_json();
+    assert_eq!(get_counts(&report), [4, 0, 0, 0, 0, 4]);
+    assert_eq!(
+        report["latency_ms"],
+        json!({ "p50": null, "p99": null, "p999": null, "max": null })
+    );
+}
+
+#[test]
+fn a_flood_is_counted_apart_from_the_players() {
+    let devnet = TestDevnet::start("--producers 2 --accounts 50");
+    for _ in 0..2 {
+        let report = devnet.run_json("bench --devnet net --rate 50 --duration 2 --flood 800");
+        assert_eq!(get_counts(&report), [100, 100, 0, 0, 0, 0], "{report}");
+        assert_eq!(report["flood"]["offered_count"], 1_600);
+        for (kind, answer) in [
+            ("over-allowance", "allowance_exceeded"),
+            ("bad-signature", "invalid_signature"),
+            ("duplicate", "pending"),
+        ] {
+            assert!(
+                report["flood"]["responses"][kind][answer].as_u64() > Some(0),
+                "{report}"
+            );
+        }
+    }
+    let list_receipts = |name: &str| {
+        devnet.run_json(&format!("account history {name} --devnet net"))["transactions"]
+            .as_array()
+            .unwrap()
+            .clone()
+    };
+    assert_eq!(
+        list_receipts("flood.overflow.0")[0]["error_code"],
+        "arithmetic_overflow"
+    );
+    // Seven copies were sent in each run, of one transaction per second.
+    assert!((1..=4).contains(&list_receipts("flood.duplicate.0").len()));
+}

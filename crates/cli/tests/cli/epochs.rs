@@ -1,0 +1,137 @@
+use serde_json::json;
+
+use crate::support::{TestDevnet, wait_until};
+
+/// Returns the producers of the latest eight blocks.
+fn list_recent_producers(devnet: &TestDevnet) -> Vec<String> {
+    let page = devnet.get_json("f0", "/v1/blocks?limit=8");
+    page["blocks"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|header| header["producer"].as_str().unwrap().to_owned())
+        .collect()
+}
+
+#[test]
+fn producers_and_parameters_change_under_load() {
+    let devnet = TestDevnet::start("--producers 4 --standbys 1 --followers 1 --accounts 100");
+    let write_record =
+        |command: &str| devnet.write_file("record.json", devnet.run_json(command).to_string());
+    let change_epoch = |epoch: u64, options: &str| {
+        devnet.run_json(&format!("epoch schedule {options} --devnet net"));
+        wait_until("the epoch starts", || {
+            devnet.get_json("f0", "/v1/chain")["epoch"] == epoch
+        });
+        devnet.wait_for_height("f0", devnet.get_height("f0") + 8);
+    };
+    let wait_for_block_of = |name: &str| {
+        wait_until(&format!("{name} produces a block"), || {
+            list_recent_producers(&devnet)
+                .iter()
+                .any(|producer| producer == name)
+        })
+    };
+    devnet.run_under_load(|| {
+        write_record("key show net/nodes/s0/producer.key --producer s0");
+        change_epoch(1, "--add-producer record.json");
+        wait_for_block_of("s0");
+
+        change_epoch(
+            2,
+            "--remove-producer p1 --capacity 9000 --set deployment_delay_slots=3",
+        );
+        assert!(!list_recent_producers(&devnet).contains(&"p1".to_owned()));
+        assert_eq!(
+            devnet.run_json("epoch show --devnet net")["parameters"]["deployment_delay_slots"],
+            3
+        );
+
+        write_record("key generate new.key --producer p2");
+        change_epoch(3, "--add-producer record.json");
+        assert!(!list_recent_producers(&devnet).contains(&"p2".to_owned()));
+        devnet.run_verb("kill p2");
+        std::fs::rename(
+            devnet.get_path("new.key"),
+            devnet.get_path("net/nodes/p2/producer.key"),
+        )
+        .unwrap();
+        devnet.run_verb("start p2");
+        wait_for_block_of("p2");
+
+        // An empty node verifies its way across all three changes.
+        devnet.run_verb("kill f0");
+        std::fs::remove_dir_all(devnet.get_path("net/nodes/f0/data")).unwrap();
+        devnet.run_verb("start f0");
+        devnet.wait_for_height("f0", devnet.get_height("p0"));
+    });
+}
+
+#[test]
+fn a_rolling_restart_loses_no_transaction() {
+    let devnet = TestDevnet::start("--producers 4 --accounts 100");
+    devnet.run_under_load(|| {
+        for name in ["p0", "p1", "p2", "p3"] {
+            let height = devnet.get_height(name);
+            devnet.run_verb(&format!("kill {name}"));
+            devnet.run_verb(&format!("start {name}"));
+            devnet.wait_for_height(name, height + 4);
+        }
+    });
+}
+
+#[test]
+fn nodes_stop_at_an_unknown_protocol_version() {
+    let devnet = TestDevnet::start("--producers 4 --followers 1 --accounts 1");
+    let schedule = |options: &str| {
+        devnet.run_command(&format!("epoch schedule {options} --devnet net --json"))
+    };
+    schedule("").expect_failure("change nothing");
+    schedule("--remove-producer p9").expect_failure("not a producer");
+    schedule("--set max_fuel_per_us=1").expect_failure("max_fuel_per_us is 1");
+    devnet.write_file(
+        "record.json",
+        devnet
+            .run_json("key generate new.key --producer p9")
+            .to_string(),
+    );
+    schedule("--add-producer record.json --remove-producer p0 --remove-producer p1")
+        .expect_failure("quorum");
+    schedule("--protocol-version 2 --activation-height 1000000").expect_failure("--force");
+    schedule("--protocol-version 2 --activation-height 1000000 --force").expect_success();
+    let mut next_epoch = devnet.run_json("epoch show --devnet net")["next_epoch"].take();
+    assert_eq!(next_epoch["activation_height"], 1_000_000);
+    schedule("--capacity 100").expect_failure("--replace");
+
+    // The chain moves a past height to the next block, so this does not depend on timing.
+    let args = json!({ "activation_height": 0, "protocol_version": 2, "producers": next_epoch["producers"].take(), "parameters": next_epoch["parameters"].take() });
+    let signed = devnet.sign_requests(&[json!({ "sender": "operator", "contract": "system", "action": "schedule_epoch", "args": args, "max_cpu_us": 5_000 })]);
+    devnet.submit_signed("p0", &signed, "");
+    wait_until("every node has stopped", || {
+        devnet
+            .run_verb("status")
+            .iter()
+            .all(|node| node["state"] == "crashed")
+    });
+    let messages = ["p0", "p1", "p2", "p3", "f0"].map(|name| {
+        assert!(
+            devnet
+                .read_file(&format!("net/nodes/{name}/node.log"))
+                .contains("upgrade required")
+        );
+        let restart = devnet
+            .run_command(&format!("node --config net/nodes/{name}/config.toml"))
+            .expect_failure("upgrade required");
+        assert_eq!(restart.exit_code, Some(3));
+        restart
+            .stderr
+            .rsplit_once("upgrade required")
+            .unwrap()
+            .1
+            .to_owned()
+    });
+    assert!(
+        messages.iter().all(|message| *message == messages[0]),
+        "{messages:?}"
+    );
+}

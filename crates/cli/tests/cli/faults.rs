@@ -1,0 +1,104 @@
+use serde_json::json;
+
+use crate::support::{TestDevnet, create_request, get_process_state, wait_until};
+
+#[test]
+fn bench_loses_nothing_while_nodes_are_killed_paused_and_cut_off() {
+    let devnet = TestDevnet::start("--producers 4 --accounts 100");
+    let report = devnet.run_under_load(|| {
+        for (node, fault, repair) in [
+            ("p1", "kill p1", "start p1"),
+            ("p2", "pause p2", "resume p2"),
+            ("p3", "partition p3", "heal"),
+        ] {
+            devnet.run_verb(fault);
+            devnet.wait_for_height("p0", devnet.get_height("p0") + 8);
+            devnet.run_verb(repair);
+            devnet.wait_for_height(node, devnet.get_height("p0") + 4);
+        }
+    });
+    assert!(report["resent_count"].as_u64() > Some(0));
+    // Resending has executed nothing twice.
+    assert_eq!(
+        devnet.run_json("verify --devnet net")["transaction_count"],
+        report["offered_count"]
+    );
+}
+
+#[test]
+fn a_partitioned_node_answers_clients_and_delivers_their_transactions_after_healing() {
+    let devnet = TestDevnet::start("--producers 4 --followers 1 --accounts 2");
+    devnet.run_verb("partition p3 f0");
+    devnet.wait_for_height("p0", devnet.get_height("p0") + 4);
+    let isolated_height = devnet.get_height("p3");
+    let signed = devnet.sign_requests(&[create_request("player0", "roll", json!({}))]);
+    assert_eq!(
+        devnet.submit_signed("p3", &signed, "")[0]["status"],
+        "pending"
+    );
+    devnet.wait_for_height("p0", devnet.get_height("p0") + 4);
+    assert_eq!(devnet.get_height("p3"), isolated_height);
+    assert!(devnet.get_height("f0") < devnet.get_height("p0") - 3);
+    assert_eq!(
+        devnet.get_json("p3", "/v1/status")["pending_bill_us"],
+        "5000"
+    );
+
+    devnet.run_verb("heal");
+    wait_until("the pending bill is released", || {
+        devnet.get_json("p3", "/v1/status")["pending_bill_us"] == "0"
+    });
+    assert_eq!(
+        devnet.submit_signed("p3", &signed, "")[0]["receipt"]["outcome"],
+        "executed"
+    );
+}
+
+#[test]
+fn a_clock_offset_applies_to_stopped_and_running_nodes() {
+    const DAY_SLOTS: u64 = 172_800;
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 1");
+    let get_slot = || {
+        devnet.get_json("p0", "/v1/status")["final_slot"]
+            .as_u64()
+            .unwrap()
+    };
+    let initial_slot = get_slot();
+    devnet.run_verb("down");
+    devnet.run_verb("skew --offset-ms=86400000 p0");
+    devnet.run_verb("skew --offset-ms -86400000 f0");
+    assert_eq!(
+        devnet.run_verb("up --detach")[1]["clock_offset_ms"],
+        -86_400_000
+    );
+    wait_until("blocks are dated a day ahead", || {
+        get_slot() > initial_slot + DAY_SLOTS
+    });
+    devnet.run_verb("skew --offset-ms=172800000 p0");
+    wait_until("blocks are dated two days ahead", || {
+        get_slot() > initial_slot + 2 * DAY_SLOTS
+    });
+    devnet.wait_for_height("f0", devnet.get_height("p0"));
+    let signed = devnet.sign_requests(&[create_request("player0", "roll", json!({}))]);
+    assert_eq!(
+        devnet.submit_signed("f0", &signed, "?wait=final")[0]["receipt"]["outcome"],
+        "executed"
+    );
+}
+
+#[test]
+fn a_cpu_limit_survives_a_restart_and_its_removal_does_not_end_a_pause() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 1");
+    devnet.run_verb("throttle --cores 0.001 f0");
+    devnet.run_verb("kill f0");
+    let pid = devnet.run_verb("start f0")[1]["pid"].take();
+    wait_until("the limit stops the node", || {
+        get_process_state(&pid) == Some('T')
+    });
+    devnet.run_verb("pause f0");
+    devnet.run_verb("throttle --off f0");
+    devnet.wait_for_height("p0", devnet.get_height("p0") + 2);
+    assert_eq!(get_process_state(&pid), Some('T'));
+    devnet.run_verb("resume f0");
+    devnet.wait_for_height("f0", devnet.get_height("p0"));
+}

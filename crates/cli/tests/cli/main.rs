@@ -1,0 +1,13 @@
+//! Drives the `meterchain` binary from outside, against networks of real processes on loopback.
+
+mod accounts;
+mod bench;
+mod demo;
+mod devnet;
+mod epochs;
+mod faults;
+mod installation;
+mod interface;
+mod support;
+mod tx;
+mod verify;
