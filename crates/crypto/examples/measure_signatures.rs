@@ -1,6 +1,6 @@
 //! Prints the CPU time per transaction of [`TransactionVerifier::verify`] on one thread.
 //!
-//! Run with `cargo run --release -p meterchain-crypto --example measure_signatures`.
+//! Run with `cargo run --release -p meterchain-crypto --example measure_signatures [portable]`.
 
 use meterchain_crypto::{TransactionVerifier, derive_devnet_key, sign_transaction};
 use meterchain_platform::{Clocks, WorkerPool};
@@ -46,7 +46,10 @@ fn print_row(label: &str, cases: &[(SignedTransaction, bool)]) {
     let clock = Clocks::system().cpu;
     print!("{label:<24}");
     for batch_size in BATCH_SIZES {
-        let verifier = TransactionVerifier::new(Hash::ZERO, WorkerPool::inline());
+        let mut verifier = TransactionVerifier::new(Hash::ZERO, WorkerPool::inline());
+        if std::env::args().any(|argument| argument == "portable") {
+            verifier = verifier.to_portable();
+        }
         let start_ns = clock.thread_cpu_ns();
         let actual: Vec<bool> = transactions
             .chunks(batch_size)

@@ -1,5 +1,6 @@
 //! Keys, Ed25519 signatures under ZIP-215, seed proofs and finality certificates.
 
+mod batch;
 mod certificate;
 mod finality;
 mod producer_keys;

@@ -1,85 +1,89 @@
-//! Batch verification of transaction signatures.
+//! Verification of transaction signatures, in batches and in parallel.
 
-use ed25519_zebra::batch;
+use std::sync::Arc;
+
 use meterchain_platform::WorkerPool;
 use meterchain_types::{Hash, SignedTransaction};
-use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
-use sha2::{Digest, Sha256};
 
-use crate::verify_signature;
+use crate::batch::{KeyCaches, verify_batch};
 
-const MIN_BATCH_SIZE: usize = 16;
-const MAX_BATCH_SIZE: usize = 256;
+/// A smaller batch is not split across threads, because its fixed cost would dominate.
+const MIN_BATCH_SIZE: usize = 128;
+/// A larger batch gains little, and makes an invalid signature more expensive to find.
+const MAX_BATCH_SIZE: usize = 1_024;
 
 /// Checks the signatures of transactions for one chain. It reads no state.
 #[derive(Clone)]
 pub struct TransactionVerifier {
     chain_id: Hash,
     workers: WorkerPool,
+    key_caches: Arc<KeyCaches>,
+    allows_ifma: bool,
 }
 
 impl TransactionVerifier {
     /// Creates a verifier that spreads large inputs over `workers`.
     pub fn new(chain_id: Hash, workers: WorkerPool) -> Self {
-        Self { chain_id, workers }
+        Self {
+            chain_id,
+            workers,
+            key_caches: Arc::default(),
+            allows_ifma: true,
+        }
     }
 
-    /// Returns a verifier that works only on the calling thread, whose CPU clock then measures it.
-    pub fn to_inline(&self) -> Self {
+    /// Returns a verifier that runs the code for processors without AVX-512 IFMA, so that tests and
+    /// measurements cover both on one machine.
+    pub fn to_portable(&self) -> Self {
         Self {
-            workers: WorkerPool::inline(),
+            allows_ifma: false,
             ..self.clone()
         }
     }
 
     /// Returns for each transaction whether it has at least one signature and all of its
-    /// signatures pass [`verify_signature`].
+    /// signatures pass [`verify_signature`](crate::verify_signature).
     pub fn verify(&self, transactions: &[&SignedTransaction]) -> Vec<bool> {
-        let batch_size = transactions
+        let thread_count =
+            (transactions.len() / MIN_BATCH_SIZE).clamp(1, self.workers.thread_count());
+        let batch_count = transactions
             .len()
-            .div_ceil(self.workers.thread_count())
-            .clamp(MIN_BATCH_SIZE, MAX_BATCH_SIZE);
+            .div_ceil(MAX_BATCH_SIZE)
+            .max(1)
+            .next_multiple_of(thread_count);
+        let batch_size = transactions.len().div_ceil(batch_count).max(1);
         self.workers
             .map(transactions.chunks(batch_size), |batch| {
-                self.verify_batch(batch)
+                self.verify_chunk(batch)
             })
             .concat()
     }
 
-    fn verify_batch(&self, transactions: &[&SignedTransaction]) -> Vec<bool> {
-        let mut batch = batch::Verifier::new();
-        // The coefficients come from a hash of the whole batch, so verification needs no entropy.
-        let mut transcript = Sha256::new();
+    fn verify_chunk(&self, transactions: &[&SignedTransaction]) -> Vec<bool> {
+        let mut items = Vec::with_capacity(transactions.len());
         for transaction in transactions {
             let message = transaction.compute_signing_message(&self.chain_id);
-            for authorization in transaction.authorizations() {
-                let (key, signature) = (authorization.public_key.0, authorization.signature.0);
-                transcript.update(key);
-                transcript.update(signature);
-                transcript.update(message);
-                batch.queue((key.into(), signature.into(), &message));
-            }
+            items.extend(
+                transaction
+                    .authorizations()
+                    .iter()
+                    .map(|authorization| (authorization, message)),
+            );
         }
-        let is_batch_valid = batch
-            .verify(ChaCha20Rng::from_seed(transcript.finalize().into()))
-            .is_ok();
-        transactions
+        let mut verdicts = verify_batch(&items, &self.key_caches, self.allows_ifma).into_iter();
+        let signature_counts = transactions
             .iter()
-            .map(|transaction| {
-                !transaction.authorizations().is_empty()
-                    && (is_batch_valid || self.verify_individually(transaction))
+            .map(|transaction| transaction.authorizations().len());
+        signature_counts
+            .map(|count| {
+                count > 0
+                    && verdicts
+                        .by_ref()
+                        .take(count)
+                        .filter(|is_valid| *is_valid)
+                        .count()
+                        == count
             })
             .collect()
-    }
-
-    fn verify_individually(&self, transaction: &SignedTransaction) -> bool {
-        let message = transaction.compute_signing_message(&self.chain_id);
-        transaction.authorizations().iter().all(|authorization| {
-            verify_signature(
-                &authorization.public_key,
-                &message,
-                &authorization.signature,
-            )
-        })
     }
 }

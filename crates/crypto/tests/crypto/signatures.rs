@@ -72,12 +72,10 @@ fn modify_authorization(
     SignedTransaction::new(transaction.body().clone(), authorizations)
 }
 
-fn create_verifiers() -> Vec<TransactionVerifier> {
-    [1, 3]
-        .map(|thread_count| {
-            TransactionVerifier::new(CHAIN_ID, WorkerPool::new(thread_count).unwrap())
-        })
-        .into()
+fn create_verifiers() -> [TransactionVerifier; 3] {
+    let inline = TransactionVerifier::new(CHAIN_ID, WorkerPool::inline());
+    let parallel = TransactionVerifier::new(CHAIN_ID, WorkerPool::new(3).unwrap());
+    [inline.to_portable(), inline, parallel]
 }
 
 /// Checks `cases` one by one, and in batches of each of `batch_sizes`.
