@@ -11,7 +11,7 @@ use wasmtime::{
 
 use crate::imports::create_linker;
 use crate::instance::StoreData;
-use crate::instrument::{FUEL_EXPORT, MEMORY_EXPORT, STACK_EXPORT, encode_module};
+use crate::instrument::{MEMORY_EXPORT, encode_module};
 use crate::limits::{MAX_TABLE_ELEMENTS, PAGE_BYTES};
 use crate::native_stack::{WASM_STACK_BYTES, run_on_stack};
 use crate::validate::ValidModule;
@@ -28,8 +28,6 @@ pub(crate) struct CompiledContract {
     pub linked_module: InstancePre<StoreData>,
     pub actions: BTreeMap<String, ModuleExport>,
     pub memory: ModuleExport,
-    pub fuel_global: ModuleExport,
-    pub stack_global: ModuleExport,
     pub initial_pages: usize,
     pub maximum_pages: u64,
     pub size_bytes: usize,
@@ -77,8 +75,6 @@ pub(crate) fn compile_contract(code: &[u8]) -> Result<CompiledContract, LocalFau
         linked_module: linker.instantiate_pre(&module).map_err(to_fault)?,
         actions,
         memory: find_export(MEMORY_EXPORT)?,
-        fuel_global: find_export(FUEL_EXPORT)?,
-        stack_global: find_export(STACK_EXPORT)?,
         initial_pages: to_usize(source.initial_pages),
         maximum_pages: source.maximum_pages,
         size_bytes: image.end.addr().saturating_sub(image.start.addr()),

@@ -9,7 +9,6 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::compiler::{CompiledContract, compile_contract};
 use crate::frame::Frame;
-use crate::limits::MAX_STACK_UNITS;
 use crate::native_stack::run_on_stack;
 use crate::session::Session;
 use crate::{Call, Execution, Halt, Host};
@@ -82,7 +81,7 @@ impl Engine {
     pub fn call(&self, host: &mut dyn Host, call: Call<'_>) -> Result<Execution, LocalFault> {
         let mut session = Session::new(self, host, call);
         let frame = Frame::new(&mut session, call.contract, call.args);
-        let result = run_on_stack(|| frame.run_action(call.action, MAX_STACK_UNITS))?;
+        let result = run_on_stack(|| frame.run_action(call.action))?;
         session.into_execution(result)
     }
 

@@ -62,8 +62,6 @@ impl<'a> GuestMemory<'a> {
 
 pub(crate) struct Frame<'a, 'session> {
     pub session: &'a mut Session<'session>,
-    /// The stack units left for a nested call.
-    pub stack_units: i32,
     contract: &'a Name,
     args: &'a [u8],
     return_value: Vec<u8>,
@@ -74,7 +72,7 @@ impl<'a, 'session> Frame<'a, 'session> {
     pub fn new(session: &'a mut Session<'session>, contract: &'a Name, args: &'a [u8]) -> Self {
         Self {
             session,
-            stack_units: 0,
+
             contract,
             args,
             return_value: Vec::new(),
@@ -83,7 +81,7 @@ impl<'a, 'session> Frame<'a, 'session> {
     }
 
     /// Runs `action` and returns its return value.
-    pub fn run_action(mut self, action: &str, stack_units: i32) -> Result<Vec<u8>, Halt> {
+    pub fn run_action(mut self, action: &str) -> Result<Vec<u8>, Halt> {
         let contract = self
             .session
             .engine
@@ -93,7 +91,7 @@ impl<'a, 'session> Frame<'a, 'session> {
             .get(action)
             .ok_or(ErrorCode::UnknownAction)?;
         self.charge_cost(fuel::INSTANTIATE, contract.initial_pages)?;
-        run_instance(&contract, action, &mut self, stack_units)?;
+        run_instance(&contract, action, &mut self)?;
         Ok(self.return_value)
     }
 
@@ -382,8 +380,7 @@ impl Frame<'_, '_> {
         if self.session.callers.len() >= MAX_CALL_DEPTH {
             return Err(ErrorCode::CallDepthExceeded.into());
         }
-        self.call_result =
-            Frame::new(self.session, &contract, args).run_action(action, self.stack_units)?;
+        self.call_result = Frame::new(self.session, &contract, args).run_action(action)?;
         self.session.callers.pop();
         Ok(self.call_result.len().try_into().map_err(to_fault)?)
     }

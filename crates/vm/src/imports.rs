@@ -3,7 +3,7 @@
 use wasmparser::{FuncType, ValType};
 use wasmtime::{Caller, Linker};
 
-use crate::instance::{StoreData, call_host, check_fuel, grow_memory};
+use crate::instance::{StoreData, abort_stack_overflow, call_host, check_fuel, grow_memory};
 use crate::instrument::METER_MODULE;
 
 /// The only module that a contract may import from.
@@ -16,6 +16,16 @@ fn get_value_type<T>() -> ValType {
     } else {
         ValType::I32
     }
+}
+
+/// Converts `(result, counter)` to WebAssembly results, of which `()` cannot be one.
+macro_rules! flatten_results {
+    () => {
+        |((), counter)| counter
+    };
+    ($result:ty) => {
+        std::convert::identity
+    };
 }
 
 /// Each entry is implemented by the method of [`crate::frame::Frame`] with the same name.
@@ -35,8 +45,9 @@ macro_rules! define_host_functions {
             $(linker.func_wrap(
                 HOST_MODULE,
                 stringify!($name),
-                |caller: Caller<'_, StoreData>, $($parameter: $type),*| {
-                    call_host(caller, |frame, memory| frame.$name(memory, $($parameter),*))
+                |caller: Caller<'_, StoreData>, $($parameter: $type,)* counter: i64| {
+                    call_host(caller, counter, |frame, memory| frame.$name(memory, $($parameter),*))
+                        .map(flatten_results!($($result)?))
                 },
             )?;)*
             Ok(())
@@ -76,6 +87,7 @@ pub(crate) fn create_linker(engine: &wasmtime::Engine) -> wasmtime::Result<Linke
     let mut linker = Linker::new(engine);
     linker.func_wrap(METER_MODULE, "check_fuel", check_fuel)?;
     linker.func_wrap(METER_MODULE, "grow_memory", grow_memory)?;
+    linker.func_wrap(METER_MODULE, "abort_stack_overflow", abort_stack_overflow)?;
     link_host_functions(&mut linker)?;
     Ok(linker)
 }

@@ -3,7 +3,7 @@
 use std::ptr::NonNull;
 
 use meterchain_types::{ErrorCode, LocalFault};
-use wasmtime::{Caller, Extern, Global, Memory, ModuleExport, Store, Trap};
+use wasmtime::{Caller, Extern, Memory, ModuleExport, Store, Trap};
 
 use crate::compiler::CompiledContract;
 use crate::frame::{Frame, GuestMemory};
@@ -22,8 +22,6 @@ struct ActiveCall {
     frame: NonNull<Frame<'static, 'static>>,
     memory: Memory,
     maximum_pages: u64,
-    fuel_global: Global,
-    stack_global: Global,
 }
 
 /// Runs `action` in a fresh instance of `contract`.
@@ -31,7 +29,6 @@ pub(crate) fn run_instance(
     contract: &CompiledContract,
     action: &ModuleExport,
     frame: &mut Frame<'_, '_>,
-    stack_units: i32,
 ) -> Result<(), Halt> {
     let mut store = Store::new(
         contract.linked_module.module().engine(),
@@ -41,57 +38,36 @@ pub(crate) fn run_instance(
         .linked_module
         .instantiate(&mut store)
         .map_err(to_fault)?;
-    let [
-        Some(Extern::Func(function)),
-        Some(Extern::Memory(memory)),
-        Some(Extern::Global(fuel_global)),
-        Some(Extern::Global(stack_global)),
-    ] = [
-        action,
-        &contract.memory,
-        &contract.fuel_global,
-        &contract.stack_global,
-    ]
-    .map(|export| instance.get_module_export(&mut store, export))
+    let [Some(Extern::Func(function)), Some(Extern::Memory(memory))] =
+        [action, &contract.memory].map(|export| instance.get_module_export(&mut store, export))
     else {
         return Err(to_fault("instance lacks an export of its module").into());
     };
-    let function = function.typed::<(), ()>(&store).map_err(to_fault)?;
-    fuel_global
-        .set(&mut store, frame.session.get_remaining_fuel()?.into())
-        .map_err(to_fault)?;
-    stack_global
-        .set(&mut store, stack_units.into())
-        .map_err(to_fault)?;
+    let function = function.typed::<i64, i64>(&store).map_err(to_fault)?;
+    let counter = frame.session.get_counter()?;
 
     store.data_mut().active_call = Some(ActiveCall {
         frame: NonNull::from(&mut *frame).cast(),
         memory,
         maximum_pages: contract.maximum_pages,
-        fuel_global,
-        stack_global,
     });
-    let result = function.call(&mut store, ());
+    let result = function.call(&mut store, counter);
     store.data_mut().active_call = None;
 
     match result.map_err(wasmtime::Error::downcast::<Halt>) {
-        Ok(()) => Ok(frame
-            .session
-            .set_remaining_fuel(fuel_global.get(&mut store).unwrap_i64())?),
+        Ok(counter) => Ok(frame.session.set_counter(counter)?),
         Err(Ok(halt)) => Err(halt),
         Err(Err(error)) => {
-            let has_overflowed = stack_global.get(&mut store).unwrap_i32() < 0;
             frame.session.round_up_fuel();
-            Err(classify_trap(&error, has_overflowed)?.into())
+            Err(classify_trap(&error)?.into())
         }
     }
 }
 
 /// Maps the traps that WebAssembly defines to error codes. Anything else, such as exhaustion of
 /// the native stack, depends on this machine and is a local fault.
-fn classify_trap(error: &wasmtime::Error, has_overflowed: bool) -> Result<ErrorCode, LocalFault> {
+fn classify_trap(error: &wasmtime::Error) -> Result<ErrorCode, LocalFault> {
     match error.downcast_ref::<Trap>() {
-        Some(Trap::UnreachableCodeReached) if has_overflowed => Ok(ErrorCode::StackOverflow),
         Some(Trap::UnreachableCodeReached) => Ok(ErrorCode::Unreachable),
         Some(Trap::MemoryOutOfBounds) => Ok(ErrorCode::MemoryOutOfBounds),
         Some(
@@ -104,63 +80,71 @@ fn classify_trap(error: &wasmtime::Error, has_overflowed: bool) -> Result<ErrorC
     }
 }
 
-/// Runs `function` with the active frame, whose fuel total is current during the call.
-fn enter_host<R>(
-    caller: &mut Caller<'_, StoreData>,
+/// Runs `function` with the frame of the action in progress.
+#[inline]
+fn access_frame<R>(
+    mut caller: Caller<'_, StoreData>,
     function: impl FnOnce(
         &mut Caller<'_, StoreData>,
         &ActiveCall,
         &mut Frame<'_, '_>,
     ) -> Result<R, Halt>,
-) -> Result<R, Halt> {
-    let mut call = caller
-        .data()
-        .active_call
-        .ok_or_else(|| to_fault("host function called outside an action"))?;
+) -> wasmtime::Result<R> {
+    let Some(mut call) = caller.data().active_call else {
+        wasmtime::bail!("host function called outside an action");
+    };
     #[expect(unsafe_code, reason = "wasmtime store data cannot borrow")]
-    // SAFETY: `run_instance` derives the pointer from an exclusive borrow that it does not use
-    // until the action has returned. An instance is never re-entered, so only one host function
-    // holds the reference. `function` is generic over the lifetimes and cannot retain it.
+    // SAFETY: the pointer derives from an exclusive borrow that is not used until the action has
+    // returned. An instance is never re-entered, so only one host function holds the reference.
+    // `function` is generic over the lifetimes and cannot retain it.
     let frame = unsafe { call.frame.as_mut() };
-    frame
-        .session
-        .set_remaining_fuel(call.fuel_global.get(&mut *caller).unwrap_i64())?;
-    frame.stack_units = call.stack_global.get(&mut *caller).unwrap_i32();
-    let result = function(caller, &call, frame)?;
-    call.fuel_global
-        .set(caller, frame.session.get_remaining_fuel()?.into())
-        .map_err(to_fault)?;
-    Ok(result)
+    Ok(function(&mut caller, &call, frame)?)
 }
 
-/// Runs a function of the host interface.
+/// Runs a function of the host interface; returns its result and the updated counter.
+#[inline]
 pub(crate) fn call_host<R>(
-    mut caller: Caller<'_, StoreData>,
+    caller: Caller<'_, StoreData>,
+    counter: i64,
     function: impl FnOnce(&mut Frame<'_, '_>, GuestMemory<'_>) -> Result<R, Halt>,
-) -> wasmtime::Result<R> {
-    Ok(enter_host(&mut caller, |caller, call, frame| {
+) -> wasmtime::Result<(R, i64)> {
+    access_frame(caller, |caller, call, frame| {
+        frame.session.set_counter(counter)?;
         frame.session.charge_fuel(fuel::HOST_CALL)?;
-        function(frame, GuestMemory(call.memory.data_mut(caller)))
-    })?)
+        let result = function(frame, GuestMemory(call.memory.data_mut(caller)))?;
+        Ok((result, frame.session.get_counter()?))
+    })
 }
 
 /// Called by instrumented code whose counter is negative.
-pub(crate) fn check_fuel(mut caller: Caller<'_, StoreData>) -> wasmtime::Result<()> {
-    Ok(enter_host(&mut caller, |_, _, frame| {
-        frame.session.charge_fuel(0)
-    })?)
+pub(crate) fn check_fuel(caller: Caller<'_, StoreData>, counter: i64) -> wasmtime::Result<i64> {
+    access_frame(caller, |_, _, frame| {
+        frame.session.set_counter(counter)?;
+        frame.session.charge_fuel(0)?;
+        Ok(frame.session.get_counter()?)
+    })
+}
+
+/// Called by instrumented code that exceeds the stack limit, which is charged like a trap.
+pub(crate) fn abort_stack_overflow(caller: Caller<'_, StoreData>) -> wasmtime::Result<()> {
+    access_frame(caller, |_, _, frame| {
+        frame.session.round_up_fuel();
+        Err(ErrorCode::StackOverflow.into())
+    })
 }
 
 /// Replaces `memory.grow`, which would report a failed allocation to the contract as -1.
 pub(crate) fn grow_memory(
-    mut caller: Caller<'_, StoreData>,
+    caller: Caller<'_, StoreData>,
     page_count: u32,
-) -> wasmtime::Result<i32> {
-    Ok(enter_host(&mut caller, |caller, call, frame| {
+    counter: i64,
+) -> wasmtime::Result<(i32, i64)> {
+    access_frame(caller, |caller, call, frame| {
         let previous_pages = call.memory.size(&*caller);
         if previous_pages.saturating_add(page_count.into()) > call.maximum_pages {
-            return Ok(-1);
+            return Ok((-1, counter));
         }
+        frame.session.set_counter(counter)?;
         if page_count > 0 {
             frame
                 .session
@@ -169,6 +153,7 @@ pub(crate) fn grow_memory(
                 .grow(caller, page_count.into())
                 .map_err(to_fault)?;
         }
-        Ok(i32::try_from(previous_pages).map_err(to_fault)?)
-    })?)
+        let previous_pages = i32::try_from(previous_pages).map_err(to_fault)?;
+        Ok((previous_pages, frame.session.get_counter()?))
+    })
 }

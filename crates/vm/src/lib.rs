@@ -15,6 +15,7 @@
 )]
 
 mod compiler;
+mod counter;
 mod engine;
 mod frame;
 pub mod fuel;

@@ -37,7 +37,7 @@ pub const PAGE_BYTES: usize = 65_536;
 /// Pages of memory in one instance, after growth.
 pub const MAX_MEMORY_PAGES: u16 = 32;
 /// Stack units shared by all contracts of a transaction.
-pub const MAX_STACK_UNITS: i32 = 262_144;
+pub const MAX_STACK_UNITS: i64 = 262_143;
 /// Stack units of a function call, besides one for each local and instruction of the function.
 pub const FRAME_BASE_UNITS: usize = 64;
 /// Contracts on the call stack.

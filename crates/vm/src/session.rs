@@ -2,6 +2,7 @@
 
 use meterchain_types::{ErrorCode, Event, LocalFault, Name};
 
+use crate::counter::Counter;
 use crate::fuel::CHECKPOINT_INTERVAL;
 use crate::limits::MAX_INPUTS;
 use crate::{Call, Engine, Execution, Halt, Host};
@@ -16,6 +17,7 @@ pub(crate) struct Session<'a> {
     pub has_drawn: bool,
     pub reserved_fuel: Option<u64>,
     remaining_input_count: usize,
+    stack_units: i64,
     /// Total fuel when the host last had control.
     fuel: u64,
     /// The multiple of [`CHECKPOINT_INTERVAL`] above which the next checkpoint is due.
@@ -33,6 +35,7 @@ impl<'a> Session<'a> {
             has_drawn: false,
             reserved_fuel: None,
             remaining_input_count: MAX_INPUTS,
+            stack_units: 0,
             fuel: call.initial_fuel,
             checkpoint_fuel: CHECKPOINT_INTERVAL,
         }
@@ -64,25 +67,36 @@ impl<'a> Session<'a> {
         self.host.check_meter(self.fuel)
     }
 
-    /// Returns the value for a contract's counter: the fuel left before the next checkpoint.
-    pub fn get_remaining_fuel(&self) -> Result<i64, ErrorCode> {
-        self.checkpoint_fuel
+    /// Returns the counter with which a contract starts or resumes.
+    #[inline]
+    pub fn get_counter(&self) -> Result<i64, ErrorCode> {
+        let remaining_fuel = self
+            .checkpoint_fuel
             .checked_signed_diff(self.fuel)
-            .ok_or(ErrorCode::ArithmeticOverflow)
+            .ok_or(ErrorCode::ArithmeticOverflow)?;
+        Counter {
+            remaining_fuel,
+            stack_units: self.stack_units,
+        }
+        .to_bits()
     }
 
-    /// Updates the total from a contract's counter.
-    pub fn set_remaining_fuel(&mut self, remaining_fuel: i64) -> Result<(), ErrorCode> {
+    /// Updates the totals from a contract's counter.
+    #[inline]
+    pub fn set_counter(&mut self, bits: i64) -> Result<(), ErrorCode> {
+        let counter = Counter::from_bits(bits);
+        self.stack_units = counter.stack_units;
         self.fuel = self
             .checkpoint_fuel
-            .checked_sub_signed(remaining_fuel)
+            .checked_sub_signed(counter.remaining_fuel)
             .ok_or(ErrorCode::ArithmeticOverflow)?;
         Ok(())
     }
 
-    /// Charges up to the next checkpoint, for a trap that lost the contract's counter.
+    /// Charges up to the next checkpoint, for a trap that lost the contract's counter. No total
+    /// that the host has seen is higher, because each one follows a charge.
     pub fn round_up_fuel(&mut self) {
-        self.fuel = self.fuel.max(self.checkpoint_fuel);
+        self.fuel = self.checkpoint_fuel;
     }
 
     /// Counts one entry of the input log.

@@ -1,18 +1,20 @@
 //! Rewrites a module so that it counts its own fuel and stack use.
 //!
-//! The output is plain WebAssembly, so any conforming engine computes the same fuel. It imports
-//! `check_fuel` and `grow_memory` from [`METER_MODULE`], and exports its memory, two counters and
-//! each action under its index. Custom sections are dropped.
+//! The output is plain WebAssembly, so any conforming engine computes the same fuel. Every function,
+//! imported or defined, gains a [`Counter`] as its last parameter and last result. The module imports
+//! three functions from [`METER_MODULE`], and exports its memory and each action under its index.
+//! Custom sections are dropped.
 
 mod function;
 
 use wasm_encoder::reencode::{self, Reencode, RoundtripReencoder};
 use wasm_encoder::{
     CodeSection, ConstExpr, DataSection, ElementSection, Elements, EntityType, ExportKind,
-    ExportSection, FunctionSection, GlobalSection, GlobalType, ImportSection, MemorySection,
-    MemoryType, Module, RefType, TableSection, TableType, TypeSection, ValType,
+    ExportSection, FunctionSection, GlobalSection, ImportSection, MemorySection, MemoryType,
+    Module, RefType, TableSection, TableType, TypeSection, ValType,
 };
 
+pub use crate::counter::Counter;
 use crate::imports::HOST_MODULE;
 use crate::validate::{ValidModule, ValidationError};
 
@@ -20,14 +22,11 @@ use crate::validate::{ValidModule, ValidationError};
 pub const METER_MODULE: &str = "meter";
 /// The exported memory.
 pub const MEMORY_EXPORT: &str = "memory";
-/// The exported `i64` global that holds the fuel left before the next checkpoint.
-pub const FUEL_EXPORT: &str = "fuel";
-/// The exported `i32` global that holds the stack units left; negative after a stack overflow.
-pub const STACK_EXPORT: &str = "stack";
 
 const CHECK_FUEL_FUNCTION: u32 = 0;
 const GROW_MEMORY_FUNCTION: u32 = 1;
-const METER_FUNCTION_COUNT: u32 = 2;
+const ABORT_STACK_FUNCTION: u32 = 2;
+const METER_FUNCTION_COUNT: u32 = 3;
 
 /// Validates `code` and returns the instrumented module.
 pub fn instrument_module(code: &[u8]) -> Result<Vec<u8>, ValidationError> {
@@ -35,12 +34,23 @@ pub fn instrument_module(code: &[u8]) -> Result<Vec<u8>, ValidationError> {
         .map_err(|error| ValidationError::Invalid(error.to_string()))
 }
 
-/// Indices of the items that instrumentation appends.
-struct Layout {
-    /// The first of the types `() -> results`, one for each original type.
-    first_block_type: u32,
-    fuel_global: u32,
-    stack_global: u32,
+/// The type section has the original types, which blocks refer to, and two variants of each.
+#[derive(Clone, Copy)]
+struct TypeLayout {
+    first_metered_type: u32,
+    first_body_type: u32,
+}
+
+impl TypeLayout {
+    /// Returns the index of `(parameters, counter) -> (results, counter)`.
+    fn get_metered_type(self, type_index: u32) -> u32 {
+        self.first_metered_type.saturating_add(type_index)
+    }
+
+    /// Returns the index of `() -> results`.
+    fn get_body_type(self, type_index: u32) -> u32 {
+        self.first_body_type.saturating_add(type_index)
+    }
 }
 
 fn shift_function_index(index: u32) -> u32 {
@@ -48,55 +58,36 @@ fn shift_function_index(index: u32) -> u32 {
 }
 
 pub(crate) fn encode_module(module: &ValidModule<'_>) -> Result<Vec<u8>, reencode::Error> {
-    let convert_types = |types: &[_]| RoundtripReencoder.val_types(types.to_vec());
-    let mut types = TypeSection::new();
-    for signature in &module.types {
-        types.ty().function(
-            convert_types(signature.params())?,
-            convert_types(signature.results())?,
-        );
-    }
-    let first_block_type = types.len();
-    for signature in &module.types {
-        types.ty().function([], convert_types(signature.results())?);
-    }
-
+    let (mut types, layout) = encode_types(module)?;
     let mut imports = ImportSection::new();
-    imports.import(
-        METER_MODULE,
-        "check_fuel",
-        EntityType::Function(types.len()),
-    );
-    types.ty().function([], []);
-    imports.import(
-        METER_MODULE,
-        "grow_memory",
-        EntityType::Function(types.len()),
-    );
-    types.ty().function([ValType::I32], [ValType::I32]);
-    let (import_types, defined_types) = module.function_types.split_at(module.imports.len());
-    for (name, type_index) in module.imports.iter().zip(import_types) {
-        imports.import(HOST_MODULE, name, EntityType::Function(*type_index));
+    for (name, value_types) in [
+        ("check_fuel", &[ValType::I64][..]),
+        ("grow_memory", &[ValType::I32, ValType::I64]),
+        ("abort_stack_overflow", &[]),
+    ] {
+        imports.import(METER_MODULE, name, EntityType::Function(types.len()));
+        types
+            .ty()
+            .function(value_types.to_vec(), value_types.to_vec());
+    }
+    let mut function_types = module
+        .function_types
+        .iter()
+        .map(|index| layout.get_metered_type(*index));
+    for (name, type_index) in module.imports.iter().zip(&mut function_types) {
+        imports.import(HOST_MODULE, name, EntityType::Function(type_index));
     }
     let mut functions = FunctionSection::new();
-    for type_index in defined_types {
-        functions.function(*type_index);
+    for type_index in function_types {
+        functions.function(type_index);
     }
 
+    let mut exports = ExportSection::new();
+    exports.export(MEMORY_EXPORT, ExportKind::Memory, 0);
     let mut globals = GlobalSection::new();
     for global in &module.globals {
         RoundtripReencoder.parse_global(&mut globals, global.clone())?;
     }
-    let layout = Layout {
-        first_block_type,
-        fuel_global: append_global(&mut globals, ValType::I64, &ConstExpr::i64_const(0)),
-        stack_global: append_global(&mut globals, ValType::I32, &ConstExpr::i32_const(0)),
-    };
-
-    let mut exports = ExportSection::new();
-    exports.export(MEMORY_EXPORT, ExportKind::Memory, 0);
-    exports.export(FUEL_EXPORT, ExportKind::Global, layout.fuel_global);
-    exports.export(STACK_EXPORT, ExportKind::Global, layout.stack_global);
     for (action_index, (_, function_index)) in module.actions.iter().enumerate() {
         let function_index = shift_function_index(*function_index);
         exports.export(&action_index.to_string(), ExportKind::Func, function_index);
@@ -104,7 +95,7 @@ pub(crate) fn encode_module(module: &ValidModule<'_>) -> Result<Vec<u8>, reencod
 
     let mut code = CodeSection::new();
     for function in &module.functions {
-        code.function(&function::instrument_function(module, function, &layout)?);
+        code.function(&function::instrument_function(module, function, layout)?);
     }
 
     let mut output = Module::new();
@@ -122,17 +113,36 @@ pub(crate) fn encode_module(module: &ValidModule<'_>) -> Result<Vec<u8>, reencod
     Ok(output.finish())
 }
 
-fn append_global(globals: &mut GlobalSection, val_type: ValType, value: &ConstExpr) -> u32 {
-    let index = globals.len();
-    globals.global(
-        GlobalType {
-            val_type,
-            mutable: true,
-            shared: false,
+fn encode_types(module: &ValidModule<'_>) -> Result<(TypeSection, TypeLayout), reencode::Error> {
+    let convert =
+        |types: &[_], suffix: &[_]| RoundtripReencoder.val_types([types, suffix].concat());
+    let counter = [wasmparser::ValType::I64];
+    let mut section = TypeSection::new();
+    for signature in &module.types {
+        section
+            .ty()
+            .func_type(&RoundtripReencoder.func_type(signature.clone())?);
+    }
+    let first_metered_type = section.len();
+    for signature in &module.types {
+        section.ty().function(
+            convert(signature.params(), &counter)?,
+            convert(signature.results(), &counter)?,
+        );
+    }
+    let first_body_type = section.len();
+    for signature in &module.types {
+        section
+            .ty()
+            .function([], convert(signature.results(), &[])?);
+    }
+    Ok((
+        section,
+        TypeLayout {
+            first_metered_type,
+            first_body_type,
         },
-        value,
-    );
-    index
+    ))
 }
 
 fn encode_table(module: &ValidModule<'_>) -> TableSection {

@@ -2,12 +2,11 @@
 
 use meterchain_types::ErrorCode;
 use meterchain_vm::fuel::{self, CHECKPOINT_INTERVAL};
-use meterchain_vm::instrument::{FUEL_EXPORT, MEMORY_EXPORT, METER_MODULE, STACK_EXPORT};
-use meterchain_vm::limits::{MAX_DATA_BYTES, MAX_MEMORY_PAGES, MAX_STACK_UNITS, PAGE_BYTES};
+use meterchain_vm::instrument::{Counter, MEMORY_EXPORT, METER_MODULE};
+use meterchain_vm::limits::{MAX_DATA_BYTES, MAX_MEMORY_PAGES, PAGE_BYTES};
 use wasm_encoder::reencode::{self, Reencode};
 use wasmi::{
-    Caller, Config, Engine, Error, Linker, Module, Store, StoreLimits, StoreLimitsBuilder,
-    TrapCode, Val,
+    Caller, Config, Engine, Error, Linker, Module, Store, StoreLimits, StoreLimitsBuilder, TrapCode,
 };
 
 use crate::support::CPU_EXCEEDED;
@@ -17,6 +16,7 @@ pub struct ReferenceRun {
     pub fuel: u64,
     pub checkpoints: Vec<u64>,
     next_checkpoint: u64,
+    stack_units: i64,
     max_fuel: u64,
     limits: StoreLimits,
 }
@@ -39,71 +39,83 @@ impl ReferenceRun {
         Ok(())
     }
 
-    fn get_counter(&self) -> Val {
-        Val::I64(self.next_checkpoint as i64 - self.fuel as i64)
+    fn get_counter(&self) -> i64 {
+        let counter = Counter {
+            remaining_fuel: self.next_checkpoint as i64 - self.fuel as i64,
+            stack_units: self.stack_units,
+        };
+        counter.to_bits().unwrap()
     }
 
-    fn set_counter(&mut self, counter: &Val) {
-        self.fuel = (self.next_checkpoint as i64 - counter.i64().unwrap()) as u64;
+    fn set_counter(&mut self, bits: i64) {
+        let counter = Counter::from_bits(bits);
+        self.fuel = (self.next_checkpoint as i64 - counter.remaining_fuel) as u64;
+        self.stack_units = counter.stack_units;
     }
 }
 
 type Context<'a> = Caller<'a, ReferenceRun>;
 
-/// Runs a host function, exchanging the fuel counter with the module if it is instrumented.
-fn enter_host<R>(
-    mut caller: Context<'_>,
-    function: impl FnOnce(&mut Context<'_>, wasmi::Memory) -> Result<R, Error>,
-) -> Result<R, Error> {
-    let memory = caller
+fn get_memory(caller: &Context<'_>) -> wasmi::Memory {
+    caller
         .get_export(MEMORY_EXPORT)
         .unwrap()
         .into_memory()
-        .unwrap();
-    let Some(wasmi::Extern::Global(global)) = caller.get_export(FUEL_EXPORT) else {
-        return function(&mut caller, memory);
+        .unwrap()
+}
+
+fn check_fuel(mut caller: Context<'_>, counter: i64) -> Result<i64, Error> {
+    caller.data_mut().set_counter(counter);
+    caller.data_mut().charge_fuel(0)?;
+    Ok(caller.data().get_counter())
+}
+
+fn abort_stack_overflow(mut caller: Context<'_>) -> Result<(), Error> {
+    let run = caller.data_mut();
+    run.fuel = run.next_checkpoint;
+    Err(run.halt_with(ErrorCode::StackOverflow))
+}
+
+fn grow_memory(
+    mut caller: Context<'_>,
+    page_count: u32,
+    counter: i64,
+) -> Result<(i32, i64), Error> {
+    let result = get_memory(&caller).grow(&mut caller, page_count.into());
+    let run = caller.data_mut();
+    run.set_counter(counter);
+    if result.is_ok() && page_count > 0 {
+        run.charge_fuel(fuel::GROW_MEMORY.compute_fuel(page_count as usize))?;
+    }
+    Ok((result.map_or(-1, |pages| pages as i32), run.get_counter()))
+}
+
+fn set_return_value(
+    mut caller: Context<'_>,
+    pointer: u32,
+    length: u32,
+    counter: i64,
+) -> Result<i64, Error> {
+    let (pointer, length) = (pointer as usize, length as usize);
+    let (bytes, run) = get_memory(&caller).data_and_store_mut(&mut caller);
+    run.set_counter(counter);
+    run.charge_fuel(fuel::HOST_CALL)?;
+    if length > MAX_DATA_BYTES {
+        return Err(run.halt_with(ErrorCode::DataLimitExceeded));
+    }
+    let Some(value) = bytes.get(pointer..pointer + length) else {
+        return Err(run.halt_with(ErrorCode::MemoryOutOfBounds));
     };
-    let counter = global.get(&caller);
-    caller.data_mut().set_counter(&counter);
-    let result = function(&mut caller, memory)?;
-    let counter = caller.data().get_counter();
-    global.set(caller, counter).unwrap();
-    Ok(result)
+    run.result = Ok(value.to_vec());
+    run.charge_fuel(fuel::RETURN_VALUE.compute_fuel(length))?;
+    Ok(run.get_counter())
 }
 
-fn check_fuel(caller: Context<'_>) -> Result<(), Error> {
-    enter_host(caller, |caller, _| caller.data_mut().charge_fuel(0))
-}
-
-fn grow_memory(caller: Context<'_>, page_count: u32) -> Result<i32, Error> {
-    enter_host(caller, |caller, memory| {
-        let result = memory.grow(&mut *caller, page_count.into());
-        if result.is_ok() && page_count > 0 {
-            caller
-                .data_mut()
-                .charge_fuel(fuel::GROW_MEMORY.compute_fuel(page_count as usize))?;
-        }
-        Ok(result.map_or(-1, |previous_pages| previous_pages as i32))
-    })
-}
-
-fn set_return_value(caller: Context<'_>, pointer: u32, length: u32) -> Result<(), Error> {
-    enter_host(caller, |caller, memory| {
-        let (pointer, length) = (pointer as usize, length as usize);
-        let (bytes, run) = memory.data_and_store_mut(caller);
-        run.charge_fuel(fuel::HOST_CALL)?;
-        if length > MAX_DATA_BYTES {
-            return Err(run.halt_with(ErrorCode::DataLimitExceeded));
-        }
-        let value = bytes.get(pointer..pointer + length);
-        run.result = Ok(value
-            .ok_or_else(|| run.halt_with(ErrorCode::MemoryOutOfBounds))?
-            .to_vec());
-        run.charge_fuel(fuel::RETURN_VALUE.compute_fuel(length))
-    })
-}
-
-fn instantiate_module(code: &[u8], max_fuel: u64) -> (Store<ReferenceRun>, wasmi::Instance) {
+fn instantiate_module<P, R>(
+    code: &[u8],
+    max_fuel: u64,
+    set_return_value: impl wasmi::IntoFunc<ReferenceRun, P, R>,
+) -> (Store<ReferenceRun>, wasmi::Instance) {
     let engine = Engine::new(
         Config::default()
             .set_max_recursion_depth(10_000)
@@ -114,6 +126,7 @@ fn instantiate_module(code: &[u8], max_fuel: u64) -> (Store<ReferenceRun>, wasmi
         fuel: 0,
         checkpoints: Vec::new(),
         next_checkpoint: CHECKPOINT_INTERVAL,
+        stack_units: 0,
         max_fuel,
         limits: StoreLimitsBuilder::new()
             .memory_size(usize::from(MAX_MEMORY_PAGES) * PAGE_BYTES)
@@ -122,6 +135,9 @@ fn instantiate_module(code: &[u8], max_fuel: u64) -> (Store<ReferenceRun>, wasmi
     let mut store = Store::new(&engine, run);
     store.limiter(|run| &mut run.limits);
     let mut linker = Linker::new(&engine);
+    linker
+        .func_wrap(METER_MODULE, "abort_stack_overflow", abort_stack_overflow)
+        .unwrap();
     linker
         .func_wrap(METER_MODULE, "check_fuel", check_fuel)
         .unwrap();
@@ -150,9 +166,7 @@ fn classify_trap(trap: TrapCode) -> ErrorCode {
 
 /// Runs the first action of an instrumented module.
 pub fn run_instrumented(code: &[u8], max_fuel: u64) -> ReferenceRun {
-    let (mut store, instance) = instantiate_module(code, max_fuel);
-    let [fuel_global, stack_global] =
-        [FUEL_EXPORT, STACK_EXPORT].map(|name| instance.get_global(&store, name).unwrap());
+    let (mut store, instance) = instantiate_module(code, max_fuel, set_return_value);
     let page_count = instance
         .get_memory(&store, MEMORY_EXPORT)
         .unwrap()
@@ -162,28 +176,15 @@ pub fn run_instrumented(code: &[u8], max_fuel: u64) -> ReferenceRun {
         .charge_fuel(fuel::INSTANTIATE.compute_fuel(page_count as usize))
         .unwrap();
     let counter = store.data().get_counter();
-    fuel_global.set(&mut store, counter).unwrap();
-    stack_global
-        .set(&mut store, Val::I32(MAX_STACK_UNITS))
-        .unwrap();
-
-    let result = instance
-        .get_typed_func::<(), ()>(&store, "0")
-        .unwrap()
-        .call(&mut store, ());
-    let counter = fuel_global.get(&store);
-    let has_overflowed = stack_global.get(&store).i32().unwrap() < 0;
+    let action = instance.get_typed_func::<i64, i64>(&store, "0").unwrap();
+    let result = action.call(&mut store, counter);
     let mut run = store.into_data();
     match result.map_err(|error| error.as_trap_code()) {
-        Ok(()) => run.set_counter(&counter),
+        Ok(counter) => run.set_counter(counter),
         Err(None) => assert!(run.result.is_err()),
         Err(Some(trap)) => {
             run.fuel = run.next_checkpoint;
-            run.result = Err(if has_overflowed {
-                ErrorCode::StackOverflow
-            } else {
-                classify_trap(trap)
-            });
+            run.result = Err(classify_trap(trap));
         }
     }
     run
@@ -210,7 +211,13 @@ pub fn run_original(code: &[u8]) -> Result<Vec<u8>, ErrorCode> {
     MemoryExporter
         .parse_core_module(&mut module, wasmparser::Parser::new(0), code)
         .unwrap();
-    let (mut store, instance) = instantiate_module(&module.finish(), u64::MAX);
+    let (mut store, instance) = instantiate_module(
+        &module.finish(),
+        u64::MAX,
+        |caller: Context<'_>, pointer: u32, length: u32| {
+            set_return_value(caller, pointer, length, 0).map(drop)
+        },
+    );
     let result = instance
         .get_typed_func::<(), ()>(&store, "run")
         .unwrap()
