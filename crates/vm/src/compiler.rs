@@ -45,6 +45,8 @@ fn create_config() -> Config {
     config
         .allocation_strategy(pool)
         .cranelift_nan_canonicalization(true)
+        // Only the instrumenter's hints reach wasmtime; a module's own are dropped.
+        .wasm_branch_hinting(true)
         .max_wasm_stack(WASM_STACK_BYTES)
         // Unused, but wasmtime requires it to be at least `max_wasm_stack`.
         .async_stack_size(WASM_STACK_BYTES)

@@ -5,7 +5,7 @@
 //! entry, loop headers and bulk memory instructions.
 
 use wasm_encoder::reencode::{self, Reencode, RoundtripReencoder};
-use wasm_encoder::{BlockType, Function, Instruction, InstructionSink, ValType};
+use wasm_encoder::{BlockType, BranchHint, Function, Instruction, InstructionSink, ValType};
 use wasmparser::Operator;
 
 use super::{
@@ -18,11 +18,12 @@ use crate::limits::{FRAME_BASE_UNITS, MAX_MEMORY_PAGES};
 use crate::to_usize;
 use crate::validate::{ValidFunction, ValidModule};
 
+/// Returns the new body, and hints that mark its added branches as not taken.
 pub(super) fn instrument_function(
     module: &ValidModule<'_>,
     function: &ValidFunction<'_>,
     types: TypeLayout,
-) -> Result<Function, reencode::Error> {
+) -> Result<(Function, Vec<BranchHint>), reencode::Error> {
     let mut locals = Vec::new();
     let mut parameter_count = function.local_count;
     for group in function.body.get_locals_reader()? {
@@ -33,6 +34,7 @@ pub(super) fn instrument_function(
     locals.push((1, ValType::I32));
     let mut writer = BodyWriter {
         output: Function::new(locals),
+        hints: Vec::new(),
         types,
         counter_local: parameter_count,
         scratch_local: function.local_count.saturating_add(1),
@@ -61,7 +63,7 @@ pub(super) fn instrument_function(
     }
     writer.leave_frame();
     writer.get_sink().end();
-    Ok(writer.output)
+    Ok((writer.output, writer.hints))
 }
 
 /// A function without calls cannot recurse and takes no stack units. In the others, an optimizer
@@ -95,6 +97,7 @@ fn ends_segment(operator: &Operator<'_>) -> bool {
 
 struct BodyWriter {
     output: Function,
+    hints: Vec<BranchHint>,
     types: TypeLayout,
     counter_local: u32,
     scratch_local: u32,
@@ -194,7 +197,13 @@ impl BodyWriter {
         self.get_sink().end();
     }
 
+    /// Without the hint, the register allocator spills a loop's variables in every iteration
+    /// because of the call inside this `if`.
     fn begin_unlikely_if(&mut self) {
+        self.hints.push(BranchHint {
+            branch_func_offset: self.output.byte_len().try_into().unwrap_or(u32::MAX),
+            branch_hint_value: 0,
+        });
         self.get_sink().if_(BlockType::Empty);
     }
 

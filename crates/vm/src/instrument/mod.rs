@@ -9,9 +9,9 @@ mod function;
 
 use wasm_encoder::reencode::{self, Reencode, RoundtripReencoder};
 use wasm_encoder::{
-    CodeSection, ConstExpr, DataSection, ElementSection, Elements, EntityType, ExportKind,
-    ExportSection, FunctionSection, GlobalSection, ImportSection, MemorySection, MemoryType,
-    Module, RefType, TableSection, TableType, TypeSection, ValType,
+    BranchHints, CodeSection, ConstExpr, DataSection, ElementSection, Elements, EntityType,
+    ExportKind, ExportSection, FunctionSection, GlobalSection, ImportSection, MemorySection,
+    MemoryType, Module, RefType, TableSection, TableType, TypeSection, ValType,
 };
 
 pub use crate::counter::Counter;
@@ -93,9 +93,12 @@ pub(crate) fn encode_module(module: &ValidModule<'_>) -> Result<Vec<u8>, reencod
         exports.export(&action_index.to_string(), ExportKind::Func, function_index);
     }
 
+    let mut branch_hints = BranchHints::new();
     let mut code = CodeSection::new();
     for function in &module.functions {
-        code.function(&function::instrument_function(module, function, layout)?);
+        let (body, hints) = function::instrument_function(module, function, layout)?;
+        branch_hints.function_hints(shift_function_index(function.index), hints);
+        code.function(&body);
     }
 
     let mut output = Module::new();
@@ -108,6 +111,7 @@ pub(crate) fn encode_module(module: &ValidModule<'_>) -> Result<Vec<u8>, reencod
         .section(&globals)
         .section(&exports)
         .section(&encode_elements(module))
+        .section(&branch_hints)
         .section(&code)
         .section(&encode_data(module));
     Ok(output.finish())
