@@ -5,7 +5,6 @@ mod common;
 use common::support::*;
 use common::{ARCADE, compute_median, measure_us};
 use meterchain_abi::Abi;
-use meterchain_vm::Engine;
 use serde_json::json;
 
 /// Returns the median µs and the fuel of a call.
@@ -36,7 +35,6 @@ fn main() {
     let abi = Abi::from_wasm(ARCADE).unwrap();
     let create_host = || {
         let mut host = TestHost::new(ARCADE.to_vec());
-        host.engine = Engine::shared();
         let (key, value) = abi
             .encode_row("balances", &json!("alice"), &json!(1_000_000))
             .unwrap();

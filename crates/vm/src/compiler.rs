@@ -2,23 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
+use std::sync::atomic::AtomicU64;
 
 use meterchain_types::LocalFault;
-use wasmtime::{
-    Config, InstancePre, Linker, Module, ModuleExport, PoolingAllocationConfig,
-    WasmBacktraceDetails,
-};
+use wasmtime::{Config, InstancePre, Linker, Module, WasmBacktraceDetails};
 
+use crate::bridge::StoreData;
 use crate::imports::create_linker;
-use crate::instance::StoreData;
-use crate::instrument::{MEMORY_EXPORT, encode_module};
-use crate::limits::{MAX_TABLE_ELEMENTS, PAGE_BYTES};
+use crate::instrument::encode_module;
+use crate::memory_image::MemoryImage;
 use crate::native_stack::{WASM_STACK_BYTES, run_on_stack};
+use crate::to_fault;
 use crate::validate::ValidModule;
-use crate::{to_fault, to_usize};
-
-/// Instances alive at once: 128 threads at the maximum call depth.
-const POOL_SLOT_COUNT: u32 = 1024;
 
 static LINKER: LazyLock<wasmtime::Result<Linker<StoreData>>> =
     LazyLock::new(|| create_linker(&wasmtime::Engine::new(&create_config())?));
@@ -26,24 +21,20 @@ static LINKER: LazyLock<wasmtime::Result<Linker<StoreData>>> =
 /// Native code for one module, linked to the host functions.
 pub(crate) struct CompiledContract {
     pub linked_module: InstancePre<StoreData>,
-    pub actions: BTreeMap<String, ModuleExport>,
-    pub memory: ModuleExport,
-    pub initial_pages: usize,
+    pub action_indices: BTreeMap<String, usize>,
+    pub memory_image: MemoryImage,
+    pub initial_pages: u64,
     pub maximum_pages: u64,
     pub size_bytes: usize,
+    /// Orders the compile cache for eviction.
+    pub last_used_generation: AtomicU64,
 }
 
 fn create_config() -> Config {
-    let mut pool = PoolingAllocationConfig::new();
-    pool.total_core_instances(POOL_SLOT_COUNT)
-        .total_memories(POOL_SLOT_COUNT)
-        .total_tables(POOL_SLOT_COUNT)
-        .table_elements(MAX_TABLE_ELEMENTS)
-        .linear_memory_keep_resident(const { 4 * PAGE_BYTES })
-        .table_keep_resident(PAGE_BYTES);
     let mut config = Config::new();
     config
-        .allocation_strategy(pool)
+        // A copy-on-write image would hold one file descriptor for each cached module.
+        .memory_init_cow(false)
         .cranelift_nan_canonicalization(true)
         // Only the instrumenter's hints reach wasmtime; a module's own are dropped.
         .wasm_branch_hinting(true)
@@ -63,22 +54,20 @@ pub(crate) fn compile_contract(code: &[u8]) -> Result<CompiledContract, LocalFau
     let instrumented = encode_module(&source).map_err(to_fault)?;
     let module =
         run_on_stack(|| Module::from_binary(linker.engine(), &instrumented))?.map_err(to_fault)?;
-    let find_export = |name: &str| {
-        module
-            .get_export_index(name)
-            .ok_or_else(|| to_fault(format_args!("instrumented module lacks export `{name}`")))
-    };
-    let mut actions = BTreeMap::new();
-    for (action_index, (name, _)) in source.actions.iter().enumerate() {
-        actions.insert((*name).to_owned(), find_export(&action_index.to_string())?);
-    }
-    let image = module.image_range();
+    let code_range = module.image_range();
+    let code_bytes = code_range
+        .end
+        .addr()
+        .saturating_sub(code_range.start.addr());
+    let memory_image = MemoryImage::new(&source.data);
+    let action_names = source.actions.iter().map(|(name, _)| (*name).to_owned());
     Ok(CompiledContract {
         linked_module: linker.instantiate_pre(&module).map_err(to_fault)?,
-        actions,
-        memory: find_export(MEMORY_EXPORT)?,
-        initial_pages: to_usize(source.initial_pages),
+        action_indices: action_names.zip(0..).collect(),
+        size_bytes: code_bytes.saturating_add(memory_image.get_size_bytes()),
+        memory_image,
+        initial_pages: source.initial_pages,
         maximum_pages: source.maximum_pages,
-        size_bytes: image.end.addr().saturating_sub(image.start.addr()),
+        last_used_generation: AtomicU64::new(0),
     })
 }

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::compiler::{CompiledContract, compile_contract};
 use crate::frame::Frame;
+use crate::instance::LoadedContract;
 use crate::native_stack::run_on_stack;
 use crate::session::Session;
 use crate::{Call, Execution, Halt, Host};
@@ -24,16 +25,11 @@ pub struct Engine {
 
 struct CompileCache {
     capacity_bytes: usize,
-    entries: RwLock<BTreeMap<Hash, CacheEntry>>,
+    entries: RwLock<BTreeMap<Hash, Arc<CompiledContract>>>,
     /// One lock for each compilation in progress, so that concurrent misses compile once.
     compile_locks: Mutex<BTreeMap<Hash, Arc<Mutex<()>>>>,
     /// Counts insertions, which is precise enough to order entries for eviction.
     generation: AtomicU64,
-}
-
-struct CacheEntry {
-    contract: Arc<CompiledContract>,
-    last_used_generation: AtomicU64,
 }
 
 impl Default for Engine {
@@ -89,31 +85,40 @@ impl Engine {
         &self,
         host: &mut dyn Host,
         name: &Name,
-    ) -> Result<Arc<CompiledContract>, Halt> {
+    ) -> Result<LoadedContract, Halt> {
         let code_hash = host
             .find_code_hash(name)?
             .ok_or(ErrorCode::UnknownContract)?;
-        if let Some(contract) = self.cache.find_contract(&code_hash) {
-            return Ok(contract);
-        }
-        host.set_meter_paused(true);
-        let contract = host
-            .load_code(name, &code_hash)
-            .and_then(|code| self.cache.find_or_compile(&code_hash, &code));
-        host.set_meter_paused(false);
-        Ok(contract?)
+        let contract = if let Some(contract) = LoadedContract::take_idle(&code_hash) {
+            contract
+        } else if let Some(compiled) = self.cache.find_contract(&code_hash) {
+            LoadedContract::new(code_hash, compiled)
+        } else {
+            host.set_meter_paused(true);
+            let compiled = host
+                .load_code(name, &code_hash)
+                .and_then(|code| self.cache.find_or_compile(&code_hash, &code));
+            host.set_meter_paused(false);
+            LoadedContract::new(code_hash, compiled?)
+        };
+        self.cache.record_use(&contract.compiled);
+        Ok(contract)
     }
 }
 
 impl CompileCache {
     fn find_contract(&self, code_hash: &Hash) -> Option<Arc<CompiledContract>> {
-        let entries = self.entries.read();
-        let entry = entries.get(code_hash)?;
+        self.entries.read().get(code_hash).cloned()
+    }
+
+    /// Writes only after an insertion, so that threads which call one contract do not contend.
+    fn record_use(&self, contract: &CompiledContract) {
         let generation = self.generation.load(Ordering::Relaxed);
-        entry
-            .last_used_generation
-            .store(generation, Ordering::Relaxed);
-        Some(Arc::clone(&entry.contract))
+        if contract.last_used_generation.load(Ordering::Relaxed) != generation {
+            contract
+                .last_used_generation
+                .store(generation, Ordering::Relaxed);
+        }
     }
 
     fn find_or_compile(
@@ -140,21 +145,19 @@ impl CompileCache {
     ) -> Arc<CompiledContract> {
         let contract = Arc::new(contract);
         let mut entries = self.entries.write();
-        let sizes = entries.values().map(|entry| entry.contract.size_bytes);
+        let sizes = entries.values().map(|entry| entry.size_bytes);
         let mut total_bytes = sizes.fold(contract.size_bytes, usize::saturating_add);
         while total_bytes > self.capacity_bytes
             && let Some((&oldest_hash, oldest)) = entries
                 .iter()
                 .min_by_key(|(_, entry)| entry.last_used_generation.load(Ordering::Relaxed))
         {
-            total_bytes = total_bytes.saturating_sub(oldest.contract.size_bytes);
+            total_bytes = total_bytes.saturating_sub(oldest.size_bytes);
             entries.remove(&oldest_hash);
         }
-        let entry = CacheEntry {
-            contract: Arc::clone(&contract),
-            last_used_generation: self.generation.fetch_add(1, Ordering::Relaxed).into(),
-        };
-        entries.insert(*code_hash, entry);
+        self.generation.fetch_add(1, Ordering::Relaxed);
+        self.record_use(&contract);
+        entries.insert(*code_hash, Arc::clone(&contract));
         contract
     }
 }

@@ -8,7 +8,6 @@ use std::ops::Range;
 use meterchain_types::{ErrorCode, Event, Name};
 
 use crate::fuel::{self, Cost};
-use crate::instance::run_instance;
 use crate::limits::*;
 use crate::session::Session;
 use crate::{Halt, to_fault, to_usize};
@@ -86,12 +85,13 @@ impl<'a, 'session> Frame<'a, 'session> {
             .session
             .engine
             .load_contract(self.session.host, self.contract)?;
-        let action = contract
-            .actions
+        let compiled = &contract.compiled;
+        let action_index = *compiled
+            .action_indices
             .get(action)
             .ok_or(ErrorCode::UnknownAction)?;
-        self.charge_cost(fuel::INSTANTIATE, contract.initial_pages)?;
-        run_instance(&contract, action, &mut self)?;
+        self.charge_cost(fuel::INSTANTIATE, to_usize(compiled.initial_pages))?;
+        contract.run_action(action_index, &mut self)?;
         Ok(self.return_value)
     }
 

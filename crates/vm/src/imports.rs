@@ -3,7 +3,7 @@
 use wasmparser::{FuncType, ValType};
 use wasmtime::{Caller, Linker};
 
-use crate::instance::{StoreData, abort_stack_overflow, call_host, check_fuel, grow_memory};
+use crate::bridge::{StoreData, abort_stack_overflow, call_host, check_fuel, grow_memory};
 use crate::instrument::METER_MODULE;
 
 /// The only module that a contract may import from.

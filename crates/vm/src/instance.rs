@@ -1,159 +1,154 @@
-//! Runs one action in a wasmtime instance and connects host functions to its [`Frame`].
+//! Instances, and their reuse within a thread.
+//!
+//! Validation admits no instruction that changes a table or a segment, so an instance whose memory
+//! and globals are restored cannot be told from a fresh one. Memory cannot shrink, so an instance
+//! that has grown is dropped.
 
-use std::ptr::NonNull;
+use std::cell::RefCell;
+use std::sync::Arc;
 
-use meterchain_types::{ErrorCode, LocalFault};
-use wasmtime::{Caller, Extern, Memory, ModuleExport, Store, Trap};
+use meterchain_types::{Hash, LocalFault};
+use wasmtime::{Global, Memory, Store, TypedFunc, Val};
 
+use crate::bridge::{StoreData, call_action};
 use crate::compiler::CompiledContract;
-use crate::frame::{Frame, GuestMemory};
-use crate::{Halt, fuel, to_fault, to_usize};
+use crate::frame::Frame;
+use crate::instrument::MEMORY_EXPORT;
+use crate::{Halt, to_fault};
 
-/// What host functions reach through their `Caller`.
-#[derive(Default)]
-pub(crate) struct StoreData {
-    /// Set only while [`run_instance`] is inside the action.
-    active_call: Option<ActiveCall>,
+/// The idle instances of a thread have at most this many pages (4 MiB), counting one extra each.
+const MAX_IDLE_PAGES: u64 = 64;
+
+thread_local! {
+    /// Least recently used first.
+    static IDLE_CONTRACTS: RefCell<Vec<LoadedContract>> = const { RefCell::new(Vec::new()) };
 }
 
-#[derive(Clone, Copy)]
-struct ActiveCall {
-    /// Store data must be `'static`, so the frame's lifetimes are erased.
-    frame: NonNull<Frame<'static, 'static>>,
+/// Compiled code with the instance, if any, in which this thread last ran it.
+pub(crate) struct LoadedContract {
+    code_hash: Hash,
+    pub compiled: Arc<CompiledContract>,
+    instance: Option<Instance>,
+}
+
+impl LoadedContract {
+    pub fn new(code_hash: Hash, compiled: Arc<CompiledContract>) -> Self {
+        Self {
+            code_hash,
+            compiled,
+            instance: None,
+        }
+    }
+
+    /// Removes the contract with `code_hash` from this thread's idle list.
+    pub fn take_idle(code_hash: &Hash) -> Option<Self> {
+        IDLE_CONTRACTS.with_borrow_mut(|idle| {
+            let index = idle
+                .iter()
+                .rposition(|contract| contract.code_hash == *code_hash)?;
+            Some(idle.remove(index))
+        })
+    }
+
+    /// Runs an action from the module's initial state, then keeps the instance for reuse.
+    pub fn run_action(
+        mut self,
+        action_index: usize,
+        frame: &mut Frame<'_, '_>,
+    ) -> Result<(), Halt> {
+        let instance = match &mut self.instance {
+            Some(instance) => {
+                instance.reset_state(&self.compiled)?;
+                instance
+            }
+            None => self.instance.insert(Instance::new(&self.compiled)?),
+        };
+        let result = instance.run_action(action_index, self.compiled.maximum_pages, frame);
+        let has_grown = instance.memory.size(&instance.store) != self.compiled.initial_pages;
+        if !has_grown && !matches!(result, Err(Halt::Fault(_))) {
+            self.store_idle();
+        }
+        result
+    }
+
+    fn store_idle(self) {
+        let count_pages = |idle: &[Self]| {
+            let page_counts = idle
+                .iter()
+                .map(|contract| contract.compiled.initial_pages.saturating_add(1));
+            page_counts.fold(0, u64::saturating_add)
+        };
+        IDLE_CONTRACTS.with_borrow_mut(|idle| {
+            idle.push(self);
+            while count_pages(idle) > MAX_IDLE_PAGES {
+                idle.remove(0);
+            }
+        });
+    }
+}
+
+struct Instance {
+    store: Store<StoreData>,
+    exports: wasmtime::Instance,
     memory: Memory,
-    maximum_pages: u64,
+    /// Every mutable global with its initial value.
+    globals: Vec<(Global, Val)>,
+    /// The actions by index, each resolved at its first call.
+    actions: Vec<Option<TypedFunc<i64, i64>>>,
 }
 
-/// Runs `action` in a fresh instance of `contract`.
-pub(crate) fn run_instance(
-    contract: &CompiledContract,
-    action: &ModuleExport,
-    frame: &mut Frame<'_, '_>,
-) -> Result<(), Halt> {
-    let mut store = Store::new(
-        contract.linked_module.module().engine(),
-        StoreData::default(),
-    );
-    let instance = contract
-        .linked_module
-        .instantiate(&mut store)
-        .map_err(to_fault)?;
-    let [Some(Extern::Func(function)), Some(Extern::Memory(memory))] =
-        [action, &contract.memory].map(|export| instance.get_module_export(&mut store, export))
-    else {
-        return Err(to_fault("instance lacks an export of its module").into());
-    };
-    let function = function.typed::<i64, i64>(&store).map_err(to_fault)?;
-    let counter = frame.session.get_counter()?;
-
-    store.data_mut().active_call = Some(ActiveCall {
-        frame: NonNull::from(&mut *frame).cast(),
-        memory,
-        maximum_pages: contract.maximum_pages,
-    });
-    let result = function.call(&mut store, counter);
-    store.data_mut().active_call = None;
-
-    match result.map_err(wasmtime::Error::downcast::<Halt>) {
-        Ok(counter) => Ok(frame.session.set_counter(counter)?),
-        Err(Ok(halt)) => Err(halt),
-        Err(Err(error)) => {
-            frame.session.round_up_fuel();
-            Err(classify_trap(&error)?.into())
-        }
+impl Instance {
+    fn new(compiled: &CompiledContract) -> Result<Self, LocalFault> {
+        let module = &compiled.linked_module;
+        let mut store = Store::new(module.module().engine(), StoreData::default());
+        let exports = module.instantiate(&mut store).map_err(to_fault)?;
+        let memory = exports
+            .get_memory(&mut store, MEMORY_EXPORT)
+            .ok_or_else(|| to_fault("instrumented module exports no memory"))?;
+        let globals: Vec<_> = exports
+            .exports(&mut store)
+            .filter_map(|export| export.into_global())
+            .collect();
+        let globals = globals
+            .into_iter()
+            .map(|global| (global, global.get(&mut store)))
+            .collect();
+        Ok(Self {
+            store,
+            exports,
+            memory,
+            globals,
+            actions: vec![None; compiled.action_indices.len()],
+        })
     }
-}
 
-/// Maps the traps that WebAssembly defines to error codes. Anything else, such as exhaustion of
-/// the native stack, depends on this machine and is a local fault.
-fn classify_trap(error: &wasmtime::Error) -> Result<ErrorCode, LocalFault> {
-    match error.downcast_ref::<Trap>() {
-        Some(Trap::UnreachableCodeReached) => Ok(ErrorCode::Unreachable),
-        Some(Trap::MemoryOutOfBounds) => Ok(ErrorCode::MemoryOutOfBounds),
-        Some(
-            Trap::IntegerOverflow | Trap::IntegerDivisionByZero | Trap::BadConversionToInteger,
-        ) => Ok(ErrorCode::InvalidArithmetic),
-        Some(Trap::TableOutOfBounds | Trap::IndirectCallToNull | Trap::BadSignature) => {
-            Ok(ErrorCode::InvalidIndirectCall)
-        }
-        _ => Err(to_fault(error)),
-    }
-}
-
-/// Runs `function` with the frame of the action in progress.
-#[inline]
-fn access_frame<R>(
-    mut caller: Caller<'_, StoreData>,
-    function: impl FnOnce(
-        &mut Caller<'_, StoreData>,
-        &ActiveCall,
-        &mut Frame<'_, '_>,
-    ) -> Result<R, Halt>,
-) -> wasmtime::Result<R> {
-    let Some(mut call) = caller.data().active_call else {
-        wasmtime::bail!("host function called outside an action");
-    };
-    #[expect(unsafe_code, reason = "wasmtime store data cannot borrow")]
-    // SAFETY: the pointer derives from an exclusive borrow that is not used until the action has
-    // returned. An instance is never re-entered, so only one host function holds the reference.
-    // `function` is generic over the lifetimes and cannot retain it.
-    let frame = unsafe { call.frame.as_mut() };
-    Ok(function(&mut caller, &call, frame)?)
-}
-
-/// Runs a function of the host interface; returns its result and the updated counter.
-#[inline]
-pub(crate) fn call_host<R>(
-    caller: Caller<'_, StoreData>,
-    counter: i64,
-    function: impl FnOnce(&mut Frame<'_, '_>, GuestMemory<'_>) -> Result<R, Halt>,
-) -> wasmtime::Result<(R, i64)> {
-    access_frame(caller, |caller, call, frame| {
-        frame.session.set_counter(counter)?;
-        frame.session.charge_fuel(fuel::HOST_CALL)?;
-        let result = function(frame, GuestMemory(call.memory.data_mut(caller)))?;
-        Ok((result, frame.session.get_counter()?))
-    })
-}
-
-/// Called by instrumented code whose counter is negative.
-pub(crate) fn check_fuel(caller: Caller<'_, StoreData>, counter: i64) -> wasmtime::Result<i64> {
-    access_frame(caller, |_, _, frame| {
-        frame.session.set_counter(counter)?;
-        frame.session.charge_fuel(0)?;
-        Ok(frame.session.get_counter()?)
-    })
-}
-
-/// Called by instrumented code that exceeds the stack limit, which is charged like a trap.
-pub(crate) fn abort_stack_overflow(caller: Caller<'_, StoreData>) -> wasmtime::Result<()> {
-    access_frame(caller, |_, _, frame| {
-        frame.session.round_up_fuel();
-        Err(ErrorCode::StackOverflow.into())
-    })
-}
-
-/// Replaces `memory.grow`, which would report a failed allocation to the contract as -1.
-pub(crate) fn grow_memory(
-    caller: Caller<'_, StoreData>,
-    page_count: u32,
-    counter: i64,
-) -> wasmtime::Result<(i32, i64)> {
-    access_frame(caller, |caller, call, frame| {
-        let previous_pages = call.memory.size(&*caller);
-        if previous_pages.saturating_add(page_count.into()) > call.maximum_pages {
-            return Ok((-1, counter));
-        }
-        frame.session.set_counter(counter)?;
-        if page_count > 0 {
-            frame
-                .session
-                .charge_fuel(fuel::GROW_MEMORY.compute_fuel(to_usize(page_count)))?;
-            call.memory
-                .grow(caller, page_count.into())
+    fn reset_state(&mut self, compiled: &CompiledContract) -> Result<(), LocalFault> {
+        compiled
+            .memory_image
+            .restore_memory(self.memory.data_mut(&mut self.store));
+        for (global, initial_value) in &self.globals {
+            global
+                .set(&mut self.store, *initial_value)
                 .map_err(to_fault)?;
         }
-        let previous_pages = i32::try_from(previous_pages).map_err(to_fault)?;
-        Ok((previous_pages, frame.session.get_counter()?))
-    })
+        Ok(())
+    }
+
+    fn run_action(
+        &mut self,
+        action_index: usize,
+        maximum_pages: u64,
+        frame: &mut Frame<'_, '_>,
+    ) -> Result<(), Halt> {
+        let function = match &mut self.actions[action_index] {
+            Some(function) => function,
+            unresolved => {
+                let function = self
+                    .exports
+                    .get_typed_func(&mut self.store, &action_index.to_string());
+                unresolved.insert(function.map_err(to_fault)?)
+            }
+        };
+        call_action(&mut self.store, function, self.memory, maximum_pages, frame)
+    }
 }

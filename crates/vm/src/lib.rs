@@ -14,6 +14,7 @@
     )
 )]
 
+mod bridge;
 mod compiler;
 mod counter;
 mod engine;
@@ -24,6 +25,7 @@ mod imports;
 mod instance;
 pub mod instrument;
 pub mod limits;
+mod memory_image;
 mod native_stack;
 mod session;
 mod validate;

@@ -2,8 +2,8 @@
 //!
 //! The output is plain WebAssembly, so any conforming engine computes the same fuel. Every function,
 //! imported or defined, gains a [`Counter`] as its last parameter and last result. The module imports
-//! three functions from [`METER_MODULE`], and exports its memory and each action under its index.
-//! Custom sections are dropped.
+//! three functions from [`METER_MODULE`], and exports its memory, its mutable globals and each
+//! action under its index. Custom sections are dropped.
 
 mod function;
 
@@ -86,6 +86,10 @@ pub(crate) fn encode_module(module: &ValidModule<'_>) -> Result<Vec<u8>, reencod
     exports.export(MEMORY_EXPORT, ExportKind::Memory, 0);
     let mut globals = GlobalSection::new();
     for global in &module.globals {
+        if global.ty.mutable {
+            let index = globals.len();
+            exports.export(&format!("global{index}"), ExportKind::Global, index);
+        }
         RoundtripReencoder.parse_global(&mut globals, global.clone())?;
     }
     for (action_index, (_, function_index)) in module.actions.iter().enumerate() {
