@@ -17,7 +17,7 @@ pub const MAX_PRODUCERS: usize = 128;
 const MAX_BAND_RATIO: u64 = 16;
 const DEFAULT_MIN_FUEL_PER_US: u64 = 2_000;
 /// The mean fuel of a transaction of the `arcade` workload.
-const ARCADE_TRANSACTION_FUEL: u64 = 210_000;
+const ARCADE_TRANSACTION_FUEL: u64 = 195_000;
 
 /// Why producers and parameters cannot govern an epoch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

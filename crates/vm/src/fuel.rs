@@ -35,11 +35,11 @@ pub const SYSTEM_ACTION: u64 = 40_000;
 /// Validating a deployed module, per byte.
 pub const DEPLOY: Cost = Cost::new(200_000, 100);
 /// Entering a contract, per page of initial memory.
-pub const INSTANTIATE: Cost = Cost::new(24_000, 8_000);
+pub const INSTANTIATE: Cost = Cost::new(8_000, 8_000);
 /// A `memory.grow` that adds pages, per page.
-pub const GROW_MEMORY: Cost = Cost::new(400_000, 100_000);
+pub const GROW_MEMORY: Cost = Cost::new(400_000, 200_000);
 /// Any host call, in addition to the costs below.
-pub const HOST_CALL: u64 = 300;
+pub const HOST_CALL: u64 = 200;
 /// Copying between the host and contract memory, per byte.
 pub const COPY: Cost = Cost::new(0, 1);
 /// `get_row`, per byte of key and value.

@@ -16,8 +16,10 @@ use crate::frame::Frame;
 use crate::instrument::MEMORY_EXPORT;
 use crate::{Halt, to_fault};
 
-/// The idle instances of a thread have at most this many pages (4 MiB), counting one extra each.
-const MAX_IDLE_PAGES: u64 = 64;
+/// The idle instances of a thread have at most this many pages (16 MiB).
+const MAX_IDLE_PAGES: u64 = 256;
+/// Counted for each idle instance, to bound their number: each reserves 4 GiB of address space.
+const INSTANCE_OVERHEAD_PAGES: u64 = 4;
 
 thread_local! {
     /// Least recently used first.
@@ -73,9 +75,12 @@ impl LoadedContract {
 
     fn store_idle(self) {
         let count_pages = |idle: &[Self]| {
-            let page_counts = idle
-                .iter()
-                .map(|contract| contract.compiled.initial_pages.saturating_add(1));
+            let page_counts = idle.iter().map(|contract| {
+                contract
+                    .compiled
+                    .initial_pages
+                    .saturating_add(INSTANCE_OVERHEAD_PAGES)
+            });
             page_counts.fold(0, u64::saturating_add)
         };
         IDLE_CONTRACTS.with_borrow_mut(|idle| {

@@ -87,11 +87,12 @@ fn prepared_code_is_not_loaded_again() {
 #[test]
 fn redeployment_and_eviction_do_not_change_results() {
     for (engine, expected_load_count) in
-        [(Engine::new(), 50), (Engine::with_cache_capacity(0), 100)]
+        [(Engine::new(), 80), (Engine::with_cache_capacity(0), 160)]
     {
         let mut host = TestHost::new(Vec::new());
         host.engine = engine;
-        for version in (0..50).chain(0..50) {
+        // There are more versions than a thread keeps instances of.
+        for version in (0..80).chain(0..80) {
             host.deploy_contract(
                 "game",
                 build_action("", &format!("(call $return (i64.const {version}))")),
