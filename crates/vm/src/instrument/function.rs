@@ -48,16 +48,29 @@ pub(super) fn instrument_function(
 
     let operators = function.body.get_operators_reader()?.into_iter();
     let operators = operators.collect::<Result<Vec<_>, _>>()?;
-    let mut entry_fuel = function.local_count;
+    let mut is_panic_exit = find_panic_exits(&operators).into_iter();
+    let mut deferred_fuel = function.local_count;
     let mut needs_check = true;
     for segment in operators.split_inclusive(ends_segment) {
         let costs = segment.iter().map(get_instruction_fuel);
-        writer.charge_fuel(costs.fold(std::mem::take(&mut entry_fuel), u32::saturating_add));
+        deferred_fuel = costs.fold(deferred_fuel, u32::saturating_add);
+        let can_defer = matches!(segment.last(), Some(Operator::BrIf { .. }))
+            && is_panic_exit.next() == Some(true)
+            && !needs_check
+            && !segment.iter().any(reads_counter);
+        if !can_defer {
+            writer.charge_fuel(std::mem::take(&mut deferred_fuel));
+        }
         if needs_check {
             writer.check_fuel();
         }
         for operator in segment {
-            writer.write_instruction(RoundtripReencoder.instruction(operator.clone())?);
+            match RoundtripReencoder.instruction(operator.clone())? {
+                Instruction::BrIf(depth) if can_defer => {
+                    writer.charge_on_branch(deferred_fuel, depth)
+                }
+                instruction => writer.write_instruction(instruction),
+            }
         }
         needs_check = matches!(segment.last(), Some(Operator::Loop { .. }));
     }
@@ -93,6 +106,54 @@ fn ends_segment(operator: &Operator<'_>) -> bool {
             | Return
             | Unreachable
     )
+}
+
+fn reads_counter(operator: &Operator<'_>) -> bool {
+    use Operator::*;
+    matches!(
+        operator,
+        Call { .. }
+            | CallIndirect { .. }
+            | MemoryGrow { .. }
+            | MemoryCopy { .. }
+            | MemoryFill { .. }
+    )
+}
+
+/// Returns, for each `br_if` in order, whether it passes no values and jumps to a segment that ends
+/// in `unreachable`, as bounds and overflow checks do. The charge before such a branch is merged
+/// into the next one, which does not change any total that a check or a call observes.
+fn find_panic_exits(operators: &[Operator<'_>]) -> Vec<bool> {
+    // Blocks are numbered in order of appearance; block 0 is the function body.
+    let (mut is_exit, mut open_blocks, mut targets) = (vec![false], vec![0], Vec::new());
+    let mut closed_block: Option<usize> = None;
+    for operator in operators {
+        if ends_segment(operator)
+            && let Some(block) = closed_block.take()
+        {
+            is_exit[block] &= matches!(operator, Operator::Unreachable);
+        }
+        match operator {
+            Operator::Block { .. } | Operator::Loop { .. } | Operator::If { .. } => {
+                open_blocks.push(is_exit.len());
+                is_exit.push(matches!(
+                    operator,
+                    Operator::Block {
+                        blockty: wasmparser::BlockType::Empty
+                    }
+                ));
+            }
+            Operator::End => closed_block = open_blocks.pop(),
+            Operator::BrIf { relative_depth } => targets.extend(
+                open_blocks
+                    .iter()
+                    .copied()
+                    .nth_back(to_usize(*relative_depth)),
+            ),
+            _ => {}
+        }
+    }
+    targets.into_iter().map(|block| is_exit[block]).collect()
 }
 
 struct BodyWriter {
@@ -184,6 +245,13 @@ impl BodyWriter {
                 .i64_sub()
                 .local_set(self.counter_local);
         }
+    }
+
+    /// Replaces `br_if depth` with a branch that charges `fuel` only when it is taken.
+    fn charge_on_branch(&mut self, fuel: u32, depth: u32) {
+        self.begin_unlikely_if();
+        self.charge_fuel(fuel);
+        self.get_sink().br(depth.saturating_add(1)).end();
     }
 
     fn check_fuel(&mut self) {

@@ -40,6 +40,29 @@ fn only_executed_instructions_are_charged() {
     );
 }
 
+/// Charges are deferred across a branch whose target ends in `unreachable`, but not in `return`.
+#[test]
+fn deferred_charges_give_the_same_fuel() {
+    for taken_index in 0..5 {
+        let [first, second, third, fourth] = [0, 1, 2, 3].map(|index| {
+            format!(
+                "(br_if $panic (i32.const {}))",
+                u8::from(index == taken_index)
+            )
+        });
+        let [deferred, immediate] = ["unreachable", "return"].map(|terminator| {
+            let body = format!(
+                "(block $panic
+                   {first} {second} (call $return (call $get_cpu_us)) {third} (block {fourth}) (return))
+                 (call $abort (i32.const 1)) ({terminator})"
+            );
+            run_action("", &body)
+        });
+        assert_eq!(deferred, immediate, "branch {taken_index}");
+        assert_eq!(deferred.result.is_ok(), taken_index == 4);
+    }
+}
+
 #[test]
 fn endless_work_reaches_a_checkpoint_in_every_interval() {
     let call_tree: String = (0..40)
