@@ -8,7 +8,9 @@ const MAX_NAME_BYTES = 32;
 const KEY_PREFIX = "totals\0";
 const RESERVED_FUEL: u64 = 200_000;
 
-/** Static memory for integers that are passed to and from the host. */
+// All memory is static: AssemblyScript's allocator needs a start function, which the engine refuses.
+const KEY = memory.data(64);
+const EVENT_NAME = memory.data(MAX_NAME_BYTES);
 const BUFFER = memory.data(16, 8);
 
 /** Adds the argument `amount` to the sender's total and returns the total. */
@@ -16,19 +18,19 @@ export function add(): void {
   if (host.read_args(BUFFER, 8) != 8) host.abort(INVALID_ARGUMENTS);
   const amount = load<u64>(BUFFER);
   if (amount == 0) host.abort(ZERO_AMOUNT);
-  const key = createSenderKey();
-  storeTotal(key, addChecked(loadTotal(key), amount));
+  const keyLength = writeSenderKey();
+  storeTotal(keyLength, addChecked(loadTotal(keyLength), amount));
 }
 
 /** Adds a random number from 0 to 255 to the sender's total and returns the total. */
 export function add_random(): void {
-  const key = createSenderKey();
-  const total = loadTotal(key);
+  const keyLength = writeSenderKey();
+  const total = loadTotal(keyLength);
   // The largest sum is checked before the draw, so that no failure depends on it.
   addChecked(total, u8.MAX_VALUE);
   host.reserve_fuel(RESERVED_FUEL);
   host.draw_random(BUFFER, 1);
-  storeTotal(key, addChecked(total, load<u8>(BUFFER)));
+  storeTotal(keyLength, addChecked(total, load<u8>(BUFFER)));
 }
 
 /** AssemblyScript's `+` wraps, so the contract reports an overflow itself. */
@@ -37,29 +39,27 @@ function addChecked(left: u64, right: u64): u64 {
   return left + right;
 }
 
-/** Returns the table name and the sender's name, each followed by a zero byte. */
-function createSenderKey(): Uint8Array {
-  const key = new Uint8Array(KEY_PREFIX.length + MAX_NAME_BYTES + 1);
-  key.set(encodeText(KEY_PREFIX));
-  const nameLength = host.get_sender(key.dataStart + KEY_PREFIX.length, MAX_NAME_BYTES);
-  return key.subarray(0, KEY_PREFIX.length + nameLength + 1);
+/** Writes the table name and the sender's name to `KEY`, each followed by a zero byte. */
+function writeSenderKey(): i32 {
+  const prefixLength = writeText(KEY_PREFIX, KEY);
+  return prefixLength + host.get_sender(KEY + prefixLength, MAX_NAME_BYTES) + 1;
 }
 
-function loadTotal(key: Uint8Array): u64 {
-  return host.get_row(key.dataStart, key.length, BUFFER, 8) < 0 ? 0 : load<u64>(BUFFER);
+function loadTotal(keyLength: i32): u64 {
+  return host.get_row(KEY, keyLength, BUFFER, 8) < 0 ? 0 : load<u64>(BUFFER);
 }
 
-function storeTotal(key: Uint8Array, total: u64): void {
+function storeTotal(keyLength: i32, total: u64): void {
   store<u64>(BUFFER, total);
-  host.set_row(key.dataStart, key.length, BUFFER, 8);
+  host.set_row(KEY, keyLength, BUFFER, 8);
   host.set_return_value(BUFFER, 8);
 
-  const eventName = encodeText("added");
   store<u64>(BUFFER, host.get_time_us());
   store<u64>(BUFFER, host.get_cpu_us(), 8);
-  host.emit_event(eventName.dataStart, eventName.length, BUFFER, 16);
+  host.emit_event(EVENT_NAME, writeText("added", EVENT_NAME), BUFFER, 16);
 }
 
-function encodeText(text: string): Uint8Array {
-  return Uint8Array.wrap(String.UTF8.encode(text));
+/** Writes `text` to `output` as UTF-8 and returns its length in bytes. */
+function writeText(text: string, output: usize): i32 {
+  return i32(String.UTF8.encodeUnsafe(changetype<usize>(text), text.length, output));
 }

@@ -47,6 +47,19 @@ impl Table {
         Ok(output)
     }
 
+    /// Splits comma-separated key parts. No type of part can contain a comma.
+    pub fn parse_key_parts(&self, text: &str) -> Vec<Value> {
+        let parse_part = |(index, part): (usize, &str)| match (self.key.get(index), part.parse()) {
+            (Some(Type::Bool), Ok(flag)) => Value::Bool(flag),
+            _ => part.into(),
+        };
+        text.split_terminator(',')
+            .map(str::trim)
+            .enumerate()
+            .map(parse_part)
+            .collect()
+    }
+
     /// Decodes a whole key to an array of its parts, or to the part itself if there is only one.
     pub fn decode_key(&self, mut key: &[u8]) -> Result<Value, AbiError> {
         let table_name = take_terminated_text(&mut key)?;

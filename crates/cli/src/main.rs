@@ -4,6 +4,7 @@ mod account;
 mod account_file;
 mod bench;
 mod config;
+mod contract;
 mod demo;
 mod devnet;
 mod epoch;
@@ -69,6 +70,9 @@ enum Command {
     /// Runs a test network and injects faults into it
     #[command(subcommand)]
     Devnet(devnet::DevnetCommand),
+    /// Creates, tests, deploys and calls contracts
+    #[command(subcommand)]
+    Contract(contract::ContractCommand),
     /// Signs, sends and inspects transactions
     #[command(subcommand)]
     Tx(tx::TxCommand),
@@ -125,6 +129,7 @@ fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Demo(options) => block_on(options.run(output)),
         Command::Node { config } => run_node(NodeConfig::load(&config)?),
         Command::Devnet(command) => command.run(output),
+        Command::Contract(command) => command.run(output),
         Command::Tx(command) => block_on(command.run(output)),
         Command::Bench(options) => block_on(options.run(output)),
         Command::Verify(options) => block_on(options.run(output)),

@@ -72,6 +72,13 @@ impl Network {
         })
     }
 
+    /// Returns the path given with `--genesis`, or else the devnet's genesis file.
+    pub fn find_genesis_path(&self, option: Option<PathBuf>) -> anyhow::Result<PathBuf> {
+        option
+            .or(self.devnet.as_ref().map(Devnet::get_genesis_path))
+            .context("--url needs --genesis FILE, from which the replay starts")
+    }
+
     /// Needs no running node on a devnet.
     pub async fn get_chain_id(&self) -> anyhow::Result<Hash> {
         match &self.devnet {

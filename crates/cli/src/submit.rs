@@ -98,7 +98,7 @@ pub struct SubmitOptions {
     max_cpu_us: Option<u64>,
     /// Writes the transaction to FILE for `tx cosign` and `tx submit`, instead of sending it
     #[arg(long, value_name = "FILE")]
-    prepare: Option<PathBuf>,
+    pub prepare: Option<PathBuf>,
     /// The start of the five minutes in which the prepared transaction is valid: a delay such as
     /// 2h, or a time such as 2027-03-01T09:00:00Z [default: now]
     #[arg(long, value_name = "TIME", requires = "prepare", value_parser = parse_time_as_slot)]
@@ -176,9 +176,14 @@ pub async fn submit_transaction(
 }
 
 fn describe_result(result: &TransactionResult) -> anyhow::Result<String> {
-    let Some(receipt) = &result.receipt else {
-        return Ok(result.status.to_string());
-    };
+    result
+        .receipt
+        .as_ref()
+        .map_or_else(|| Ok(result.status.to_string()), describe_receipt)
+}
+
+/// Returns a receipt's outcome, bill, return value and events as lines of text.
+pub fn describe_receipt(receipt: &Value) -> anyhow::Result<String> {
     let ReceiptSummary { height, cpu_us, .. } = ReceiptSummary::deserialize(receipt)?;
     let mut lines = vec![format!(
         "{} at height {height}; bill {cpu_us} us, charged {} us",
@@ -202,7 +207,7 @@ fn describe_result(result: &TransactionResult) -> anyhow::Result<String> {
 }
 
 /// Returns a receipt's error code, with the contract's own error if it aborted.
-fn describe_error(receipt: &Value) -> Option<String> {
+pub fn describe_error(receipt: &Value) -> Option<String> {
     let code = receipt["error_code"].as_str()?;
     Some(
         receipt

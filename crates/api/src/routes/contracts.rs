@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use meterchain_abi::{Abi, Table, Type};
+use meterchain_abi::{Abi, Table};
 use meterchain_chain::ChainState;
 use meterchain_chain::records::{read_code, read_contract, read_storage_usage};
 use meterchain_state::StateReader;
@@ -103,7 +103,7 @@ pub async fn get_row(
             .abis
             .load_active_abi(&head.state, contract, head.header.slot)?;
         let table = abi.get_table(&table_name)?;
-        let row_key = table.encode_key(&parse_key_parts(table, &key).into())?;
+        let row_key = table.encode_key(&table.parse_key_parts(&key).into())?;
         let state_key = state_key::row(&contract, &row_key);
         let value = head.state.get(&state_key)?;
         let mut response = value
@@ -151,7 +151,7 @@ pub async fn list_rows(
         let table = abi.get_table(&table_name)?;
         let prefix = state_key::row(
             &contract,
-            &table.encode_key_prefix(&parse_key_parts(table, &range.prefix))?,
+            &table.encode_key_prefix(&table.parse_key_parts(&range.prefix))?,
         );
         let after = cursor.map(|row_key| state_key::row(&contract, &row_key));
         // One entry more than the limit shows whether another page follows.
@@ -175,19 +175,6 @@ pub async fn list_rows(
         Ok(Json(response))
     };
     context.read_state(read).await
-}
-
-/// Splits comma-separated key parts. No type of part can contain a comma.
-fn parse_key_parts(table: &Table, text: &str) -> Vec<Value> {
-    let parse_part = |(index, part): (usize, &str)| match (table.key.get(index), part.parse()) {
-        (Some(Type::Bool), Ok(flag)) => Value::Bool(flag),
-        _ => part.into(),
-    };
-    text.split_terminator(',')
-        .map(str::trim)
-        .enumerate()
-        .map(parse_part)
-        .collect()
 }
 
 /// A key or a value that does not match the current ABI is `null`, with its bytes in hex beside it.

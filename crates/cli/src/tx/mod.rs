@@ -2,6 +2,7 @@
 
 mod json_lines;
 mod prepared;
+mod replay;
 mod send;
 mod sign;
 
@@ -53,12 +54,15 @@ pub enum TxCommand {
         #[command(flatten)]
         network: NetworkOptions,
     },
+    /// Reruns a final transaction from its recorded inputs and shows its host calls, fuel and writes
+    Replay(replay::ReplayOptions),
 }
 
 impl TxCommand {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
             Self::Sign(options) => options.run(output).await,
+            Self::Replay(options) => options.run(output).await,
             Self::Send(network) => {
                 send::send_transactions(&network.connect().await?.client, output).await
             }

@@ -1,7 +1,7 @@
 //! `meterchain verify`: replays the final chain and compares every node with the result.
 
 mod comparison;
-mod replay;
+pub mod replay;
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -59,13 +59,7 @@ pub struct Report {
 impl VerifyOptions {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let network = self.network.connect().await?;
-        let genesis_path = self
-            .genesis
-            .or(network
-                .devnet
-                .as_ref()
-                .map(|devnet| devnet.get_genesis_path()))
-            .context("--url needs --genesis FILE, from which the replay starts")?;
+        let genesis_path = network.find_genesis_path(self.genesis)?;
         let report = verify_chain(&network, &genesis_path, self.scope).await?;
         output.print_result(&report, &report)?;
         report.check_success()
@@ -101,7 +95,13 @@ pub async fn verify_chain(
         "--from-height {from_height} exceeds the last height {to_height}"
     );
 
-    let replay = replay_chain(&network.client, genesis, from_height..=to_height).await?;
+    let replay = replay_chain(
+        &network.client,
+        genesis,
+        from_height..=to_height,
+        |_, _, _| Ok(()),
+    )
+    .await?;
     let nodes = compare_nodes(
         network,
         &replay.headers,

@@ -12,7 +12,7 @@ use meterchain_client::{Client, HeaderSummary};
 use meterchain_crypto::verify_certificate;
 use meterchain_platform::WorkerPool;
 use meterchain_storage::{FjallStore, StateStore};
-use meterchain_types::{FinalBlock, Genesis, SignedHeader};
+use meterchain_types::{Block, FinalBlock, Genesis, SignedHeader};
 use tokio::sync::mpsc;
 
 use crate::runtime::get_core_count;
@@ -30,17 +30,29 @@ pub struct Replay {
     pub transaction_count: u64,
 }
 
+/// Receives each downloaded block with the chain state before it.
+pub trait BlockInspector:
+    Fn(&Chain, &ChainState, &Block) -> anyhow::Result<()> + Send + 'static
+{
+}
+
+impl<F: Fn(&Chain, &ChainState, &Block) -> anyhow::Result<()> + Send + 'static> BlockInspector
+    for F
+{
+}
+
 /// Replays from genesis to the first block at or after the end of `heights` that has its own certificate.
 pub async fn replay_chain(
     client: &Client,
     genesis: Genesis,
     heights: RangeInclusive<u64>,
+    inspect_block: impl BlockInspector,
 ) -> anyhow::Result<Replay> {
     let (sender, receiver) = mpsc::channel(PREFETCHED_BLOCK_COUNT);
     let last_height = *heights.end();
     let replayer = std::thread::Builder::new()
         .stack_size(WorkerPool::STACK_BYTES)
-        .spawn(move || apply_blocks(genesis, heights, receiver))?;
+        .spawn(move || apply_blocks(genesis, heights, inspect_block, receiver))?;
 
     let download_block = async |height| {
         client
@@ -65,6 +77,7 @@ pub async fn replay_chain(
 fn apply_blocks(
     genesis: Genesis,
     heights: RangeInclusive<u64>,
+    inspect_block: impl BlockInspector,
     mut blocks: mpsc::Receiver<anyhow::Result<FinalBlock>>,
 ) -> anyhow::Result<Replay> {
     let directory = tempfile::Builder::new()
@@ -99,6 +112,7 @@ fn apply_blocks(
         let next = blocks
             .blocking_recv()
             .context("the download was cancelled")??;
+        inspect_block(&chain, &head, &next.block)?;
         head = apply_final_block(&chain, &head, &next, height + 1 >= *heights.start())
             .with_context(|| format!("block {} does not verify", height + 1))?;
         (block, is_certified) = (next.block, next.certificate.is_some());

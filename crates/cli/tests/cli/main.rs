@@ -2,6 +2,7 @@
 
 mod accounts;
 mod bench;
+mod contract;
 mod demo;
 mod devnet;
 mod epochs;

@@ -1,0 +1,154 @@
+use std::time::Duration;
+
+use meterchain_api::ApiConfig;
+use serde_json::json;
+
+use crate::server::{create_client, get_error, run_test, run_with_config, send_request};
+
+fn create_batch(transaction_count: usize) -> String {
+    json!({ "transactions": vec![""; transaction_count] }).to_string()
+}
+
+#[test]
+fn oversized_requests_are_refused() {
+    run_test(async |server| {
+        let post = |body: String| server.build_post("/v1/transactions", body);
+        let pad_batch =
+            |length: usize| create_batch(0) + &" ".repeat(length - create_batch(0).len());
+        for body in [
+            create_batch(1_001),
+            pad_batch((4 << 20) + 1),
+            pad_batch(32 << 20),
+        ] {
+            assert_eq!(get_error(post(body)).await, "413 request_too_large");
+        }
+        for body in [create_batch(1_000), pad_batch(4 << 20)] {
+            assert_eq!(send_request(post(body)).await.0, 200);
+        }
+    });
+}
+
+#[test]
+fn buffer_budget_is_enforced_and_released() {
+    run_with_config(
+        ApiConfig {
+            max_buffered_bytes: 100,
+            ..ApiConfig::default()
+        },
+        async |server| {
+            for _ in 0..3 {
+                assert_eq!(
+                    get_error(server.build_post("/v1/transactions", create_batch(50))).await,
+                    "503 overloaded"
+                );
+                assert_eq!(
+                    send_request(server.build_post("/v1/transactions", create_batch(20)))
+                        .await
+                        .0,
+                    200
+                );
+            }
+        },
+    );
+}
+
+#[test]
+fn each_transaction_counts_against_the_rate() {
+    run_with_config(
+        ApiConfig {
+            max_rate_per_client: 1,
+            ..ApiConfig::default()
+        },
+        async |server| {
+            let post = || server.build_post("/v1/transactions", create_batch(900));
+            assert_eq!(send_request(post()).await.0, 200);
+            assert_eq!(get_error(post()).await, "429 rate_limited");
+        },
+    );
+}
+
+#[test]
+fn connection_and_stream_slots_are_limited_and_released() {
+    for (config, expected) in [
+        (
+            ApiConfig {
+                max_connections: 1,
+                ..ApiConfig::default()
+            },
+            "503 overloaded",
+        ),
+        (
+            ApiConfig {
+                max_connections_per_client: 1,
+                ..ApiConfig::default()
+            },
+            "429 rate_limited",
+        ),
+        (
+            ApiConfig {
+                max_streams: 1,
+                ..ApiConfig::default()
+            },
+            "503 overloaded",
+        ),
+    ] {
+        run_with_config(config, async |server| {
+            let open_stream = || create_client().get(format!("{}/v1/stream", server.url));
+            let stream = open_stream().send().await.unwrap();
+            assert_eq!(get_error(open_stream()).await, expected);
+            drop(stream);
+            while !open_stream().send().await.unwrap().status().is_success() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn only_configured_origins_are_allowed() {
+    for (origins, is_allowed) in [
+        (vec![], false),
+        (vec!["https://other.example".into()], false),
+        (vec!["https://Game.example/".into()], true),
+        (vec!["*".into()], true),
+    ] {
+        run_with_config(
+            ApiConfig {
+                cors_origins: origins,
+                ..ApiConfig::default()
+            },
+            async |server| {
+                let response = server
+                    .build_get("/v1/status")
+                    .header("Origin", "https://game.example")
+                    .send()
+                    .await
+                    .unwrap();
+                assert_eq!(
+                    response
+                        .headers()
+                        .contains_key("access-control-allow-origin"),
+                    is_allowed
+                );
+            },
+        );
+    }
+}
+
+#[test]
+fn cleartext_http2_is_served() {
+    run_test(async |server| {
+        let client = reqwest::Client::builder()
+            .no_proxy()
+            .http2_prior_knowledge()
+            .build()
+            .unwrap();
+        let response = client
+            .get(format!("{}/metrics", server.url))
+            .send()
+            .await
+            .unwrap();
+        assert_eq!(response.version(), reqwest::Version::HTTP_2);
+        assert_eq!(response.text().await.unwrap(), "meterchain_test 1\n");
+    });
+}

@@ -1,0 +1,7 @@
+//! Tests of the HTTP interface over loopback, with a real mempool, history and chain.
+
+mod limits;
+mod reads;
+mod server;
+mod stream;
+mod transactions;

@@ -1,0 +1,196 @@
+//! An API server whose blocks the test produces.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use commonware_runtime::Runner as _;
+use commonware_runtime::tokio::{Config, Runner};
+use meterchain_abi::Abi;
+use meterchain_api::{Api, ApiConfig, Services};
+use meterchain_mempool::{Admission, AdmissionConfig, Mempool, MempoolConfig};
+use meterchain_platform::Clocks;
+use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem};
+use meterchain_testkit::{ARCADE_CODE, TestChain};
+use meterchain_types::{Block, FinalBlock, SignedTransaction};
+use reqwest::{Client, RequestBuilder};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+use tokio::task::JoinHandle;
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// `player6` has the largest allowance and usage; `player7` has used all of its allowance.
+pub struct TestServer {
+    pub api: Api,
+    pub chain: TestChain,
+    pub history: HistoryStore,
+    pub mempool: Mempool,
+    pub client: Client,
+    pub url: String,
+}
+
+pub fn run_test(test: impl AsyncFnOnce(TestServer)) {
+    run_with_config(ApiConfig::for_devnet(), test);
+}
+
+pub fn run_with_config(config: ApiConfig, test: impl AsyncFnOnce(TestServer)) {
+    let chain = TestChain::with_genesis(|genesis| {
+        (
+            genesis.accounts[6].allowance_us,
+            genesis.accounts[6].used_us,
+        ) = (u64::MAX, u64::MAX - 1);
+        (
+            genesis.accounts[7].allowance_us,
+            genesis.accounts[7].used_us,
+        ) = (172_800, 172_800);
+    });
+    let history = HistoryStore::open(
+        Arc::new(MemoryFileSystem::default()),
+        HistoryConfig::default(),
+    )
+    .unwrap();
+    let block = Block::new((*chain.head.header).clone(), Vec::new());
+    history
+        .append_final(&[FinalBlock {
+            block,
+            certificate: None,
+        }])
+        .unwrap();
+    let mempool = Mempool::new(MempoolConfig::default(), chain.head.clone());
+
+    let directory = tempfile::tempdir().unwrap();
+    Runner::new(Config::new().with_storage_directory(directory.path())).start(async |context| {
+        let verifier = chain.chain.verifier().clone();
+        let services = Services {
+            chain: chain.chain.clone(),
+            history: history.clone(),
+            mempool: mempool.clone(),
+            admission: Admission::start(
+                context,
+                mempool.clone(),
+                verifier,
+                Clocks::system(),
+                AdmissionConfig::default(),
+            ),
+            clocks: Clocks::system(),
+            is_devnet: true,
+            read_snapshot: Arc::new(|_| Box::pin(async { Err("no snapshot".to_owned()) })),
+            render_metrics: Arc::new(|| "meterchain_test 1\n".into()),
+        };
+        let api = Api::new(config, services, chain.head.clone());
+        api.set_ready(true);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let serving = tokio::spawn(api.clone().serve(listener));
+        let server = TestServer {
+            api,
+            chain,
+            history,
+            mempool,
+            client: create_client(),
+            url,
+        };
+        tokio::time::timeout(TEST_TIMEOUT, test(server))
+            .await
+            .expect("the test timed out");
+        serving.abort();
+    });
+}
+
+pub fn create_client() -> Client {
+    Client::builder().no_proxy().build().unwrap()
+}
+
+pub async fn send_request(request: RequestBuilder) -> (u16, Value) {
+    let response = request.send().await.unwrap();
+    (
+        response.status().as_u16(),
+        serde_json::from_slice(&response.bytes().await.unwrap()).unwrap(),
+    )
+}
+
+/// Returns the HTTP status and the error code, as in `404 not_found`.
+pub async fn get_error(request: RequestBuilder) -> String {
+    let (status, body) = send_request(request).await;
+    format!(
+        "{status} {}",
+        body["error"]["code"]
+            .as_str()
+            .unwrap_or_else(|| panic!("{body}"))
+    )
+}
+
+pub fn encode_batch(transactions: &[SignedTransaction]) -> Value {
+    let encoded: Vec<_> = transactions
+        .iter()
+        .map(|transaction| STANDARD.encode(transaction.as_bytes()))
+        .collect();
+    json!({ "transactions": encoded })
+}
+
+impl TestServer {
+    pub fn build_get(&self, path: &str) -> RequestBuilder {
+        self.client.get(format!("{}{path}", self.url))
+    }
+
+    pub fn build_post(&self, path: &str, body: impl ToString) -> RequestBuilder {
+        self.client
+            .post(format!("{}{path}", self.url))
+            .body(body.to_string())
+    }
+
+    pub async fn get_json(&self, path: &str) -> Value {
+        let (status, body) = send_request(self.build_get(path)).await;
+        assert_eq!(status, 200, "{body}");
+        body
+    }
+
+    /// Starts a submission whose output is the `results` array.
+    pub fn submit_batch(
+        &self,
+        query: &str,
+        transactions: &[SignedTransaction],
+    ) -> JoinHandle<Value> {
+        let request = self.build_post(
+            &format!("/v1/transactions?{query}"),
+            encode_batch(transactions),
+        );
+        tokio::spawn(async { send_request(request).await.1["results"].take() })
+    }
+
+    pub async fn wait_until_pending(&self, transaction: &SignedTransaction) {
+        while !self.mempool.contains(&transaction.id()) {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    }
+
+    /// Finalizes a block without informing the mempool.
+    pub fn publish_block(&mut self, transactions: &[SignedTransaction]) -> FinalBlock {
+        let block = self.chain.append_final_block(transactions);
+        assert_eq!(block.block.entries.len(), transactions.len());
+        self.history
+            .append_final(std::slice::from_ref(&block))
+            .unwrap();
+        self.api.publish_final(&block, &self.chain.head);
+        block
+    }
+
+    pub fn finalize_block(&mut self, transactions: &[SignedTransaction]) -> FinalBlock {
+        let block = self.publish_block(transactions);
+        self.mempool.apply_final(&block.block, &self.chain.head);
+        block
+    }
+
+    pub fn sign_arcade_call(&self, sender: &str, action: &str, args: Value) -> SignedTransaction {
+        let args = Abi::from_wasm(ARCADE_CODE)
+            .unwrap()
+            .encode_args(action, &args)
+            .unwrap();
+        self.chain.sign_transaction(
+            self.chain
+                .create_transaction(sender, "arcade", action, args),
+        )
+    }
+}

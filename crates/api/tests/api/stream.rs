@@ -1,0 +1,74 @@
+use reqwest::Response;
+use serde_json::{Value, json};
+
+use crate::server::run_test;
+
+async fn read_blocks(response: Response) -> Vec<Value> {
+    let text = response.text().await.unwrap();
+    let payloads = text.lines().filter_map(|line| line.strip_prefix("data: "));
+    payloads
+        .map(|payload| serde_json::from_str(payload).unwrap())
+        .collect()
+}
+
+#[test]
+fn stream_continues_from_history_to_live_blocks() {
+    run_test(async |mut server| {
+        server.finalize_block(&[server.chain.sign_roll("player0")]);
+        server.finalize_block(&[]);
+        let path = "/v1/stream?from_height=1&to_height=4";
+        let responses = [
+            server.build_get(path).send().await.unwrap(),
+            server
+                .build_get(path)
+                .header("Last-Event-ID", 1)
+                .send()
+                .await
+                .unwrap(),
+            server
+                .build_get("/v1/stream?to_height=4")
+                .send()
+                .await
+                .unwrap(),
+        ];
+        server.finalize_block(&[server.chain.sign_roll("player1")]);
+        server.finalize_block(&[]);
+
+        let mut expected = Vec::new();
+        for height in 1..=4 {
+            expected.push(server.get_json(&format!("/v1/blocks/{height}")).await);
+        }
+        for (skipped_count, response) in responses.into_iter().enumerate() {
+            assert_eq!(read_blocks(response).await, expected[skipped_count..]);
+        }
+    });
+}
+
+#[test]
+fn filters_select_receipts() {
+    run_test(async |mut server| {
+        // 300 raids deal about 150,000 damage, which defeats the boss exactly once.
+        let mut batch = Vec::from_iter(
+            (0..300).map(|_| server.sign_arcade_call("player0", "raid", json!({ "boss": 1 }))),
+        );
+        batch.extend(["player0", "player1"].map(|sender| server.chain.sign_roll(sender)));
+        server.finalize_block(&batch);
+        for (filter, expected_count) in [
+            ("contract=arcade", 302),
+            ("contract=probe", 0),
+            ("action=roll", 2),
+            ("action=roll&sender=player1", 1),
+            ("event=boss_defeated", 1),
+            ("event=boss_defeated&contract=probe", 0),
+        ] {
+            let request =
+                server.build_get(&format!("/v1/stream?from_height=1&to_height=1&{filter}"));
+            let blocks = read_blocks(request.send().await.unwrap()).await;
+            assert_eq!(
+                blocks[0]["transactions"].as_array().unwrap().len(),
+                expected_count,
+                "{filter}"
+            );
+        }
+    });
+}

@@ -1,0 +1,160 @@
+//! `contract deploy`: deploys or upgrades a contract.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use meterchain_client::{Client, DEFAULT_LIFETIME_SLOTS, TransactionResult};
+use meterchain_crypto::{derive_devnet_key, sign_transaction};
+use meterchain_types::{AccountKey, Hash, Name, SLOT_DURATION_US, SystemAction, decimal};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::project::{Project, read_module};
+use crate::options::Network;
+use crate::output::Output;
+use crate::submit::{Call, SubmitOptions};
+
+const DEVNET_QUOTA_BYTES: u64 = 1 << 30;
+const SETUP_MAX_CPU_US: u64 = 5_000;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const ACTIVATION_MARGIN: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct DeployOptions {
+    /// Deploys this module instead of building the project in the working directory
+    #[arg(long, value_name = "FILE")]
+    module: Option<PathBuf>,
+    /// The contract's account; on a devnet it is created if missing [default: the module's name]
+    #[arg(long, value_name = "NAME")]
+    account: Option<Name>,
+    #[command(flatten)]
+    submit: SubmitOptions,
+}
+
+#[derive(Default, Deserialize)]
+struct Permissions {
+    can_deploy: bool,
+    #[serde(with = "decimal")]
+    storage_quota_bytes: u64,
+}
+
+impl DeployOptions {
+    pub async fn run(self, output: Output) -> Result<()> {
+        let network = self.submit.network.connect().await?;
+        let path = self
+            .module
+            .map_or_else(|| Project::find_current()?.build_module(), Ok)?;
+        let file_name = path
+            .file_stem()
+            .and_then(|stem| stem.to_str()?.parse().ok());
+        let account = self
+            .account
+            .or(file_name)
+            .context("the module's name is not an account name; pass --account NAME")?;
+        let code = read_module(&path)?;
+        let code_hash = Hash::of_bytes(&code);
+        let is_sent = self.submit.prepare.is_none();
+        if is_sent && network.client.get_chain().await?.is_devnet {
+            set_up_devnet_account(&network, account).await?;
+        }
+        self.submit
+            .execute_call_on(
+                &network,
+                Call::system(account, &SystemAction::Deploy { code }),
+                output,
+            )
+            .await?;
+        if is_sent {
+            wait_until_active(&network.client, account, code_hash).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Does what the operator of a real network does before an account's first deployment.
+async fn set_up_devnet_account(network: &Network, account: Name) -> Result<()> {
+    let permissions: Option<Permissions> = network.client.find_account(account).await?;
+    if permissions.is_none() {
+        tracing::info!("creating the devnet account {account}");
+        let action = SystemAction::CreateAccount {
+            name: account,
+            keys: vec![AccountKey::full(
+                derive_devnet_key(account.as_str()).public_key(),
+            )],
+            threshold: 1,
+            allowance_us: meterchain_devnet::DEFAULT_ALLOWANCE_US,
+            used_us: 0,
+        };
+        run_operator_actions(network, &[action]).await?;
+    }
+    let Permissions {
+        can_deploy,
+        storage_quota_bytes,
+    } = permissions.unwrap_or_default();
+    if can_deploy {
+        return Ok(());
+    }
+    let actions = [
+        SystemAction::SetQuota {
+            account,
+            storage_quota_bytes: storage_quota_bytes.max(DEVNET_QUOTA_BYTES),
+        },
+        SystemAction::SetDeployPermission {
+            account,
+            can_deploy: true,
+        },
+    ];
+    run_operator_actions(network, &actions).await
+}
+
+async fn run_operator_actions(network: &Network, actions: &[SystemAction]) -> Result<()> {
+    let (chain_id, key) = (
+        network.get_chain_id().await?,
+        derive_devnet_key(Name::OPERATOR.as_str()),
+    );
+    let expiry_slot = network.client.get_current_slot() + DEFAULT_LIFETIME_SLOTS;
+    let sign_action = |action| {
+        sign_transaction(
+            &chain_id,
+            Call::system(Name::OPERATOR, action).to_transaction(SETUP_MAX_CPU_US, expiry_slot),
+            &[&key],
+        )
+    };
+    let transactions: Vec<_> = actions.iter().map(sign_action).collect();
+    let results: Vec<TransactionResult> = network.client.submit_until_final(&transactions).await?;
+    for (action, result) in actions.iter().zip(results) {
+        let is_executed = result
+            .receipt
+            .as_ref()
+            .is_some_and(|receipt| receipt["error_code"].is_null());
+        ensure!(
+            is_executed,
+            "the operator's {} did not execute: {}",
+            action.name(),
+            json!(result)
+        );
+    }
+    Ok(())
+}
+
+async fn wait_until_active(client: &Client, contract: Name, code_hash: Hash) -> Result<()> {
+    let delay_slots = client.get_chain().await?.parameters.deployment_delay_slots;
+    let delay = Duration::from_micros(delay_slots.saturating_mul(SLOT_DURATION_US));
+    tracing::info!("waiting {delay:?} until the code of {contract} is active");
+    let poll_contract = async {
+        while client
+            .get_json::<Value>(&format!("/v1/contracts/{contract}"))
+            .await?["code_hash"]
+            != json!(code_hash)
+        {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    };
+    tokio::time::timeout(delay + ACTIVATION_MARGIN, poll_contract)
+        .await
+        .with_context(|| {
+            format!("the deployment is final, but code {code_hash} is not active yet")
+        })?
+}

@@ -1,0 +1,33 @@
+//! `contract harness`: serves one `TestChain` of the SDK on stdin and stdout.
+
+mod sandbox;
+mod scripted_source;
+
+use std::io::{self, BufRead};
+
+use meterchain_sdk::testing::protocol::{RequestKind, VERSION, read_frame, write_frame};
+
+use self::sandbox::Sandbox;
+
+pub fn serve_requests() -> anyhow::Result<()> {
+    let (input, output) = (&mut io::stdin().lock(), &mut io::stdout().lock());
+    let mut sandbox = Sandbox::new();
+    write_frame(output, &VERSION)?;
+    while !input.fill_buf()?.is_empty() {
+        match read_frame(input)? {
+            RequestKind::Deploy => write_frame(
+                output,
+                &sandbox
+                    .deploy_contract(read_frame(input)?)
+                    .err()
+                    .map(|error| error.to_string()),
+            ),
+            RequestKind::GetRow => write_frame(output, &sandbox.get_row(read_frame(input)?)?),
+            RequestKind::SetRow => write_frame(output, &sandbox.set_row(read_frame(input)?)?),
+            RequestKind::Execute => {
+                write_frame(output, &sandbox.run_transaction(read_frame(input)?)?)
+            }
+        }?;
+    }
+    Ok(())
+}

@@ -1,0 +1,218 @@
+//! An in-memory state on which test transactions run through the node's own execution function.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use bytes::Bytes;
+use meterchain_abi::Abi;
+use meterchain_chain::RecentHistory;
+use meterchain_chain::execution::{Environment, TransactionOutput, execute_transaction};
+use meterchain_chain::records::{ROW_OVERHEAD_BYTES, read_storage_usage};
+use meterchain_crypto::{derive_devnet_key, sign_transaction};
+use meterchain_metering::FuelBand;
+use meterchain_platform::WorkerPool;
+use meterchain_sdk::testing::{self, EmittedEvent, protocol};
+use meterchain_state::{State, StateReader};
+use meterchain_types::{
+    Account, ContractRecord, ContractVersion, EpochConfig, ErrorCode, Hash, Name, Outcome,
+    PROTOCOL_VERSION, Parameters, Transaction, UsageWindow, Version, encode, get_slot, state_key,
+};
+use meterchain_vm::{Engine, validate_module};
+
+use super::scripted_source::ScriptedSource;
+
+/// Only sizes the block budget, which does not apply to single transactions.
+const CAPACITY_PER_SECOND: u64 = 6_000;
+
+pub struct Sandbox {
+    state: State,
+    epoch: EpochConfig,
+    abis: BTreeMap<Name, Abi>,
+    /// Holds the seeds below `history_height`, derived from `history_seed`.
+    history: RecentHistory,
+    history_height: u64,
+    history_seed: u64,
+    transaction_count: u64,
+}
+
+impl Sandbox {
+    pub fn new() -> Self {
+        Self {
+            state: State::empty(),
+            epoch: EpochConfig {
+                version: Version,
+                epoch: 0,
+                activation_height: 1,
+                protocol_version: PROTOCOL_VERSION,
+                producers: Vec::new(),
+                parameters: Parameters::for_capacity(CAPACITY_PER_SECOND),
+            },
+            abis: BTreeMap::new(),
+            history: RecentHistory::default(),
+            history_height: 0,
+            history_seed: 0,
+            transaction_count: 0,
+        }
+    }
+
+    pub fn deploy_contract(
+        &mut self,
+        protocol::Deployment { contract, code }: protocol::Deployment,
+    ) -> Result<()> {
+        let (contract, code_hash) = (contract.as_str().parse()?, Hash::of_bytes(&code));
+        validate_module(&code)?;
+        self.abis.insert(contract, Abi::from_wasm(&code)?);
+        let record = ContractRecord {
+            version: Version,
+            versions: vec![ContractVersion {
+                activation_slot: 0,
+                code_hash,
+            }],
+        };
+        self.write_values([
+            (
+                state_key::account(&contract),
+                encode(&create_unlimited_account()),
+            ),
+            (state_key::contract(&contract), encode(&record)),
+            (state_key::code(&code_hash), code),
+        ])
+    }
+
+    pub fn get_row(&self, row: protocol::Row) -> Result<Option<Vec<u8>>> {
+        let key = state_key::row(&row.contract.as_str().parse()?, &row.key);
+        Ok(self.state.get(&key)?.map(Vec::from))
+    }
+
+    pub fn set_row(&mut self, row: protocol::Row) -> Result<()> {
+        let contract = row.contract.as_str().parse()?;
+        // An upper bound of the usage suffices: the quota is unlimited, and it must only not
+        // underflow when the contract removes the row.
+        let row_bytes = (row.key.len() + row.value.len()) as u64 + ROW_OVERHEAD_BYTES;
+        let used_bytes = read_storage_usage(&self.state, &contract)? + row_bytes;
+        self.write_values([
+            (state_key::row(&contract, &row.key), row.value),
+            (state_key::storage_usage(&contract), encode(&used_bytes)),
+        ])
+    }
+
+    pub fn run_transaction(
+        &mut self,
+        request: protocol::Transaction,
+    ) -> Result<protocol::Execution> {
+        self.extend_history(request.seed, request.height);
+        self.transaction_count += 1;
+        let slot = get_slot(request.time_us);
+        let transaction = Transaction {
+            version: Version,
+            sender: request.sender.as_str().parse()?,
+            contract: request.contract.as_str().parse()?,
+            action: request.action.parse()?,
+            args: request.args,
+            max_cpu_us: request
+                .max_cpu_us
+                .unwrap_or(self.epoch.parameters.max_transaction_cpu_us),
+            expiry_slot: slot,
+            salt: self.transaction_count,
+        };
+        // The signature's bytes cost fuel.
+        let transaction = sign_transaction(
+            &Hash::ZERO,
+            transaction,
+            &[&derive_devnet_key(request.sender.as_str())],
+        );
+        let band = FuelBand::new(&self.epoch.parameters);
+        let seed = derive_block_seed(request.seed, request.height);
+        let source = ScriptedSource::new(&transaction, request.script, band, request.time_us, seed);
+        let environment = Environment {
+            runner: &Engine::shared(),
+            epoch: &self.epoch,
+            history: &self.history,
+            height: request.height,
+            slot,
+        };
+        let mut output = execute_transaction(
+            &environment,
+            &self.state,
+            &transaction,
+            create_unlimited_account(),
+            source,
+        )?;
+        self.state = self
+            .state
+            .apply(std::mem::take(&mut output.writes), &WorkerPool::inline())?;
+        Ok(self.describe_execution(output))
+    }
+
+    fn write_values(&mut self, values: impl IntoIterator<Item = (Bytes, Vec<u8>)>) -> Result<()> {
+        let writes = values
+            .into_iter()
+            .map(|(key, value)| (key, Some(value.into())));
+        self.state = self.state.apply(writes.collect(), &WorkerPool::inline())?;
+        Ok(())
+    }
+
+    fn extend_history(&mut self, seed: u64, height: u64) {
+        if seed != self.history_seed {
+            (self.history, self.history_height, self.history_seed) =
+                (RecentHistory::default(), 0, seed);
+        }
+        while self.history_height < height {
+            self.history
+                .push_block(0, derive_block_seed(seed, self.history_height), Vec::new());
+            self.history_height += 1;
+        }
+    }
+
+    fn describe_execution(&self, output: TransactionOutput) -> protocol::Execution {
+        let warnings = output.find_draw_warnings();
+        let receipt = output.receipt;
+        let abort = match receipt.error_code {
+            Some(ErrorCode::Aborted { contract, code }) => Some((contract, code)),
+            _ => None,
+        };
+        let convert_name = |name: Name| meterchain_sdk::Name::new(name.as_str());
+        protocol::Execution {
+            outcome: match receipt.outcome() {
+                Outcome::Executed => testing::Outcome::Executed,
+                Outcome::Failed => testing::Outcome::Failed,
+                Outcome::Rejected => testing::Outcome::Rejected,
+            },
+            error_code: receipt.error_code.map(|code| code.as_str().into()),
+            abort_code: abort.map(|(_, code)| code),
+            abort_name: abort.and_then(|(contract, code)| {
+                Some(self.abis.get(&contract)?.get_error_name(code)?.into())
+            }),
+            fuel: receipt.fuel,
+            return_value: receipt.return_value,
+            events: receipt
+                .events
+                .into_iter()
+                .map(|event| EmittedEvent {
+                    contract: convert_name(event.contract),
+                    name: convert_name(event.name),
+                    data: event.data,
+                })
+                .collect(),
+            warnings: warnings.iter().map(ToString::to_string).collect(),
+        }
+    }
+}
+
+fn derive_block_seed(seed: u64, height: u64) -> Hash {
+    Hash::of_value("meterchain/test-seed/v1", &(seed, height))
+}
+
+fn create_unlimited_account() -> Account {
+    Account {
+        version: Version,
+        window: UsageWindow {
+            allowance_us: u64::MAX,
+            ..UsageWindow::default()
+        },
+        storage_quota_bytes: u64::MAX,
+        can_deploy: true,
+        threshold: 1,
+        keys: Vec::new(),
+    }
+}

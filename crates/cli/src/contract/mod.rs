@@ -1,0 +1,80 @@
+//! `meterchain contract`: from a new project to a deployed contract.
+
+mod call;
+mod deploy;
+mod harness;
+mod project;
+mod query;
+mod scaffold;
+mod toolchain;
+
+use std::path::PathBuf;
+
+use meterchain_types::{Hash, Name};
+use serde_json::json;
+
+use self::project::Project;
+use crate::output::Output;
+use crate::runtime::block_on;
+
+#[derive(clap::Subcommand)]
+pub enum ContractCommand {
+    /// Creates the project ./NAME, with a small game, its tests and a copy of the SDK
+    New {
+        /// The name of the package, the contract and its account
+        name: Name,
+    },
+    /// Builds the project in the working directory to NAME.wasm, with overflow checks on
+    Build,
+    /// Builds the project and runs its tests on the node's engine
+    Test {
+        /// Tests this module instead of building one
+        #[arg(long, value_name = "FILE")]
+        module: Option<PathBuf>,
+        /// Arguments for `cargo test`, such as a name filter
+        cargo_arguments: Vec<String>,
+    },
+    /// Builds the project, deploys or upgrades it, and waits until the code is active
+    Deploy(deploy::DeployOptions),
+    /// Sends an action and waits until it is final
+    Call(call::CallOptions),
+    /// Prints a contract's ABI or its rows
+    Query(query::QueryOptions),
+    /// Serves the SDK's `TestChain` on stdin and stdout
+    #[command(hide = true)]
+    Harness,
+}
+
+impl ContractCommand {
+    pub fn run(self, output: Output) -> anyhow::Result<()> {
+        match self {
+            Self::New { name } => {
+                scaffold::create_project(name)?;
+                let text = format!("created {name}; next: cd {name} && meterchain contract test");
+                output.print_result(&json!({ "directory": name }), text)
+            }
+            Self::Build => {
+                let path = Project::find_current()?.build_module()?;
+                let code = std::fs::read(&path)?;
+                let result = json!({ "path": path, "size_bytes": code.len(), "code_hash": Hash::of_bytes(&code) });
+                output.print_result(
+                    &result,
+                    format!("wrote {} ({} bytes)", path.display(), code.len()),
+                )
+            }
+            Self::Test {
+                module,
+                cargo_arguments,
+            } => {
+                let project = Project::find_current()?;
+                let module = module.map_or_else(|| project.build_module(), Ok)?;
+                project.run_tests(&module, &cargo_arguments, output)?;
+                output.print_result(&json!({ "passed": true }), "the tests passed")
+            }
+            Self::Deploy(options) => block_on(options.run(output)),
+            Self::Call(options) => block_on(options.run(output)),
+            Self::Query(options) => block_on(options.run(output)),
+            Self::Harness => harness::serve_requests(),
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Records the host calls of one transaction.
+
+use std::sync::Mutex;
+
+use bytes::Bytes;
+use meterchain_chain::execution::ContractRunner;
+use meterchain_types::{Hash, LocalFault, Name};
+use meterchain_vm::{Call, Engine, Execution, Halt, Host};
+
+/// One call from the engine to the chain.
+pub enum HostCall {
+    /// A call that names no row, with its arguments and result as text.
+    Plain {
+        function: &'static str,
+        detail: String,
+    },
+    /// A call that reads or writes a row.
+    Row {
+        function: &'static str,
+        contract: Name,
+        key: Vec<u8>,
+        value: Option<Vec<u8>>,
+    },
+}
+
+/// A [`ContractRunner`] that keeps the host calls of its latest execution.
+#[derive(Default)]
+pub struct Tracer(Mutex<Vec<HostCall>>);
+
+impl Tracer {
+    pub fn into_calls(self) -> Vec<HostCall> {
+        self.0.into_inner().unwrap_or_default()
+    }
+}
+
+impl ContractRunner for Tracer {
+    fn run_call(&self, host: &mut dyn Host, call: Call<'_>) -> Result<Execution, LocalFault> {
+        let calls = &mut self.0.lock().expect("only one thread uses a tracer");
+        Engine::shared().call(&mut TracingHost { host, calls }, call)
+    }
+}
+
+struct TracingHost<'a> {
+    host: &'a mut dyn Host,
+    calls: &'a mut Vec<HostCall>,
+}
+
+impl TracingHost<'_> {
+    fn record_call(&mut self, function: &'static str, detail: String) {
+        self.calls.push(HostCall::Plain { function, detail });
+    }
+
+    fn record_result<T>(
+        &mut self,
+        function: &'static str,
+        result: Result<T, Halt>,
+        describe: impl FnOnce(&T) -> String,
+    ) -> Result<T, Halt> {
+        self.record_call(
+            function,
+            result.as_ref().map_or_else(Halt::to_string, describe),
+        );
+        result
+    }
+
+    fn record_row(
+        &mut self,
+        function: &'static str,
+        contract: &Name,
+        key: &[u8],
+        value: Option<&[u8]>,
+    ) {
+        self.calls.push(HostCall::Row {
+            function,
+            contract: *contract,
+            key: key.into(),
+            value: value.map(Vec::from),
+        });
+    }
+}
+
+impl Host for TracingHost<'_> {
+    fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, LocalFault> {
+        self.record_call("call_contract", contract.to_string());
+        self.host.find_code_hash(contract)
+    }
+
+    fn load_code(&mut self, contract: &Name, code_hash: &Hash) -> Result<Bytes, LocalFault> {
+        self.host.load_code(contract, code_hash)
+    }
+
+    fn set_meter_paused(&mut self, is_paused: bool) {
+        self.host.set_meter_paused(is_paused);
+    }
+
+    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
+        let value = self.host.get_row(contract, key)?;
+        self.record_row("get_row", contract, key, value.as_deref());
+        Ok(value)
+    }
+
+    fn set_row(&mut self, contract: &Name, key: &[u8], value: &[u8]) -> Result<(), Halt> {
+        self.record_row("set_row", contract, key, Some(value));
+        self.host.set_row(contract, key, value)
+    }
+
+    fn remove_row(&mut self, contract: &Name, key: &[u8]) -> Result<(), Halt> {
+        self.record_row("remove_row", contract, key, None);
+        self.host.remove_row(contract, key)
+    }
+
+    fn get_next_key(
+        &mut self,
+        contract: &Name,
+        prefix: &[u8],
+        after: Option<&[u8]>,
+    ) -> Result<Option<Bytes>, LocalFault> {
+        let key = self.host.get_next_key(contract, prefix, after)?;
+        let result = key
+            .as_ref()
+            .map_or("none".into(), |key| key.escape_ascii().to_string());
+        self.record_call(
+            "get_next_key",
+            format!("prefix {}: {result}", prefix.escape_ascii()),
+        );
+        Ok(key)
+    }
+
+    fn get_block_seed(&mut self, height: u64) -> Option<Hash> {
+        let seed = self.host.get_block_seed(height);
+        let result = seed.map_or("unavailable".into(), |seed| seed.to_string());
+        self.record_call("get_block_seed", format!("height {height}: {result}"));
+        seed
+    }
+
+    fn check_meter(&mut self, fuel: u64) -> Result<(), Halt> {
+        self.host.check_meter(fuel)
+    }
+
+    fn read_time_us(&mut self) -> Result<u64, Halt> {
+        let result = self.host.read_time_us();
+        self.record_result("get_time_us", result, u64::to_string)
+    }
+
+    fn read_cpu_us(&mut self, fuel: u64) -> Result<u64, Halt> {
+        let result = self.host.read_cpu_us(fuel);
+        self.record_result("get_cpu_us", result, |cpu_us| {
+            format!("{cpu_us} at {fuel} fuel")
+        })
+    }
+
+    fn check_reservation(&mut self, total_fuel: u64) -> Result<(), Halt> {
+        self.record_call("reserve_fuel", format!("up to {total_fuel} fuel"));
+        self.host.check_reservation(total_fuel)
+    }
+
+    fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt> {
+        let result = self.host.draw_random(output);
+        self.record_result("draw_random", result, |()| hex::encode(output))
+    }
+}

@@ -1,0 +1,200 @@
+//! The tests that build a contract need the toolchain that `scripts/build-contracts` installs.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::support::{Completion, TestDevnet, Workspace, create_request};
+
+fn get_contract_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../../contracts")
+        .join(name)
+}
+
+/// Returns a command in `directory` whose Cargo has neither a network nor a registry cache.
+fn create_offline_command(
+    workspace: &Workspace,
+    directory: impl AsRef<Path>,
+    arguments: &str,
+) -> Command {
+    let mut command = workspace.create_command(arguments);
+    command
+        .current_dir(workspace.get_path(directory))
+        .env("CARGO_HOME", workspace.get_path("cargo-home"))
+        .env("CARGO_TARGET_DIR", workspace.get_path("target"))
+        .env("CARGO_NET_OFFLINE", "true");
+    command
+}
+
+fn run_to_completion(command: &mut Command) -> Completion {
+    let output = command.output().unwrap();
+    Completion {
+        exit_code: output.status.code(),
+        stdout: String::from_utf8(output.stdout).unwrap(),
+        stderr: String::from_utf8(output.stderr).unwrap(),
+    }
+}
+
+fn run_offline(workspace: &Workspace, directory: impl AsRef<Path>, arguments: &str) -> Completion {
+    run_to_completion(&mut create_offline_command(workspace, directory, arguments))
+}
+
+#[test]
+fn arcade_passes_its_tests() {
+    let completion = run_offline(
+        &Workspace::new(),
+        get_contract_path("arcade"),
+        "contract test --module arcade.wasm",
+    );
+    assert!(
+        completion
+            .expect_success()
+            .stdout
+            .contains("transfer_conserves_coins ... ok")
+    );
+}
+
+#[test]
+fn sdk_passes_its_tests() {
+    let completion = run_offline(
+        &Workspace::new(),
+        get_contract_path("sdk-tests"),
+        "contract test",
+    );
+    assert!(
+        completion
+            .expect_success()
+            .stdout
+            .contains("every_kind_of_overflow_is_reported ... ok")
+    );
+}
+
+#[test]
+fn new_project_is_tested_deployed_called_and_upgraded() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 4");
+    devnet.run_json("contract new my-dice");
+    let run_in_project = |arguments| run_offline(&devnet, "my-dice", arguments);
+    assert_eq!(
+        run_in_project("contract test --json")
+            .expect_success()
+            .parse_json()["passed"],
+        true
+    );
+    assert!(devnet.get_path("my-dice/my-dice.wasm").is_file());
+    run_in_project("contract deploy --devnet ../net").expect_success();
+
+    let call = |sender, number| {
+        format!(
+            r#"contract call --devnet net --sender {sender} my-dice guess {{"number":{number}}}"#
+        )
+    };
+    let receipt = &devnet.run_json(&call("player0", 3))["receipt"];
+    let row = devnet.run_json("contract query --devnet net my-dice players player0");
+    let next_time_us = receipt["inputs"][0]["value"].as_u64().unwrap() + 1_000_000;
+    assert_eq!(row["value"]["next_guess_time_us"], next_time_us.to_string());
+    devnet
+        .run_command(&call("player1", 7))
+        .expect_failure("number_out_of_range");
+
+    let source = devnet.read_file("my-dice/src/lib.rs");
+    devnet.write_file(
+        "my-dice/src/lib.rs",
+        source.replace("Ok(roll)", "Ok(roll + 100)"),
+    );
+    run_in_project("contract test").expect_failure("the tests of my-dice failed");
+    run_in_project("contract deploy --devnet ../net").expect_success();
+    assert!(devnet.run_json(&call("player1", 3))["receipt"]["return_value"].as_u64() > Some(100));
+    let rows = &devnet.run_json("contract query --devnet net my-dice players")["rows"];
+    assert_eq!(
+        [&rows[0]["value"], &rows[1]["key"]],
+        [&row["value"], &json!("player1")]
+    );
+
+    // The first call replays with the code of its own slot.
+    let replay = devnet.run_json(&format!(
+        "tx replay --devnet net {}",
+        receipt["id"].as_str().unwrap()
+    ));
+    assert_eq!(
+        [&replay["receipt"], &replay["writes"][1]["after"]],
+        [receipt, &row["value"]]
+    );
+}
+
+#[test]
+fn replay_shows_the_state_at_the_transaction_within_its_block() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 4");
+    let transfer = |amount: u64| {
+        create_request(
+            "player0",
+            "transfer",
+            json!({ "to": "carol", "amount": amount }),
+        )
+    };
+    let signed = devnet.sign_requests(&[transfer(5), transfer(5), transfer(u64::MAX)]);
+    devnet.submit_signed("p0", &signed, "?wait=final");
+    let replay = |line: &Value| {
+        devnet.run_json(&format!(
+            "tx replay --devnet net {}",
+            line["id"].as_str().unwrap()
+        ))
+    };
+
+    let mut credits = [0, 1].map(|index| replay(&signed[index])["writes"][1].take());
+    credits.sort_by_key(|write| write["before"].is_string());
+    let key = r#"arcade.balances "carol""#;
+    assert_eq!(
+        credits,
+        [
+            json!({ "key": key, "before": null, "after": "5" }),
+            json!({ "key": key, "before": "5", "after": "10" })
+        ]
+    );
+
+    let failed = replay(&signed[2]);
+    let list_fields = |list: &str, field: &str| {
+        Vec::from_iter(
+            failed[list]
+                .as_array()
+                .unwrap()
+                .iter()
+                .map(|item| item[field].clone()),
+        )
+    };
+    assert_eq!(
+        list_fields("host_calls", "function")[..2],
+        ["call_contract", "get_row"]
+    );
+    assert_eq!(list_fields("writes", "key"), ["account player0"]);
+    devnet
+        .run_command(&format!("tx replay --devnet net {}", "f".repeat(64)))
+        .expect_failure("has the status \"unknown\"");
+}
+
+#[test]
+fn failures_name_their_cause() {
+    let workspace = Workspace::new();
+    workspace
+        .run_command("contract build")
+        .expect_failure("not inside a contract project");
+    workspace
+        .run_command("contract new system")
+        .expect_failure("is reserved");
+    workspace.run_json("contract new dice");
+    workspace.write_file("dice/src/lib.rs", "edited");
+    workspace
+        .run_command("contract new dice")
+        .expect_failure("exists");
+    assert_eq!(workspace.read_file("dice/src/lib.rs"), "edited");
+
+    let mut command = create_offline_command(&workspace, "dice", "contract build");
+    let empty_directory = workspace.get_path("empty");
+    run_to_completion(
+        command
+            .env("PATH", &empty_directory)
+            .env("XDG_CACHE_HOME", &empty_directory),
+    )
+    .expect_failure("rustup target add wasm32-unknown-unknown");
+}
