@@ -23,6 +23,13 @@ struct Versions {
 pub struct MemoryStore(Arc<Mutex<Versions>>);
 
 impl MemoryStore {
+    /// Returns an independent store in which the current contents are synced, like a backup.
+    pub fn create_copy(&self) -> Self {
+        let current = self.0.lock().current.clone();
+        let synced = current.clone();
+        Self(Arc::new(Mutex::new(Versions { current, synced })))
+    }
+
     /// Drops all changes since the last `sync`.
     pub fn crash(&self) {
         let mut versions = self.0.lock();

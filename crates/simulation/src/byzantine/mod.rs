@@ -1,0 +1,212 @@
+//! A producer that speaks the mesh protocol without running the engine, so it can sign anything.
+//! It reads the final state from the checker, as if it had a perfect connection to every node.
+
+mod proposal;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_consensus::Viewable;
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types::{Certificate, Finalize, Notarize, Nullify, Vote};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_cryptography::sha256::Digest;
+use commonware_p2p::{Receiver, Recipients, Sender};
+use commonware_runtime::{Clock, Spawner, Supervisor};
+use meterchain_consensus::control::{Body, ControlMessage, ControlSender, PollReply};
+use meterchain_consensus::mesh::{self, StartedMesh};
+use meterchain_consensus::{ConsensusConfig, Timeouts};
+use meterchain_testkit::{create_producer, derive_producer_keys};
+use meterchain_types::{Block, EpochConfig, Hash, decode};
+use parking_lot::Mutex;
+use rand::RngExt;
+
+pub use self::proposal::Lie;
+use self::proposal::Turn;
+use crate::Scenario;
+use crate::checker::SharedChecker;
+use crate::machine::{MESH_PORT, Machine};
+use crate::runtime::ProcessContext;
+
+/// How a Byzantine producer votes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VotingStyle {
+    /// It agrees with every peer: it notarizes and finalizes whatever that peer notarizes, and
+    /// nullifies whatever that peer nullifies. It stores no block, and it lies in gate polls.
+    Echo,
+    /// It echoes half of the messages, so that peers assemble different certificates.
+    SelectiveEcho,
+    /// It signs only its own proposals.
+    Silent,
+}
+
+pub(crate) struct ByzantineProducer {
+    machine: Arc<Machine>,
+    checker: SharedChecker,
+    config: ConsensusConfig,
+    style: VotingStyle,
+    accomplice_keys: Vec<meterchain_types::PublicKey>,
+    lies: Vec<Lie>,
+    /// The number of lies that all Byzantine producers have told.
+    lie_count: Arc<AtomicUsize>,
+    /// What this producer sends when a peer requests a block id.
+    served_blocks: Mutex<BTreeMap<Hash, Block>>,
+}
+
+impl ByzantineProducer {
+    pub fn new(
+        machine: Arc<Machine>,
+        scenario: &Scenario,
+        checker: SharedChecker,
+        lie_count: Arc<AtomicUsize>,
+    ) -> Self {
+        let config = ConsensusConfig {
+            chain_id: checker.lock().chain.id(),
+            keys: derive_producer_keys(&machine.name),
+            listen_address: Machine::get_address(machine.index, MESH_PORT),
+            peer_addresses: scenario.list_mesh_addresses(),
+            peer_filter: machine.clone(),
+            clocks: machine.get_clocks(),
+            timeouts: Timeouts::default(),
+            final_certificate: None,
+        };
+        let style = scenario.byzantine_styles[machine.index];
+        let accomplice_keys = (0..scenario.byzantine_styles.len())
+            .map(|index| create_producer(&Machine::get_name(index)).public_key)
+            .collect();
+        Self {
+            machine,
+            checker,
+            config,
+            style,
+            accomplice_keys,
+            lies: scenario.lies.clone(),
+            lie_count,
+            served_blocks: Mutex::default(),
+        }
+    }
+
+    pub async fn run(self, context: ProcessContext) {
+        let mut mesh = mesh::start(context.child("mesh"), &self.config);
+        let producer = Arc::new(self);
+        loop {
+            producer
+                .run_epoch(&context, &mut mesh, producer.get_current_epoch())
+                .await;
+        }
+    }
+
+    fn get_current_epoch(&self) -> Arc<EpochConfig> {
+        self.checker.lock().get_head().epoch.clone()
+    }
+
+    async fn run_epoch(
+        self: &Arc<Self>,
+        context: &ProcessContext,
+        started: &mut StartedMesh,
+        epoch: Arc<EpochConfig>,
+    ) {
+        let mesh = &started.mesh;
+        let scheme = mesh
+            .join_producer_set(&self.config, &epoch)
+            .unwrap()
+            .expect("Byzantine producers vote in every epoch");
+        let (mut vote_sender, mut votes) = mesh.votes.open_epoch(epoch.epoch, None).await;
+        let (_, mut certificates) = mesh.certificates.open_epoch(epoch.epoch, None).await;
+        let control_sender = ControlSender {
+            epoch: epoch.epoch,
+            sender: mesh.control.sender.clone(),
+        };
+        let mut control_messages = mesh.control.receiver.lock().await;
+        let mut current_view = 0;
+        let mut echoes = EchoCache::default();
+        while self.get_current_epoch().epoch == epoch.epoch {
+            tokio::select! {
+                biased;
+                Ok((key, bytes)) = votes.recv() => {
+                    // Echoing an accomplice would never end.
+                    if !self.accomplice_keys.iter().any(|accomplice| accomplice.0 == *key) && self.should_respond() {
+                        for vote in echoes.create_echoes(&scheme, Vote::decode(Bytes::from(bytes)).unwrap()) {
+                            vote_sender.send(Recipients::One(key.clone()), vote.clone(), true);
+                        }
+                    }
+                }
+                Ok((_, bytes)) = certificates.recv() => {
+                    let certificate = Certificate::<Scheme, Digest>::decode_cfg(Bytes::from(bytes), &epoch.producers.len()).unwrap();
+                    let view = certificate.view().get() + 1;
+                    if view > current_view && epoch.get_leader(view).unwrap().name.as_str() == self.machine.name {
+                        let turn = Turn { producer: self.clone(), epoch: epoch.clone(), view, scheme: scheme.clone(), votes: vote_sender.clone(), blocks: started.sender.clone() };
+                        let awaits_parent = !matches!(certificate, Certificate::Nullification(_));
+                        context.child("turn").spawn(move |context| turn.propose_lie(context, awaits_parent));
+                    }
+                    current_view = current_view.max(view);
+                }
+                Some((key, _, bytes)) = control_messages.recv_with_key() => self.answer_poll(&control_sender, key, decode(bytes.as_ref()).unwrap()),
+                Some((peer, bytes)) = started.blocks.recv() => self.serve_block(&started.sender, peer, &bytes),
+                _ = started.transactions.recv() => {}
+                () = context.sleep(Duration::from_millis(100)) => {}
+            }
+        }
+    }
+
+    fn should_respond(&self) -> bool {
+        match self.style {
+            VotingStyle::Echo => true,
+            VotingStyle::SelectiveEcho => self.machine.rng.lock().random(),
+            VotingStyle::Silent => false,
+        }
+    }
+
+    /// Claims to know nothing, to hide old votes, or to be far ahead, to delay a release.
+    fn answer_poll(&self, sender: &ControlSender, key: PublicKey, message: ControlMessage) {
+        if let Body::PollRequest { nonce } = message.body
+            && self.should_respond()
+        {
+            let view = if self.machine.rng.lock().random() {
+                0
+            } else {
+                u64::MAX
+            };
+            let reply = PollReply {
+                nonce,
+                certificates: Vec::new(),
+                notarize_view: view,
+                current_view: view,
+            };
+            sender.send(&Recipients::One(key), Body::PollReply(reply));
+        }
+    }
+}
+
+/// The encoded echoes of each proposal, which all peers that vote for it get.
+#[derive(Default)]
+struct EchoCache(BTreeMap<Bytes, Vec<Bytes>>);
+
+impl EchoCache {
+    fn create_echoes(&mut self, scheme: &Scheme, vote: Vote<Scheme, Digest>) -> &[Bytes] {
+        let encode_vote = |vote: Option<Vote<Scheme, Digest>>| vote.unwrap().encode();
+        match vote {
+            Vote::Notarize(Notarize { proposal, .. }) => {
+                self.0.entry(proposal.encode()).or_insert_with(|| {
+                    let notarize = Notarize::sign(scheme, proposal.clone()).map(Vote::Notarize);
+                    vec![
+                        encode_vote(notarize),
+                        encode_vote(Finalize::sign(scheme, proposal).map(Vote::Finalize)),
+                    ]
+                })
+            }
+            Vote::Nullify(Nullify { round, .. }) => {
+                self.0.entry(round.encode()).or_insert_with(|| {
+                    vec![encode_vote(
+                        Nullify::sign::<Digest>(scheme, round).map(Vote::Nullify),
+                    )]
+                })
+            }
+            Vote::Finalize(_) => &[],
+        }
+    }
+}

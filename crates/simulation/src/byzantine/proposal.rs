@@ -1,0 +1,234 @@
+//! What a Byzantine producer sends when it leads.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use commonware_codec::Encode;
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types::{Notarize, Proposal, Vote};
+use commonware_consensus::types::{Epoch, Round, View};
+use commonware_cryptography::certificate::Scheme as _;
+use commonware_cryptography::sha256::Digest;
+use commonware_p2p::{Recipients, Sender};
+use commonware_runtime::Clock;
+use meterchain_chain::{BlockBuilder, ChainState};
+use meterchain_consensus::mesh::EpochSender;
+use meterchain_consensus::{Channel, MeshSender};
+use meterchain_node::wire::{
+    BlockMessage, BlockPart, ChunkSigner, StreamPosition, decode_message, encode_message,
+};
+use meterchain_testkit::{Forgery, forge_block};
+use meterchain_types::{Block, BlockContext, Name, encode, get_block_time_us, get_slot};
+use rand::RngExt;
+
+use super::ByzantineProducer;
+use crate::client::TransactionGenerator;
+use crate::runtime::ProcessContext;
+
+const PARENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const PARENT_POLL_COUNT: usize = 30;
+
+/// One turn of a Byzantine leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lie {
+    /// A signed block that breaks a rule.
+    Forged(Forgery),
+    /// A valid block that is dated a day ahead, which would refill every allowance.
+    DatedAhead,
+    /// Two valid blocks, each sent to some of the peers.
+    TwoBlocks,
+    /// A valid block whose chunks hold the entries of another block. Requests get the real block.
+    MismatchedChunks,
+    /// A valid block that only some peers receive. Requests get its header with another body.
+    WithheldBlock,
+}
+
+impl Lie {
+    /// Returns every lie.
+    pub fn list_all() -> Vec<Self> {
+        let others = [
+            Self::DatedAhead,
+            Self::TwoBlocks,
+            Self::MismatchedChunks,
+            Self::WithheldBlock,
+        ];
+        Forgery::ALL
+            .iter()
+            .copied()
+            .map(Self::Forged)
+            .chain(others)
+            .collect()
+    }
+}
+
+pub(super) struct Turn {
+    pub producer: Arc<ByzantineProducer>,
+    pub epoch: Arc<meterchain_types::EpochConfig>,
+    pub view: u64,
+    pub scheme: Scheme,
+    pub votes: EpochSender,
+    pub blocks: MeshSender,
+}
+
+impl Turn {
+    /// Always extends the last final block, which abandons any notarized block above it.
+    pub async fn propose_lie(mut self, mut context: ProcessContext, awaits_parent: bool) {
+        let producer = self.producer.clone();
+        for _ in 0..PARENT_POLL_COUNT {
+            if awaits_parent
+                && producer.checker.lock().get_head().get_next_parent_view() + 1 < self.view
+            {
+                context.sleep(PARENT_POLL_INTERVAL).await;
+            }
+        }
+        let parent = producer.checker.lock().get_head().clone();
+        if parent.epoch.epoch != self.epoch.epoch || parent.get_next_parent_view() >= self.view {
+            return;
+        }
+        let lie = producer.lies[producer.lie_count.load(Ordering::Relaxed) % producer.lies.len()];
+        let now_us = producer.machine.get_true_time_us();
+        let slot = parent.header.slot.max(get_slot(now_us)) + 1;
+        let claimed_slot = if lie == Lie::DatedAhead {
+            slot + 172_800
+        } else {
+            slot
+        };
+        let [mut block, other_block] =
+            [(); 2].map(|()| self.build_block(&parent, claimed_slot, context.random()));
+        if let Lie::Forged(forgery) = lie {
+            let mut checker = producer.checker.lock();
+            let Some(forged) = forge_block(
+                &checker.chain,
+                &parent,
+                &block,
+                &producer.config.keys,
+                forgery,
+            ) else {
+                return;
+            };
+            checker.record_forgery(forged.id(), forgery.rule());
+            block = forged;
+        }
+        producer.lie_count.fetch_add(1, Ordering::Relaxed);
+        producer.checker.lock().add_count(format!("lie.{lie:?}"), 1);
+        tracing::info!(view = self.view, block_id = %block.id(), "{lie:?}");
+
+        let mismatched_block = Block {
+            header: block.header.clone(),
+            entries: other_block.entries.clone(),
+        };
+        let served_block = if lie == Lie::WithheldBlock {
+            &mismatched_block
+        } else {
+            &block
+        };
+        producer
+            .served_blocks
+            .lock()
+            .insert(block.id(), served_block.clone());
+        context
+            .sleep(Duration::from_micros(
+                get_block_time_us(slot).unwrap() - now_us,
+            ))
+            .await;
+        for peer_index in 0..self.epoch.producers.len() {
+            let sent_block = match lie {
+                Lie::TwoBlocks if context.random() => &other_block,
+                Lie::MismatchedChunks => &mismatched_block,
+                _ => &block,
+            };
+            if lie != Lie::WithheldBlock || context.random() {
+                self.stream_block(peer_index, sent_block);
+            }
+            self.send_proposal(peer_index, sent_block);
+        }
+    }
+
+    fn build_block(&self, parent: &ChainState, slot: u64, seed: u64) -> Block {
+        let ByzantineProducer {
+            checker,
+            config,
+            machine,
+            ..
+        } = &*self.producer;
+        let context = BlockContext {
+            epoch: self.epoch.epoch,
+            view: self.view,
+            parent_view: parent.get_next_parent_view(),
+            slot,
+        };
+        let mut builder = BlockBuilder::new(
+            &checker.lock().chain,
+            parent,
+            context,
+            &config.keys,
+            machine.get_clocks(),
+        )
+        .unwrap();
+        builder
+            .execute(
+                &TransactionGenerator::new(config.chain_id, seed).generate_forgery_targets(slot),
+            )
+            .unwrap();
+        builder.seal().unwrap().0
+    }
+
+    fn stream_block(&self, peer_index: usize, block: &Block) {
+        let config = &self.producer.config;
+        let mut signer =
+            ChunkSigner::new(config.chain_id, StreamPosition::of_header(&block.header));
+        let chunks = block
+            .entries
+            .chunks(1)
+            .map(|entries| signer.sign_chunk(entries, config.keys.signing_key()));
+        let mut messages: Vec<_> = chunks.map(BlockMessage::Chunk).collect();
+        messages.push(BlockMessage::Seal {
+            header: block.header.clone(),
+            chunk_count: signer.chunk_count(),
+        });
+        for message in messages {
+            self.blocks.send(
+                Channel::Blocks,
+                &[self.epoch.producers[peer_index].name],
+                encode_message(&message),
+            );
+        }
+    }
+
+    /// In Simplex, the leader's notarize vote is its proposal.
+    fn send_proposal(&mut self, peer_index: usize, block: &Block) {
+        let round = Round::new(Epoch::new(self.epoch.epoch), View::new(self.view));
+        let proposal = Proposal::new(
+            round,
+            View::new(block.header.parent_view),
+            Digest(block.id().0),
+        );
+        let vote = Vote::Notarize(Notarize::sign(&self.scheme, proposal).unwrap());
+        self.votes.send(
+            Recipients::One(self.scheme.participants()[peer_index].clone()),
+            vote.encode(),
+            true,
+        );
+    }
+}
+
+impl ByzantineProducer {
+    pub(super) fn serve_block(&self, sender: &MeshSender, peer: Name, message: &[u8]) {
+        if let Ok(BlockMessage::Request { block_id }) = decode_message(message)
+            && let Some(block) = self.served_blocks.lock().get(&block_id)
+        {
+            let part = BlockPart {
+                block_id,
+                offset: 0,
+                is_last: true,
+                bytes: encode(block),
+            };
+            sender.send(
+                Channel::Blocks,
+                &[peer],
+                encode_message(&BlockMessage::Part(part)),
+            );
+        }
+    }
+}

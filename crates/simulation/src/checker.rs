@@ -1,0 +1,241 @@
+//! The one true history, against which everything that a node reports is checked. A violation
+//! panics, which ends the run.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use meterchain_chain::{Chain, ChainState};
+use meterchain_crypto::verify_certificate;
+use meterchain_platform::WorkerPool;
+use meterchain_storage::{MemoryStore, StateStore};
+use meterchain_types::{
+    BlockEntry, FinalBlock, Genesis, Hash, Input, Name, TransactionId, get_block_time_us,
+};
+use parking_lot::Mutex;
+
+use crate::scenario::MAX_COMMON_CLOCK_OFFSET_MS;
+
+/// A quorum includes a producer whose clock is at most the common offset ahead. It votes up to
+/// 100 ms early, and as a leader it may date a block one slot after such a parent.
+const MAX_BLOCK_LEAD_US: u64 = (MAX_COMMON_CLOCK_OFFSET_MS as u64 + 100 + 500) * 1_000;
+
+pub(crate) type SharedChecker = Arc<Mutex<Checker>>;
+/// A machine index, an epoch and a view.
+type VoterView = (usize, u64, u64);
+
+pub(crate) struct Checker {
+    pub chain: Chain,
+    pub counters: crate::Counters,
+    /// The state after each final block, by height.
+    states: Vec<ChainState>,
+    final_transactions: BTreeSet<TransactionId>,
+    /// Each charged account's scaled usage and last charged slot, computed without the node's code.
+    windows: BTreeMap<Name, (u128, u64)>,
+    /// The rule that each forged block breaks, by block id in hex.
+    forged_blocks: BTreeMap<String, &'static str>,
+    /// The machines that rejected each block.
+    rejections: BTreeMap<String, BTreeSet<usize>>,
+    /// The proposal of each signed vote, by vote kind.
+    votes: BTreeMap<VoterView, BTreeMap<String, String>>,
+    released_votes: BTreeSet<VoterView>,
+}
+
+impl Checker {
+    pub fn new(genesis: &Genesis) -> Self {
+        let chain = Chain::new(genesis.compute_chain_id(), WorkerPool::inline());
+        let empty_state = StateStore::open(Arc::new(MemoryStore::default()))
+            .unwrap()
+            .get_empty_state();
+        let (_, state) = chain.create_genesis(genesis, empty_state).unwrap();
+        // Compiling during a transaction reads the CPU clock, which would make the first run differ.
+        chain.prepare_contracts(&state).unwrap();
+        Self {
+            chain,
+            counters: BTreeMap::new(),
+            states: vec![state],
+            final_transactions: BTreeSet::new(),
+            windows: BTreeMap::new(),
+            forged_blocks: BTreeMap::new(),
+            rejections: BTreeMap::new(),
+            votes: BTreeMap::new(),
+            released_votes: BTreeSet::new(),
+        }
+    }
+
+    pub fn add_count(&mut self, name: impl Into<String>, count: u64) {
+        if count > 0 {
+            *self.counters.entry(name.into()).or_default() += count;
+        }
+    }
+
+    /// Returns the state after the highest block that any node has reported as final.
+    pub fn get_head(&self) -> &ChainState {
+        self.states.last().unwrap()
+    }
+
+    pub fn is_final(&self, id: &TransactionId) -> bool {
+        self.final_transactions.contains(id)
+    }
+
+    /// P1 and P2: `state` must be the state of the one final block at its height.
+    pub fn check_state(&self, node_name: &str, state: &ChainState) {
+        let expected = &self.states[state.header.height as usize].header;
+        assert_eq!(
+            (state.header.id(), state.state.root()),
+            (expected.id(), expected.state_root),
+            "{node_name} diverged at height {}",
+            expected.height
+        );
+    }
+
+    /// Replays and checks `block` if it is the first report of its height.
+    pub fn extend_chain(
+        &mut self,
+        FinalBlock { block, certificate }: &FinalBlock,
+        true_time_us: u64,
+    ) {
+        let (parent, height) = (self.get_head(), block.header.height);
+        if height <= parent.header.height {
+            return;
+        }
+        if let Some(certificate) = certificate {
+            assert_eq!(
+                certificate.block_id,
+                block.id(),
+                "block {height} has the certificate of another block"
+            );
+            verify_certificate(&self.chain.id(), &parent.epoch, certificate).unwrap();
+        }
+        let state = self
+            .chain
+            .apply_block(parent, block)
+            .unwrap_or_else(|error| panic!("final block {height} is invalid: {error}"));
+        let missed_slot_count = if height > 1 {
+            block.header.slot - parent.header.slot - 1
+        } else {
+            0
+        };
+        self.add_count("chain.missed_slots", missed_slot_count);
+        let block_time_us = get_block_time_us(block.header.slot).unwrap();
+        assert!(
+            block_time_us <= true_time_us + MAX_BLOCK_LEAD_US,
+            "final block {height} is dated ahead"
+        );
+        for entry in block.entries.iter() {
+            let id = entry.transaction.id();
+            assert!(
+                self.final_transactions.insert(id),
+                "transaction {id} is final twice"
+            );
+            check_inputs(entry, block_time_us);
+            self.charge_sender(entry, block.header.slot);
+            self.add_count(
+                format!(
+                    "receipt.{}",
+                    entry
+                        .receipt
+                        .error_code
+                        .map_or("executed", |code| code.as_str())
+                ),
+                1,
+            );
+        }
+        for (name, expected) in &self.windows {
+            let window = state.get_account(name).unwrap().unwrap().window;
+            assert_eq!(
+                (window.scaled_usage, window.last_charged_slot),
+                *expected,
+                "usage window of {name} at height {height}"
+            );
+        }
+        self.add_count("chain.final_blocks", 1);
+        self.add_count(
+            "chain.epoch_changes",
+            block.header.next_epoch.is_some().into(),
+        );
+        self.states.push(state);
+    }
+
+    fn charge_sender(&mut self, entry: &BlockEntry, slot: u64) {
+        let charged_us = u128::from(entry.receipt.charged_us());
+        if charged_us > 0 {
+            let (scaled_usage, last_charged_slot) =
+                self.windows.entry(entry.transaction.sender).or_default();
+            let remaining_slots = 172_800_u128.saturating_sub((slot - *last_charged_slot).into());
+            *scaled_usage = *scaled_usage * remaining_slots / 172_800 + charged_us * 1_000;
+            *last_charged_slot = slot;
+        }
+    }
+
+    pub fn record_forgery(&mut self, block_id: Hash, rule: &'static str) {
+        self.forged_blocks.insert(block_id.to_string(), rule);
+    }
+
+    /// A node may reject only a forged block, and only under the rule that the block breaks.
+    pub fn check_rejection(&mut self, machine_index: usize, block_id: &str, rule: &str) {
+        let expected = self.forged_blocks.get(block_id).copied();
+        assert_eq!(
+            Some(rule),
+            expected,
+            "verdict of machine {machine_index} on block {block_id}"
+        );
+        self.add_count(format!("rejected_block.{rule}"), 1);
+        let machines = self.rejections.entry(block_id.to_owned()).or_default();
+        machines.insert(machine_index);
+        let maximum = self
+            .counters
+            .entry("node.most_rejections_of_a_block".to_owned())
+            .or_default();
+        *maximum = (machines.len() as u64).max(*maximum);
+    }
+
+    pub fn record_release(&mut self, voter_view: VoterView) {
+        self.released_votes.insert(voter_view);
+    }
+
+    /// An honest producer never signs conflicting votes, whatever happened to its disk. The one
+    /// exception is a nullify vote that the gate releases to end a stall.
+    pub fn check_vote(&mut self, voter_view: VoterView, kind: &str, proposal: &str) {
+        let votes = self.votes.entry(voter_view).or_default();
+        let previous = votes.insert(kind.to_owned(), proposal.to_owned());
+        let has_conflict = votes.contains_key("Nullify") && votes.contains_key("Finalize");
+        let is_released = self.released_votes.contains(&voter_view);
+        assert!(
+            previous
+                .as_ref()
+                .is_none_or(|previous| previous == proposal)
+                && (!has_conflict || (is_released && kind == "Nullify")),
+            "double vote at (machine, epoch, view) {voter_view:?}: {votes:?}, previously {previous:?}"
+        );
+        self.add_count("consensus.votes", 1);
+        self.add_count(
+            "gate.released_conflicts",
+            (has_conflict && previous.is_none()).into(),
+        );
+    }
+}
+
+/// P3: time stays in its slot and CPU readings stay within the bill, and neither decreases.
+fn check_inputs(
+    BlockEntry {
+        transaction,
+        receipt,
+    }: &BlockEntry,
+    block_time_us: u64,
+) {
+    let (mut times, mut readings) = (vec![block_time_us - 500_000], Vec::new());
+    for input in &receipt.inputs {
+        match input {
+            Input::Time(time_us) => times.push(*time_us),
+            Input::Cpu(reading_us) => readings.push(*reading_us),
+            Input::Random(_) => {}
+        }
+    }
+    times.push(block_time_us);
+    readings.push(receipt.cpu_us);
+    assert!(
+        times.is_sorted() && readings.is_sorted(),
+        "transaction {} has times {times:?} and CPU readings {readings:?}",
+        transaction.id()
+    );
+}

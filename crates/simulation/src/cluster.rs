@@ -1,0 +1,511 @@
+//! Runs a scenario's schedule, restarts nodes as a service manager would, and checks recovery.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use commonware_runtime::{Clock, Spawner, Supervisor, deterministic};
+use meterchain_mempool::{MempoolStatus, Origin};
+use meterchain_types::{Genesis, SignedTransaction};
+use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use crate::byzantine::ByzantineProducer;
+use crate::checker::SharedChecker;
+use crate::client::{SubmissionLog, TransactionGenerator};
+use crate::machine::{Conditions, Disk, Machine};
+use crate::node_process::NodeProcess;
+use crate::runtime::{ProcessContext, SimulatedNetwork, WakeQueue};
+use crate::{DiskFault, Fault, Scenario, ScheduledFault};
+
+/// The interval between submissions and supervision. It is coprime with the slot length.
+const TICK_MS: u64 = 151;
+const BACKUP_INTERVAL_MS: usize = 2_203;
+/// After the last fault, the nodes have this long to finalize everything that they accepted.
+const RECOVERY_TIMEOUT_MS: u64 = 90_000;
+/// The number of new blocks that every node must finalize after the last fault.
+const RECOVERY_BLOCK_COUNT: u64 = 4;
+const MAX_REQUEST_TRANSACTIONS: usize = 1_000;
+
+enum Step<'a> {
+    Tick,
+    Backup,
+    Burst(usize),
+    FailPermanently(usize),
+    StartFault(&'a ScheduledFault),
+    EndFault(&'a ScheduledFault),
+}
+
+/// The service manager's record of one honest machine.
+#[derive(Default)]
+struct Service {
+    process: Option<NodeProcess>,
+    /// The number of active faults that keep the node from starting.
+    outage_count: usize,
+    /// Whether the disk has been set to fail, which is the only permitted reason to stop.
+    has_failing_disk: bool,
+    /// The highest height that the node has reported as final with its current disk.
+    reported_height: u64,
+    backups: Vec<Disk>,
+}
+
+pub(crate) struct Cluster<'a> {
+    context: deterministic::Context,
+    scenario: &'a Scenario,
+    genesis: Arc<Genesis>,
+    checker: SharedChecker,
+    network: Arc<SimulatedNetwork>,
+    machines: Vec<Arc<Machine>>,
+    services: Vec<Service>,
+    process_count: usize,
+    /// The sum over the running processes at the last check of the pools.
+    fork_switch_count: u64,
+    generator: TransactionGenerator,
+    submissions: SubmissionLog,
+    /// Transactions that wait for a ready node.
+    unsent: Vec<SignedTransaction>,
+}
+
+impl<'a> Cluster<'a> {
+    pub fn start(
+        mut context: deterministic::Context,
+        scenario: &'a Scenario,
+        genesis: Arc<Genesis>,
+        checker: SharedChecker,
+    ) -> Self {
+        let wake_queue = Arc::<WakeQueue>::default();
+        context.child("wakes").spawn({
+            let wake_queue = wake_queue.clone();
+            |_| wake_queue.dispatch_wakes()
+        });
+        let create_machine = |index| {
+            let conditions = Conditions {
+                clock_offset_ms: context
+                    .random_range(-scenario.clock_skew_ms..=scenario.clock_skew_ms),
+                network_latency: Duration::from_millis(scenario.network_latency_ms) / 2,
+                sync_latency: Duration::from_millis(context.random_range(1..5)),
+                ..Conditions::default()
+            };
+            Arc::new(Machine::new(
+                index,
+                context.child("machine"),
+                wake_queue.clone(),
+                conditions,
+            ))
+        };
+        let machines: Vec<_> = (0..scenario.get_machine_count())
+            .map(create_machine)
+            .collect();
+        let mut cluster = Self {
+            generator: TransactionGenerator::new(genesis.compute_chain_id(), context.random()),
+            services: machines.iter().map(|_| Service::default()).collect(),
+            context,
+            scenario,
+            genesis,
+            checker,
+            network: Arc::default(),
+            machines,
+            process_count: 0,
+            fork_switch_count: 0,
+            submissions: SubmissionLog::default(),
+            unsent: Vec::new(),
+        };
+        let lie_count = Arc::default();
+        for index in 0..scenario.byzantine_styles.len() {
+            let producer = ByzantineProducer::new(
+                cluster.machines[index].clone(),
+                scenario,
+                cluster.checker.clone(),
+                Arc::clone(&lie_count),
+            );
+            cluster
+                .create_process_context(index)
+                .spawn(|context| producer.run(context));
+        }
+        cluster
+    }
+
+    pub async fn run(mut self) {
+        let start_time = self.context.current();
+        for (time_ms, step) in list_steps(self.scenario) {
+            self.context
+                .sleep_until(start_time + Duration::from_millis(time_ms))
+                .await;
+            self.apply_step(step);
+            self.supervise_nodes();
+        }
+        self.check_recovery().await;
+        for index in self.scenario.list_honest_machines() {
+            self.kill_node(index);
+        }
+    }
+
+    fn apply_step(&mut self, step: Step<'_>) {
+        let final_slot = self.checker.lock().get_head().header.slot;
+        match step {
+            Step::Tick => self.unsent.push(self.generator.generate_action(final_slot)),
+            Step::Burst(count) => self
+                .unsent
+                .extend((0..count).map(|_| self.generator.generate_transfer(final_slot))),
+            Step::Backup => {
+                for (machine, service) in self.machines.iter().zip(&mut self.services) {
+                    service
+                        .backups
+                        .push(machine.get_disk().create_backup().unwrap());
+                }
+            }
+            Step::FailPermanently(index) => self.set_crashed(index, DiskFault::PowerLoss, true),
+            Step::StartFault(scheduled) => {
+                self.checker
+                    .lock()
+                    .add_count(format!("fault.{}", scheduled.fault), 1);
+                self.set_fault_active(scheduled, true);
+            }
+            Step::EndFault(scheduled) => self.set_fault_active(scheduled, false),
+        }
+    }
+
+    fn set_fault_active(&mut self, scheduled: &ScheduledFault, is_active: bool) {
+        tracing::info!(is_active, "{scheduled:?}");
+        if scheduled.fault == Fault::EpochChange && is_active {
+            self.unsent.push(
+                self.generator
+                    .generate_epoch_change(self.scenario, self.checker.lock().get_head()),
+            );
+        }
+        let others: Vec<_> = (0..self.machines.len())
+            .filter(|index| !scheduled.machine_indexes.contains(index))
+            .collect();
+        for &index in &scheduled.machine_indexes {
+            let machine = self.machines[index].clone();
+            match scheduled.fault {
+                Fault::Crash(disk_fault) => self.set_crashed(index, disk_fault, is_active),
+                Fault::InterruptedWrite { operation_count }
+                | Fault::InterruptedRecovery { operation_count } => {
+                    if is_active && matches!(scheduled.fault, Fault::InterruptedRecovery { .. }) {
+                        self.crash_node(index, DiskFault::PowerLoss);
+                    }
+                    self.services[index].has_failing_disk = true;
+                    machine
+                        .get_disk()
+                        .history
+                        .fail_after(is_active.then_some(operation_count));
+                }
+                Fault::FullDisk { available_bytes } => {
+                    self.services[index].has_failing_disk = true;
+                    machine
+                        .get_disk()
+                        .history
+                        .set_available_bytes(is_active.then_some(available_bytes));
+                }
+                Fault::Partition => self.set_partitioned(index, &others, is_active),
+                Fault::OneWayPartition => self.network.set_blocked(&[index], &others, is_active),
+                _ => update_conditions(&machine, scheduled, is_active),
+            }
+        }
+    }
+
+    fn set_partitioned(&self, index: usize, others: &[usize], is_active: bool) {
+        self.network.set_blocked(&[index], others, is_active);
+        self.network.set_blocked(others, &[index], is_active);
+    }
+
+    fn set_crashed(&mut self, index: usize, disk_fault: DiskFault, is_active: bool) {
+        if disk_fault == DiskFault::PowerLoss {
+            self.set_partitioned(index, &Vec::from_iter(0..self.machines.len()), is_active);
+        }
+        if is_active {
+            self.services[index].outage_count += 1;
+            self.crash_node(index, disk_fault);
+        } else {
+            self.services[index].outage_count -= 1;
+        }
+    }
+
+    fn crash_node(&mut self, index: usize, disk_fault: DiskFault) {
+        self.kill_node(index);
+        let (mut disk, service) = (self.machines[index].disk.lock(), &mut self.services[index]);
+        match disk_fault {
+            DiskFault::Kill => {}
+            DiskFault::PowerLoss => disk.lose_power(self.context.random()),
+            DiskFault::Wipe => (*disk, service.reported_height) = (Disk::default(), 0),
+            DiskFault::Rollback => {
+                let backup = service.backups.choose(&mut self.context).unwrap();
+                (*disk, service.reported_height) = (backup.create_backup().unwrap(), 0);
+            }
+            DiskFault::CorruptJournal => disk.corrupt_journal().unwrap(),
+        }
+    }
+
+    /// The node's clients resend what it had accepted, whether or not that has become final.
+    fn kill_node(&mut self, index: usize) {
+        let service = &mut self.services[index];
+        if let Some(process) = service.process.take() {
+            service.reported_height = process.status.lock().final_height;
+            process.kill(&self.checker);
+        }
+        self.unsent.extend(self.submissions.take_accepted(index));
+    }
+
+    fn create_process_context(&mut self, index: usize) -> ProcessContext {
+        self.process_count += 1;
+        let context = self
+            .context
+            .child("process")
+            .with_attribute("id", self.process_count);
+        ProcessContext::new(context, self.machines[index].clone(), self.network.clone())
+    }
+
+    /// Restarts the nodes that may run, checks their pools, and sends the waiting transactions.
+    fn supervise_nodes(&mut self) {
+        for index in self.scenario.list_honest_machines() {
+            let service = &self.services[index];
+            let (exit_error, counter) = match &service.process {
+                Some(process) => (
+                    process.status.lock().exit_error.clone(),
+                    "node.stops_on_disk_error",
+                ),
+                None if service.outage_count == 0 => {
+                    (self.start_node(index).err(), "node.crashes_during_recovery")
+                }
+                None => continue,
+            };
+            if let Some(error) = exit_error {
+                let is_disk_error =
+                    error.contains("simulated I/O error") || error.contains("space");
+                assert!(
+                    self.services[index].has_failing_disk && is_disk_error,
+                    "machine {index} stopped: {error}"
+                );
+                self.checker.lock().add_count(counter, 1);
+                self.crash_node(index, DiskFault::PowerLoss);
+            }
+        }
+        self.check_pools();
+        self.send_transactions();
+    }
+
+    fn start_node(&mut self, index: usize) -> Result<(), String> {
+        let context = self.create_process_context(index);
+        let process = NodeProcess::start(
+            context,
+            &self.machines[index],
+            self.scenario,
+            &self.genesis,
+            &self.checker,
+        );
+        let service = &mut self.services[index];
+        let recovered_height = service
+            .process
+            .insert(process.map_err(|error| format!("{error:#}"))?)
+            .status
+            .lock()
+            .final_height;
+        let reported_height = service.reported_height;
+        assert!(
+            recovered_height >= reported_height,
+            "machine {index} lost final blocks: it reported height {reported_height} and recovered {recovered_height}"
+        );
+        Ok(())
+    }
+
+    fn list_processes(&self) -> impl Iterator<Item = (usize, &NodeProcess)> {
+        self.services
+            .iter()
+            .enumerate()
+            .filter_map(|(index, service)| Some((index, service.process.as_ref()?)))
+    }
+
+    /// F3: whatever branches come and go, an accepted transaction stays pooled and billed.
+    fn check_pools(&mut self) {
+        let mut checker = self.checker.lock();
+        let mut pending_count = 0;
+        for (index, process) in self.list_processes() {
+            let transactions = self.submissions.list_outstanding(&checker, index);
+            let bills: BTreeMap<_, _> = transactions
+                .iter()
+                .map(|value| (value.id(), u128::from(value.max_cpu_us)))
+                .collect();
+            let lost_id = bills.keys().find(|id| !process.mempool.contains(id));
+            assert_eq!(
+                lost_id, None,
+                "machine {index} dropped a pending transaction"
+            );
+            let (actual_us, required_us) = (
+                process.mempool.get_status().pending_bill_us,
+                bills.values().sum(),
+            );
+            assert!(
+                actual_us >= required_us,
+                "machine {index} has pending bills of {actual_us} µs, expected at least {required_us}"
+            );
+            pending_count += bills.len();
+        }
+        let fork_switch_count: u64 = self
+            .list_processes()
+            .map(|(_, process)| process.count_fork_switches())
+            .sum();
+        let previous_count = std::mem::replace(&mut self.fork_switch_count, fork_switch_count);
+        if pending_count >= 50_000 {
+            checker.add_count(
+                "fork_switch.with_50000_pending",
+                fork_switch_count.saturating_sub(previous_count),
+            );
+        }
+    }
+
+    /// Sends each request to a random ready node. A third of the small ones also go to a second node.
+    fn send_transactions(&mut self) {
+        let ready_processes = self
+            .list_processes()
+            .filter(|(_, process)| process.status.lock().is_ready);
+        let ready_indexes: Vec<_> = ready_processes.map(|(index, _)| index).collect();
+        if ready_indexes.is_empty() {
+            return;
+        }
+        for request in std::mem::take(&mut self.unsent).chunks(MAX_REQUEST_TRANSACTIONS) {
+            let node_count = 1 + usize::from(request.len() < 10 && self.context.random_ratio(1, 3));
+            for index in ready_indexes
+                .iter()
+                .copied()
+                .sample(&mut self.context, node_count)
+            {
+                let process = self.services[index].process.as_ref().unwrap();
+                let (admission, request) = (process.admission.clone(), request.to_vec());
+                let (checker, submissions) = (self.checker.clone(), self.submissions.clone());
+                process
+                    .request_context
+                    .child("request")
+                    .spawn(move |_| async move {
+                        let results = admission.submit(request.clone(), Origin::Client).await;
+                        for (transaction, result) in request.into_iter().zip(results) {
+                            submissions.check_answer(
+                                &mut checker.lock(),
+                                index,
+                                transaction,
+                                result,
+                            );
+                        }
+                    });
+            }
+        }
+    }
+
+    /// Every surviving node must become ready, finalize new blocks and empty its pool exactly.
+    async fn check_recovery(&mut self) {
+        let required_height = self.checker.lock().get_head().header.height + RECOVERY_BLOCK_COUNT;
+        let survivor_count =
+            self.scenario.list_honest_machines().len() - self.scenario.permanent_failures.len();
+        for elapsed_ms in (0..RECOVERY_TIMEOUT_MS).step_by(TICK_MS as usize) {
+            self.context.sleep(Duration::from_millis(TICK_MS)).await;
+            let recovered_processes = self.list_processes().filter(|(_, process)| {
+                let status = process.status.lock();
+                status.is_ready
+                    && status.final_height >= required_height
+                    && process.mempool.get_status() == MempoolStatus::default()
+            });
+            let has_recovered =
+                recovered_processes.count() == survivor_count && self.unsent.is_empty();
+            self.supervise_nodes();
+            if has_recovered {
+                let bound_seconds = [5, 10, 20, 40, 90]
+                    .into_iter()
+                    .find(|seconds| elapsed_ms < seconds * 1_000)
+                    .unwrap();
+                return self
+                    .checker
+                    .lock()
+                    .add_count(format!("recovery.within_{bound_seconds:02}_s"), 1);
+            }
+        }
+        let statuses = self.list_processes().map(|(index, process)| {
+            format!(
+                "\n  p{index}: {:?} {:?}",
+                process.status.lock(),
+                process.mempool.get_status()
+            )
+        });
+        panic!(
+            "no recovery to height {required_height} within {RECOVERY_TIMEOUT_MS} ms:{}",
+            statuses.collect::<String>()
+        );
+    }
+}
+
+fn list_steps(scenario: &Scenario) -> Vec<(u64, Step<'_>)> {
+    let mut steps = Vec::new();
+    if scenario
+        .faults
+        .iter()
+        .any(|scheduled| scheduled.fault == Fault::Crash(DiskFault::Rollback))
+    {
+        steps.extend(
+            (0..scenario.duration_ms)
+                .step_by(BACKUP_INTERVAL_MS)
+                .map(|time_ms| (time_ms, Step::Backup)),
+        );
+    }
+    steps.extend(
+        (0..scenario.duration_ms)
+            .step_by(TICK_MS as usize)
+            .map(|time_ms| (time_ms, Step::Tick)),
+    );
+    steps.extend(
+        scenario
+            .bursts
+            .iter()
+            .map(|(&time_ms, &count)| (time_ms, Step::Burst(count))),
+    );
+    steps.extend(
+        scenario
+            .permanent_failures
+            .iter()
+            .map(|(&index, &time_ms)| (time_ms, Step::FailPermanently(index))),
+    );
+    for scheduled in &scenario.faults {
+        steps.push((scheduled.start_ms, Step::StartFault(scheduled)));
+        steps.push((
+            scheduled.start_ms + scheduled.duration_ms,
+            Step::EndFault(scheduled),
+        ));
+    }
+    steps.sort_by_key(|(time_ms, _)| *time_ms);
+    steps
+}
+
+/// Starts or ends a fault that only changes the machine's [`Conditions`].
+fn update_conditions(machine: &Machine, scheduled: &ScheduledFault, is_active: bool) {
+    let (mut conditions, normal) = (machine.conditions.lock(), &machine.normal_conditions);
+    let select_latency = |latency_ms, normal_latency| {
+        if is_active {
+            Duration::from_millis(latency_ms)
+        } else {
+            normal_latency
+        }
+    };
+    match scheduled.fault {
+        Fault::MessageLoss { percent } => {
+            conditions.loss_percent = if is_active { percent } else { 0 }
+        }
+        Fault::Delay { latency_ms } => {
+            conditions.network_latency = select_latency(latency_ms, normal.network_latency)
+        }
+        Fault::ConnectionReset => conditions.reset_count += 1,
+        Fault::ClockJump { offset_ms } => {
+            conditions.clock_offset_ms = if is_active {
+                offset_ms
+            } else {
+                normal.clock_offset_ms
+            }
+        }
+        Fault::Pause => {
+            conditions.paused_until = is_active
+                .then(|| machine.clock.current() + Duration::from_millis(scheduled.duration_ms))
+        }
+        Fault::SlowHardware { latency_ms } => {
+            conditions.cpu_latency = select_latency(latency_ms, normal.cpu_latency);
+            conditions.sync_latency = select_latency(latency_ms, normal.sync_latency);
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,82 @@
+//! Runs production nodes on one thread, with simulated time, sockets, disks and clocks.
+//!
+//! A [`Scenario`] lists the machines and a schedule of faults. [`run_scenario`] checks the
+//! promises after every block, then heals all faults and requires progress. The same scenario
+//! always gives the same run. `docs/simulation.md` lists the faults and the checks.
+
+mod byzantine;
+mod checker;
+mod client;
+mod cluster;
+mod log_monitor;
+mod machine;
+mod node_process;
+mod runtime;
+mod scenario;
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use commonware_runtime::{Runner, deterministic};
+use meterchain_types::get_block_time_us;
+use parking_lot::Mutex;
+use tracing_subscriber::filter::Targets;
+
+pub use byzantine::{Lie, VotingStyle};
+pub use scenario::{DiskFault, Fault, Scenario, ScheduledFault};
+
+/// How often each fault and rare path occurred.
+pub type Counters = BTreeMap<String, u64>;
+
+/// The result of a run that kept every promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// Covers the order of all task polls and the last final block.
+    pub fingerprint: String,
+    /// See [`Counters`].
+    pub counters: Counters,
+}
+
+impl Report {
+    /// Returns the counter `name`, or 0.
+    pub fn get_count(&self, name: &str) -> u64 {
+        self.counters.get(name).copied().unwrap_or(0)
+    }
+}
+
+/// Runs `scenario` and returns the first violation or panic as an error. The log events that
+/// `log_filter` selects are printed with their simulated time and machine.
+pub fn run_scenario(scenario: &Scenario, log_filter: Targets) -> Result<Report, String> {
+    let genesis = Arc::new(scenario.create_genesis());
+    let start_time =
+        SystemTime::UNIX_EPOCH + Duration::from_micros(get_block_time_us(genesis.slot).unwrap());
+    let checker = Arc::new(Mutex::new(checker::Checker::new(&genesis)));
+    let _subscriber_guard = log_monitor::install_monitor(checker.clone(), log_filter, start_time);
+    let config = deterministic::Config::new()
+        .with_seed(scenario.seed)
+        .with_start_time(start_time)
+        .with_cycle(Duration::from_micros(10));
+    let result = catch_unwind(AssertUnwindSafe(|| {
+        deterministic::Runner::new(config).start(|context| async {
+            let auditor = context.auditor();
+            cluster::Cluster::start(context, scenario, genesis, checker.clone())
+                .run()
+                .await;
+            auditor.state()
+        })
+    }));
+    let schedule_digest = result.map_err(|panic| {
+        let message = panic
+            .downcast_ref::<String>()
+            .map(String::as_str)
+            .or(panic.downcast_ref::<&str>().copied());
+        message.unwrap_or("panic without a message").to_owned()
+    })?;
+    let checker = checker.lock();
+    Ok(Report {
+        fingerprint: format!("{schedule_digest}-{}", checker.get_head().header.id()),
+        counters: checker.counters.clone(),
+    })
+}

@@ -1,0 +1,195 @@
+//! The hardware of one node, which outlives its processes.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use commonware_runtime::{Clock, deterministic};
+use meterchain_platform::{Clocks, CpuClock, PeerFilter, WallClock};
+use meterchain_storage::{FileSystem, MemoryFileSystem, MemoryStore};
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::runtime::WakeQueue;
+
+pub(crate) const MESH_PORT: u16 = 9000;
+pub(crate) const RELAY_PORT: u16 = 9001;
+
+/// Clones share their contents.
+#[derive(Clone, Default)]
+pub(crate) struct Disk {
+    pub history: MemoryFileSystem,
+    pub consensus: MemoryFileSystem,
+    pub state: MemoryStore,
+}
+
+impl Disk {
+    /// Drops or tears the writes that were not synced.
+    pub fn lose_power(&self, seed: u64) {
+        self.history.crash(seed);
+        self.consensus.crash(seed);
+        self.state.crash();
+    }
+
+    /// Returns an independent copy, like a volume snapshot.
+    pub fn create_backup(&self) -> std::io::Result<Self> {
+        let backup = Self {
+            state: self.state.create_copy(),
+            ..Self::default()
+        };
+        for (source, destination) in [
+            (&self.history, &backup.history),
+            (&self.consensus, &backup.consensus),
+        ] {
+            for name in source.list_files()? {
+                let (file, copy) = (source.open_file(&name)?, destination.create_file(&name)?);
+                let mut bytes = vec![0; file.get_length()? as usize];
+                file.read_at(0, &mut bytes)?;
+                copy.write_at(0, &bytes)?;
+                copy.sync()?;
+            }
+            destination.sync_directory()?;
+        }
+        Ok(backup)
+    }
+
+    /// Overwrites the first bytes of every consensus file.
+    pub fn corrupt_journal(&self) -> std::io::Result<()> {
+        self.consensus
+            .list_files()?
+            .iter()
+            .try_for_each(|name| self.consensus.open_file(name)?.write_at(0, b"corrupt"))
+    }
+}
+
+/// The machine's current behaviour. Faults change it.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Conditions {
+    pub clock_offset_ms: i64,
+    /// The upper bound of this machine's share of each packet's delay.
+    pub network_latency: Duration,
+    pub sync_latency: Duration,
+    /// The upper bound of the delay before each step of a CPU-bound task.
+    pub cpu_latency: Duration,
+    pub loss_percent: u32,
+    pub paused_until: Option<SystemTime>,
+    /// A change breaks the machine's connections.
+    pub reset_count: u64,
+}
+
+pub(crate) struct Machine {
+    pub index: usize,
+    pub name: String,
+    pub clock: deterministic::Context,
+    pub wake_queue: Arc<WakeQueue>,
+    pub rng: Mutex<ChaCha8Rng>,
+    pub disk: Mutex<Disk>,
+    pub conditions: Mutex<Conditions>,
+    /// The conditions while no fault is active.
+    pub normal_conditions: Conditions,
+    cpu_time_ns: Mutex<u64>,
+}
+
+impl Machine {
+    pub fn new(
+        index: usize,
+        mut clock: deterministic::Context,
+        wake_queue: Arc<WakeQueue>,
+        conditions: Conditions,
+    ) -> Self {
+        Self {
+            index,
+            name: Self::get_name(index),
+            rng: Mutex::new(ChaCha8Rng::from_rng(&mut clock)),
+            clock,
+            wake_queue,
+            disk: Mutex::default(),
+            conditions: Mutex::new(conditions.clone()),
+            normal_conditions: conditions,
+            cpu_time_ns: Mutex::default(),
+        }
+    }
+
+    pub fn get_name(index: usize) -> String {
+        format!("p{index}")
+    }
+
+    /// Returns an address in the range reserved for documentation. It exists only in memory.
+    pub fn get_address(index: usize, port: u16) -> SocketAddr {
+        SocketAddr::from(([192, 0, 2, index as u8 + 1], port))
+    }
+
+    pub fn get_disk(&self) -> Disk {
+        self.disk.lock().clone()
+    }
+
+    pub fn get_clocks(self: &Arc<Self>) -> Clocks {
+        Clocks {
+            wall: self.clone(),
+            cpu: self.clone(),
+        }
+    }
+
+    pub fn get_true_time_us(&self) -> u64 {
+        self.clock
+            .current()
+            .duration_since(SystemTime::UNIX_EPOCH)
+            .unwrap()
+            .as_micros() as u64
+    }
+
+    /// Returns the time at which a task that is ready may run, unless it may run now.
+    pub fn get_resume_time(&self, is_cpu_bound: bool) -> Option<SystemTime> {
+        let Conditions {
+            paused_until,
+            cpu_latency,
+            ..
+        } = *self.conditions.lock();
+        let is_slow = is_cpu_bound && !cpu_latency.is_zero();
+        let delayed_time = is_slow.then(|| self.clock.current() + self.draw_duration(cpu_latency));
+        delayed_time.max(paused_until.filter(|time| *time > self.clock.current()))
+    }
+
+    pub fn draw_network_latency(&self) -> Duration {
+        self.draw_duration(self.conditions.lock().network_latency)
+    }
+
+    pub fn draw_sync_latency(&self) -> Duration {
+        self.draw_duration(self.conditions.lock().sync_latency)
+    }
+
+    fn draw_duration(&self, maximum: Duration) -> Duration {
+        self.rng.lock().random_range(maximum / 10..=maximum)
+    }
+}
+
+impl WallClock for Machine {
+    fn now_us(&self) -> u64 {
+        self.get_true_time_us()
+            .saturating_add_signed(self.conditions.lock().clock_offset_ms * 1_000)
+    }
+}
+
+impl CpuClock for Machine {
+    /// Advances at each reading, occasionally by far more than any fuel band allows.
+    fn thread_cpu_ns(&self) -> u64 {
+        let mut rng = self.rng.lock();
+        let maximum_ns = if rng.random_ratio(1, 20) {
+            20_000_000
+        } else {
+            20_000
+        };
+        let mut cpu_time_ns = self.cpu_time_ns.lock();
+        *cpu_time_ns += rng.random_range(0..maximum_ns);
+        *cpu_time_ns
+    }
+}
+
+/// The mesh consults the filter for every message, which lets it drop single messages.
+impl PeerFilter for Machine {
+    fn is_reachable(&self, _node_name: &str) -> bool {
+        let loss_percent = self.conditions.lock().loss_percent;
+        loss_percent == 0 || !self.rng.lock().random_ratio(loss_percent, 100)
+    }
+}

@@ -1,0 +1,208 @@
+//! One run of the production node on a machine, from its start until it is killed.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use commonware_runtime::{Handle, Spawner, Supervisor};
+use meterchain_chain::ChainState;
+use meterchain_mempool::{Admission, Mempool};
+use meterchain_node::{
+    Node, NodeConfig, NodeListener, NodeMetrics, NodeResources, ProducerConfig, RelayConfig,
+};
+use meterchain_platform::WorkerPool;
+use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem, StateStore};
+use meterchain_testkit::derive_producer_keys;
+use meterchain_types::{FinalBlock, Genesis};
+use parking_lot::Mutex;
+
+use crate::checker::SharedChecker;
+use crate::machine::{MESH_PORT, Machine, RELAY_PORT};
+use crate::runtime::ProcessContext;
+use crate::scenario::Scenario;
+
+/// Small enough that a short run seals several segments.
+const SEGMENT_BYTES: u64 = 32 << 10;
+const MAX_COUNTED_FORK_DEPTH: usize = 16;
+
+/// What a process has told its clients.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ProcessStatus {
+    pub final_height: u64,
+    pub is_ready: bool,
+    /// The error with which the node stopped.
+    pub exit_error: Option<String>,
+}
+
+struct CheckingListener {
+    machine: Arc<Machine>,
+    checker: SharedChecker,
+    status: Arc<Mutex<ProcessStatus>>,
+    /// The height that this process must reach before it reports that it is ready.
+    required_height: u64,
+    /// Whether the node may skip heights by installing a snapshot.
+    uses_snapshots: bool,
+}
+
+impl NodeListener for CheckingListener {
+    fn publish_final(&self, block: &FinalBlock, state: &ChainState) {
+        let (mut status, mut checker) = (self.status.lock(), self.checker.lock());
+        status.final_height += 1;
+        if self.uses_snapshots && state.header.height > status.final_height {
+            status.final_height = state.header.height;
+            checker.add_count("node.installed_snapshots", 1);
+        }
+        assert_eq!(
+            block.block.header.height, status.final_height,
+            "{} reported blocks out of order",
+            self.machine.name
+        );
+        checker.extend_chain(block, self.machine.get_true_time_us());
+        checker.check_state(&self.machine.name, state);
+    }
+
+    fn set_ready(&self, is_ready: bool) {
+        let mut status = self.status.lock();
+        status.is_ready = is_ready;
+        assert!(
+            status.final_height >= self.required_height || !is_ready,
+            "{} is ready at the stale height {}, expected at least {}",
+            self.machine.name,
+            status.final_height,
+            self.required_height
+        );
+    }
+}
+
+pub(crate) struct NodeProcess {
+    pub admission: Admission,
+    pub mempool: Mempool,
+    pub status: Arc<Mutex<ProcessStatus>>,
+    /// Runs client requests, which end with the process.
+    pub request_context: ProcessContext,
+    metrics: Arc<NodeMetrics>,
+    task: Handle<()>,
+}
+
+impl NodeProcess {
+    /// Recovers from the machine's disk and joins the network.
+    pub fn start(
+        context: ProcessContext,
+        machine: &Arc<Machine>,
+        scenario: &Scenario,
+        genesis: &Genesis,
+        checker: &SharedChecker,
+    ) -> anyhow::Result<Self> {
+        let config = create_config(machine, scenario);
+        let disk = machine.get_disk();
+        let history_config = HistoryConfig {
+            segment_bytes: SEGMENT_BYTES,
+            min_free_bytes: 0,
+            ..HistoryConfig::default()
+        };
+        let history = HistoryStore::open(Arc::new(disk.history), history_config)?;
+        let resources = NodeResources {
+            producer_keys: config
+                .producer
+                .is_some()
+                .then(|| derive_producer_keys(&machine.name)),
+            history: history.clone(),
+            state_store: StateStore::open(Arc::new(disk.state))?,
+            clocks: machine.get_clocks(),
+            workers: WorkerPool::inline(),
+            peer_filter: machine.clone(),
+            snapshot_files: Arc::new(MemoryFileSystem::default()),
+            evidence_directory: None,
+        };
+        let node = Node::open(&context, config, genesis, resources)?;
+
+        // A crash between the sync and the report leaves final blocks that the checker has not seen.
+        let final_height = node.final_state().header.height;
+        let head = checker.lock().get_head().clone();
+        for height in head.header.height + 1..=final_height {
+            checker.lock().extend_chain(
+                &history.read_block(height)?.unwrap(),
+                machine.get_true_time_us(),
+            );
+        }
+        checker
+            .lock()
+            .check_state(&machine.name, node.final_state());
+
+        // A follower trusts one peer for the current height, and that peer can itself be behind.
+        let required_height = if scenario.is_permanent_producer(machine.index) {
+            head.header.height
+        } else {
+            0
+        };
+        let status = Arc::new(Mutex::new(ProcessStatus {
+            final_height,
+            ..ProcessStatus::default()
+        }));
+        let listener = Arc::new(CheckingListener {
+            machine: machine.clone(),
+            checker: checker.clone(),
+            status: status.clone(),
+            required_height,
+            uses_snapshots: scenario.uses_snapshots(machine.index),
+        });
+        let (admission, mempool, metrics) = (
+            node.admission.clone(),
+            node.mempool.clone(),
+            node.metrics.clone(),
+        );
+        let request_context = context.child("api");
+        let task = context.spawn(|context| async move {
+            let result = node.run(context.child("node"), listener.clone()).await;
+            listener.status.lock().exit_error =
+                Some(result.map_or_else(|error| format!("{error:#}"), |()| "no error".to_owned()));
+        });
+        Ok(Self {
+            admission,
+            mempool,
+            status,
+            request_context,
+            metrics,
+            task,
+        })
+    }
+
+    /// Returns how many replayed branches this process has abandoned.
+    pub fn count_fork_switches(&self) -> u64 {
+        (1..=MAX_COUNTED_FORK_DEPTH)
+            .map(|depth| self.metrics.get_fork_switch_count(depth))
+            .sum()
+    }
+
+    /// Stops every task of the process before any of them runs again.
+    pub fn kill(self, checker: &SharedChecker) {
+        self.task.abort();
+        for depth in 1..=MAX_COUNTED_FORK_DEPTH {
+            checker.lock().add_count(
+                format!("fork_switch.depth_{depth}"),
+                self.metrics.get_fork_switch_count(depth),
+            );
+        }
+    }
+}
+
+fn create_config(machine: &Machine, scenario: &Scenario) -> NodeConfig {
+    let relay = RelayConfig {
+        listen_address: Machine::get_address(machine.index, RELAY_PORT),
+        advertised_address: None,
+        seeds: scenario
+            .list_key_holders()
+            .map(|index| Machine::get_address(index, RELAY_PORT).to_string())
+            .collect(),
+    };
+    let mut config = NodeConfig::new(machine.name.clone(), PathBuf::new(), PathBuf::new(), relay);
+    config.producer = scenario
+        .list_key_holders()
+        .contains(&machine.index)
+        .then(|| ProducerConfig {
+            key_file: PathBuf::new(),
+            listen_address: Machine::get_address(machine.index, MESH_PORT),
+            peers: scenario.list_mesh_addresses(),
+        });
+    config.storage.snapshot_sync_min_height = scenario.uses_snapshots(machine.index).then_some(3);
+    config
+}

@@ -1,0 +1,10 @@
+//! Commonware's deterministic runtime, with a disk and a network interface for each machine.
+
+mod blob;
+mod context;
+mod socket;
+mod wake_queue;
+
+pub(crate) use context::{ProcessContext, get_current_task};
+pub(crate) use socket::SimulatedNetwork;
+pub(crate) use wake_queue::WakeQueue;

@@ -1,0 +1,208 @@
+//! TCP connections with latency, partitions and peers that vanish without closing.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bytes::BytesMut;
+use commonware_runtime::{Clock, Error, IoBuf, IoBufs, Listener, Network, Resolver, Sink, Stream};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+
+use super::ProcessContext;
+use crate::machine::Machine;
+
+type Connection = (SocketAddr, SimulatedSink, SimulatedStream);
+/// The indexes of a source machine and a destination machine.
+type Link = (usize, usize);
+
+#[derive(Clone)]
+struct Binding {
+    machine: Arc<Machine>,
+    connections: mpsc::UnboundedSender<Connection>,
+}
+
+#[derive(Default)]
+pub(crate) struct SimulatedNetwork {
+    bindings: Mutex<BTreeMap<SocketAddr, Binding>>,
+    /// The number of active faults that block each link.
+    blocked_links: watch::Sender<BTreeMap<Link, i32>>,
+}
+
+impl SimulatedNetwork {
+    /// Starts or ends one fault that holds all packets from `sources` to `destinations`.
+    pub fn set_blocked(&self, sources: &[usize], destinations: &[usize], is_blocked: bool) {
+        self.blocked_links.send_modify(|links| {
+            for &source in sources {
+                for &destination in destinations {
+                    *links.entry((source, destination)).or_default() +=
+                        if is_blocked { 1 } else { -1 };
+                }
+            }
+        });
+    }
+
+    async fn wait_for_link(&self, link: Link) {
+        let mut links = self.blocked_links.subscribe();
+        let _ = links
+            .wait_for(|links| links.get(&link).is_none_or(|count| *count == 0))
+            .await;
+    }
+
+    fn create_pipe(
+        self: &Arc<Self>,
+        source: &Arc<Machine>,
+        destination: &Arc<Machine>,
+    ) -> (SimulatedSink, SimulatedStream) {
+        let (sender, packets) = mpsc::unbounded_channel();
+        let endpoints = [source.clone(), destination.clone()];
+        let sink = SimulatedSink {
+            packets: sender,
+            reset_count: count_resets(&endpoints),
+            endpoints,
+        };
+        let link = (source.index, destination.index);
+        (
+            sink,
+            SimulatedStream {
+                packets,
+                buffer: BytesMut::new(),
+                link,
+                network: self.clone(),
+                machine: destination.clone(),
+            },
+        )
+    }
+}
+
+fn count_resets(endpoints: &[Arc<Machine>; 2]) -> u64 {
+    endpoints
+        .iter()
+        .map(|machine| machine.conditions.lock().reset_count)
+        .sum()
+}
+
+pub(crate) struct SimulatedSink {
+    packets: mpsc::UnboundedSender<(SystemTime, IoBuf)>,
+    endpoints: [Arc<Machine>; 2],
+    reset_count: u64,
+}
+
+impl Sink for SimulatedSink {
+    async fn send(&mut self, bytes: impl Into<IoBufs> + Send) -> Result<(), Error> {
+        if count_resets(&self.endpoints) != self.reset_count {
+            return Err(Error::SendFailed);
+        }
+        let [source, destination] = &self.endpoints;
+        let arrival_time = source.clock.current()
+            + source.draw_network_latency()
+            + destination.draw_network_latency();
+        self.packets
+            .send((arrival_time, bytes.into().coalesce()))
+            .map_err(|_| Error::SendFailed)
+    }
+}
+
+pub(crate) struct SimulatedStream {
+    packets: mpsc::UnboundedReceiver<(SystemTime, IoBuf)>,
+    buffer: BytesMut,
+    link: Link,
+    network: Arc<SimulatedNetwork>,
+    machine: Arc<Machine>,
+}
+
+impl Stream for SimulatedStream {
+    async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
+        while self.buffer.len() < length {
+            let packet = self.packets.recv().await;
+            // A blocked link also holds the end of the stream.
+            self.network.wait_for_link(self.link).await;
+            let (arrival_time, bytes) = packet.ok_or(Error::RecvFailed)?;
+            self.machine.clock.sleep_until(arrival_time).await;
+            self.buffer.extend_from_slice(bytes.as_ref());
+        }
+        Ok(self.buffer.split_to(length).into())
+    }
+
+    fn peek(&self, max_length: usize) -> &[u8] {
+        &self.buffer[..max_length.min(self.buffer.len())]
+    }
+}
+
+pub(crate) struct SimulatedListener {
+    address: SocketAddr,
+    connections: mpsc::UnboundedReceiver<Connection>,
+}
+
+impl Listener for SimulatedListener {
+    type Sink = SimulatedSink;
+    type Stream = SimulatedStream;
+
+    async fn accept(&mut self) -> Result<Connection, Error> {
+        self.connections.recv().await.ok_or(Error::Closed)
+    }
+
+    fn local_addr(&self) -> std::io::Result<SocketAddr> {
+        Ok(self.address)
+    }
+}
+
+impl Network for ProcessContext {
+    type Listener = SimulatedListener;
+
+    async fn bind(&self, address: SocketAddr) -> Result<SimulatedListener, Error> {
+        let (sender, connections) = mpsc::unbounded_channel();
+        self.network.bindings.lock().insert(
+            address,
+            Binding {
+                machine: self.machine.clone(),
+                connections: sender,
+            },
+        );
+        Ok(SimulatedListener {
+            address,
+            connections,
+        })
+    }
+
+    async fn dial(&self, address: SocketAddr) -> Result<(SimulatedSink, SimulatedStream), Error> {
+        let binding = self
+            .network
+            .bindings
+            .lock()
+            .get(&address)
+            .cloned()
+            .ok_or(Error::ConnectionFailed)?;
+        let (client, server) = (&self.machine, &binding.machine);
+        self.network
+            .wait_for_link((client.index, server.index))
+            .await;
+        self.network
+            .wait_for_link((server.index, client.index))
+            .await;
+        self.sleep(2 * (client.draw_network_latency() + server.draw_network_latency()))
+            .await;
+        let (client_sink, server_stream) = self.network.create_pipe(client, server);
+        let (server_sink, client_stream) = self.network.create_pipe(server, client);
+        let connection = (
+            Machine::get_address(client.index, 50_000),
+            server_sink,
+            server_stream,
+        );
+        binding
+            .connections
+            .send(connection)
+            .map_err(|_| Error::ConnectionFailed)?;
+        Ok((client_sink, client_stream))
+    }
+}
+
+impl Resolver for ProcessContext {
+    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        Ok(vec![
+            host.parse()
+                .map_err(|_| Error::ResolveFailed(host.to_owned()))?,
+        ])
+    }
+}

@@ -1,0 +1,341 @@
+//! What a run consists of, and how a seed generates it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use meterchain_testkit::{create_genesis, parse_name};
+use meterchain_types::{Genesis, Name};
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::machine::{MESH_PORT, Machine};
+use crate::{Lie, VotingStyle};
+
+pub(crate) const PLAYER_COUNT: usize = 8;
+/// Any number of clocks can be this wrong. At most `f` producers' clocks are off by more.
+pub(crate) const MAX_COMMON_CLOCK_OFFSET_MS: i64 = 2_000;
+const DAY_MS: i64 = 86_400_000;
+
+/// What a crash does to the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum DiskFault {
+    /// Only the process dies, so unsynced writes stay in the page cache.
+    Kill,
+    /// Unsynced writes are dropped or torn, and connections go silent without closing.
+    PowerLoss,
+    /// The disk is replaced by an empty one.
+    Wipe,
+    /// The disk is replaced by an earlier backup.
+    Rollback,
+    /// The consensus files are damaged.
+    CorruptJournal,
+}
+
+/// A fault of some machines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+#[expect(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Fault {
+    /// The nodes stop at once, and restart when the fault ends.
+    #[strum(to_string = "{0}")]
+    Crash(DiskFault),
+    /// The power fails after this many more operations on the block log.
+    InterruptedWrite { operation_count: u64 },
+    /// The nodes lose power and restart, and lose it again after this many operations.
+    InterruptedRecovery { operation_count: u64 },
+    /// The block log can grow by only this much.
+    FullDisk { available_bytes: u64 },
+    /// Packets between these machines and the rest are held.
+    Partition,
+    /// Only the packets from these machines to the rest are held.
+    OneWayPartition,
+    /// Mesh messages are dropped and relay connections fail at this rate.
+    MessageLoss { percent: u32 },
+    /// Packets are delayed by up to this long, which reorders them across connections.
+    Delay { latency_ms: u64 },
+    /// All connections break.
+    ConnectionReset,
+    /// The wall clock jumps by this offset, and back when the fault ends.
+    ClockJump { offset_ms: i64 },
+    /// No task runs.
+    Pause,
+    /// Each step of replay and each journal sync takes up to this long.
+    SlowHardware { latency_ms: u64 },
+    /// The operator schedules a new epoch, which swaps the standby producer if there is one.
+    EpochChange,
+}
+
+/// One entry of a schedule.
+#[derive(Clone, Debug)]
+pub struct ScheduledFault {
+    /// The time since genesis. Slots end at multiples of 500 ms.
+    pub start_ms: u64,
+    /// How long the fault lasts.
+    pub duration_ms: u64,
+    /// The affected machines.
+    pub machine_indexes: Vec<usize>,
+    /// What happens to them.
+    pub fault: Fault,
+}
+
+/// The input of a run. Machines are numbered in this order: Byzantine producers, honest producers,
+/// the standby producer, followers.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Decides the task order, the latencies, the transactions and the torn writes.
+    pub seed: u64,
+    /// The size of the producer set, Byzantine producers included.
+    pub producer_count: usize,
+    /// How each Byzantine producer votes. They never recover.
+    pub byzantine_styles: Vec<VotingStyle>,
+    /// What Byzantine leaders propose, in rotation.
+    pub lies: Vec<Lie>,
+    /// Whether a further machine has producer keys, and alternates with the last producer.
+    pub has_standby: bool,
+    /// The number of nodes without producer keys. The first one uses snapshots.
+    pub follower_count: usize,
+    /// Machines that lose power at the given time in milliseconds and never restart.
+    pub permanent_failures: BTreeMap<usize, u64>,
+    /// The bound on each machine's permanent clock offset.
+    pub clock_skew_ms: i64,
+    /// The bound on a packet's normal delay.
+    pub network_latency_ms: u64,
+    /// The time for which clients submit transactions. Recovery is checked after it.
+    pub duration_ms: u64,
+    /// Bursts of transfers on top of the regular traffic: a count by time in milliseconds.
+    pub bursts: BTreeMap<u64, usize>,
+    /// The schedule.
+    pub faults: Vec<ScheduledFault>,
+}
+
+impl Scenario {
+    /// Returns a run of honest producers without faults.
+    pub fn new(seed: u64, producer_count: usize, duration_ms: u64) -> Self {
+        Self {
+            seed,
+            producer_count,
+            byzantine_styles: Vec::new(),
+            lies: Lie::list_all(),
+            has_standby: false,
+            follower_count: 0,
+            permanent_failures: BTreeMap::new(),
+            clock_skew_ms: 0,
+            network_latency_ms: 2,
+            duration_ms,
+            bursts: BTreeMap::new(),
+            faults: Vec::new(),
+        }
+    }
+
+    /// Generates a scenario within the fault bound. Every 50th seed has 21 producers, of which 6
+    /// are Byzantine in every 100th.
+    pub fn generate(seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let producer_count = if seed.is_multiple_of(50) {
+            21
+        } else {
+            *[1, 4, 4, 4, 4, 4, 4, 5, 7, 7].choose(rng).unwrap()
+        };
+        let fault_bound = (producer_count - 1) / 3;
+        let byzantine_count = if seed.is_multiple_of(100) {
+            fault_bound
+        } else {
+            rng.random_range(0..=fault_bound)
+        };
+        let styles = [
+            VotingStyle::Echo,
+            VotingStyle::SelectiveEcho,
+            VotingStyle::Silent,
+        ];
+        let duration_ms = rng.random_range(10_000..30_000);
+        let mut scenario = Self {
+            byzantine_styles: (0..byzantine_count)
+                .map(|_| *styles.choose(rng).unwrap())
+                .collect(),
+            lies: Lie::list_all()
+                .sample(rng, 3)
+                .copied()
+                .chain([Lie::TwoBlocks, Lie::WithheldBlock])
+                .collect(),
+            has_standby: rng.random_ratio(1, 3),
+            follower_count: rng.random_range(0..=2),
+            clock_skew_ms: *[0, 0, 20, 150].choose(rng).unwrap(),
+            network_latency_ms: *[1, 5, 20, 80].choose(rng).unwrap(),
+            ..Self::new(seed, producer_count, duration_ms)
+        };
+        scenario.lies.rotate_left(seed as usize % 5);
+        let spare_fault_count = fault_bound - byzantine_count;
+        let honest_producers = byzantine_count..scenario.list_key_holders().end;
+        if rng.random_ratio(1, 3) {
+            let indexes = honest_producers.clone().sample(rng, spare_fault_count);
+            scenario.permanent_failures = indexes
+                .into_iter()
+                .map(|index| (index, rng.random_range(0..duration_ms)))
+                .collect();
+        }
+        let followers = honest_producers.end..scenario.get_machine_count();
+        let generator = FaultGenerator {
+            machines: scenario.list_honest_machines().collect(),
+            unreliable_disks: honest_producers
+                .clone()
+                .sample(rng, spare_fault_count)
+                .into_iter()
+                .chain(followers.clone())
+                .collect(),
+            unreliable_clocks: honest_producers
+                .sample(rng, fault_bound)
+                .into_iter()
+                .chain(followers)
+                .collect(),
+        };
+        // Each run uses only a few kinds of fault, so that these occur often enough to interact.
+        let kind_count = rng.random_range(2..=8);
+        let kinds = (0..FaultGenerator::KIND_COUNT).sample(rng, kind_count);
+        for _ in 0..*[3, 6, 10, 15, 30].choose(rng).unwrap() {
+            let kind = *kinds.choose(rng).unwrap();
+            scenario
+                .faults
+                .push(generator.generate_fault(rng, kind, duration_ms));
+        }
+        scenario
+            .faults
+            .retain(|fault| !fault.machine_indexes.is_empty());
+        scenario.faults.sort_by_key(|fault| fault.start_ms);
+        scenario
+    }
+
+    /// Appends a fault to the schedule.
+    pub fn add_fault(
+        &mut self,
+        start_ms: u64,
+        duration_ms: u64,
+        machine_indexes: impl IntoIterator<Item = usize>,
+        fault: Fault,
+    ) {
+        self.faults.push(ScheduledFault {
+            start_ms,
+            duration_ms,
+            machine_indexes: machine_indexes.into_iter().collect(),
+            fault,
+        });
+    }
+
+    pub(crate) fn create_genesis(&self) -> Genesis {
+        let mut genesis = create_genesis(self.producer_count, PLAYER_COUNT);
+        // `player0` exhausts its allowance after a few transactions.
+        genesis.accounts[0].allowance_us = 5_100;
+        genesis
+    }
+
+    pub(crate) fn get_machine_count(&self) -> usize {
+        self.list_key_holders().end + self.follower_count
+    }
+
+    pub(crate) fn list_key_holders(&self) -> Range<usize> {
+        0..self.producer_count + usize::from(self.has_standby)
+    }
+
+    pub(crate) fn list_honest_machines(&self) -> Range<usize> {
+        self.byzantine_styles.len()..self.get_machine_count()
+    }
+
+    /// Returns whether machine `index` votes in every epoch.
+    pub(crate) fn is_permanent_producer(&self, index: usize) -> bool {
+        index + usize::from(self.has_standby) < self.producer_count
+    }
+
+    /// Returns whether machine `index` starts from a snapshot when its disk is empty.
+    pub(crate) fn uses_snapshots(&self, index: usize) -> bool {
+        index == self.list_key_holders().end
+    }
+
+    pub(crate) fn list_mesh_addresses(&self) -> BTreeMap<Name, String> {
+        let create_entry = |index| {
+            (
+                parse_name(&Machine::get_name(index)),
+                Machine::get_address(index, MESH_PORT).to_string(),
+            )
+        };
+        self.list_key_holders().map(create_entry).collect()
+    }
+}
+
+/// Holds the machines that each class of fault may affect without exceeding the fault bound.
+struct FaultGenerator {
+    machines: Vec<usize>,
+    unreliable_disks: Vec<usize>,
+    unreliable_clocks: Vec<usize>,
+}
+
+impl FaultGenerator {
+    const KIND_COUNT: usize = 18;
+
+    fn generate_fault(
+        &self,
+        rng: &mut ChaCha8Rng,
+        kind: usize,
+        run_duration_ms: u64,
+    ) -> ScheduledFault {
+        let fault = match kind {
+            0 => Fault::Crash(DiskFault::Kill),
+            1 => Fault::Crash(DiskFault::PowerLoss),
+            2 => Fault::Crash(DiskFault::Wipe),
+            3 => Fault::Crash(DiskFault::Rollback),
+            4 => Fault::Crash(DiskFault::CorruptJournal),
+            5 => Fault::InterruptedWrite {
+                operation_count: rng.random_range(0..12),
+            },
+            6 => Fault::InterruptedRecovery {
+                operation_count: rng.random_range(0..5),
+            },
+            7 => Fault::FullDisk {
+                available_bytes: rng.random_range(0..4_000),
+            },
+            8 => Fault::Partition,
+            9 => Fault::OneWayPartition,
+            10 => Fault::MessageLoss {
+                percent: rng.random_range(3..40),
+            },
+            11 => Fault::Delay {
+                latency_ms: rng.random_range(50..900),
+            },
+            12 => Fault::ConnectionReset,
+            13 => Fault::ClockJump {
+                offset_ms: rng
+                    .random_range(-MAX_COMMON_CLOCK_OFFSET_MS..=MAX_COMMON_CLOCK_OFFSET_MS),
+            },
+            14 => Fault::ClockJump {
+                offset_ms: *[-DAY_MS, DAY_MS].choose(rng).unwrap(),
+            },
+            15 => Fault::Pause,
+            16 => Fault::SlowHardware {
+                latency_ms: rng.random_range(20..600),
+            },
+            _ => Fault::EpochChange,
+        };
+        let candidates = match fault {
+            Fault::Crash(DiskFault::Wipe | DiskFault::Rollback | DiskFault::CorruptJournal) => {
+                &self.unreliable_disks
+            }
+            Fault::ClockJump { offset_ms } if offset_ms.abs() == DAY_MS => &self.unreliable_clocks,
+            _ => &self.machines,
+        };
+        let machine_count = if rng.random_ratio(1, 3) {
+            1
+        } else {
+            rng.random_range(1..=candidates.len() + 1)
+        };
+        // Votes are exchanged just after a slot ends, so half of the faults start then.
+        let phase_ms = *[10, 60, 500, 500].choose(rng).unwrap();
+        let maximum_duration_ms = *[300, 2_000, 2_000, 7_000].choose(rng).unwrap();
+        ScheduledFault {
+            start_ms: rng.random_range(0..run_duration_ms / 500) * 500
+                + rng.random_range(0..phase_ms),
+            duration_ms: rng.random_range(1..maximum_duration_ms),
+            machine_indexes: candidates.sample(rng, machine_count).copied().collect(),
+            fault,
+        }
+    }
+}

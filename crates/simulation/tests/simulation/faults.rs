@@ -1,0 +1,156 @@
+use meterchain_simulation::{DiskFault, Fault, Scenario};
+use rayon::prelude::*;
+
+use crate::{assert_reached, run_checked};
+
+/// F3. Each partition leaves a full block with half of the producers. It is abandoned, and its
+/// transactions become final in another block.
+#[test]
+fn fork_switches_with_50000_pending_lose_nothing_and_charge_once() {
+    let mut scenario = Scenario::new(1, 4, 20_000);
+    scenario.bursts.insert(3_000, 90_000);
+    for index in 0..5 {
+        scenario.add_fault(
+            3_200 + index * 3_000,
+            2_000,
+            [0, 1 + index as usize % 3],
+            Fault::Partition,
+        );
+    }
+    let report = run_checked(&scenario);
+    assert_reached(&report, "receipt.executed", 90_000);
+    assert_reached(&report, "fork_switch.with_50000_pending", 8);
+}
+
+#[test]
+fn healthy_producers_with_150_ms_of_clock_skew_fill_every_slot() {
+    (1..9_u64).into_par_iter().for_each(|seed| {
+        let report = run_checked(&Scenario {
+            clock_skew_ms: 150,
+            ..Scenario::new(seed, 7, 10_000)
+        });
+        assert_eq!(report.get_count("chain.missed_slots"), 0, "seed {seed}");
+    });
+}
+
+#[test]
+fn leaders_known_to_be_dead_cost_no_slot() {
+    let report = run_checked(&Scenario {
+        permanent_failures: [(0, 0), (1, 0)].into(),
+        ..Scenario::new(1, 7, 15_000)
+    });
+    assert_eq!(report.get_count("chain.missed_slots"), 0);
+}
+
+#[test]
+fn all_21_producers_lose_power_and_6_return_with_old_or_empty_disks() {
+    let mut scenario = Scenario::new(1, 21, 7_000);
+    scenario.add_fault(5_008, 1_000, 0..21, Fault::Crash(DiskFault::PowerLoss));
+    scenario.add_fault(5_500, 1, 0..3, Fault::Crash(DiskFault::Wipe));
+    scenario.add_fault(5_500, 1, 3..6, Fault::Crash(DiskFault::Rollback));
+    assert_reached(&run_checked(&scenario), "gate.opened", 42);
+}
+
+/// Moves the power loss across the votes of one view, a millisecond at a time.
+#[test]
+fn all_producers_restart_from_every_phase_of_a_view_with_one_empty_disk() {
+    let run_phase = |phase_ms: u64| {
+        let mut scenario = Scenario::new(phase_ms, 4, 3_500);
+        scenario.add_fault(
+            3_000 + phase_ms,
+            300,
+            0..4,
+            Fault::Crash(DiskFault::PowerLoss),
+        );
+        scenario.add_fault(
+            3_100,
+            1,
+            [phase_ms as usize % 4],
+            Fault::Crash(DiskFault::Wipe),
+        );
+        run_checked(&scenario).get_count("gate.released_votes")
+    };
+    assert!(
+        (0..24_u64).into_par_iter().map(run_phase).sum::<u64>() > 0,
+        "no phase needed a released nullify vote"
+    );
+}
+
+#[test]
+fn nodes_survive_crashes_during_writes_and_recovery_and_a_full_disk() {
+    let mut scenario = Scenario {
+        follower_count: 1,
+        ..Scenario::new(1, 4, 30_000)
+    };
+    for operation_count in 0..5 {
+        scenario.add_fault(
+            2_000 + operation_count * 5_000,
+            1_000,
+            0..5,
+            Fault::InterruptedWrite { operation_count },
+        );
+        scenario.add_fault(
+            4_000 + operation_count * 5_000,
+            100,
+            0..5,
+            Fault::InterruptedRecovery { operation_count },
+        );
+    }
+    scenario.add_fault(27_000, 1, [0], Fault::Crash(DiskFault::CorruptJournal));
+    scenario.add_fault(
+        29_000,
+        2_000,
+        0..5,
+        Fault::FullDisk {
+            available_bytes: 100,
+        },
+    );
+    let report = run_checked(&scenario);
+    assert_reached(&report, "node.stops_on_disk_error", 10);
+    assert_reached(&report, "node.crashes_during_recovery", 5);
+    assert_reached(&report, "gate.repaired_records", 1);
+}
+
+/// The checker fails the run if any node rejects a block that was not forged.
+#[test]
+fn slow_frozen_and_misdated_validators_reject_nothing() {
+    let mut scenario = Scenario {
+        follower_count: 1,
+        ..Scenario::new(1, 7, 20_000)
+    };
+    scenario.add_fault(2_000, 18_000, [0], Fault::SlowHardware { latency_ms: 500 });
+    scenario.add_fault(3_250, 6_000, [1, 7], Fault::Pause);
+    scenario.add_fault(
+        11_000,
+        4_000,
+        [1, 7],
+        Fault::ClockJump {
+            offset_ms: 86_400_000,
+        },
+    );
+    scenario.add_fault(
+        15_001,
+        4_000,
+        [1, 7],
+        Fault::ClockJump {
+            offset_ms: -86_400_000,
+        },
+    );
+    assert_reached(&run_checked(&scenario), "chain.final_blocks", 20);
+}
+
+#[test]
+fn producer_with_an_empty_disk_rejoins_across_epoch_changes() {
+    let mut scenario = Scenario {
+        has_standby: true,
+        follower_count: 1,
+        ..Scenario::new(1, 4, 20_000)
+    };
+    for start_ms in [2_000, 6_000, 11_000] {
+        scenario.add_fault(start_ms, 1, [], Fault::EpochChange);
+    }
+    scenario.add_fault(4_000, 12_000, [0], Fault::Crash(DiskFault::Wipe));
+    // From then on, the quorum needs the vote of machine 0.
+    scenario.permanent_failures.insert(1, 16_000);
+    assert_reached(&run_checked(&scenario), "chain.epoch_changes", 3);
+}

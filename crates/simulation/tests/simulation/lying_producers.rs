@@ -1,0 +1,73 @@
+use meterchain_simulation::{Lie, Scenario, VotingStyle};
+use meterchain_testkit::Forgery;
+use rayon::prelude::*;
+
+use crate::{assert_reached, run_checked};
+
+fn create_scenario(lie: Lie, duration_ms: u64) -> Scenario {
+    Scenario {
+        byzantine_styles: vec![VotingStyle::Echo],
+        lies: vec![lie],
+        ..Scenario::new(1, 4, duration_ms)
+    }
+}
+
+/// The checker compares every verdict with the broken rule, and replays every final block.
+#[test]
+fn all_honest_producers_reject_each_forgery_under_its_rule() {
+    Forgery::ALL.par_iter().for_each(|&forgery| {
+        let report = run_checked(&create_scenario(Lie::Forged(forgery), 4_000));
+        assert_reached(&report, &format!("lie.{:?}", Lie::Forged(forgery)), 1);
+        // A header in another producer's name fails authentication, so it never reaches replay.
+        if forgery != Forgery::WrongProducer {
+            assert_reached(&report, &format!("rejected_block.{}", forgery.rule()), 3);
+            assert_reached(&report, "node.most_rejections_of_a_block", 3);
+        }
+    });
+}
+
+#[test]
+fn block_dated_a_day_ahead_gets_no_verdict_and_is_abandoned() {
+    let report = run_checked(&create_scenario(Lie::DatedAhead, 6_000));
+    assert_reached(&report, "lie.DatedAhead", 2);
+    assert_reached(&report, "fork_switch.depth_1", 3);
+}
+
+#[test]
+fn at_most_one_of_two_blocks_for_a_view_becomes_final() {
+    let report = run_checked(&Scenario {
+        follower_count: 2,
+        ..create_scenario(Lie::TwoBlocks, 20_000)
+    });
+    assert_reached(&report, "lie.TwoBlocks", 8);
+    assert_reached(&report, "fork_switch.depth_1", 3);
+}
+
+#[test]
+fn valid_block_is_fetched_when_its_chunks_differ_or_are_withheld() {
+    for lie in [Lie::MismatchedChunks, Lie::WithheldBlock] {
+        let report = run_checked(&Scenario {
+            follower_count: 2,
+            ..create_scenario(lie, 10_000)
+        });
+        assert_reached(&report, "node.block_requests", 2);
+    }
+}
+
+#[test]
+fn finality_continues_with_6_byzantine_producers_of_21() {
+    let byzantine_styles = [
+        VotingStyle::Echo,
+        VotingStyle::SelectiveEcho,
+        VotingStyle::Silent,
+    ]
+    .repeat(2);
+    let report = run_checked(&Scenario {
+        byzantine_styles,
+        ..Scenario::new(1, 21, 60_000)
+    });
+    for lie in Lie::list_all() {
+        assert_reached(&report, &format!("lie.{lie:?}"), 1);
+    }
+    assert_reached(&report, "chain.final_blocks", 60);
+}
