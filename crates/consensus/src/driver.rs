@@ -143,7 +143,7 @@ impl<A: Application> Driver<A> {
 
         let engine_task = self
             .start_engine(&context, &start, scheme, polled_certificates)
-            .await;
+            .await?;
         context.child("stalls").spawn(|_| poller.resolve_stalls());
         // The previous engine may still be completing a write, so its journal stays for one epoch.
         if let Some(old_epoch) = epoch.checked_sub(2) {
@@ -159,12 +159,16 @@ impl<A: Application> Driver<A> {
         start: &EpochStart,
         scheme: GatedScheme,
         polled_certificates: mpsc::Receiver<Message<PublicKey>>,
-    ) -> Handle<()> {
+    ) -> Result<Handle<()>, ConsensusError> {
         let epoch = start.config.epoch;
         let timeouts = self.config.timeouts;
         let gate = scheme.gate.clone();
         let observe_through = gate.lock().limits.observe_through;
-        let finalization = gate.lock().highest_finalization.clone();
+        let floor = match (gate.lock().highest_finalization.clone(), start.anchor_id) {
+            (Some(finalization), _) => Floor::Finalized(finalization),
+            (None, Some(anchor_id)) => Floor::Genesis(sha256::Digest(anchor_id.0)),
+            (None, None) => return Err(ConsensusError::MissingAnchor(epoch)),
+        };
         let automaton = EngineAutomaton::new(
             context.child("automaton"),
             self.application.clone(),
@@ -189,10 +193,7 @@ impl<A: Application> Driver<A> {
             partition: journal::get_partition(epoch),
             mailbox_size: NZUsize!(256),
             epoch: Epoch::new(epoch),
-            floor: finalization.map_or(
-                Floor::Genesis(sha256::Digest(start.anchor_id.0)),
-                Floor::Finalized,
-            ),
+            floor,
             replay_buffer: BUFFER_BYTES,
             write_buffer: BUFFER_BYTES,
             page_cache: journal::create_page_cache(),
@@ -215,6 +216,6 @@ impl<A: Application> Driver<A> {
             .open_epoch(epoch, Some(polled_certificates))
             .await;
         let resolver = self.mesh.resolver.open_epoch(epoch, None).await;
-        Engine::new(context.child("engine"), config).start(votes, certificates, resolver)
+        Ok(Engine::new(context.child("engine"), config).start(votes, certificates, resolver))
     }
 }

@@ -41,8 +41,9 @@ impl<E: Spawner + Clock + CryptoRng + Network + Resolver + Storage + Metrics> Ru
 pub struct EpochStart {
     /// The epoch's producers.
     pub config: Arc<EpochConfig>,
-    /// The last block of the previous epoch, or the genesis block.
-    pub anchor_id: Hash,
+    /// The last block of the previous epoch, or the genesis block. It is needed only until the
+    /// epoch has a final block, so it may be `None` after pruning or a snapshot.
+    pub anchor_id: Option<Hash>,
 }
 
 /// The handles of a running consensus instance.
@@ -71,6 +72,8 @@ pub enum ConsensusError {
         "invalid {0:?}, expected 0 < leader_ms < certification_ms < skip_ms and 0 < retry_ms < skip_ms"
     )]
     InvalidTimeouts(Timeouts),
+    #[error("the block log has neither a certificate of epoch {0} nor the block before that epoch")]
+    MissingAnchor(u64),
     #[error("rejoin gate record: {0}")]
     GateRecord(#[from] commonware_storage::metadata::Error),
     #[error("consensus storage: {0}")]

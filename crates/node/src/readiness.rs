@@ -108,14 +108,8 @@ pub(crate) fn find_epoch_start(
         Some(header) => Some(header),
         None => history.read_header(0)?.filter(|_| config.epoch == 0),
     };
-    let anchor = anchor.ok_or_else(|| {
-        LocalFault::Corruption(format!(
-            "the block log lacks the block before epoch {}",
-            config.epoch
-        ))
-    })?;
     Ok(EpochStart {
         config,
-        anchor_id: anchor.id(),
+        anchor_id: anchor.map(|header| header.id()),
     })
 }

@@ -15,7 +15,7 @@ use crate::checker::SharedChecker;
 use crate::client::{SubmissionLog, TransactionGenerator};
 use crate::machine::{Conditions, Disk, Machine};
 use crate::node_process::NodeProcess;
-use crate::runtime::{ProcessContext, SimulatedNetwork, WakeQueue};
+use crate::runtime::{ProcessContext, SimulatedNetwork, WakeQueue, set_current_task};
 use crate::{DiskFault, Fault, Scenario, ScheduledFault};
 
 /// The interval between submissions and supervision. It is coprime with the slot length.
@@ -166,6 +166,7 @@ impl<'a> Cluster<'a> {
     }
 
     fn set_fault_active(&mut self, scheduled: &ScheduledFault, is_active: bool) {
+        set_current_task(&self.machines[scheduled.machine_indexes.first().copied().unwrap_or(0)]);
         tracing::info!(is_active, "{scheduled:?}");
         if scheduled.fault == Fault::EpochChange && is_active {
             self.unsent.push(
@@ -248,6 +249,7 @@ impl<'a> Cluster<'a> {
     }
 
     fn create_process_context(&mut self, index: usize) -> ProcessContext {
+        set_current_task(&self.machines[index]);
         self.process_count += 1;
         let context = self
             .context

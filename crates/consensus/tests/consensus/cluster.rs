@@ -140,7 +140,7 @@ impl Application for TestApplication {
                         if start.config.epoch == certificate.epoch {
                             *start = EpochStart {
                                 config: self.epochs[epoch + 1].clone(),
-                                anchor_id: certificate.block_id,
+                                anchor_id: Some(certificate.block_id),
                             };
                         }
                     });
@@ -203,7 +203,7 @@ impl Cluster {
             addresses: indexes.clone().map(|_| allocate_address()).collect(),
             current_epoch: watch::Sender::new(EpochStart {
                 config: epochs[0].clone(),
-                anchor_id: Hash::ZERO,
+                anchor_id: Some(Hash::ZERO),
             }),
             epochs: Arc::new(epochs),
         };

@@ -24,6 +24,11 @@ pub(crate) fn get_current_task() -> (usize, SystemTime) {
     CURRENT_TASK.get()
 }
 
+/// Attributes the following log events to `machine`.
+pub(crate) fn set_current_task(machine: &Machine) {
+    CURRENT_TASK.set((machine.index, machine.clock.current()));
+}
+
 /// Its tasks do not run while the machine is paused.
 pub(crate) struct ProcessContext {
     inner: deterministic::Context,
@@ -87,7 +92,7 @@ impl Spawner for ProcessContext {
                     ready!(sleep.as_mut().poll(poll_context));
                     pause = None;
                 }
-                CURRENT_TASK.set((machine.index, machine.clock.current()));
+                set_current_task(&machine);
                 task.as_mut().poll(poll_context)
             })
         })

@@ -140,6 +140,17 @@ fn slow_frozen_and_misdated_validators_reject_nothing() {
 }
 
 #[test]
+fn follower_restarts_after_installing_a_snapshot() {
+    let mut scenario = Scenario {
+        follower_count: 1,
+        ..Scenario::new(1, 4, 12_000)
+    };
+    scenario.add_fault(5_000, 1_000, [4], Fault::Crash(DiskFault::Wipe));
+    scenario.add_fault(11_000, 100, [4], Fault::Crash(DiskFault::PowerLoss));
+    assert_reached(&run_checked(&scenario), "node.installed_snapshots", 1);
+}
+
+#[test]
 fn producer_with_an_empty_disk_rejoins_across_epoch_changes() {
     let mut scenario = Scenario {
         has_standby: true,
