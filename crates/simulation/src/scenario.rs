@@ -147,6 +147,7 @@ impl Scenario {
         let styles = [
             VotingStyle::Echo,
             VotingStyle::SelectiveEcho,
+            VotingStyle::LateEcho,
             VotingStyle::Silent,
         ];
         let duration_ms = rng.random_range(10_000..30_000);

@@ -2,6 +2,7 @@
 //! It reads the final state from the checker, as if it had a perfect connection to every node.
 
 mod proposal;
+mod voting;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,16 +10,16 @@ use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use bytes::Bytes;
-use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_codec::{Decode, DecodeExt};
 use commonware_consensus::Viewable;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
-use commonware_consensus::simplex::types::{Certificate, Finalize, Notarize, Nullify, Vote};
+use commonware_consensus::simplex::types::{Certificate, Vote};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256::Digest;
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::{Clock, Spawner, Supervisor};
 use meterchain_consensus::control::{Body, ControlMessage, ControlSender, PollReply};
-use meterchain_consensus::mesh::{self, StartedMesh};
+use meterchain_consensus::mesh::{self, EpochSender, StartedMesh};
 use meterchain_consensus::{ConsensusConfig, Timeouts};
 use meterchain_testkit::{create_producer, derive_producer_keys};
 use meterchain_types::{Block, EpochConfig, Hash, decode};
@@ -27,22 +28,12 @@ use rand::RngExt;
 
 pub use self::proposal::Lie;
 use self::proposal::Turn;
+use self::voting::EchoVoter;
+pub use self::voting::VotingStyle;
 use crate::Scenario;
 use crate::checker::SharedChecker;
 use crate::machine::{MESH_PORT, Machine};
 use crate::runtime::ProcessContext;
-
-/// How a Byzantine producer votes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum VotingStyle {
-    /// It agrees with every peer: it notarizes and finalizes whatever that peer notarizes, and
-    /// nullifies whatever that peer nullifies. It stores no block, and it lies in gate polls.
-    Echo,
-    /// It echoes half of the messages, so that peers assemble different certificates.
-    SelectiveEcho,
-    /// It signs only its own proposals.
-    Silent,
-}
 
 pub(crate) struct ByzantineProducer {
     machine: Arc<Machine>,
@@ -115,7 +106,7 @@ impl ByzantineProducer {
             .join_producer_set(&self.config, &epoch)
             .unwrap()
             .expect("Byzantine producers vote in every epoch");
-        let (mut vote_sender, mut votes) = mesh.votes.open_epoch(epoch.epoch, None).await;
+        let (vote_sender, mut votes) = mesh.votes.open_epoch(epoch.epoch, None).await;
         let (_, mut certificates) = mesh.certificates.open_epoch(epoch.epoch, None).await;
         let control_sender = ControlSender {
             epoch: epoch.epoch,
@@ -123,16 +114,15 @@ impl ByzantineProducer {
         };
         let mut control_messages = mesh.control.receiver.lock().await;
         let mut current_view = 0;
-        let mut echoes = EchoCache::default();
+        let mut voter = EchoVoter::new(scheme.clone(), self.style);
         while self.get_current_epoch().epoch == epoch.epoch {
             tokio::select! {
                 biased;
                 Ok((key, bytes)) = votes.recv() => {
                     // Echoing an accomplice would never end.
                     if !self.accomplice_keys.iter().any(|accomplice| accomplice.0 == *key) && self.should_respond() {
-                        for vote in echoes.create_echoes(&scheme, Vote::decode(Bytes::from(bytes)).unwrap()) {
-                            vote_sender.send(Recipients::One(key.clone()), vote.clone(), true);
-                        }
+                        let answers = voter.answer_vote(key.clone(), Vote::decode(Bytes::from(bytes)).unwrap());
+                        self.send_votes(context, vote_sender.clone(), key, answers);
                     }
                 }
                 Ok((_, bytes)) = certificates.recv() => {
@@ -153,9 +143,30 @@ impl ByzantineProducer {
         }
     }
 
+    fn send_votes(
+        &self,
+        context: &ProcessContext,
+        mut sender: EpochSender,
+        peer: PublicKey,
+        votes: Vec<Bytes>,
+    ) {
+        // The interval lets the peer certify the notarized block before the view is nullified.
+        let interval = Duration::from_millis(if self.style == VotingStyle::LateEcho {
+            100
+        } else {
+            0
+        });
+        context.child("votes").spawn(move |context| async move {
+            for vote in votes {
+                sender.send(Recipients::One(peer.clone()), vote, true);
+                context.sleep(interval).await;
+            }
+        });
+    }
+
     fn should_respond(&self) -> bool {
         match self.style {
-            VotingStyle::Echo => true,
+            VotingStyle::Echo | VotingStyle::LateEcho => true,
             VotingStyle::SelectiveEcho => self.machine.rng.lock().random(),
             VotingStyle::Silent => false,
         }
@@ -178,35 +189,6 @@ impl ByzantineProducer {
                 current_view: view,
             };
             sender.send(&Recipients::One(key), Body::PollReply(reply));
-        }
-    }
-}
-
-/// The encoded echoes of each proposal, which all peers that vote for it get.
-#[derive(Default)]
-struct EchoCache(BTreeMap<Bytes, Vec<Bytes>>);
-
-impl EchoCache {
-    fn create_echoes(&mut self, scheme: &Scheme, vote: Vote<Scheme, Digest>) -> &[Bytes] {
-        let encode_vote = |vote: Option<Vote<Scheme, Digest>>| vote.unwrap().encode();
-        match vote {
-            Vote::Notarize(Notarize { proposal, .. }) => {
-                self.0.entry(proposal.encode()).or_insert_with(|| {
-                    let notarize = Notarize::sign(scheme, proposal.clone()).map(Vote::Notarize);
-                    vec![
-                        encode_vote(notarize),
-                        encode_vote(Finalize::sign(scheme, proposal).map(Vote::Finalize)),
-                    ]
-                })
-            }
-            Vote::Nullify(Nullify { round, .. }) => {
-                self.0.entry(round.encode()).or_insert_with(|| {
-                    vec![encode_vote(
-                        Nullify::sign::<Digest>(scheme, round).map(Vote::Nullify),
-                    )]
-                })
-            }
-            Vote::Finalize(_) => &[],
         }
     }
 }

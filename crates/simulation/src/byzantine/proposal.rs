@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use commonware_codec::Encode;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
-use commonware_consensus::simplex::types::{Notarize, Proposal, Vote};
+use commonware_consensus::simplex::types::Proposal;
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::sha256::Digest;
@@ -23,6 +22,7 @@ use meterchain_types::{Block, BlockContext, Name, encode, get_block_time_us, get
 use rand::RngExt;
 
 use super::ByzantineProducer;
+use super::voting::sign_approval;
 use crate::client::TransactionGenerator;
 use crate::runtime::ProcessContext;
 
@@ -204,12 +204,13 @@ impl Turn {
             View::new(block.header.parent_view),
             Digest(block.id().0),
         );
-        let vote = Vote::Notarize(Notarize::sign(&self.scheme, proposal).unwrap());
-        self.votes.send(
-            Recipients::One(self.scheme.participants()[peer_index].clone()),
-            vote.encode(),
-            true,
-        );
+        for vote in sign_approval(&self.scheme, proposal) {
+            self.votes.send(
+                Recipients::One(self.scheme.participants()[peer_index].clone()),
+                vote,
+                true,
+            );
+        }
     }
 }
 

@@ -43,32 +43,20 @@ fn at_most_one_of_two_blocks_for_a_view_becomes_final() {
     assert_reached(&report, "fork_switch.depth_1", 3);
 }
 
-/// Under delay, views are both notarized and nullified, and honest leaders extend those blocks.
-/// The Byzantine leader then abandons them all by extending the last final block.
+/// While one honest producer is down, views are both notarized and nullified, and honest leaders
+/// extend those blocks. A Byzantine leader abandons them all by extending the last final block.
 #[test]
 fn byzantine_leader_abandons_a_notarized_branch() {
-    let count_deep_switches = |seed: u64| {
-        let mut scenario = Scenario {
-            seed,
-            ..create_scenario(Lie::TwoBlocks, 10_000)
-        };
-        scenario.add_fault(
-            2_000,
-            3_000 + seed * 200,
-            1..4,
-            Fault::Delay { latency_ms: 600 },
-        );
-        let report = run_checked(&scenario);
-        (2..8)
-            .map(|depth| report.get_count(&format!("fork_switch.depth_{depth}")))
-            .sum::<u64>()
+    let mut scenario = Scenario {
+        byzantine_styles: vec![VotingStyle::LateEcho; 2],
+        lies: vec![Lie::MismatchedChunks],
+        ..Scenario::new(1, 7, 30_000)
     };
-    let counts: Vec<_> = (0..24_u64)
-        .into_par_iter()
-        .map(count_deep_switches)
-        .collect();
-    println!("{counts:?}");
-    assert!(counts.iter().sum::<u64>() > 0);
+    scenario.add_fault(2_000, 26_000, [6], Fault::Pause);
+    let report = run_checked(&scenario);
+    let has_deep_switch =
+        (2..8).any(|depth| report.get_count(&format!("fork_switch.depth_{depth}")) > 0);
+    assert!(has_deep_switch, "{:#?}", report.counters);
 }
 
 #[test]
