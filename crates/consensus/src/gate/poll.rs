@@ -46,6 +46,13 @@ impl<E: RuntimeContext> Poller<E> {
         let epoch = self.control.epoch;
         let poll = self.poll_peers(grace_period).await;
         let mut limits = VoteLimits::from_poll(&poll);
+        // Every producer observes the first views of an epoch, so none has voted to finalize them.
+        // Without this, one false claim would stall each new epoch until the release.
+        if limits.withhold_nullify_through
+            <= VoteLimits::from_poll(&PollResult::default()).observe_through
+        {
+            limits.withhold_nullify_through = 0;
+        }
         limits.observe_through =
             store_observed_view(&self.context, epoch, limits.observe_through).await?;
         tracing::info!(epoch, limits.observe_through, "rejoin gate opened");

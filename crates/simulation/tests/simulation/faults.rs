@@ -34,6 +34,20 @@ fn healthy_producers_with_150_ms_of_clock_skew_fill_every_slot() {
 }
 
 #[test]
+fn epoch_change_costs_no_slot() {
+    (1..9_u64).into_par_iter().for_each(|seed| {
+        let mut scenario = Scenario {
+            has_standby: seed > 4,
+            ..Scenario::new(seed, 7, 12_000)
+        };
+        scenario.add_fault(3_000, 1, [], Fault::EpochChange);
+        let report = run_checked(&scenario);
+        assert_reached(&report, "chain.epoch_changes", 1);
+        assert_eq!(report.get_count("chain.missed_slots"), 0, "seed {seed}");
+    });
+}
+
+#[test]
 fn leaders_known_to_be_dead_cost_no_slot() {
     let report = run_checked(&Scenario {
         permanent_failures: [(0, 0), (1, 0)].into(),

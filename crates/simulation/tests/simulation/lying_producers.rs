@@ -60,6 +60,17 @@ fn byzantine_leader_abandons_a_notarized_branch() {
 }
 
 #[test]
+fn false_poll_replies_do_not_stall_a_new_epoch() {
+    let mut scenario = create_scenario(Lie::TwoBlocks, 16_000);
+    for start_ms in [2_000, 7_000, 12_000] {
+        scenario.add_fault(start_ms, 1, [], Fault::EpochChange);
+    }
+    let report = run_checked(&scenario);
+    assert_reached(&report, "chain.epoch_changes", 3);
+    assert_eq!(report.get_count("gate.released_votes"), 0);
+}
+
+#[test]
 fn valid_block_is_fetched_when_its_chunks_differ_or_are_withheld() {
     for lie in [Lie::MismatchedChunks, Lie::WithheldBlock] {
         let report = run_checked(&Scenario {
