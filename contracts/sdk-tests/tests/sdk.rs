@@ -16,7 +16,7 @@ fn every_kind_of_overflow_is_reported() {
         (Operation::Subtract, i64::MIN, 1, OVERFLOW),
         (Operation::Multiply, 1 << 32, 1 << 31, OVERFLOW),
         (Operation::Divide, i64::MIN, -1, OVERFLOW),
-        (Operation::Divide, 1, 0, Err("trap")),
+        (Operation::Divide, 1, 0, Err("unreachable")),
         (Operation::Negate, i64::MIN, 0, OVERFLOW),
         (Operation::Shift, 1, 64, OVERFLOW),
         (Operation::Power, 2, 63, OVERFLOW),
@@ -129,7 +129,7 @@ fn allocator_grows_memory_and_reuses_blocks() {
             .send_call("alice", allocate::call(300_000, 1))
             .error_code
             .unwrap(),
-        "trap"
+        "unreachable"
     );
 }
 
