@@ -36,7 +36,8 @@ A battle round with 8 units a squad took 0.6 µs, below the 1 µs that the workl
 `cargo bench -p meterchain-vm --bench compilation` builds large valid modules of 11 expensive shapes. With the first
 instrumenter, validation took at most 11 ms. The slowest compilations were 3.1 s (float conversions) and 2.1 s (28 KB of
 loops with 500 locals), against 58 ms for arcade. The second case is why a size limit is not enough and control flow
-complexity has its own limit.
+complexity has its own limit. After tuning, on a busier machine, those two took 3.6 and 3.1 s, and the process peaked at
+315 MiB.
 
 ## Known underpricing
 
