@@ -1,0 +1,48 @@
+# Mempool overload control
+
+## Problem
+
+Rejected transactions are free but use block fuel, and the default block budget is only 1.5 times
+the peak load. A flood of overflowing transfers therefore delays paying players without costing its
+senders anything. Other floods cost admission CPU instead.
+
+## Options
+
+Only the chosen design was built. The others were rejected by reasoning.
+
+| Option | Result |
+|---|---|
+| Count refusals against the named sender | Anyone can name a sender and copy its public key, so this is a way to lock out a player |
+| Limit each rejected sender separately | The total grows with the number of accounts and nodes |
+| Block a sender after some rejections | A developer who tests an overflow loses the account for a while |
+| One record per sender, contract and action | Built first. A relayed transaction is rejected for its allowance whatever its action is, so new action names evaded it |
+| One record per sender with up to four actions, and one fuel budget shared by all throttled senders | Chosen. Free work is bounded at a tenth of the block, and the sender's other actions are unaffected |
+
+For fair selection, ranks stored in the pool (as in fair queueing) need a virtual time, which one
+entry that no block can take would hold back for five minutes. The passes are kept in the cursor
+instead, and are computed only as far as the caller reads.
+
+Admission's budget is a share of elapsed time, not of thread CPU time, because signatures are
+checked on the worker pool, where the admission thread's CPU clock does not see them.
+
+## Measurements
+
+Four producers at `baseline` on one 32-core machine whose load average was 70 to 105 from other
+work, one run each. They show behaviour; the latencies are not clean figures.
+
+| Devnet | Load | Result |
+|---|---|---|
+| `--capacity 1000`, all to `p0` | 600/s | p99 566 ms |
+| The same | 600/s and `--flood 20000` | p99 579 ms, nothing refused or lost; 2,879 of 75,000 overflows admitted; `p0` used 239 MB |
+| Default capacity | 4,000/s and `--flood 20000` | Nothing refused or lost; p99 904 ms in the first second, 722 ms in the second, then 572 to 631 ms |
+| `--capacity 1000`, all to `p0` | 3,000/s for 15 s | 1,064 final per second |
+| The same | 12,000/s for 70 s | 1,042 final per second, no missed slot; `p0` used 622 MB; pending bills returned to 0 |
+
+## Limits
+
+- The throttle needs one final block of evidence, which is the first second above. A flood that
+  keeps switching to fresh accounts gets that once for each of them.
+- The pool's size does not depend on the block budget. In the last run it held more than the
+  transactions' lifetime could drain, so 97,766 accepted transactions expired instead of being refused.
+- A flood of bad signatures looks like real traffic until it is checked. Beyond the admission budget,
+  only the API's per-client limit separates the two.
