@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::anyhow;
 use commonware_runtime::Spawner;
@@ -36,6 +37,8 @@ use crate::stream::StreamReceiver;
 const STREAM_QUEUE_LENGTH: usize = 256;
 /// How far replay may run ahead of the disk.
 const COMMIT_QUEUE_LENGTH: usize = 4;
+/// Lets peers and waiting clients receive the last block of the old protocol version.
+const UPGRADE_EXIT_DELAY: Duration = Duration::from_secs(10);
 
 /// Receives what a node may tell its clients.
 pub trait NodeListener: Send + Sync {
@@ -278,7 +281,7 @@ impl Node {
         };
         tasks.spawn_dedicated("signatures", signature_stage.run().map(|_| Ok(())));
 
-        let publisher = StatusPublisher {
+        let mut publisher = StatusPublisher {
             producer_key,
             history: history.clone(),
             listener: listener.clone(),
@@ -287,9 +290,17 @@ impl Node {
             network_status: network.subscribe(),
             has_diverged: has_diverged.subscribe(),
             local_status,
-            epochs,
+            // A clone, so that the publisher's error is reported and not the closing of this channel.
+            epochs: epochs.clone(),
         };
-        tasks.spawn_shared("status", async { Ok(publisher.run().await?) });
+        let clock = context.child("clock");
+        tasks.spawn_shared("status", async move {
+            let result = publisher.run().await;
+            if matches!(result, Err(LocalFault::UpgradeRequired { .. })) {
+                clock.sleep(UPGRADE_EXIT_DELAY).await;
+            }
+            Ok(result?)
+        });
 
         let checkpoints = run_checkpoints(
             context.child("clock"),

@@ -26,7 +26,7 @@ pub(crate) struct StatusPublisher {
 }
 
 impl StatusPublisher {
-    pub async fn run(mut self) -> Result<(), LocalFault> {
+    pub async fn run(&mut self) -> Result<(), LocalFault> {
         let mut is_ready = false;
         loop {
             tokio::select! {

@@ -106,32 +106,25 @@ fn nodes_stop_at_an_unknown_protocol_version() {
     // The chain moves a past height to the next block, so this does not depend on timing.
     let args = json!({ "activation_height": 0, "protocol_version": 2, "producers": next_epoch["producers"].take(), "parameters": next_epoch["parameters"].take() });
     let signed = devnet.sign_requests(&[json!({ "sender": "operator", "contract": "system", "action": "schedule_epoch", "args": args, "max_cpu_us": 5_000 })]);
-    devnet.submit_signed("p0", &signed, "");
+    let result = devnet.submit_signed("f0", &signed, "?wait=final").remove(0);
+    let last_height = result["receipt"]["height"].as_u64().unwrap();
     wait_until("every node has stopped", || {
         devnet
             .run_verb("status")
             .iter()
             .all(|node| node["state"] == "crashed")
     });
-    let messages = ["p0", "p1", "p2", "p3", "f0"].map(|name| {
+    let message = format!(
+        "upgrade required: protocol version 2 activates at height {},",
+        last_height + 1
+    );
+    for name in ["p0", "p1", "p2", "p3", "f0"] {
         assert!(
             devnet
                 .read_file(&format!("net/nodes/{name}/node.log"))
-                .contains("upgrade required")
+                .contains(&message)
         );
-        let restart = devnet
-            .run_command(&format!("node --config net/nodes/{name}/config.toml"))
-            .expect_failure("upgrade required");
-        assert_eq!(restart.exit_code, Some(3));
-        restart
-            .stderr
-            .rsplit_once("upgrade required")
-            .unwrap()
-            .1
-            .to_owned()
-    });
-    assert!(
-        messages.iter().all(|message| *message == messages[0]),
-        "{messages:?}"
-    );
+        let restart = devnet.run_command(&format!("node --config net/nodes/{name}/config.toml"));
+        assert_eq!(restart.expect_failure(&message).exit_code, Some(3));
+    }
 }
