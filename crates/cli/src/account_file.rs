@@ -108,9 +108,11 @@ impl AccountFile {
                         .collect::<String>()
                 )
             })?;
-        let layout = Layout::new(&header, required)?;
+        let records: Vec<_> = records.filter(|(_, record)| *record != header).collect();
+        let mut layout = Layout::new(&header, required)?;
+        layout.detect_group_marks(&records);
         let (mut file, mut lines_by_name) = (Self::default(), BTreeMap::new());
-        for (line, record) in records.filter(|(_, record)| *record != header) {
+        for (line, record) in records {
             let row = layout.parse_row(line, &record).and_then(|row| {
                 match *lines_by_name.entry(row.name).or_insert(line) {
                     first_line if first_line != line => Err(anyhow!(
@@ -132,7 +134,38 @@ impl AccountFile {
             !file.rows.is_empty() || !file.errors.is_empty(),
             "no account follows the header row"
         );
+        file.remove_total_row();
         Ok(file)
+    }
+
+    /// A spreadsheet's closing row of sums would otherwise become the account with the largest allowance.
+    fn remove_total_row(&mut self) {
+        let Some(last) = self
+            .rows
+            .pop_if(|row| matches!(row.name.as_str(), "total" | "totals" | "sum"))
+        else {
+            return;
+        };
+        let sum_us: u128 = self
+            .rows
+            .iter()
+            .map(|row| u128::from(row.allowance_us))
+            .sum();
+        if self.rows.len() > 1 && sum_us == u128::from(last.allowance_us) {
+            tracing::warn!(
+                "ignoring line {}, which is the sum of the rows above it",
+                last.line
+            );
+        } else {
+            let message = format!(
+                "{} looks like a row of sums; remove it, or move it up if it is an account",
+                last.name
+            );
+            self.errors.push(RowError {
+                line: last.line,
+                message,
+            });
+        }
     }
 }
 
@@ -181,6 +214,8 @@ struct Layout {
     indexes: BTreeMap<Column, usize>,
     required: Vec<Column>,
     titled_cell_count: usize,
+    /// Those of `,` and `.` that some number has twice, so that they cannot be decimal marks.
+    group_marks: Vec<char>,
 }
 
 impl Layout {
@@ -189,6 +224,7 @@ impl Layout {
             indexes: BTreeMap::new(),
             required: [&[Column::Name, Column::AllowanceUs], required].concat(),
             titled_cell_count: 0,
+            group_marks: Vec::new(),
         };
         for (index, title) in header
             .iter()
@@ -225,6 +261,20 @@ impl Layout {
         Ok(layout)
     }
 
+    fn detect_group_marks(&mut self, records: &[(u64, StringRecord)]) {
+        let indexes = [Column::AllowanceUs, Column::Balance, Column::UsedUs]
+            .map(|column| self.indexes.get(&column));
+        let cells = records
+            .iter()
+            .flat_map(|(_, record)| indexes.into_iter().filter_map(|index| record.get(*index?)));
+        let is_group_mark = |mark: &char| {
+            cells
+                .clone()
+                .any(|cell| cell.matches(*mark).count() >= 2 && parse_quantity(cell, &[]).is_ok())
+        };
+        self.group_marks = [',', '.'].into_iter().filter(is_group_mark).collect();
+    }
+
     fn parse_row(&self, line: u64, record: &StringRecord) -> anyhow::Result<AccountRow> {
         ensure!(
             record
@@ -242,8 +292,10 @@ impl Layout {
             .context("name is empty")?;
         let parse_columns = || {
             let read_quantity = |column| {
-                self.parse_cell(record, column, parse_quantity)
-                    .map(Option::unwrap_or_default)
+                self.parse_cell(record, column, |text| {
+                    parse_quantity(text, &self.group_marks)
+                })
+                .map(Option::unwrap_or_default)
             };
             anyhow::Ok(AccountRow {
                 line,
@@ -285,7 +337,7 @@ impl Layout {
 }
 
 /// Parses a whole number, with any digit grouping and zero fraction that has only one reading.
-fn parse_quantity(text: &str) -> anyhow::Result<u64> {
+fn parse_quantity(text: &str, group_marks: &[char]) -> anyhow::Result<u64> {
     let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
     let unsigned = text.strip_prefix('+').unwrap_or(text);
     let integer = match unsigned.rsplit_once(['.', ',']) {
@@ -293,7 +345,11 @@ fn parse_quantity(text: &str) -> anyhow::Result<u64> {
             integer
         }
         Some((left, right))
-            if is_digits(left) && left.len() <= 3 && is_digits(right) && right.len() == 3 =>
+            if is_digits(left)
+                && left.len() <= 3
+                && is_digits(right)
+                && right.len() == 3
+                && !text.contains(group_marks) =>
         {
             bail!(
                 "{text:?} is ambiguous, because its separator can be a decimal mark; write it without separators"
@@ -331,6 +387,7 @@ mod tests {
     fn saved_variants_equal_the_clean_file() {
         for text in [
             "name,allowance_us,balance\nann,1500000,7\nbob,20,0\n",
+            "name,allowance_us,balance\nann,1500000,7\nbob,20,0\nTotal,1500020,7",
             "Players, March\r\n\r\nBalance;Name;Allowance (µs);Email;\r\n7,00;Ann;1.500.000;a@b;\r\n;;;;\r\n0;BOB;20;;\r\n",
             "sep=\t\rNAME\tALLOWANCE_US\tBALANCE\tused_us\r ann \t1 500 000\t7.0\t\rbob\t20\t0",
             "name, allowance_us, balance\n\"ann\",\"1,500,000\", \"7\"\nname, allowance_us, balance\nbob,+20,0",
@@ -359,6 +416,23 @@ mod tests {
     }
 
     #[test]
+    fn a_longer_number_shows_that_a_mark_groups_digits() {
+        let file = AccountFile::parse(
+            "name;allowance_us\nann;12.345\nbob;1.500.000\neve;12,345",
+            &[],
+        )
+        .unwrap();
+        assert_eq!(
+            file.rows
+                .iter()
+                .map(|row| row.allowance_us)
+                .collect::<Vec<_>>(),
+            [12_345, 1_500_000]
+        );
+        assert_eq!(file.errors[0].line, 4);
+    }
+
+    #[test]
     fn row_errors_name_the_line_and_the_cause() {
         for line_end in ["\n", "\r\n", "\r"] {
             for (row, expected) in [
@@ -373,6 +447,7 @@ mod tests {
                 ("bob,,1", "allowance_us is empty"),
                 ("bob,1", "balance is empty"),
                 ("b ob,1,1", "invalid name"),
+                ("Total,5,1", "row of sums"),
             ] {
                 let file = AccountFile::parse(
                     &["name,allowance_us,balance", "ann,1,1", "", row].join(line_end),
