@@ -9,7 +9,8 @@ use meterchain_crypto::verify_certificate;
 use meterchain_platform::WorkerPool;
 use meterchain_storage::{MemoryStore, StateStore};
 use meterchain_types::{
-    BlockEntry, FinalBlock, Genesis, Hash, Input, Name, TransactionId, get_block_time_us,
+    Block, BlockEntry, FinalBlock, Genesis, Hash, Input, Name, SignedHeader, TransactionId,
+    get_block_time_us,
 };
 use parking_lot::Mutex;
 
@@ -38,6 +39,8 @@ pub(crate) struct Checker {
     /// The proposal of each signed vote, by vote kind.
     votes: BTreeMap<VoterView, BTreeMap<String, String>>,
     released_votes: BTreeSet<VoterView>,
+    /// The epoch, view and proposal of each machine's last finalize vote with its current disk.
+    last_finalize_votes: BTreeMap<usize, ((u64, u64), String)>,
 }
 
 impl Checker {
@@ -59,6 +62,7 @@ impl Checker {
             rejections: BTreeMap::new(),
             votes: BTreeMap::new(),
             released_votes: BTreeSet::new(),
+            last_finalize_votes: BTreeMap::new(),
         }
     }
 
@@ -189,6 +193,28 @@ impl Checker {
         *maximum = (machines.len() as u64).max(*maximum);
     }
 
+    pub fn record_disk_replacement(&mut self, machine_index: usize) {
+        self.last_finalize_votes.remove(&machine_index);
+    }
+
+    /// P1: a finalize vote promises that the block survives a power loss.
+    pub fn check_recovered_blocks(
+        &self,
+        machine_index: usize,
+        final_header: &SignedHeader,
+        candidates: &[Block],
+    ) {
+        let Some((round, proposal)) = self.last_finalize_votes.get(&machine_index) else {
+            return;
+        };
+        let mut block_ids = candidates.iter().map(Block::id).chain([final_header.id()]);
+        assert!(
+            (final_header.epoch, final_header.view) >= *round
+                || block_ids.any(|block_id| proposal.contains(&block_id.to_string())),
+            "machine {machine_index} lost the block that it voted to finalize: {proposal}"
+        );
+    }
+
     pub fn record_release(&mut self, voter_view: VoterView) {
         self.released_votes.insert(voter_view);
     }
@@ -196,6 +222,11 @@ impl Checker {
     /// An honest producer never signs conflicting votes, whatever happened to its disk. The one
     /// exception is a nullify vote that the gate releases to end a stall.
     pub fn check_vote(&mut self, voter_view: VoterView, kind: &str, proposal: &str) {
+        if kind == "Finalize" {
+            let (machine_index, epoch, view) = voter_view;
+            self.last_finalize_votes
+                .insert(machine_index, ((epoch, view), proposal.to_owned()));
+        }
         let votes = self.votes.entry(voter_view).or_default();
         let previous = votes.insert(kind.to_owned(), proposal.to_owned());
         let has_conflict = votes.contains_key("Nullify") && votes.contains_key("Finalize");

@@ -226,13 +226,17 @@ impl<'a> Cluster<'a> {
     fn crash_node(&mut self, index: usize, disk_fault: DiskFault) {
         self.kill_node(index);
         let (mut disk, service) = (self.machines[index].disk.lock(), &mut self.services[index]);
+        if matches!(disk_fault, DiskFault::Wipe | DiskFault::Rollback) {
+            service.reported_height = 0;
+            self.checker.lock().record_disk_replacement(index);
+        }
         match disk_fault {
             DiskFault::Kill => {}
             DiskFault::PowerLoss => disk.lose_power(self.context.random()),
-            DiskFault::Wipe => (*disk, service.reported_height) = (Disk::default(), 0),
+            DiskFault::Wipe => *disk = Disk::default(),
             DiskFault::Rollback => {
                 let backup = service.backups.choose(&mut self.context).unwrap();
-                (*disk, service.reported_height) = (backup.create_backup().unwrap(), 0);
+                *disk = backup.create_backup().unwrap();
             }
             DiskFault::CorruptJournal => disk.corrupt_journal().unwrap(),
         }

@@ -127,6 +127,11 @@ impl NodeProcess {
         checker
             .lock()
             .check_state(&machine.name, node.final_state());
+        checker.lock().check_recovered_blocks(
+            machine.index,
+            &node.final_state().header,
+            &history.load_candidates()?,
+        );
 
         // A follower trusts one peer for the current height, and that peer can itself be behind.
         let required_height = if scenario.is_permanent_producer(machine.index) {

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use bytes::BytesMut;
 use commonware_runtime::{Clock, Error, IoBuf, IoBufs, Listener, Network, Resolver, Sink, Stream};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc};
 
 use super::ProcessContext;
 use crate::machine::Machine;
@@ -27,27 +27,32 @@ struct Binding {
 pub(crate) struct SimulatedNetwork {
     bindings: Mutex<BTreeMap<SocketAddr, Binding>>,
     /// The number of active faults that block each link.
-    blocked_links: watch::Sender<BTreeMap<Link, i32>>,
+    blocked_links: Mutex<BTreeMap<Link, i32>>,
+    /// Unlike a `watch` channel, it wakes its waiters in a fixed order.
+    link_changes: Notify,
 }
 
 impl SimulatedNetwork {
     /// Starts or ends one fault that holds all packets from `sources` to `destinations`.
     pub fn set_blocked(&self, sources: &[usize], destinations: &[usize], is_blocked: bool) {
-        self.blocked_links.send_modify(|links| {
-            for &source in sources {
-                for &destination in destinations {
-                    *links.entry((source, destination)).or_default() +=
-                        if is_blocked { 1 } else { -1 };
-                }
+        let mut links = self.blocked_links.lock();
+        for &source in sources {
+            for &destination in destinations {
+                *links.entry((source, destination)).or_default() += if is_blocked { 1 } else { -1 };
             }
-        });
+        }
+        self.link_changes.notify_waiters();
     }
 
     async fn wait_for_link(&self, link: Link) {
-        let mut links = self.blocked_links.subscribe();
-        let _ = links
-            .wait_for(|links| links.get(&link).is_none_or(|count| *count == 0))
-            .await;
+        while self
+            .blocked_links
+            .lock()
+            .get(&link)
+            .is_some_and(|count| *count > 0)
+        {
+            self.link_changes.notified().await;
+        }
     }
 
     fn create_pipe(
