@@ -14,6 +14,6 @@ mod targets;
 mod workload;
 
 pub use flood::{FloodConfig, FloodKind};
-pub use report::Report;
+pub use report::{Percentiles, Report};
 pub use run::{BenchConfig, run_bench};
 pub use workload::Workload;

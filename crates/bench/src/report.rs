@@ -65,11 +65,15 @@ impl Counts {
 
 /// Nearest-rank percentiles in milliseconds; `None` where the rank falls on a refused or lost transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-pub(crate) struct Percentiles {
-    p50: Option<f64>,
-    p99: Option<f64>,
-    p999: Option<f64>,
-    max: Option<f64>,
+pub struct Percentiles {
+    /// The median.
+    pub p50: Option<f64>,
+    /// The 99th percentile.
+    pub p99: Option<f64>,
+    /// The 99.9th percentile.
+    pub p999: Option<f64>,
+    /// The maximum.
+    pub max: Option<f64>,
 }
 
 impl Percentiles {

@@ -166,28 +166,7 @@ impl TrafficOptions {
         if self.targets.is_empty() {
             return Ok(network.client.nodes().to_vec());
         }
-        let mut urls = Vec::new();
-        for target in &self.targets {
-            if target.contains(':') {
-                urls.push(target);
-                continue;
-            }
-            let devnet = network.devnet.as_ref().with_context(|| {
-                format!("target {target:?} is not a URL, and node names need --devnet")
-            })?;
-            let group: Vec<_> = devnet
-                .nodes()
-                .iter()
-                .filter(|node| *target == format!("{}s", node.role))
-                .map(|node| &node.api_url)
-                .collect();
-            urls.extend(if group.is_empty() {
-                vec![&devnet.get_node(target)?.api_url]
-            } else {
-                group
-            });
-        }
-        Ok(Client::new(urls)?.nodes().to_vec())
+        network.resolve_nodes(&self.targets)
     }
 }
 

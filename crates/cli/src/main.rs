@@ -11,6 +11,7 @@ mod epoch;
 mod files;
 mod genesis;
 mod key;
+mod lag;
 mod logging;
 mod options;
 mod output;
@@ -95,6 +96,8 @@ enum Command {
     /// Changes the producers, the parameters or the protocol version
     #[command(subcommand)]
     Epoch(epoch::EpochCommand),
+    /// Measures how long after first finality each node applies new blocks, and compares their roots
+    Lag(lag::LagOptions),
 }
 
 fn main() -> ExitCode {
@@ -132,6 +135,7 @@ fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Contract(command) => command.run(output),
         Command::Tx(command) => block_on(command.run(output)),
         Command::Bench(options) => block_on(options.run(output)),
+        Command::Lag(options) => block_on(options.run(output)),
         Command::Verify(options) => block_on(options.run(output)),
         Command::Account(command) => block_on(command.run(output)),
         Command::Key(command) => command.run(output),

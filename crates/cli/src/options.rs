@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use meterchain_abi::Abi;
-use meterchain_client::{AccountInfo, Client};
+use meterchain_client::{AccountInfo, Client, NodeClient};
 use meterchain_crypto::{SecretKey, derive_devnet_key};
 use meterchain_devnet::{ARCADE_CODE, Devnet};
 use meterchain_node::read_key_file;
@@ -77,6 +77,32 @@ impl Network {
         option
             .or(self.devnet.as_ref().map(Devnet::get_genesis_path))
             .context("--url needs --genesis FILE, from which the replay starts")
+    }
+
+    /// Returns the nodes that `targets` name: each is a URL, a node's name, `producers` or `followers`.
+    pub fn resolve_nodes(&self, targets: &[String]) -> anyhow::Result<Vec<NodeClient>> {
+        let mut urls = Vec::new();
+        for target in targets {
+            if target.contains(':') {
+                urls.push(target);
+                continue;
+            }
+            let devnet = self.devnet.as_ref().with_context(|| {
+                format!("node {target:?} is not a URL, and node names need --devnet")
+            })?;
+            let group: Vec<_> = devnet
+                .nodes()
+                .iter()
+                .filter(|node| *target == format!("{}s", node.role))
+                .map(|node| &node.api_url)
+                .collect();
+            urls.extend(if group.is_empty() {
+                vec![&devnet.get_node(target)?.api_url]
+            } else {
+                group
+            });
+        }
+        Ok(Client::new(urls)?.nodes().to_vec())
     }
 
     /// Needs no running node on a devnet.

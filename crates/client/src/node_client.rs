@@ -6,6 +6,8 @@ use std::time::Duration;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
+use eventsource_stream::Eventsource;
+use futures::{Stream, StreamExt, stream};
 use meterchain_abi::Abi;
 use meterchain_types::{FinalBlock, Name, SignedTransaction, decode};
 use reqwest::header::CONTENT_TYPE;
@@ -185,25 +187,50 @@ impl NodeClient {
         Ok(results)
     }
 
+    /// Yields the headers at `heights` as the node makes them final. The stream has no timeout.
+    pub async fn stream_headers(
+        &self,
+        heights: RangeInclusive<u64>,
+    ) -> Result<impl Stream<Item = Result<HeaderSummary, ClientError>>, ClientError> {
+        let (from_height, to_height) = heights.into_inner();
+        let query = format!("from_height={from_height}&to_height={to_height}&receipts=none");
+        let response = self
+            .open_response(self.http.get(format!("{}/v1/stream?{query}", self.url)))
+            .await?;
+        let chunks = stream::unfold(response, async |mut response| {
+            Some((response.chunk().await.transpose()?, response))
+        });
+        Ok(chunks.eventsource().map(|event| match event {
+            Ok(event) if event.event == "block" => self.parse_json(event.data.as_bytes()),
+            Ok(event) => Err(self.create_response_error(event.data)),
+            Err(error) => Err(self.create_response_error(error)),
+        }))
+    }
+
     async fn send_request(&self, request: RequestBuilder) -> Result<Bytes, ClientError> {
+        let response = self.open_response(request.timeout(self.timeout)).await?;
+        response
+            .bytes()
+            .await
+            .map_err(|error| self.create_transport_error(error))
+    }
+
+    /// Returns a response with a success status, before its body is read.
+    async fn open_response(
+        &self,
+        request: RequestBuilder,
+    ) -> Result<reqwest::Response, ClientError> {
         #[derive(Deserialize)]
         struct Failure {
             error: ApiError,
         }
-        let convert_error = |source: reqwest::Error| ClientError::Transport {
-            url: self.url.clone(),
-            source: source.without_url(),
-        };
-        let response = request
-            .timeout(self.timeout)
-            .send()
-            .await
-            .map_err(convert_error)?;
+        let convert_error = |error| self.create_transport_error(error);
+        let response = request.send().await.map_err(convert_error)?;
         let status = response.status();
-        let body = response.bytes().await.map_err(convert_error)?;
         if status.is_success() {
-            return Ok(body);
+            return Ok(response);
         }
+        let body = response.bytes().await.map_err(convert_error)?;
         Err(match serde_json::from_slice(&body) {
             Ok(Failure { error }) => ClientError::Api {
                 status: status.as_u16(),
@@ -215,6 +242,13 @@ impl NodeClient {
 
     fn parse_json<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T, ClientError> {
         serde_json::from_slice(body).map_err(|error| self.create_response_error(error))
+    }
+
+    fn create_transport_error(&self, source: reqwest::Error) -> ClientError {
+        ClientError::Transport {
+            url: self.url.clone(),
+            source: source.without_url(),
+        }
     }
 
     fn create_response_error(&self, reason: impl ToString) -> ClientError {

@@ -89,9 +89,9 @@ impl Network {
         self.shared.request_catch_up();
     }
 
-    /// Replaces the parent, which has sent an invalid stream message.
-    pub fn reject_parent(&self) {
-        let command = ParentCommand::Replace("its block stream is invalid");
+    /// Replaces the parent, and logs `reason`.
+    pub fn reject_parent(&self, reason: &'static str) {
+        let command = ParentCommand::Replace(reason);
         self.shared.tree.lock().request_parent_change(command);
     }
 

@@ -71,7 +71,7 @@ pub struct RelayConfig {
     pub listen_address: SocketAddr,
     /// The `host:port` under which other nodes reach `listen_address`.
     pub advertised_address: Option<String>,
-    /// The relay `host:port` of a few other nodes. A producer lists the other producers.
+    /// The relay `host:port` of a few other nodes. Producers and followers can share one list.
     #[serde(default)]
     pub seeds: Vec<String>,
 }

@@ -7,6 +7,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::relay_metrics::RelayMetrics;
+
 type LabelledCounter = Family<[(&'static str, String); 1], Counter>;
 
 /// Counters of one node, since its start.
@@ -19,6 +21,7 @@ pub struct NodeMetrics {
     invalid_blocks: LabelledCounter,
     equivocations: LabelledCounter,
     pub(crate) block_requests: Counter,
+    pub(crate) relay: RelayMetrics,
 }
 
 impl Default for NodeMetrics {
@@ -32,6 +35,7 @@ impl Default for NodeMetrics {
             invalid_blocks: Family::default(),
             equivocations: Family::default(),
             block_requests: Counter::default(),
+            relay: RelayMetrics::default(),
         }
     }
 }
@@ -39,6 +43,7 @@ impl Default for NodeMetrics {
 impl NodeMetrics {
     /// Adds the metrics to `registry`.
     pub fn register(&self, registry: &mut Registry) {
+        self.relay.register(registry);
         registry.register(
             "final_height",
             "Height of the last final block on this node's disk",

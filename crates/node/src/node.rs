@@ -221,6 +221,8 @@ impl Node {
             local_status.subscribe(),
         )
         .await?;
+        let relay_metrics = metrics.relay.clone().track_status(network.subscribe());
+        tasks.spawn_shared("relay_metrics", relay_metrics.map(Ok));
         let (mut mesh, mut block_messages, mut forward_messages) = (None, None, None);
         if let Some(config) = consensus_config {
             let keys = config.keys.clone();

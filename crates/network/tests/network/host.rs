@@ -105,7 +105,9 @@ impl Host for TestHost {
     /// The stream of these tests carries whole certified segments.
     fn deliver_stream(&self, message: Bytes) {
         let Ok(blocks) = decode::<Vec<FinalBlock>>(&message) else {
-            return self.get_network().reject_parent();
+            return self
+                .get_network()
+                .reject_parent("its block stream is malformed");
         };
         let is_slow = !self.state.lock().replay_time.is_zero();
         if is_slow || blocks[0].block.header.height > self.get_height() + 1 {

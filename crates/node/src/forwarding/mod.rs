@@ -3,6 +3,7 @@
 //! The node that admitted a transaction offers it to each leader in turn until it is on the
 //! branch. A leader holds forwarded transactions for its own round only, outside its mempool.
 
+mod censorship;
 mod inbox;
 mod sender;
 

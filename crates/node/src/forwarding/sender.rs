@@ -10,6 +10,7 @@ use meterchain_types::{Name, SignedTransaction, encode};
 use tokio::sync::watch;
 use tracing::debug;
 
+use super::censorship::CensorshipDetector;
 use super::{BATCH_TRANSACTION_COUNT, INITIAL_CREDIT, Inbox};
 use crate::ledger::Progress;
 use crate::peers::Mesh;
@@ -48,6 +49,7 @@ pub(crate) struct Forwarder {
     credit_limit: u64,
     /// A batch that the relay parent's queue had no room for.
     unsent: Vec<SignedTransaction>,
+    censorship: CensorshipDetector,
 }
 
 impl Forwarder {
@@ -62,6 +64,7 @@ impl Forwarder {
             sent_count: 0,
             credit_limit: 0,
             unsent: Vec::new(),
+            censorship: CensorshipDetector::default(),
         }
     }
 
@@ -131,10 +134,33 @@ impl Forwarder {
         }
     }
 
+    /// At the end of a resend period, replaces a parent through which transactions do not arrive.
+    fn check_parent(&mut self, target: Target, progress: &Progress) {
+        if let (
+            Target::Parent {
+                period: previous, ..
+            },
+            Target::Parent { period, .. },
+        ) = (self.target, target)
+            && period != previous
+        {
+            let is_included = |id: &_| progress.head_history.contains(id);
+            let oldest = self.mempool.select(&mut Cursor::default(), 1, is_included);
+            if self.censorship.record_period(
+                oldest.first().map(SignedTransaction::id),
+                progress.has_spare_fuel,
+            ) {
+                self.network
+                    .reject_parent("forwarded transactions do not reach a block");
+            }
+        }
+    }
+
     /// Sends what the target has not been offered yet. Returns whether there was anything to send.
     fn send_pending(&mut self, progress: &Progress, parent_generation: u64) -> bool {
         let target = self.select_target(progress, parent_generation);
         if target != self.target {
+            self.check_parent(target, progress);
             self.target = target;
             self.cursor = Cursor::default();
             self.sent_count = 0;

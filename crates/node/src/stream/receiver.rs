@@ -99,6 +99,7 @@ impl StreamReceiver {
                     .ledger
                     .offer(LedgerMessage::PartReceived { peer, part });
             }
+            (Err(_), None) => return self.network.reject_parent("its block stream is malformed"),
             (result, _) => {
                 return debug!(?peer, error = ?result.err(), "dropped an unexpected block message");
             }
