@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
+use axum::http::StatusCode;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use meterchain_mempool::{AdmissionResult, Origin};
@@ -67,10 +68,14 @@ pub async fn submit_transactions(
     context.get_ready_head()?;
     let Batch { transactions } = body.parse_json()?;
     if transactions.len() > MAX_BATCH_SIZE {
-        return Err(ApiError::too_large(format!(
-            "expected at most {MAX_BATCH_SIZE} transactions, got {}",
-            transactions.len()
-        )));
+        return Err(ApiError::new(
+            StatusCode::BAD_REQUEST,
+            "batch_too_large",
+            format!(
+                "expected at most {MAX_BATCH_SIZE} transactions, got {}",
+                transactions.len()
+            ),
+        ));
     }
     connection
         .permit

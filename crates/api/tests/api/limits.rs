@@ -15,11 +15,11 @@ fn oversized_requests_are_refused() {
         let post = |body: String| server.build_post("/v1/transactions", body);
         let pad_batch =
             |length: usize| create_batch(0) + &" ".repeat(length - create_batch(0).len());
-        for body in [
-            create_batch(1_001),
-            pad_batch((4 << 20) + 1),
-            pad_batch(32 << 20),
-        ] {
+        assert_eq!(
+            get_error(post(create_batch(1_001))).await,
+            "400 batch_too_large"
+        );
+        for body in [pad_batch((4 << 20) + 1), pad_batch(32 << 20)] {
             assert_eq!(get_error(post(body)).await, "413 request_too_large");
         }
         for body in [create_batch(1_000), pad_batch(4 << 20)] {
