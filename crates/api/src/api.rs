@@ -62,6 +62,7 @@ pub(crate) struct Context {
     pub stream_slots: Arc<Semaphore>,
     pub body_bytes: Arc<Semaphore>,
     is_ready: AtomicBool,
+    is_lagging: watch::Sender<bool>,
 }
 
 impl Api {
@@ -84,6 +85,7 @@ impl Api {
             stream_slots: Arc::new(Semaphore::new(config.max_streams as usize)),
             body_bytes: Arc::new(Semaphore::new(config.max_buffered_bytes as usize)),
             is_ready: AtomicBool::new(false),
+            is_lagging: watch::Sender::new(false),
             config,
             services,
         }))
@@ -107,6 +109,12 @@ impl Api {
         self.0.is_ready.store(is_ready, Ordering::Release);
     }
 
+    /// While `is_lagging`, a request that waits for finality gets `not_ready`, so that its client
+    /// moves to a node that keeps up with the network.
+    pub fn set_lagging(&self, is_lagging: bool) {
+        self.0.is_lagging.send_replace(is_lagging);
+    }
+
     /// Serves HTTP/1.1 and cleartext HTTP/2 until the future is dropped. Fails only if the
     /// configuration is invalid.
     pub async fn serve(self, listener: TcpListener) -> io::Result<()> {
@@ -117,6 +125,19 @@ impl Api {
 impl Context {
     pub fn is_ready(&self) -> bool {
         self.is_ready.load(Ordering::Acquire)
+    }
+
+    /// Runs `wait`, but fails with `not_ready` if it has to wait while the node lags.
+    pub async fn wait_unless_lagging(
+        &self,
+        wait: impl Future<Output = ApiResult<()>>,
+    ) -> ApiResult<()> {
+        let mut lag = self.is_lagging.subscribe();
+        tokio::select! {
+            biased;
+            result = wait => result,
+            _ = lag.wait_for(|is_lagging| *is_lagging) => Err(Refusal::NotReady {}.into()),
+        }
     }
 
     pub fn get_head(&self) -> Arc<FinalHead> {

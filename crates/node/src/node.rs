@@ -47,6 +47,9 @@ pub trait NodeListener: Send + Sync {
 
     /// Takes `true` once the node has caught up, and `false` if it stops applying blocks.
     fn set_ready(&self, is_ready: bool);
+
+    /// Takes `true` when the node falls several final blocks behind, and `false` when it recovers.
+    fn set_lagging(&self, _is_lagging: bool) {}
 }
 
 /// What a node gets from its machine. A simulation supplies its own of each.
@@ -288,6 +291,7 @@ impl Node {
             history: history.clone(),
             listener: listener.clone(),
             final_state: final_state.subscribe(),
+            progress: progress.subscribe(),
             network_round: network_round.subscribe(),
             network_status: network.subscribe(),
             has_diverged: has_diverged.subscribe(),

@@ -34,6 +34,10 @@ impl NodeListener for Api {
     fn set_ready(&self, is_ready: bool) {
         Api::set_ready(self, is_ready);
     }
+
+    fn set_lagging(&self, is_lagging: bool) {
+        Api::set_lagging(self, is_lagging);
+    }
 }
 
 /// Runs a node until SIGTERM, SIGINT or a local fault. Stopping needs no shutdown sequence.

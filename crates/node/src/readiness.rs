@@ -10,14 +10,19 @@ use meterchain_types::{LocalFault, PROTOCOL_VERSION, PublicKey};
 use tokio::sync::watch;
 use tracing::info;
 
+use crate::ledger::Progress;
 use crate::node::NodeListener;
 use crate::wire::Round;
+
+/// A node lags when a peer has this many more final blocks.
+const LAG_BLOCK_COUNT: u64 = 4;
 
 pub(crate) struct StatusPublisher {
     pub producer_key: Option<PublicKey>,
     pub history: HistoryStore,
     pub listener: Arc<dyn NodeListener>,
     pub final_state: watch::Receiver<ChainState>,
+    pub progress: watch::Receiver<Progress>,
     pub network_round: watch::Receiver<Option<Round>>,
     pub network_status: watch::Receiver<NetworkStatus>,
     pub has_diverged: watch::Receiver<bool>,
@@ -27,7 +32,7 @@ pub(crate) struct StatusPublisher {
 
 impl StatusPublisher {
     pub async fn run(&mut self) -> Result<(), LocalFault> {
-        let mut is_ready = false;
+        let (mut is_ready, mut is_lagging) = (false, false);
         loop {
             tokio::select! {
                 biased;
@@ -38,7 +43,8 @@ impl StatusPublisher {
                 }
                 Ok(()) = self.final_state.changed() => {}
                 Ok(()) = self.network_round.changed(), if !is_ready => {}
-                Ok(()) = self.network_status.changed(), if !is_ready => {}
+                Ok(()) = self.network_status.changed() => {}
+                Ok(()) = self.progress.changed() => {}
                 else => return Ok(()),
             }
             let state = self.final_state.borrow_and_update().clone();
@@ -48,13 +54,32 @@ impl StatusPublisher {
                 info!(height = state.header.height, "the node is ready");
                 self.listener.set_ready(true);
             }
+            if is_lagging != self.is_lagging(&status) {
+                is_lagging = !is_lagging;
+                self.listener.set_lagging(is_lagging);
+            }
             status.is_ready = is_ready;
-            self.local_status.send_replace(status);
+            self.local_status.send_if_modified(|previous| {
+                let is_modified =
+                    (previous.header.height, previous.is_ready) != (status.header.height, is_ready);
+                *previous = status;
+                is_modified
+            });
             if self.epochs.borrow().config.epoch != state.epoch.epoch {
                 self.epochs
                     .send_replace(find_epoch_start(&state, &self.history)?);
             }
         }
+    }
+
+    fn is_lagging(&self, status: &LocalStatus) -> bool {
+        let peer_height = self
+            .network_status
+            .borrow()
+            .ready_height
+            .unwrap_or_default();
+        self.progress.borrow().is_far_behind
+            || peer_height >= status.header.height + LAG_BLOCK_COUNT
     }
 
     /// Compares the final block with what peers reported after this node started. No clock is read.

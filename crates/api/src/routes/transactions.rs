@@ -86,7 +86,9 @@ pub async fn submit_transactions(
     let mut tracker = admit_transactions(&context, transactions).await?;
     drop(body);
     if let Some(final_blocks) = final_blocks {
-        tracker.wait_until_decided(final_blocks, deadline).await?;
+        context
+            .wait_unless_lagging(tracker.wait_until_decided(final_blocks, deadline))
+            .await?;
     }
 
     let head = context.get_head();
@@ -192,7 +194,9 @@ pub async fn get_transaction(
     );
     tracker.search_history(vec![0]).await?;
     if let Some(final_blocks) = final_blocks {
-        tracker.wait_until_decided(final_blocks, deadline).await?;
+        context
+            .wait_unless_lagging(tracker.wait_until_decided(final_blocks, deadline))
+            .await?;
     }
 
     let result = tracker.results.remove(0);

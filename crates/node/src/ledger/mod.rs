@@ -227,9 +227,11 @@ impl Ledger {
         let previous = self.services.progress.borrow().clone();
         let mut progress = Progress::new(final_state, head);
         progress.open_round = progress.open_round.max(self.entered_round);
+        progress.is_far_behind = self.is_far_behind();
         let previous_head_id = std::mem::replace(&mut self.head_id, head.header.id());
         if (previous_head_id, previous.open_round, previous.final_round)
             == (self.head_id, progress.open_round, progress.final_round)
+            && previous.is_far_behind == progress.is_far_behind
         {
             return;
         }

@@ -27,6 +27,8 @@ pub(crate) struct Progress {
     pub has_spare_fuel: bool,
     /// Increases whenever the head moves to a block that does not extend the previous head.
     pub branch_generation: u64,
+    /// Whether several certificates wait for their blocks to be replayed.
+    pub is_far_behind: bool,
 }
 
 impl Progress {
@@ -44,6 +46,7 @@ impl Progress {
             head_history: head.history.clone(),
             has_spare_fuel: head.header.fuel_bucket >= head.epoch.parameters.fuel_per_slot,
             branch_generation: 0,
+            is_far_behind: false,
         }
     }
 
