@@ -250,6 +250,7 @@ impl Node {
         let receiver = StreamReceiver::new(
             chain_id,
             progress.subscribe(),
+            mesh.clone(),
             network.clone(),
             mailbox.clone(),
             assembled_events,

@@ -59,6 +59,8 @@ pub enum BlockMessage {
     },
     /// One part of the answer to a request.
     Part(BlockPart),
+    /// A chunk that a producer sends on to all others if it comes straight from the leader.
+    RelayChunk(Chunk),
 }
 
 /// A range of an encoded block.

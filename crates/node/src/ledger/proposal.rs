@@ -16,7 +16,8 @@ use super::{Ledger, LedgerServices};
 use crate::peers::Mesh;
 use crate::timer::Timer;
 use crate::wire::{
-    BlockMessage, ChunkSigner, ForwardMessage, Round, StreamPosition, encode_message, split_by_size,
+    BlockMessage, Chunk, ChunkSigner, ForwardMessage, Round, StreamPosition, encode_message,
+    split_by_size,
 };
 
 /// A leader that has not replayed the parent after this long declines its turn.
@@ -29,6 +30,10 @@ const STEP_INTERVAL: Duration = Duration::from_millis(20);
 const STEP_TRANSACTION_COUNT: usize = 512;
 /// A chunk ends before the entry that would take it past this size.
 const CHUNK_BYTES: usize = 256 * 1024;
+/// Sending a larger chunk to every peer costs the leader more time than a relay's extra hop.
+const MIN_RELAYED_CHUNK_BYTES: usize = 40 * 1024;
+/// Each relay sends the chunk to everyone, so one may fail.
+const RELAY_COUNT: usize = 2;
 
 /// A turn that the consensus engine has given to this node.
 pub(super) struct Proposal {
@@ -246,13 +251,42 @@ impl Build {
             let chunk = self
                 .signer
                 .sign_chunk(chunk_entries, self.mesh.keys.signing_key());
-            broadcast_message(
-                services,
-                &self.mesh,
-                &self.peers,
-                &BlockMessage::Chunk(chunk),
-            );
+            let relays = self.select_relays(&chunk);
+            if relays.is_empty() {
+                broadcast_message(
+                    services,
+                    &self.mesh,
+                    &self.peers,
+                    &BlockMessage::Chunk(chunk),
+                );
+            } else {
+                broadcast_message(
+                    services,
+                    &self.mesh,
+                    &relays,
+                    &BlockMessage::RelayChunk(chunk),
+                );
+            }
         }
+    }
+
+    /// Returns the peers that relay `chunk`, in rotation, or none if the leader sends it to all.
+    fn select_relays(&self, chunk: &Chunk) -> Vec<Name> {
+        if chunk.entries.len() < MIN_RELAYED_CHUNK_BYTES || self.peers.len() <= 2 * RELAY_COUNT {
+            return Vec::new();
+        }
+        let active_peers: Vec<Name> = self
+            .peers
+            .iter()
+            .copied()
+            .filter(|peer| self.mesh.status.is_peer_active(peer))
+            .collect();
+        active_peers
+            .into_iter()
+            .cycle()
+            .skip(chunk.index as usize * RELAY_COUNT)
+            .take(RELAY_COUNT)
+            .collect()
     }
 }
 

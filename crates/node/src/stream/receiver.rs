@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meterchain_consensus::MeshReceiver;
+use meterchain_consensus::{Channel, MeshReceiver};
 use meterchain_crypto::{verify_certificate, verify_signature};
 use meterchain_network::Network;
 use meterchain_types::{
@@ -16,6 +16,7 @@ use tracing::debug;
 
 use super::assembly::Assembly;
 use crate::ledger::{LedgerMailbox, LedgerMessage, Progress};
+use crate::peers::Mesh;
 use crate::wire::{BlockMessage, Chunk, Round, StreamPosition, decode_message};
 
 /// Progress of one block's stream. `Entries` differs before and after signature verification.
@@ -33,6 +34,7 @@ pub(crate) enum StreamEvent<Entries> {
 pub(crate) struct StreamReceiver {
     chain_id: Hash,
     progress: watch::Receiver<Progress>,
+    mesh: Option<Mesh>,
     network: Network,
     ledger: LedgerMailbox,
     events: mpsc::Sender<StreamEvent<Arc<Vec<BlockEntry>>>>,
@@ -43,6 +45,7 @@ impl StreamReceiver {
     pub fn new(
         chain_id: Hash,
         progress: watch::Receiver<Progress>,
+        mesh: Option<Mesh>,
         network: Network,
         ledger: LedgerMailbox,
         events: mpsc::Sender<StreamEvent<Arc<Vec<BlockEntry>>>>,
@@ -50,6 +53,7 @@ impl StreamReceiver {
         Self {
             chain_id,
             progress,
+            mesh,
             network,
             ledger,
             events,
@@ -77,6 +81,9 @@ impl StreamReceiver {
     fn handle_message(&mut self, peer: Option<Name>, bytes: Bytes) {
         let accepted_round = match (decode_message(&bytes), peer) {
             (Ok(BlockMessage::Chunk(chunk)), _) => self.accept_chunk(chunk),
+            (Ok(BlockMessage::RelayChunk(chunk)), _) => self
+                .accept_chunk(chunk)
+                .inspect(|round| self.relay_chunk(peer, *round, &bytes)),
             (
                 Ok(BlockMessage::Seal {
                     header,
@@ -114,6 +121,20 @@ impl StreamReceiver {
         while let Some(event) = assembly.poll_event() {
             // If the queue is full, the ledger replays the sealed block whole, or fetches it.
             let _ = self.events.try_send(event);
+        }
+    }
+
+    /// Sends a chunk that came straight from the leader of `round` to the other producers.
+    fn relay_chunk(&self, peer: Option<Name>, round: Round, bytes: &Bytes) {
+        let epoch = self.progress.borrow().epoch.clone();
+        let leader = epoch.get_leader(round.view).map(|producer| producer.name);
+        if let Some(mesh) = &self.mesh
+            && peer == leader
+        {
+            let mut recipients = mesh.list_peers(&epoch);
+            recipients.retain(|name| Some(*name) != leader);
+            mesh.sender
+                .send(Channel::Blocks, &recipients, bytes.clone());
         }
     }
 
