@@ -17,10 +17,13 @@ use crate::blocking_pool::BlockingPool;
 use crate::client_limits::ClientLimits;
 use crate::error::ApiResult;
 use crate::final_head::{FinalHead, IndexedBlock};
+use crate::lookup_limiter::LookupLimiter;
 use crate::{ApiConfig, SnapshotQuery};
 
 const READ_QUEUE_LENGTH: usize = 4_096;
 const SIMULATION_QUEUE_LENGTH: usize = 256;
+/// Lets a client resend a whole burst of 100,000 transactions.
+const MAX_WAITING_RESUBMISSIONS: usize = 250_000;
 /// A waiting request that falls further behind searches the history instead.
 const BLOCK_CHANNEL_LENGTH: usize = 16;
 
@@ -58,6 +61,7 @@ pub(crate) struct Context {
     pub abis: AbiCache,
     pub reads: BlockingPool,
     pub simulations: BlockingPool,
+    pub resubmissions: LookupLimiter,
     pub client_limits: Arc<ClientLimits>,
     pub stream_slots: Arc<Semaphore>,
     pub body_bytes: Arc<Semaphore>,
@@ -81,6 +85,7 @@ impl Api {
                 config.simulation_threads,
                 SIMULATION_QUEUE_LENGTH,
             ),
+            resubmissions: LookupLimiter::new(MAX_WAITING_RESUBMISSIONS, config.read_threads + 1),
             client_limits: Arc::new(ClientLimits::new(&config)),
             stream_slots: Arc::new(Semaphore::new(config.max_streams as usize)),
             body_bytes: Arc::new(Semaphore::new(config.max_buffered_bytes as usize)),

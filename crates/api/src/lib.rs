@@ -13,6 +13,7 @@ mod error;
 mod extract;
 mod final_head;
 mod json;
+mod lookup_limiter;
 mod routes;
 mod server;
 mod transaction_status;

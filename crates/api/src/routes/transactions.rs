@@ -83,8 +83,16 @@ pub async fn submit_transactions(
 
     let deadline = options.compute_deadline();
     let final_blocks = options.wait.map(|_| context.final_blocks.subscribe());
-    let mut tracker = admit_transactions(&context, transactions).await?;
+    let (results, search_indexes) = admit_transactions(&context, transactions).await;
     drop(body);
+    let mut tracker = StatusTracker::new(context.clone(), results);
+    if !search_indexes.is_empty() {
+        let _permits = context
+            .resubmissions
+            .acquire_permits(search_indexes.len())
+            .await?;
+        tracker.search_history(search_indexes).await?;
+    }
     if let Some(final_blocks) = final_blocks {
         context
             .wait_unless_lagging(tracker.wait_until_decided(final_blocks, deadline))
@@ -102,10 +110,11 @@ pub async fn submit_transactions(
     Ok(JsonText(output))
 }
 
+/// Returns the result of each item, and the indexes of those that may be final or expired.
 async fn admit_transactions(
-    context: &Arc<Context>,
+    context: &Context,
     batch: Vec<Base64Text<'_>>,
-) -> ApiResult<StatusTracker> {
+) -> (Vec<TransactionResult>, Vec<usize>) {
     let mut transactions = Vec::with_capacity(batch.len());
     let mut buffer = Vec::new();
     let mut decode_item =
@@ -154,9 +163,7 @@ async fn admit_transactions(
             search_indexes.push(index);
         }
     }
-    let mut tracker = StatusTracker::new(context.clone(), results);
-    tracker.search_history(search_indexes).await?;
-    Ok(tracker)
+    (results, search_indexes)
 }
 
 pub fn decode_transaction(text: &str, buffer: &mut Vec<u8>) -> Result<SignedTransaction, Refusal> {
