@@ -100,7 +100,7 @@ impl BlockBuilder {
             );
             let output = execute_transaction(
                 &self.block.get_environment(),
-                &self.block.get_state(),
+                self.block.get_state(),
                 transaction,
                 sender,
                 recorder,

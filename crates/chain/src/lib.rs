@@ -14,6 +14,7 @@
 )]
 
 mod authorization;
+mod block_state;
 mod builder;
 mod chain;
 mod chain_state;

@@ -1,10 +1,10 @@
 //! A block between its first transaction and its seal: the part that building and replay share.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use indexmap::IndexSet;
 use meterchain_metering::{TimeRange, compute_seed_input};
-use meterchain_state::{State, WriteSet};
+use meterchain_state::WriteSet;
 use meterchain_types::{
     Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, LocalFault, PROTOCOL_VERSION,
     Producer, SeedProof, Signature, SignedHeader, SignedTransaction, TransactionId,
@@ -12,9 +12,9 @@ use meterchain_types::{
 };
 
 use crate::authorization::check_transaction;
+use crate::block_state::BlockState;
 use crate::error::find_differing_field;
 use crate::execution::Environment;
-use crate::overlay::Overlay;
 use crate::{BlockError, Chain, ChainState, InvalidBlock, records};
 
 /// The fuel and the bytes that a block can still use.
@@ -86,8 +86,8 @@ pub(crate) struct OpenBlock {
     pub time_range: TimeRange,
     pub budget: Budget,
     height: u64,
-    pub writes: WriteSet,
-    ids: BTreeSet<TransactionId>,
+    pub state: BlockState,
+    ids: IndexSet<TransactionId>,
     hasher: BodyHasher,
 }
 
@@ -148,8 +148,8 @@ impl OpenBlock {
             time_range,
             budget: Budget::new(parent, slot),
             height,
-            writes: WriteSet::new(),
-            ids: BTreeSet::new(),
+            state: BlockState::new(parent.state.clone()),
+            ids: IndexSet::new(),
             hasher: BodyHasher::default(),
         })
     }
@@ -173,11 +173,8 @@ impl OpenBlock {
     }
 
     /// Returns the state that the block's transactions so far have left.
-    pub fn get_state(&self) -> Overlay<'_, State> {
-        Overlay {
-            base: &self.parent.state,
-            writes: &self.writes,
-        }
+    pub fn get_state(&self) -> &BlockState {
+        &self.state
     }
 
     /// Checks R2, except for the signatures, and returns the sender's account.
@@ -189,7 +186,7 @@ impl OpenBlock {
         if self.contains(&id) {
             return Err(InvalidBlock::DuplicateTransaction { id }.into());
         }
-        let sender = records::read_account(&self.get_state(), &transaction.sender)?;
+        let sender = records::read_account(&self.state, &transaction.sender)?;
         check_transaction(
             transaction,
             sender,
@@ -208,7 +205,7 @@ impl OpenBlock {
     pub fn append_entry(&mut self, entry: &BlockEntry, writes: WriteSet) {
         self.ids.insert(entry.transaction.id());
         self.hasher.update(entry);
-        self.writes.extend(writes);
+        self.state.add_writes(writes);
     }
 
     /// Computes the state root and the header, which `sign` signs.
@@ -223,7 +220,7 @@ impl OpenBlock {
             height,
             ..
         } = self;
-        let state = parent.state.apply(self.writes, &self.chain.workers)?;
+        let state = self.state.into_state(&self.chain.workers)?;
         let scheduled_epoch = records::read_epoch(&state, context.epoch.saturating_add(1))?;
         let next_epoch = scheduled_epoch
             .filter(|config| config.activation_height <= height.saturating_add(1))

@@ -45,13 +45,13 @@ impl BlockReplayer {
     }
 
     /// Returns the state on which the next entry runs.
-    pub fn get_state(&self) -> impl StateReader {
+    pub fn get_state(&self) -> &impl StateReader {
         self.block.get_state()
     }
 
     /// Returns what the entries so far have written.
-    pub fn get_writes(&self) -> &WriteSet {
-        &self.block.writes
+    pub fn get_writes(&self) -> WriteSet {
+        self.block.state.to_write_set()
     }
 
     /// Replays the block's next `entries`.
@@ -86,7 +86,7 @@ impl BlockReplayer {
         );
         let output = execute_transaction(
             &environment,
-            &self.block.get_state(),
+            self.block.get_state(),
             transaction,
             sender,
             source,
