@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 
-use crate::{Hash, Name, encode};
+use crate::encoding::encode_into;
+use crate::{Hash, Name, encode, get_encoded_length};
 
 /// The first byte of [`account`] keys.
 pub const ACCOUNT_PREFIX: u8 = 1;
@@ -34,7 +35,11 @@ pub fn code(code_hash: &Hash) -> Bytes {
 
 /// The key of the row that `contract` stores under `row_key`.
 pub fn row(contract: &Name, row_key: &[u8]) -> Bytes {
-    [&encode(&(ROW_PREFIX, contract)), row_key].concat().into()
+    let prefix = (ROW_PREFIX, contract);
+    let mut key = Vec::with_capacity(get_encoded_length(&prefix).saturating_add(row_key.len()));
+    encode_into(&prefix, &mut key);
+    key.extend_from_slice(row_key);
+    key.into()
 }
 
 /// The key of the total size of a contract's rows, a Borsh `u64`.

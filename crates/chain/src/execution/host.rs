@@ -19,6 +19,9 @@ pub(super) struct TransactionHost<'a, R, S: InputSource> {
     pub meter: Meter<S>,
     pub writes: WriteSet,
     pub storage_deltas: BTreeMap<Name, i64>,
+    /// The state key and the value of the latest row read, unless a write has followed. A contract
+    /// usually writes the row that it has just read, and this saves that write a lookup.
+    pub latest_read: Option<(Bytes, Option<Bytes>)>,
 }
 
 impl<R: StateReader, S: InputSource> TransactionHost<'_, R, S> {
@@ -37,15 +40,16 @@ impl<R: StateReader, S: InputSource> TransactionHost<'_, R, S> {
         value: Option<&[u8]>,
     ) -> Result<(), Halt> {
         let key = state_key::row(contract, row_key);
+        let old_value = match self.latest_read.take() {
+            Some((read_key, value)) if read_key == key => value,
+            _ => self.get_overlay().get(&key)?,
+        };
         let compute_bytes = |value: Option<&[u8]>| {
             value
                 .map_or(Some(0), |value| records::compute_row_bytes(row_key, value))
                 .ok_or(ErrorCode::ArithmeticOverflow)
         };
-        let (old_bytes, new_bytes) = (
-            compute_bytes(self.get_overlay().get(&key)?.as_deref())?,
-            compute_bytes(value)?,
-        );
+        let (old_bytes, new_bytes) = (compute_bytes(old_value.as_deref())?, compute_bytes(value)?);
         if old_bytes != new_bytes {
             let total = self.storage_deltas.entry(*contract).or_default();
             *total = new_bytes
@@ -74,7 +78,10 @@ impl<R: StateReader, S: InputSource> Host for TransactionHost<'_, R, S> {
     }
 
     fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
-        self.get_overlay().get(&state_key::row(contract, key))
+        let key = state_key::row(contract, key);
+        let value = self.get_overlay().get(&key)?;
+        self.latest_read = Some((key, value.clone()));
+        Ok(value)
     }
 
     fn set_row(&mut self, contract: &Name, key: &[u8], value: &[u8]) -> Result<(), Halt> {

@@ -164,6 +164,7 @@ fn run_action<S: InputSource>(
         meter,
         writes: WriteSet::new(),
         storage_deltas: BTreeMap::new(),
+        latest_read: None,
     };
     let execution = if transaction.contract == Name::SYSTEM {
         system::run_system_action(&mut host, transaction, call.initial_fuel)?
