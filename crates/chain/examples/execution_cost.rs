@@ -1,9 +1,9 @@
 //! Measures the time per transaction of building and replaying blocks, without signature checks.
 //!
-//! `cargo run --release -p meterchain-chain --example execution_cost -- MIX THREADS [BLOCKS]`
+//! `cargo run --release -p meterchain-chain --example execution_cost -- MIX THREADS WORKERS [BLOCKS]`
 //!
 //! `MIX` is `arcade`, `transfer`, `hot_boss` or `battle`. Every block is built, then replayed to
-//! the same root, in chunks as a node does it.
+//! the same root, in chunks as a node does it. Up to `WORKERS` of the pool's `THREADS` speculate.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -63,6 +63,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut arguments = std::env::args().skip(1);
     let mix: Mix = arguments.next().ok_or("expected MIX")?.parse()?;
     let thread_count = arguments.next().ok_or("expected THREADS")?.parse()?;
+    let worker_count = arguments.next().ok_or("expected WORKERS")?.parse()?;
     let block_count: usize = arguments.next().map_or(Ok(20), |text| text.parse())?;
 
     let genesis = Genesis {
@@ -70,7 +71,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         ..create_genesis(1, PLAYER_COUNT)
     };
     let mut chain = TestChain::new(&genesis);
-    chain.chain = Chain::new(chain.chain.id(), WorkerPool::new(thread_count)?);
+    chain.chain = Chain::new(chain.chain.id(), WorkerPool::new(thread_count)?)
+        .with_speculation_workers(worker_count);
     chain.chain.prepare_contracts(&chain.head)?;
     chain.clocks = Clocks::system();
     // The validator has its own state, so that the producer's reads do not warm its caches.
@@ -106,7 +108,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
 
     let to_us = |time: Duration| time.as_secs_f64() * 1e6 / (block_count * BLOCK_LENGTH) as f64;
-    print!("{mix} x{thread_count}, wall/cpu us:");
+    print!("{mix} {thread_count} {worker_count}, wall/cpu us:");
     for (name, stopwatch) in [
         ("build", build),
         ("seal", seal),

@@ -6,18 +6,23 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 use indexmap::IndexMap;
-use meterchain_platform::WorkerPool;
 use meterchain_state::{State, StateReader, WriteSet};
 use meterchain_types::LocalFault;
+use parking_lot::RwLock;
 
 use crate::overlay::scan_through_writes;
 
-/// The parent's state with the block's writes.
+/// The parent's state with the block's writes. One thread writes, and speculating workers read.
 pub(crate) struct BlockState {
     parent: State,
-    /// A hash map that iterates in insertion order, so no hash order can reach a result.
-    writes: IndexMap<Bytes, Option<Bytes>>,
-    /// The keys of `writes`. Most blocks have no scan, so the first scan builds this index.
+    writes: RwLock<Writes>,
+}
+
+#[derive(Default)]
+struct Writes {
+    /// Values with their versions. This hash map iterates in insertion order, not in hash order.
+    entries: IndexMap<Bytes, (Option<Bytes>, usize)>,
+    /// The keys of `entries`. Most blocks have no scan, so the first scan builds this index.
     sorted_keys: OnceLock<BTreeSet<Bytes>>,
 }
 
@@ -25,34 +30,57 @@ impl BlockState {
     pub fn new(parent: State) -> Self {
         Self {
             parent,
-            writes: IndexMap::new(),
-            sorted_keys: OnceLock::new(),
+            writes: RwLock::default(),
         }
     }
 
-    pub fn add_writes(&mut self, writes: WriteSet) {
-        if let Some(sorted_keys) = self.sorted_keys.get_mut() {
-            sorted_keys.extend(writes.keys().cloned());
+    /// Applies `new_writes` under `version`, which must exceed 0 and every earlier version.
+    pub fn add_writes(&self, new_writes: WriteSet, version: usize) {
+        let mut writes = self.writes.write();
+        if let Some(sorted_keys) = writes.sorted_keys.get_mut() {
+            sorted_keys.extend(new_writes.keys().cloned());
         }
-        self.writes.extend(writes);
+        writes.entries.extend(
+            new_writes
+                .into_iter()
+                .map(|(key, value)| (key, (value, version))),
+        );
     }
 
-    pub fn to_write_set(&self) -> WriteSet {
-        self.writes.clone().into_iter().collect()
+    /// Returns the value of `key` and its version, which is 0 if the block has not written it.
+    pub fn read_versioned(&self, key: &[u8]) -> Result<(Option<Bytes>, usize), LocalFault> {
+        let written = self.writes.read().entries.get(key).cloned();
+        written.map_or_else(|| Ok((self.parent.get(key)?, 0)), Ok)
     }
 
-    /// Computes the Merkle tree of the state after the block.
-    pub fn into_state(self, workers: &WorkerPool) -> Result<State, LocalFault> {
-        self.parent
-            .apply(self.writes.into_iter().collect(), workers)
+    /// Returns whether each key of `reads` still has its version.
+    pub fn has_versions(&self, reads: &[(Box<[u8]>, usize)]) -> bool {
+        let writes = self.writes.read();
+        reads.iter().all(|(key, version)| {
+            writes
+                .entries
+                .get(&**key)
+                .map_or(0, |(_, current)| *current)
+                == *version
+        })
+    }
+
+    /// Returns the latest value of each key whose version is above `version`.
+    pub fn collect_writes_after(&self, version: usize) -> WriteSet {
+        let writes = self.writes.read();
+        let newer = writes
+            .entries
+            .iter()
+            .filter(|(_, (_, written))| *written > version);
+        newer
+            .map(|(key, (value, _))| (key.clone(), value.clone()))
+            .collect()
     }
 }
 
 impl StateReader for BlockState {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
-        self.writes
-            .get(key)
-            .map_or_else(|| self.parent.get(key), |value| Ok(value.clone()))
+        Ok(self.read_versioned(key)?.0)
     }
 
     fn scan(
@@ -61,13 +89,15 @@ impl StateReader for BlockState {
         after: Option<&[u8]>,
         limit: usize,
     ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
-        let sorted_keys = self
-            .sorted_keys
-            .get_or_init(|| self.writes.keys().cloned().collect());
+        let Writes {
+            entries,
+            sorted_keys,
+        } = &*self.writes.read();
+        let sorted_keys = sorted_keys.get_or_init(|| entries.keys().cloned().collect());
         scan_through_writes(&self.parent, prefix, after, limit, |start| {
             sorted_keys
                 .range::<[u8], _>((start, Bound::Unbounded))
-                .map(|key| (key, &self.writes[key]))
+                .map(|key| (key, &entries[key].0))
         })
     }
 }

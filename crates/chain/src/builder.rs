@@ -12,8 +12,9 @@ use meterchain_vm::limits::{
     MAX_DATA_BYTES, MAX_DRAW_BYTES, MAX_EVENT_DATA_BYTES, MAX_EVENTS, MAX_INPUTS,
 };
 
-use crate::execution::{TransactionOutput, execute_transaction};
+use crate::execution::{TransactionOutput, complete_transaction};
 use crate::open_block::OpenBlock;
+use crate::speculation::{Batch, Speculation};
 use crate::{BlockError, Chain, ChainState};
 
 /// An upper bound on an encoded receipt. The added constants cover names, tags and lengths.
@@ -21,6 +22,29 @@ const MAX_RECEIPT_BYTES: usize = MAX_EVENTS * (MAX_EVENT_DATA_BYTES + 70)
     + MAX_INPUTS * (MAX_DRAW_BYTES + 5)
     + MAX_DATA_BYTES
     + 128;
+
+#[derive(Clone)]
+struct RecordedBatch {
+    transactions: Arc<[SignedTransaction]>,
+    config: RecorderConfig,
+}
+
+impl Batch for RecordedBatch {
+    type Source<'a> = Recorder<'a>;
+
+    fn len(&self) -> usize {
+        self.transactions.len()
+    }
+
+    fn get_transaction(&self, index: usize) -> &SignedTransaction {
+        &self.transactions[index]
+    }
+
+    fn create_source(&self, index: usize) -> Recorder<'_> {
+        let transaction = &self.transactions[index];
+        Recorder::new(&self.config, transaction.id(), transaction.max_cpu_us)
+    }
+}
 
 /// The leader's block in progress.
 pub struct BlockBuilder {
@@ -84,7 +108,12 @@ impl BlockBuilder {
         transactions: &[SignedTransaction],
     ) -> Result<Vec<BlockEntry>, LocalFault> {
         let first_index = self.entries.len();
-        for transaction in transactions {
+        let batch = RecordedBatch {
+            transactions: transactions.into(),
+            config: self.recorder_config.clone(),
+        };
+        let mut speculation = Speculation::start(&self.block.shared, &batch);
+        for (index, transaction) in transactions.iter().enumerate() {
             if self.is_full {
                 break;
             }
@@ -93,17 +122,17 @@ impl BlockBuilder {
                 Err(BlockError::Invalid(_)) => continue,
                 Err(BlockError::Fault(fault)) => return Err(fault),
             };
-            let recorder = Recorder::new(
-                &self.recorder_config,
-                transaction.id(),
-                transaction.max_cpu_us,
-            );
-            let output = execute_transaction(
-                &self.block.get_environment(),
-                self.block.get_state(),
+            let action = speculation
+                .as_mut()
+                .and_then(|speculation| speculation.take_action(index));
+            let shared = &self.block.shared;
+            let output = complete_transaction(
+                &shared.get_environment(),
+                &shared.state,
                 transaction,
                 sender,
-                recorder,
+                batch.create_source(index),
+                action,
             )?;
             self.append_output(transaction, output);
         }
@@ -134,15 +163,26 @@ impl BlockBuilder {
             }
             // A transaction that fits in no block must not close this one.
             Err(_) => {
-                self.is_full =
-                    required_fuel <= self.block.parent.epoch.parameters.get_bucket_capacity()
+                self.is_full = required_fuel
+                    <= self
+                        .block
+                        .shared
+                        .parent
+                        .epoch
+                        .parameters
+                        .get_bucket_capacity()
             }
         }
     }
 
+    /// Folds the writes so far into the Merkle tree, so that [`Self::seal`] hashes only later ones.
+    pub fn compute_root(&mut self) -> Result<(), LocalFault> {
+        self.block.compute_root()
+    }
+
     /// Computes the state root and signs the header.
     pub fn seal(self) -> Result<(Block, ChainState), LocalFault> {
-        let chain_id = self.block.chain.id;
+        let chain_id = self.block.shared.chain.id;
         let head = self.block.seal(self.seed_proof, |header| {
             self.keys
                 .signing_key()

@@ -19,6 +19,7 @@ pub struct Chain {
     pub(crate) id: Hash,
     pub(crate) workers: WorkerPool,
     pub(crate) engine: Engine,
+    pub(crate) speculation_worker_count: usize,
     verifier: TransactionVerifier,
 }
 
@@ -46,9 +47,19 @@ impl Chain {
     pub fn new(chain_id: Hash, workers: WorkerPool) -> Self {
         Self {
             id: chain_id,
+            speculation_worker_count: 0,
             verifier: TransactionVerifier::new(chain_id, workers.clone()),
             workers,
             engine: Engine::shared(),
+        }
+    }
+
+    /// Limits parallel execution to `worker_count` threads of the pool. With 0, execution is serial.
+    #[must_use]
+    pub fn with_speculation_workers(self, worker_count: usize) -> Self {
+        Self {
+            speculation_worker_count: worker_count,
+            ..self
         }
     }
 

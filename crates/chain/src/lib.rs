@@ -27,6 +27,7 @@ mod overlay;
 pub mod records;
 mod replayer;
 mod simulation;
+mod speculation;
 
 pub use authorization::{InvalidKeys, MAX_ACCOUNT_KEYS, validate_keys};
 pub use builder::BlockBuilder;

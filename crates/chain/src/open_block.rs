@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use indexmap::IndexSet;
 use meterchain_metering::{TimeRange, compute_seed_input};
-use meterchain_state::WriteSet;
+use meterchain_state::{State, WriteSet};
 use meterchain_types::{
     Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, LocalFault, PROTOCOL_VERSION,
     Producer, SeedProof, Signature, SignedHeader, SignedTransaction, TransactionId,
@@ -78,17 +78,58 @@ impl Budget {
     }
 }
 
-pub(crate) struct OpenBlock {
+/// The part of an open block that speculating workers read.
+pub(crate) struct SharedBlock {
     pub chain: Chain,
     pub parent: ChainState,
     pub context: BlockContext,
+    pub state: BlockState,
+    height: u64,
+}
+
+impl SharedBlock {
+    pub fn get_environment(&self) -> Environment<'_> {
+        Environment {
+            runner: &self.chain.engine,
+            epoch: &self.parent.epoch,
+            history: &self.parent.history,
+            height: self.height,
+            slot: self.context.slot,
+        }
+    }
+
+    /// Checks R2, except for signatures and duplicates, and returns the sender's account.
+    pub fn check_transaction(
+        &self,
+        transaction: &SignedTransaction,
+    ) -> Result<Account, BlockError> {
+        let sender = records::read_account(&self.state, &transaction.sender)?;
+        check_transaction(
+            transaction,
+            sender,
+            &self.parent.epoch.parameters,
+            self.context.slot,
+        )
+        .map_err(|refusal| {
+            InvalidBlock::InvalidTransaction {
+                id: transaction.id(),
+                refusal: refusal.into(),
+            }
+            .into()
+        })
+    }
+}
+
+pub(crate) struct OpenBlock {
+    pub shared: Arc<SharedBlock>,
     pub leader: Producer,
     pub time_range: TimeRange,
     pub budget: Budget,
-    height: u64,
-    pub state: BlockState,
     ids: IndexSet<TransactionId>,
     hasher: BodyHasher,
+    /// The Merkle tree after the first `folded_entry_count` entries.
+    folded_state: State,
+    folded_entry_count: usize,
 }
 
 impl OpenBlock {
@@ -141,40 +182,35 @@ impl OpenBlock {
             LocalFault::Corruption(format!("epoch {} has no producer", context.epoch))
         })?;
         Ok(Self {
-            chain: chain.clone(),
-            parent: parent.clone(),
-            context,
+            shared: Arc::new(SharedBlock {
+                chain: chain.clone(),
+                parent: parent.clone(),
+                context,
+                state: BlockState::new(parent.state.clone()),
+                height,
+            }),
             leader: leader.clone(),
             time_range,
             budget: Budget::new(parent, slot),
-            height,
-            state: BlockState::new(parent.state.clone()),
             ids: IndexSet::new(),
             hasher: BodyHasher::default(),
+            folded_state: parent.state.clone(),
+            folded_entry_count: 0,
         })
     }
 
     pub fn contains(&self, id: &TransactionId) -> bool {
-        self.ids.contains(id) || self.parent.history.contains(id)
+        self.ids.contains(id) || self.shared.parent.history.contains(id)
     }
 
     pub fn compute_seed_input(&self) -> Hash {
-        compute_seed_input(&self.chain.id, &self.context, &self.parent.header.seed())
-    }
-
-    pub fn get_environment(&self) -> Environment<'_> {
-        Environment {
-            runner: &self.chain.engine,
-            epoch: &self.parent.epoch,
-            history: &self.parent.history,
-            height: self.height,
-            slot: self.context.slot,
-        }
-    }
-
-    /// Returns the state that the block's transactions so far have left.
-    pub fn get_state(&self) -> &BlockState {
-        &self.state
+        let SharedBlock {
+            chain,
+            context,
+            parent,
+            ..
+        } = &*self.shared;
+        compute_seed_input(&chain.id, context, &parent.header.seed())
     }
 
     /// Checks R2, except for the signatures, and returns the sender's account.
@@ -186,41 +222,41 @@ impl OpenBlock {
         if self.contains(&id) {
             return Err(InvalidBlock::DuplicateTransaction { id }.into());
         }
-        let sender = records::read_account(&self.state, &transaction.sender)?;
-        check_transaction(
-            transaction,
-            sender,
-            &self.parent.epoch.parameters,
-            self.context.slot,
-        )
-        .map_err(|refusal| {
-            InvalidBlock::InvalidTransaction {
-                id,
-                refusal: refusal.into(),
-            }
-            .into()
-        })
+        self.shared.check_transaction(transaction)
     }
 
     pub fn append_entry(&mut self, entry: &BlockEntry, writes: WriteSet) {
         self.ids.insert(entry.transaction.id());
         self.hasher.update(entry);
-        self.state.add_writes(writes);
+        self.shared.state.add_writes(writes, self.ids.len());
+    }
+
+    pub fn compute_root(&mut self) -> Result<(), LocalFault> {
+        let writes = self
+            .shared
+            .state
+            .collect_writes_after(self.folded_entry_count);
+        self.folded_state = self
+            .folded_state
+            .apply(writes, &self.shared.chain.workers)?;
+        self.folded_entry_count = self.ids.len();
+        Ok(())
     }
 
     /// Computes the state root and the header, which `sign` signs.
     pub fn seal(
-        self,
+        mut self,
         seed_proof: SeedProof,
         sign: impl FnOnce(&BlockHeader) -> Signature,
     ) -> Result<ChainState, LocalFault> {
-        let Self {
-            parent,
+        self.compute_root()?;
+        let SharedBlock {
+            ref parent,
             context,
             height,
             ..
-        } = self;
-        let state = self.state.into_state(&self.chain.workers)?;
+        } = *self.shared;
+        let state = self.folded_state;
         let scheduled_epoch = records::read_epoch(&state, context.epoch.saturating_add(1))?;
         let next_epoch = scheduled_epoch
             .filter(|config| config.activation_height <= height.saturating_add(1))
@@ -243,14 +279,14 @@ impl OpenBlock {
             commitments: self.hasher.finish(),
             state_root: state.root(),
         };
-        let mut history = parent.history;
+        let mut history = parent.history.clone();
         history.push_block(context.slot, seed, self.ids.into_iter().collect());
         let signature = sign(&header);
         Ok(ChainState {
             header: Arc::new(SignedHeader::new(header, signature)),
             state,
             history,
-            epoch: next_epoch.unwrap_or(parent.epoch),
+            epoch: next_epoch.unwrap_or_else(|| parent.epoch.clone()),
         })
     }
 }

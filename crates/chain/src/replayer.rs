@@ -2,16 +2,47 @@
 
 use meterchain_crypto::{verify_seed_proof, verify_signature};
 use meterchain_metering::window::compute_usage;
-use meterchain_metering::{FuelBand, InvalidReceipt, Replayer, find_wrong_draw};
+use meterchain_metering::{FuelBand, InvalidReceipt, Replayer, TimeRange, find_wrong_draw};
 use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::{
-    Account, BlockContext, BlockEntry, ErrorCode, Receipt, SignedHeader, TransactionId,
+    Account, BlockContext, BlockEntry, ErrorCode, LocalFault, Receipt, SignedHeader,
+    SignedTransaction, TransactionId,
 };
 
 use crate::error::find_differing_field;
-use crate::execution::{Environment, ExecutionError, check_allowance, execute_transaction};
+use crate::execution::{
+    ActionOutput, Environment, ExecutionError, check_allowance, complete_transaction,
+};
 use crate::open_block::OpenBlock;
+use crate::speculation::{Batch, Speculation};
 use crate::{BlockError, Chain, ChainState, InvalidBlock, VerifiedEntries};
+
+#[derive(Clone)]
+struct ReplayedBatch {
+    entries: VerifiedEntries,
+    band: FuelBand,
+    time_range: TimeRange,
+}
+
+impl Batch for ReplayedBatch {
+    type Source<'a> = Replayer<'a>;
+
+    fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    fn get_transaction(&self, index: usize) -> &SignedTransaction {
+        &self.entries[index].transaction
+    }
+
+    fn create_source(&self, index: usize) -> Replayer<'_> {
+        let BlockEntry {
+            transaction,
+            receipt,
+        } = &self.entries[index];
+        Replayer::new(self.band, self.time_range, transaction.max_cpu_us, receipt)
+    }
+}
 
 /// Another producer's block in progress. It accepts the entries in chunks of any size, before
 /// the header exists. After an error it must be dropped.
@@ -41,29 +72,43 @@ impl BlockReplayer {
 
     /// Returns the environment of the block's transactions.
     pub fn get_environment(&self) -> Environment<'_> {
-        self.block.get_environment()
+        self.block.shared.get_environment()
     }
 
     /// Returns the state on which the next entry runs.
     pub fn get_state(&self) -> &impl StateReader {
-        self.block.get_state()
+        &self.block.shared.state
     }
 
     /// Returns what the entries so far have written.
     pub fn get_writes(&self) -> WriteSet {
-        self.block.state.to_write_set()
+        self.block.shared.state.collect_writes_after(0)
     }
 
     /// Replays the block's next `entries`.
     pub fn replay(&mut self, entries: &VerifiedEntries) -> Result<(), BlockError> {
-        entries
-            .iter()
-            .try_for_each(|entry| self.replay_entry(entry))?;
+        let batch = ReplayedBatch {
+            entries: entries.clone(),
+            band: FuelBand::new(&self.block.shared.parent.epoch.parameters),
+            time_range: self.block.time_range,
+        };
+        let mut speculation = Speculation::start(&self.block.shared, &batch);
+        for (index, entry) in entries.iter().enumerate() {
+            let action = speculation
+                .as_mut()
+                .and_then(|speculation| speculation.take_action(index));
+            self.replay_entry(entry, batch.create_source(index), action)?;
+        }
         self.chunks.push(entries.clone());
         Ok(())
     }
 
-    fn replay_entry(&mut self, entry: &BlockEntry) -> Result<(), BlockError> {
+    fn replay_entry(
+        &mut self,
+        entry: &BlockEntry,
+        source: Replayer<'_>,
+        action: Option<ActionOutput>,
+    ) -> Result<(), BlockError> {
         let BlockEntry {
             transaction,
             receipt,
@@ -76,20 +121,15 @@ impl BlockReplayer {
         };
         let sender = self.block.check_transaction(transaction)?;
         self.block.budget = self.block.budget.subtract_entry(entry)?;
-        let environment = self.block.get_environment();
+        let environment = self.block.shared.get_environment();
         check_recorded_allowance(entry, &sender, environment.slot).map_err(to_block_error)?;
-        let source = Replayer::new(
-            FuelBand::new(&environment.epoch.parameters),
-            self.block.time_range,
-            transaction.max_cpu_us,
-            receipt,
-        );
-        let output = execute_transaction(
+        let output = complete_transaction(
             &environment,
-            self.block.get_state(),
+            &self.block.shared.state,
             transaction,
             sender,
             source,
+            action,
         )
         .map_err(|error| match error {
             ExecutionError::Input(error) => to_block_error(error),
@@ -98,6 +138,11 @@ impl BlockReplayer {
         check_result(receipt, &output.receipt).map_err(to_block_error)?;
         self.block.append_entry(entry, output.writes);
         Ok(())
+    }
+
+    /// Folds the writes so far into the Merkle tree, so that [`Self::finish`] hashes only later ones.
+    pub fn compute_root(&mut self) -> Result<(), LocalFault> {
+        self.block.compute_root()
     }
 
     /// Checks `header` against the replayed entries and returns the chain state after the block.
@@ -152,7 +197,7 @@ impl BlockReplayer {
     fn check_producer(&self, header: &SignedHeader) -> Result<(), InvalidBlock> {
         let (leader, message) = (
             &self.block.leader,
-            header.compute_signing_message(&self.block.chain.id),
+            header.compute_signing_message(&self.block.shared.chain.id),
         );
         if header.producer != leader.name
             || !verify_signature(&leader.public_key, &message, header.signature())

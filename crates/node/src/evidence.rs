@@ -63,7 +63,7 @@ impl ReplayOutcome {
             let mut replayer = BlockReplayer::new(chain, parent, block.header.context())?;
             let result =
                 replayer.replay(&chain.verify_signatures(block.entries.clone(), |_| false)?);
-            writes = replayer.get_writes().clone();
+            writes = replayer.get_writes();
             result.and_then(|()| replayer.finish(&block.header))
         };
         let rejection = match replay() {

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 /// Runs closures in parallel and returns once all have finished.
 ///
-/// Every call joins before it returns, which keeps a seeded simulation reproducible.
+/// A seeded simulation uses the inline pool, which keeps it reproducible.
 #[derive(Clone, Default)]
 pub struct WorkerPool(Option<Arc<rayon::ThreadPool>>);
 
@@ -50,6 +50,13 @@ impl WorkerPool {
                 pool.install(|| items.into_par_iter().map(function).collect())
             }
             _ => items.into_iter().map(function).collect(),
+        }
+    }
+
+    /// Queues `work` without waiting for it. The inline pool drops it, so no result may depend on it.
+    pub fn spawn_optional(&self, work: impl FnOnce() + Send + 'static) {
+        if let Some(pool) = &self.0 {
+            pool.spawn(work);
         }
     }
 

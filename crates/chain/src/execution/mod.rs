@@ -98,8 +98,20 @@ pub fn execute_transaction<S: InputSource>(
     sender: Account,
     source: S,
 ) -> Result<TransactionOutput, ExecutionError<S::Error>> {
+    complete_transaction(environment, state, transaction, sender, source, None)
+}
+
+/// [`execute_transaction`], given the `action` output if [`run_action`] has already computed it.
+pub(crate) fn complete_transaction<S: InputSource>(
+    environment: &Environment<'_>,
+    state: &impl StateReader,
+    transaction: &SignedTransaction,
+    sender: Account,
+    source: S,
+    action: Option<ActionOutput>,
+) -> Result<TransactionOutput, ExecutionError<S::Error>> {
     let action = match check_allowance(&sender, transaction, environment.slot) {
-        Ok(()) => run_action(environment, state, transaction, source)?,
+        Ok(()) => action.map_or_else(|| run_action(environment, state, transaction, source), Ok)?,
         Err(code) => {
             let receipt = Receipt {
                 error_code: Some(code),
@@ -138,7 +150,7 @@ pub(crate) fn check_allowance(
     Ok(())
 }
 
-fn run_action<S: InputSource>(
+pub(crate) fn run_action<S: InputSource>(
     environment: &Environment<'_>,
     state: &impl StateReader,
     transaction: &SignedTransaction,

@@ -205,7 +205,10 @@ fn run_blocks(
         let mut builder = producer.start_block();
         let streamed: Vec<_> = transactions
             .chunks(build_length)
-            .flat_map(|chunk| builder.execute(chunk).unwrap())
+            .flat_map(|chunk| {
+                builder.compute_root().unwrap();
+                builder.execute(chunk).unwrap()
+            })
             .collect();
         let (block, built) = builder.seal().unwrap();
 
@@ -216,6 +219,7 @@ fn run_blocks(
         )
         .unwrap();
         for chunk in streamed.chunks(replay_length) {
+            replayer.compute_root().unwrap();
             replayer
                 .replay(
                     &serial
