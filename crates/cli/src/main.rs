@@ -2,6 +2,7 @@
 
 mod account;
 mod account_file;
+mod allocator;
 mod bench;
 mod config;
 mod contract;
@@ -34,9 +35,6 @@ use crate::runtime::block_on;
 
 /// Other failures exit with 1, and usage errors with 2.
 const UPGRADE_REQUIRED_EXIT_CODE: u8 = 3;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(version, about)]
@@ -108,6 +106,7 @@ fn main() -> ExitCode {
     } = Arguments::parse();
     logging::install_subscriber(log_format, matches!(command, Command::Node { .. }));
     runtime::raise_open_file_limit();
+    allocator::release_memory_only_when_idle();
     match run_command(command, Output { is_json: json }) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

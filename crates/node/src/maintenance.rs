@@ -1,24 +1,28 @@
 //! Background work that follows finalization: checkpoints, pruning and contract compilation.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use commonware_runtime::Clock;
 use meterchain_chain::{Chain, ChainState};
 use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::LocalFault;
+use rand::{Rng, RngExt};
 use tokio::sync::watch;
 
-/// The pause between checkpoints, which bounds what a restart replays.
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
+/// The pause between checkpoints, which bounds what a restart replays. It is random, so that a
+/// quorum of producers never checkpoints at the same moment.
+const CHECKPOINT_INTERVAL: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(12);
 
 pub(crate) async fn run_checkpoints(
-    clock: impl Clock,
+    mut context: impl Clock + Rng,
     state_store: StateStore,
     history: HistoryStore,
     mut final_state: watch::Receiver<ChainState>,
 ) -> Result<(), LocalFault> {
     while final_state.changed().await.is_ok() {
-        clock.sleep(CHECKPOINT_INTERVAL).await;
+        let interval = context.random_range(CHECKPOINT_INTERVAL);
+        context.sleep(interval).await;
         final_state.mark_unchanged();
         if let Some(height) = state_store.checkpoint()? {
             history.maintain(height)?;
