@@ -7,6 +7,7 @@ mod demo;
 mod devnet;
 mod epochs;
 mod faults;
+mod followers;
 mod installation;
 mod interface;
 mod support;
