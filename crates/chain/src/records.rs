@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use meterchain_state::{StateReader, WriteSet};
+use meterchain_types::state_key::{ACCOUNT_PREFIX, CONTRACT_PREFIX, with_name_key};
 use meterchain_types::{
     Account, ContractRecord, EpochConfig, Hash, LocalFault, Name, decode, encode, state_key,
 };
@@ -12,7 +13,7 @@ pub const ROW_OVERHEAD_BYTES: u64 = 64;
 
 /// Returns the account `name`.
 pub fn read_account(state: &impl StateReader, name: &Name) -> Result<Option<Account>, LocalFault> {
-    read_record(state, &state_key::account(name))
+    with_name_key(ACCOUNT_PREFIX, name, |key| read_record(state, key))
 }
 
 /// Returns the deployments of the contract `name`.
@@ -20,7 +21,7 @@ pub fn read_contract(
     state: &impl StateReader,
     name: &Name,
 ) -> Result<Option<ContractRecord>, LocalFault> {
-    read_record(state, &state_key::contract(name))
+    with_name_key(CONTRACT_PREFIX, name, |key| read_record(state, key))
 }
 
 /// Returns the configuration of a past, current or scheduled `epoch`.

@@ -2,8 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::encoding::encode_into;
-use crate::{Hash, Name, encode, get_encoded_length};
+use crate::{Hash, Name, encode};
 
 /// The first byte of [`account`] keys.
 pub const ACCOUNT_PREFIX: u8 = 1;
@@ -18,14 +17,21 @@ pub const STORAGE_USAGE_PREFIX: u8 = 5;
 /// The first byte of [`epoch`] keys.
 pub const EPOCH_PREFIX: u8 = 6;
 
+/// Calls `visit` with the key that consists of `prefix` and `name`, without allocating.
+pub fn with_name_key<T>(prefix: u8, name: &Name, visit: impl FnOnce(&[u8]) -> T) -> T {
+    let mut buffer = [0; Name::MAX_LENGTH + 2];
+    borsh::to_writer(buffer.as_mut_slice(), &(prefix, name)).expect("the buffer holds any name");
+    visit(&buffer[..name.as_bytes().len().saturating_add(2)])
+}
+
 /// The key of an [`Account`](crate::Account).
 pub fn account(name: &Name) -> Bytes {
-    encode(&(ACCOUNT_PREFIX, name)).into()
+    with_name_key(ACCOUNT_PREFIX, name, Bytes::copy_from_slice)
 }
 
 /// The key of a [`ContractRecord`](crate::ContractRecord).
 pub fn contract(name: &Name) -> Bytes {
-    encode(&(CONTRACT_PREFIX, name)).into()
+    with_name_key(CONTRACT_PREFIX, name, Bytes::copy_from_slice)
 }
 
 /// The key of a WebAssembly module's bytes.
@@ -35,16 +41,14 @@ pub fn code(code_hash: &Hash) -> Bytes {
 
 /// The key of the row that `contract` stores under `row_key`.
 pub fn row(contract: &Name, row_key: &[u8]) -> Bytes {
-    let prefix = (ROW_PREFIX, contract);
-    let mut key = Vec::with_capacity(get_encoded_length(&prefix).saturating_add(row_key.len()));
-    encode_into(&prefix, &mut key);
-    key.extend_from_slice(row_key);
-    key.into()
+    with_name_key(ROW_PREFIX, contract, |prefix| {
+        [prefix, row_key].concat().into()
+    })
 }
 
 /// The key of the total size of a contract's rows, a Borsh `u64`.
 pub fn storage_usage(contract: &Name) -> Bytes {
-    encode(&(STORAGE_USAGE_PREFIX, contract)).into()
+    with_name_key(STORAGE_USAGE_PREFIX, contract, Bytes::copy_from_slice)
 }
 
 /// The key of an [`EpochConfig`](crate::EpochConfig).

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use meterchain_metering::{CheckpointKind, InputSource};
 use meterchain_state::{StateReader, WriteSet};
+use meterchain_types::state_key::{ROW_PREFIX, with_name_key};
 use meterchain_types::{ErrorCode, Hash, LocalFault, Name, state_key};
 use meterchain_vm::{Halt, Host};
 
@@ -33,16 +34,31 @@ impl<R: StateReader, S: InputSource> TransactionHost<'_, R, S> {
         }
     }
 
+    /// Returns the row's state key and its value.
+    fn read_row(
+        &self,
+        contract: &Name,
+        row_key: &[u8],
+    ) -> Result<(Bytes, Option<Bytes>), LocalFault> {
+        let key = state_key::row(contract, row_key);
+        let value = self.get_overlay().get(&key)?;
+        Ok((key, value))
+    }
+
     fn write_row(
         &mut self,
         contract: &Name,
         row_key: &[u8],
         value: Option<&[u8]>,
     ) -> Result<(), Halt> {
-        let key = state_key::row(contract, row_key);
-        let old_value = match self.latest_read.take() {
-            Some((read_key, value)) if read_key == key => value,
-            _ => self.get_overlay().get(&key)?,
+        let is_same_row = |(key, _): &(Bytes, _)| {
+            with_name_key(ROW_PREFIX, contract, |prefix| {
+                key.strip_prefix(prefix) == Some(row_key)
+            })
+        };
+        let (key, old_value) = match self.latest_read.take().filter(is_same_row) {
+            Some(row) => row,
+            None => self.read_row(contract, row_key)?,
         };
         let compute_bytes = |value: Option<&[u8]>| {
             value
@@ -78,10 +94,8 @@ impl<R: StateReader, S: InputSource> Host for TransactionHost<'_, R, S> {
     }
 
     fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
-        let key = state_key::row(contract, key);
-        let value = self.get_overlay().get(&key)?;
-        self.latest_read = Some((key, value.clone()));
-        Ok(value)
+        let row = self.read_row(contract, key)?;
+        Ok(self.latest_read.insert(row).1.clone())
     }
 
     fn set_row(&mut self, contract: &Name, key: &[u8], value: &[u8]) -> Result<(), Halt> {
