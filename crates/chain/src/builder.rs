@@ -6,7 +6,7 @@ use meterchain_crypto::ProducerKeys;
 use meterchain_metering::{Recorder, RecorderConfig};
 use meterchain_platform::Clocks;
 use meterchain_types::{
-    Block, BlockContext, BlockEntry, LocalFault, SeedProof, SignedTransaction, TransactionId,
+    Block, BlockContext, BlockEntry, LocalFault, Name, SeedProof, SignedTransaction, TransactionId,
 };
 use meterchain_vm::limits::{
     MAX_DATA_BYTES, MAX_DRAW_BYTES, MAX_EVENT_DATA_BYTES, MAX_EVENTS, MAX_INPUTS,
@@ -14,7 +14,7 @@ use meterchain_vm::limits::{
 
 use crate::execution::{TransactionOutput, complete_transaction};
 use crate::open_block::OpenBlock;
-use crate::speculation::{Batch, Speculation};
+use crate::speculation::{Batch, MIN_SPECULATED_FUEL, Speculation};
 use crate::{BlockError, Chain, ChainState};
 
 /// An upper bound on an encoded receipt. The added constants cover names, tags and lengths.
@@ -23,10 +23,14 @@ const MAX_RECEIPT_BYTES: usize = MAX_EVENTS * (MAX_EVENT_DATA_BYTES + 70)
     + MAX_DATA_BYTES
     + 128;
 
+/// The fuel of the latest heavy call in this block, by contract and action.
+type HeavyActions = rpds::RedBlackTreeMapSync<(Name, Name), u64>;
+
 #[derive(Clone)]
 struct RecordedBatch {
     transactions: Arc<[SignedTransaction]>,
     config: RecorderConfig,
+    heavy_actions: HeavyActions,
 }
 
 impl Batch for RecordedBatch {
@@ -38,6 +42,14 @@ impl Batch for RecordedBatch {
 
     fn get_transaction(&self, index: usize) -> &SignedTransaction {
         &self.transactions[index]
+    }
+
+    fn estimate_fuel(&self, index: usize) -> u64 {
+        let transaction = &self.transactions[index];
+        self.heavy_actions
+            .get(&(transaction.contract, transaction.action))
+            .copied()
+            .unwrap_or(0)
     }
 
     fn create_source(&self, index: usize) -> Recorder<'_> {
@@ -53,6 +65,7 @@ pub struct BlockBuilder {
     /// Secret until the seal, so that nobody who watches the entries can predict a draw.
     seed_proof: SeedProof,
     recorder_config: RecorderConfig,
+    heavy_actions: HeavyActions,
     entries: Vec<BlockEntry>,
     is_full: bool,
 }
@@ -85,6 +98,7 @@ impl BlockBuilder {
             keys: keys.clone(),
             seed_proof,
             recorder_config,
+            heavy_actions: HeavyActions::default(),
             entries: Vec::new(),
             is_full: false,
         })
@@ -111,6 +125,7 @@ impl BlockBuilder {
         let batch = RecordedBatch {
             transactions: transactions.into(),
             config: self.recorder_config.clone(),
+            heavy_actions: self.heavy_actions.clone(),
         };
         let mut speculation = Speculation::start(&self.block.shared, &batch);
         for (index, transaction) in transactions.iter().enumerate() {
@@ -142,6 +157,12 @@ impl BlockBuilder {
     /// Appends the transaction if it fits. Leaving it out cancels its draws, so the decision uses
     /// its reservation and the largest possible receipt, which do not depend on what was drawn.
     fn append_output(&mut self, transaction: &SignedTransaction, output: TransactionOutput) {
+        if output.receipt.fuel >= MIN_SPECULATED_FUEL {
+            self.heavy_actions.insert_mut(
+                (transaction.contract, transaction.action),
+                output.receipt.fuel,
+            );
+        }
         let required_fuel = output.receipt.fuel.max(output.reserved_fuel.unwrap_or(0));
         let required_bytes = transaction
             .as_bytes()

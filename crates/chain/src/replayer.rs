@@ -35,6 +35,10 @@ impl Batch for ReplayedBatch {
         &self.entries[index].transaction
     }
 
+    fn estimate_fuel(&self, index: usize) -> u64 {
+        self.entries[index].receipt.fuel
+    }
+
     fn create_source(&self, index: usize) -> Replayer<'_> {
         let BlockEntry {
             transaction,

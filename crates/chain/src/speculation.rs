@@ -22,14 +22,14 @@ use crate::block_state::BlockState;
 use crate::execution::{ActionOutput, check_allowance, run_action};
 use crate::open_block::SharedBlock;
 
-/// Shorter batches do not repay waking a worker.
-const MIN_BATCH_LENGTH: usize = 16;
+/// A lighter action costs less to run than to hand to another core and back.
+pub(crate) const MIN_SPECULATED_FUEL: u64 = 300_000;
 /// How far workers run ahead of the calling thread. A longer distance causes more conflicts.
 const MAX_LOOKAHEAD: usize = 32;
-/// A worker is added while more than this many transactions wait for one.
-const BACKLOG_PER_WORKER: usize = 8;
-/// How often a thread polls before it stops waiting for another: about 100 µs.
-const MAX_POLL_COUNT: usize = 2_000;
+/// How often an idle worker polls for a task before it returns to the pool.
+const IDLE_POLL_COUNT: u64 = 200;
+/// The fuel that executes in about the time of one poll.
+const FUEL_PER_POLL: u64 = 200;
 /// Speculation ends for a batch once conflicts outnumber successes by this much.
 const MAX_EXCESS_CONFLICTS: usize = 16;
 
@@ -39,7 +39,12 @@ pub(crate) trait Batch: Clone + Send + Sync + 'static {
 
     fn len(&self) -> usize;
     fn get_transaction(&self, index: usize) -> &SignedTransaction;
+    fn estimate_fuel(&self, index: usize) -> u64;
     fn create_source(&self, index: usize) -> Self::Source<'_>;
+
+    fn is_heavy(&self, index: usize) -> bool {
+        self.estimate_fuel(index) >= MIN_SPECULATED_FUEL
+    }
 }
 
 enum Task {
@@ -108,7 +113,7 @@ impl<B: Batch> Schedule<B> {
                     index,
                 )
             })
-            .filter(|(start_index, index)| start_index < index)
+            .filter(|(start_index, index)| start_index < index && batch.is_heavy(*index))
             .collect();
         queue.sort_unstable();
         let tasks = (0..batch.len())
@@ -137,7 +142,7 @@ impl<B: Batch> Schedule<B> {
             self.is_ready(position)
                 .then_some(position.saturating_add(1))
         };
-        while let Some(position) = poll_briefly(MAX_POLL_COUNT / 10, || {
+        while let Some(position) = poll_briefly(IDLE_POLL_COUNT, || {
             self.queue_position
                 .fetch_update(Relaxed, Relaxed, advance)
                 .ok()
@@ -191,13 +196,15 @@ pub(crate) struct Speculation<B> {
 }
 
 impl<B: Batch> Speculation<B> {
-    /// Returns `None` if the chain has no workers for speculation or `batch` is short.
+    /// Returns `None` if the chain has no workers for speculation or `batch` has no work for them.
     pub fn start(block: &Arc<SharedBlock>, batch: &B) -> Option<Self> {
         let max_worker_count = block.chain.speculation_worker_count;
-        (max_worker_count > 0 && batch.len() >= MIN_BATCH_LENGTH).then(|| Self {
-            schedule: Arc::new(Schedule::new(block.clone(), batch.clone())),
-            max_worker_count,
-            conflict_budget: MAX_EXCESS_CONFLICTS,
+        (max_worker_count > 0 && (1..batch.len()).any(|index| batch.is_heavy(index))).then(|| {
+            Self {
+                schedule: Arc::new(Schedule::new(block.clone(), batch.clone())),
+                max_worker_count,
+                conflict_budget: MAX_EXCESS_CONFLICTS,
+            }
         })
     }
 
@@ -209,11 +216,15 @@ impl<B: Batch> Speculation<B> {
         }
         self.schedule.serial_index.store(index, Relaxed);
         self.add_workers();
-        // A worker may have been descheduled, so the wait for it is bounded.
-        let task = poll_briefly(MAX_POLL_COUNT, || {
-            let mut task = self.schedule.tasks[index].try_lock()?;
-            (!matches!(*task, Task::Running)).then(|| std::mem::replace(&mut *task, Task::Closed))
-        });
+        // A worker may have been descheduled, so wait no longer than running the action takes.
+        let task = poll_briefly(
+            self.schedule.batch.estimate_fuel(index) / FUEL_PER_POLL,
+            || {
+                let mut task = self.schedule.tasks[index].try_lock()?;
+                (!matches!(*task, Task::Running))
+                    .then(|| std::mem::replace(&mut *task, Task::Closed))
+            },
+        );
         let Task::Finished(result) = task? else {
             return None;
         };
@@ -229,10 +240,10 @@ impl<B: Batch> Speculation<B> {
         let schedule = &self.schedule;
         let mut position = schedule.queue_position.load(Relaxed);
         for _ in schedule.worker_count.load(Relaxed)..self.max_worker_count {
-            position = position.saturating_add(BACKLOG_PER_WORKER);
             if !schedule.is_ready(position) {
                 return;
             }
+            position = position.saturating_add(1);
             schedule.worker_count.fetch_add(1, Relaxed);
             let worker = Arc::clone(schedule);
             schedule
@@ -250,7 +261,7 @@ impl<B> Drop for Speculation<B> {
     }
 }
 
-fn poll_briefly<T>(poll_count: usize, mut poll: impl FnMut() -> Option<T>) -> Option<T> {
+fn poll_briefly<T>(poll_count: u64, mut poll: impl FnMut() -> Option<T>) -> Option<T> {
     (0..poll_count).find_map(|_| {
         poll().or_else(|| {
             std::hint::spin_loop();
