@@ -84,7 +84,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             .map(|_| create_transaction(&chain, &genesis, &mut workload))
             .collect();
         let mut builder = chain.start_block();
-        builder.dependencies = std::env::var_os("RECORD_DEPENDENCIES").map(|_| Vec::new());
         let mut chunks = Vec::new();
         for batch in transactions.chunks(CHUNK_LENGTH) {
             let entries = build.measure(|| builder.execute(batch))?;
@@ -97,13 +96,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             );
             chunks.push(chain.chain.verify_signatures(Arc::new(entries), |_| true)?);
         }
-        let dependencies = builder.dependencies.take().unwrap_or_default();
         (_, chain.head) = seal.measure(|| builder.seal())?;
         chain.next_slot += 1;
 
         let mut replayer =
             BlockReplayer::new(&chain.chain, &validator_head, chain.head.header.context())?;
-        replayer.dependencies = dependencies;
         for chunk in &chunks {
             replay.measure(|| replayer.replay(chunk))?;
         }

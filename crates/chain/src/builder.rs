@@ -68,8 +68,6 @@ pub struct BlockBuilder {
     heavy_actions: HeavyActions,
     entries: Vec<BlockEntry>,
     is_full: bool,
-    /// If set, receives for each entry how many entries of the block must precede it.
-    pub dependencies: Option<Vec<usize>>,
 }
 
 impl BlockBuilder {
@@ -103,7 +101,6 @@ impl BlockBuilder {
             heavy_actions: HeavyActions::default(),
             entries: Vec::new(),
             is_full: false,
-            dependencies: None,
         })
     }
 
@@ -144,12 +141,6 @@ impl BlockBuilder {
                 .as_mut()
                 .and_then(|speculation| speculation.take_action(index));
             let shared = &self.block.shared;
-            let action = action.or_else(|| {
-                self.dependencies
-                    .as_ref()
-                    .and_then(|_| Some(crate::speculation::run_tracked(shared, &batch, index)?.0))
-            });
-            let dependency = action.as_ref().map_or(0, |action| action.dependency);
             let output = complete_transaction(
                 &shared.get_environment(),
                 &shared.state,
@@ -159,9 +150,6 @@ impl BlockBuilder {
                 action,
             )?;
             self.append_output(transaction, output);
-            if let Some(dependencies) = &mut self.dependencies {
-                dependencies.resize(self.entries.len(), dependency);
-            }
         }
         Ok(self.entries[first_index..].to_vec())
     }

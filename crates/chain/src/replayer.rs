@@ -21,16 +21,11 @@ use crate::{BlockError, Chain, ChainState, InvalidBlock, VerifiedEntries};
 struct ReplayedBatch {
     entries: VerifiedEntries,
     band: FuelBand,
-    dependencies: Vec<usize>,
     time_range: TimeRange,
 }
 
 impl Batch for ReplayedBatch {
     type Source<'a> = Replayer<'a>;
-
-    fn get_dependency(&self, index: usize) -> Option<usize> {
-        self.dependencies.get(index).copied()
-    }
 
     fn len(&self) -> usize {
         self.entries.len()
@@ -59,8 +54,6 @@ pub struct BlockReplayer {
     block: OpenBlock,
     /// Kept for R8, which needs the seed.
     chunks: Vec<VerifiedEntries>,
-    /// The producer's recorded dependencies. Reads are still validated, so false ones cost only time.
-    pub dependencies: Vec<usize>,
 }
 
 impl BlockReplayer {
@@ -73,7 +66,6 @@ impl BlockReplayer {
         Ok(Self {
             block: OpenBlock::new(chain, parent, context)?,
             chunks: Vec::new(),
-            dependencies: Vec::new(),
         })
     }
 
@@ -99,15 +91,7 @@ impl BlockReplayer {
 
     /// Replays the block's next `entries`.
     pub fn replay(&mut self, entries: &VerifiedEntries) -> Result<(), BlockError> {
-        let offset = self.chunks.iter().map(|chunk| chunk.len()).sum();
         let batch = ReplayedBatch {
-            dependencies: self
-                .dependencies
-                .iter()
-                .skip(offset)
-                .take(entries.len())
-                .map(|dependency| dependency.saturating_sub(offset))
-                .collect(),
             entries: entries.clone(),
             band: FuelBand::new(&self.block.shared.parent.epoch.parameters),
             time_range: self.block.time_range,

@@ -30,7 +30,6 @@ const MAX_LOOKAHEAD: usize = 32;
 const IDLE_POLL_COUNT: u64 = 200;
 /// The fuel that executes in about the time of one poll.
 const FUEL_PER_POLL: u64 = 200;
-const RECORDED_LOOKAHEAD: usize = 128;
 /// Speculation ends for a batch once conflicts outnumber successes by this much.
 const MAX_EXCESS_CONFLICTS: usize = 16;
 
@@ -39,10 +38,6 @@ pub(crate) trait Batch: Clone + Send + Sync + 'static {
     type Source<'a>: InputSource;
 
     fn len(&self) -> usize;
-    /// Returns how many transactions of the batch the producer says must precede this one.
-    fn get_dependency(&self, _index: usize) -> Option<usize> {
-        None
-    }
     fn get_transaction(&self, index: usize) -> &SignedTransaction;
     fn estimate_fuel(&self, index: usize) -> u64;
     fn create_source(&self, index: usize) -> Self::Source<'_>;
@@ -112,12 +107,9 @@ impl<B: Batch> Schedule<B> {
                     index.saturating_add(1),
                 );
                 (
-                    batch.get_dependency(index).map_or(
-                        after_previous
-                            .unwrap_or(0)
-                            .max(index.saturating_sub(MAX_LOOKAHEAD)),
-                        |dependency| dependency.max(index.saturating_sub(RECORDED_LOOKAHEAD)),
-                    ),
+                    after_previous
+                        .unwrap_or(0)
+                        .max(index.saturating_sub(MAX_LOOKAHEAD)),
                     index,
                 )
             })
@@ -160,12 +152,39 @@ impl<B: Batch> Schedule<B> {
             if matches!(*task, Task::Unclaimed) {
                 *task = Task::Running;
                 drop(task);
-                let result = run_tracked(&self.block, &self.batch, index)
-                    .map(|result| Task::Finished(result.into()));
+                let result = self.run_task(index);
                 *self.tasks[index].lock() = result.unwrap_or(Task::Closed);
             }
         }
         self.worker_count.fetch_sub(1, Relaxed);
+    }
+
+    /// Errors are dropped: the calling thread meets them again if they are real.
+    fn run_task(&self, index: usize) -> Option<Task> {
+        let (transaction, environment) = (
+            self.batch.get_transaction(index),
+            self.block.get_environment(),
+        );
+        check_allowance(
+            &self.block.check_transaction(transaction).ok()?,
+            transaction,
+            environment.slot,
+        )
+        .ok()?;
+        let reader = TrackingReader {
+            state: &self.block.state,
+            reads: RefCell::default(),
+            has_scanned: Cell::new(false),
+        };
+        let action = run_action(
+            &environment,
+            &reader,
+            transaction,
+            self.batch.create_source(index),
+        )
+        .ok()?;
+        (!reader.has_scanned.get())
+            .then(|| Task::Finished(Box::new((action, reader.reads.into_inner()))))
     }
 }
 
@@ -249,34 +268,4 @@ fn poll_briefly<T>(poll_count: u64, mut poll: impl FnMut() -> Option<T>) -> Opti
             None
         })
     })
-}
-
-/// Errors are dropped: the calling thread meets them again if they are real.
-pub(crate) fn run_tracked(
-    block: &SharedBlock,
-    batch: &impl Batch,
-    index: usize,
-) -> Option<(ActionOutput, Vec<Read>)> {
-    let (transaction, environment) = (batch.get_transaction(index), block.get_environment());
-    check_allowance(
-        &block.check_transaction(transaction).ok()?,
-        transaction,
-        environment.slot,
-    )
-    .ok()?;
-    let reader = TrackingReader {
-        state: &block.state,
-        reads: RefCell::default(),
-        has_scanned: Cell::new(false),
-    };
-    let mut action = run_action(
-        &environment,
-        &reader,
-        transaction,
-        batch.create_source(index),
-    )
-    .ok()?;
-    let reads = reader.reads.into_inner();
-    action.dependency = reads.iter().map(|(_, version)| *version).max().unwrap_or(0);
-    (!reader.has_scanned.get()).then_some((action, reads))
 }

@@ -86,8 +86,6 @@ impl From<ExecutionError<Infallible>> for LocalFault {
 #[derive(Default)]
 pub(crate) struct ActionOutput {
     pub unsettled: TransactionOutput,
-    /// The highest version among the keys that the action read.
-    pub dependency: usize,
     /// The change in the bytes that count against each contract's quota.
     storage_deltas: BTreeMap<Name, i64>,
 }
@@ -197,6 +195,5 @@ pub(crate) fn run_action<S: InputSource>(
             reserved_fuel,
         },
         storage_deltas: host.storage_deltas,
-        dependency: 0,
     })
 }
