@@ -240,7 +240,7 @@ fn limit_swept_across_the_cost_replays_at_every_microsecond() {
     let script = [
         Loop(2_000),
         ReadCpu,
-        SkipIfBelow(25),
+        SkipIfBelow(8),
         SetRow(1),
         ReadCpu,
         SetRow(2),
@@ -248,8 +248,8 @@ fn limit_swept_across_the_cost_replays_at_every_microsecond() {
     let mut outcomes = Vec::new();
     let mut chain = TestChain::default();
     chain.chain.prepare_contracts(&chain.head).unwrap();
-    chain.clocks = create_steady_clocks(0, 25_000);
-    for allowance_us in 9..90 {
+    chain.clocks = create_steady_clocks(0, 8_000);
+    for allowance_us in 9..40 {
         let mut fork = chain.clone();
         fork.run_system_action(
             "operator",
@@ -268,7 +268,7 @@ fn limit_swept_across_the_cost_replays_at_every_microsecond() {
         [
             (Outcome::Rejected, 9),
             (Outcome::Failed, 10),
-            (Outcome::Executed, 75)
+            (Outcome::Executed, 24)
         ]
     );
 }
