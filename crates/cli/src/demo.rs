@@ -8,10 +8,10 @@ use serde_json::json;
 use tracing::info;
 
 use crate::bench::{TrafficOptions, parse_rate};
-use crate::devnet::{CreationOptions, READINESS_TIMEOUT, run_until_interrupted, watch_nodes};
+use crate::devnet::{CreationOptions, READINESS_TIMEOUT, watch_nodes};
 use crate::options::{Network, parse_seconds};
 use crate::output::Output;
-use crate::runtime::get_core_count;
+use crate::runtime::{get_core_count, run_until_interrupted};
 use crate::verify::{Scope, verify_chain};
 
 #[derive(clap::Args)]

@@ -45,3 +45,14 @@ pub fn raise_open_file_limit() {
         tracing::warn!("cannot raise the open-file limit to {maximum:?}: {error}");
     }
 }
+
+/// Returns `None` if SIGINT or SIGTERM arrives first.
+pub async fn run_until_interrupted<T>(
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<Option<T>> {
+    let mut wait_for_interruption = listen_for_interruption()?;
+    tokio::select! {
+        result = work => result.map(Some),
+        () = wait_for_interruption() => Ok(None),
+    }
+}

@@ -21,6 +21,7 @@ const SELECTION_TIMEOUT: Duration = Duration::from_secs(30);
 const SELECTION_WINDOW: Duration = Duration::from_millis(200);
 const WAIT_QUERY: &str = "wait=final&timeout_ms=4000";
 const WAIT_TIMEOUT: Duration = Duration::from_secs(8);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Covers the finalization of a block in the expiry slot.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(10);
@@ -119,6 +120,23 @@ impl Client {
         Err(reported_error)
     }
 
+    /// Repeats [`Self::request_any`] while the nodes restart or limit the request rate, so that a
+    /// job of many requests does not fail halfway.
+    pub async fn request_with_retries<'a, T, F: Future<Output = Result<T, ClientError>>>(
+        &'a self,
+        request: impl Fn(&'a NodeClient) -> F,
+    ) -> Result<T, ClientError> {
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        loop {
+            match self.request_any(&request).await {
+                Err(error) if error.is_transient() && Instant::now() < deadline => {
+                    sleep(RETRY_DELAY).await
+                }
+                result => return result,
+            }
+        }
+    }
+
     /// Returns the parsed response of `GET path`.
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
         self.request_any(|node| node.get_json(path)).await
@@ -139,7 +157,8 @@ impl Client {
         &self,
         name: Name,
     ) -> Result<Option<T>, ClientError> {
-        match self.get_json(&format!("/v1/accounts/{name}")).await {
+        let path = format!("/v1/accounts/{name}");
+        match self.request_with_retries(|node| node.get_json(&path)).await {
             Err(error) if error.code() == Some("unknown_account") => Ok(None),
             result => result.map(Some),
         }

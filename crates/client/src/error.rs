@@ -45,6 +45,21 @@ impl ClientError {
         }
     }
 
+    /// Returns whether the same node can give a different answer later.
+    pub fn is_transient(&self) -> bool {
+        matches!(
+            self,
+            Self::Transport { .. }
+                | Self::Api {
+                    error: ApiError {
+                        retryable: true,
+                        ..
+                    },
+                    ..
+                }
+        )
+    }
+
     /// Returns whether another node can give a different answer.
     pub fn is_node_specific(&self) -> bool {
         match self {

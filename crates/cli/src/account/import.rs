@@ -14,7 +14,7 @@ use meterchain_client::{
 };
 use meterchain_types::{AccountKey, Hash, Name, SystemAction};
 use serde::Serialize;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 use tracing::{info, warn};
 
 use super::changes::resolve_key;
@@ -24,8 +24,6 @@ use crate::output::Output;
 use crate::submit::Call;
 
 const LOOKUP_CONCURRENCY: usize = 16;
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
-const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(100);
 const BATCH_SIZE: usize = 200;
 const MAX_OPEN_BATCHES: usize = 50;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
@@ -276,7 +274,8 @@ async fn remove_existing<'a>(
     report: &mut Report,
 ) -> anyhow::Result<Vec<&'a NewAccount>> {
     let look_up = async |account: &'a NewAccount| {
-        find_account(client, account.row.name)
+        client
+            .find_account::<AccountInfo>(account.row.name)
             .await
             .map(|stored| (account, stored))
     };
@@ -301,17 +300,4 @@ async fn remove_existing<'a>(
         }
     }
     Ok(missing)
-}
-
-/// Retries while the nodes are unavailable or limit the request rate.
-async fn find_account(client: &Client, name: Name) -> anyhow::Result<Option<AccountInfo>> {
-    let deadline = Instant::now() + LOOKUP_TIMEOUT;
-    loop {
-        match client.find_account(name).await {
-            Err(error) if error.is_node_specific() && Instant::now() < deadline => {
-                sleep(LOOKUP_RETRY_DELAY).await
-            }
-            result => return result.with_context(|| format!("cannot look up account {name}")),
-        }
-    }
 }

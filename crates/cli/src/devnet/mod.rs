@@ -10,7 +10,7 @@ use meterchain_devnet::{Devnet, Placement, run_supervisor};
 
 pub use self::creation::CreationOptions;
 use self::status::print_nodes;
-pub use self::up::{READINESS_TIMEOUT, run_until_interrupted, watch_nodes};
+pub use self::up::{READINESS_TIMEOUT, watch_nodes};
 use crate::options::{parse_host, parse_positive};
 use crate::output::Output;
 use crate::runtime::block_on;

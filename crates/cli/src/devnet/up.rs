@@ -10,7 +10,7 @@ use super::status::print_nodes;
 use super::{CreationOptions, Directory};
 use crate::options::parse_seconds;
 use crate::output::Output;
-use crate::runtime::listen_for_interruption;
+use crate::runtime::run_until_interrupted;
 
 pub const READINESS_TIMEOUT: Duration = Duration::from_secs(300);
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
@@ -60,17 +60,6 @@ impl UpOptions {
             return Ok(());
         }
         watch_nodes(devnet, &mut started).await
-    }
-}
-
-/// Returns `None` if SIGINT or SIGTERM arrives first.
-pub async fn run_until_interrupted<T>(
-    work: impl Future<Output = anyhow::Result<T>>,
-) -> anyhow::Result<Option<T>> {
-    let mut wait_for_interruption = listen_for_interruption()?;
-    tokio::select! {
-        result = work => result.map(Some),
-        () = wait_for_interruption() => Ok(None),
     }
 }
 

@@ -16,6 +16,7 @@ use self::comparison::{NodeComparison, Verdict, compare_nodes};
 use self::replay::replay_chain;
 use crate::options::{Network, NetworkOptions, parse_seconds};
 use crate::output::{Output, format_table};
+use crate::runtime::run_until_interrupted;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(20);
 /// The text output of a larger network omits the nodes that match.
@@ -60,7 +61,10 @@ impl VerifyOptions {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let network = self.network.connect().await?;
         let genesis_path = network.find_genesis_path(self.genesis)?;
-        let report = verify_chain(&network, &genesis_path, self.scope).await?;
+        // Handling the signal lets the replay remove its temporary state.
+        let report = run_until_interrupted(verify_chain(&network, &genesis_path, self.scope))
+            .await?
+            .context("interrupted")?;
         output.print_result(&report, &report)?;
         report.check_success()
     }

@@ -48,15 +48,20 @@ pub async fn replay_chain(
     heights: RangeInclusive<u64>,
     inspect_block: impl BlockInspector,
 ) -> anyhow::Result<Replay> {
+    let directory = tempfile::Builder::new()
+        .prefix("meterchain-verify-")
+        .tempdir()
+        .context("cannot create a temporary directory for the state")?;
+    let store = StateStore::open(Arc::new(FjallStore::open(directory.path())?))?;
     let (sender, receiver) = mpsc::channel(PREFETCHED_BLOCK_COUNT);
     let last_height = *heights.end();
     let replayer = std::thread::Builder::new()
         .stack_size(WorkerPool::STACK_BYTES)
-        .spawn(move || apply_blocks(genesis, heights, inspect_block, receiver))?;
+        .spawn(move || apply_blocks(genesis, store, heights, inspect_block, receiver))?;
 
     let download_block = async |height| {
         client
-            .request_any(|node| node.get_final_block(height))
+            .request_with_retries(|node| node.get_final_block(height))
             .await
             .with_context(|| format!("no node provides block {height}"))
     };
@@ -76,15 +81,11 @@ pub async fn replay_chain(
 
 fn apply_blocks(
     genesis: Genesis,
+    store: StateStore,
     heights: RangeInclusive<u64>,
     inspect_block: impl BlockInspector,
     mut blocks: mpsc::Receiver<anyhow::Result<FinalBlock>>,
 ) -> anyhow::Result<Replay> {
-    let directory = tempfile::Builder::new()
-        .prefix("meterchain-verify-")
-        .tempdir()
-        .context("cannot create a temporary directory for the state")?;
-    let store = StateStore::open(Arc::new(FjallStore::open(directory.path())?))?;
     let chain = Chain::new(
         genesis.compute_chain_id(),
         WorkerPool::new(get_core_count().min(MAX_WORKER_THREADS))?,

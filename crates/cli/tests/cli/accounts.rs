@@ -109,6 +109,15 @@ fn an_account_goes_through_sessions_rotation_and_recovery() {
 #[test]
 fn an_import_reports_row_errors_and_resumes_after_a_kill() {
     let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    // A real node limits the request rate, which the import has to wait out.
+    let config = devnet.read_file("net/nodes/p0/config.toml");
+    assert!(config.contains("max_rate_per_client = 0"));
+    devnet.write_file(
+        "net/nodes/p0/config.toml",
+        config.replace("max_rate_per_client = 0", "max_rate_per_client = 1000"),
+    );
+    devnet.run_verb("down");
+    devnet.run_verb("up --detach");
     let rows: String = (0..1_000)
         .map(|index| format!("user{index},{},5\n", 10_000 + index))
         .collect();
