@@ -91,16 +91,16 @@ fn trace_entry(chain: &Chain, parent: &ChainState, block: &Block, index: usize) 
     };
     let band = FuelBand::new(&environment.epoch.parameters);
     let time_range = TimeRange::from_slot(slot).with_context(|| format!("invalid slot {slot}"))?;
-    let sender = read_account(&state, &transaction.sender)?.context("the sender does not exist")?;
+    let sender = read_account(state, &transaction.sender)?.context("the sender does not exist")?;
     let source = Replayer::new(band, time_range, transaction.max_cpu_us, receipt);
-    let output = execute_transaction(&environment, &state, transaction, sender, source)?;
+    let output = execute_transaction(&environment, state, transaction, sender, source)?;
     ensure!(
         output.receipt == *receipt,
         "the replay gives {:?}, expected {receipt:?}",
         output.receipt
     );
 
-    let mut formatter = EntryFormatter::new(&state, slot);
+    let mut formatter = EntryFormatter::new(state, slot);
     let describe_call = |call| match call {
         HostCall::Plain { function, detail } => TracedCall { function, detail },
         HostCall::Row {
