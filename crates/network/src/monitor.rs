@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::address_book::Role;
 use crate::peer::Peer;
-use crate::relay::{ParentCommand, is_eligible_parent};
+use crate::relay::{MAX_RELAYING_LAG, ParentCommand, is_eligible_parent};
 use crate::runtime::{Runtime, run_with_timeout};
 use crate::shared::{Shared, TICK};
 
@@ -91,8 +91,7 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
         let Some(address) = choose_probe_address(&shared, depth, stalled_ticks) else {
             continue;
         };
-        // A producer's child assembles blocks itself, which it cannot do while it catches up.
-        let can_judge_parent = depth > 1 || (depth == 1 && shared.local.borrow().is_ready);
+        let can_judge_parent = depth > 0 && is_keeping_up(&shared);
         let Ok(peer_status) = Peer::connect(&context, &shared, &address)
             .await
             .map(|peer| peer.status)
@@ -119,6 +118,12 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
                 .request_parent_change(ParentCommand::MoveTo(address));
         }
     }
+}
+
+/// A node that is overloaded or catching up receives blocks late whichever parent it has.
+fn is_keeping_up(shared: &Shared) -> bool {
+    let applied_height = shared.local.borrow().header.height;
+    shared.verifier.get_certified_height() <= applied_height + MAX_RELAYING_LAG
 }
 
 /// Followers probe followers, so the probes that a node answers do not grow with the network.

@@ -11,7 +11,7 @@ pub(crate) use child::serve_child;
 pub(crate) use join::is_eligible_parent;
 pub(crate) use parent::follow_parents;
 pub(crate) use recent::Segment;
-pub(crate) use tree::{ParentCommand, Tree};
+pub(crate) use tree::{MAX_RELAYING_LAG, ParentCommand, Tree};
 
 /// The most transaction bytes in one message. It exceeds the size of the largest transaction.
 pub(crate) const MAX_TRANSACTION_BATCH_BYTES: usize = 1 << 20;

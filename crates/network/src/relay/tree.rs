@@ -15,7 +15,7 @@ use crate::{LocalStatus, NetworkLimits, NetworkStatus};
 /// A node with more certified but unapplied blocks than this accepts no child.
 const MAX_ACCEPTING_LAG: u64 = 4;
 /// With more than this it releases its children, whose transactions it checks against stale state.
-const MAX_RELAYING_LAG: u64 = 16;
+pub(crate) const MAX_RELAYING_LAG: u64 = 16;
 const MAX_PARENT_QUEUE_BYTES: usize = 4 << 20;
 const CHILD_HEARTBEAT_TICKS: u64 = 4;
 
