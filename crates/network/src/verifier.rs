@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use meterchain_crypto::{CertificateError, verify_certificate, verify_signature};
+use meterchain_crypto::{HeaderError, verify_header};
 use meterchain_types::{Certificate, EpochConfig, FinalBlock, Hash, SignedHeader};
 use parking_lot::Mutex;
 
@@ -16,16 +16,8 @@ pub(crate) enum FinalityError {
     UnknownEpoch(u64),
     #[error("block {0} ends a range or an epoch but has no certificate")]
     MissingCertificate(u64),
-    #[error("the certificate of block {height} names block {actual}, expected {expected}")]
-    WrongBlock {
-        height: u64,
-        actual: Hash,
-        expected: Hash,
-    },
-    #[error("the certificate of block {0} is invalid: {1}")]
-    InvalidCertificate(u64, CertificateError),
-    #[error("the header of block {0} is not signed by the leader of its view")]
-    InvalidSignature(u64),
+    #[error(transparent)]
+    Header(#[from] HeaderError),
     #[error("block {0} is not the child of the preceding block")]
     BrokenLink(u64),
     #[error("the entries of block {0} do not match its commitments")]
@@ -106,39 +98,21 @@ impl FinalityVerifier {
         }
     }
 
-    /// Verifies the signature of `header`, which its id does not cover, and `certificate` if there
-    /// is one. A certified header is recorded.
+    /// Verifies `header` against the producers of its epoch, and records it if it is certified.
     pub(crate) fn verify_header(
         &self,
         header: &Arc<SignedHeader>,
         certificate: Option<&Certificate>,
     ) -> Result<(), FinalityError> {
-        let height = header.height;
         let epoch = self.proven.lock().epochs.get(&header.epoch).cloned();
         let epoch = epoch.ok_or(FinalityError::UnknownEpoch(header.epoch))?;
-        let message = header.compute_signing_message(&self.chain_id);
-        let is_signed = epoch.get_leader(header.view).is_some_and(|leader| {
-            verify_signature(&leader.public_key, &message, header.signature())
-        });
-        if !is_signed {
-            return Err(FinalityError::InvalidSignature(height));
-        }
-        let Some(certificate) = certificate else {
-            return Ok(());
-        };
-        if certificate.block_id != header.id() {
-            return Err(FinalityError::WrongBlock {
-                height,
-                actual: certificate.block_id,
-                expected: header.id(),
+        verify_header(&self.chain_id, &epoch, header, certificate)?;
+        if let Some(certificate) = certificate {
+            self.record_header(CertifiedHeader {
+                header: header.clone(),
+                certificate: certificate.clone(),
             });
         }
-        verify_certificate(&self.chain_id, &epoch, certificate)
-            .map_err(|error| FinalityError::InvalidCertificate(height, error))?;
-        self.record_header(CertifiedHeader {
-            header: header.clone(),
-            certificate: certificate.clone(),
-        });
         Ok(())
     }
 
