@@ -187,7 +187,6 @@ impl Node {
         let (fetched_ranges, range_input) = mpsc::channel(1);
         let (range_output, ranges) = mpsc::channel(1);
         let (commit_sender, commits) = mpsc::channel(COMMIT_QUEUE_LENGTH);
-        let inbox = Inbox::default();
 
         let snapshot_writer = SnapshotWriter {
             server: snapshots.clone(),
@@ -260,6 +259,7 @@ impl Node {
             receiver.run(block_messages, parent_messages).map(Ok),
         );
 
+        let inbox = Inbox::new(mesh.clone(), chain.verifier().clone());
         let forwarder = Forwarder::new(
             mempool.clone(),
             mesh.clone(),
@@ -280,6 +280,8 @@ impl Node {
         let signature_stage = SignatureStage {
             chain: chain.clone(),
             mempool: mempool.clone(),
+            inbox: inbox.clone(),
+            progress: progress.subscribe(),
             stream_input,
             stream_output,
             range_input,

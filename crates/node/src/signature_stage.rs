@@ -5,8 +5,10 @@ use std::sync::Arc;
 use meterchain_chain::{BlockError, Chain, VerifiedEntries};
 use meterchain_mempool::Mempool;
 use meterchain_types::{BlockEntry, FinalBlock};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
+use crate::forwarding::Inbox;
+use crate::ledger::Progress;
 use crate::stream::StreamEvent;
 
 /// Consecutive final blocks from a peer, each with the result of its signature checks.
@@ -15,6 +17,8 @@ pub(crate) type VerifiedRange = Vec<(FinalBlock, Result<VerifiedEntries, BlockEr
 pub(crate) struct SignatureStage {
     pub chain: Chain,
     pub mempool: Mempool,
+    pub inbox: Inbox,
+    pub progress: watch::Receiver<Progress>,
     pub stream_input: mpsc::Receiver<StreamEvent<Arc<Vec<BlockEntry>>>>,
     pub stream_output: mpsc::Sender<StreamEvent<VerifiedEntries>>,
     pub range_input: mpsc::Receiver<Vec<FinalBlock>>,
@@ -32,6 +36,7 @@ impl SignatureStage {
                         self.stream_output.send(event).await.ok()?;
                     }
                 }
+                progress = self.inbox.wait_for_backlog(&self.progress) => self.inbox.prefetch(&progress),
                 blocks = self.range_input.recv() => {
                     self.range_output.send(self.verify_range(blocks?)).await.ok()?;
                 }

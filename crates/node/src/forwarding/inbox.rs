@@ -1,19 +1,38 @@
 //! The transactions that other producers have forwarded for this node's turn.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use meterchain_types::{Name, SignedTransaction, decode};
+use meterchain_consensus::Channel;
+use meterchain_crypto::TransactionVerifier;
+use meterchain_types::{Name, SignedTransaction, TransactionId, decode};
 use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
 
 use super::{BATCH_TRANSACTION_COUNT, INITIAL_CREDIT};
-use crate::wire::Round;
+use crate::ledger::Progress;
+use crate::peers::Mesh;
+use crate::wire::{ForwardMessage, Round};
 
 const MAX_BYTES_PER_PEER: usize = 8 << 20;
+/// A smaller backlog is left to the builder, which verifies it in one batch.
+const MIN_PREFETCH_BYTES: usize = 32 * 1024;
+const PREFETCH_TRANSACTION_COUNT: usize = 1024;
 
-/// One queue per peer. Clones share the queues.
-#[derive(Clone, Default)]
-pub(crate) struct Inbox(Arc<Mutex<BTreeMap<Name, PeerQueue>>>);
+/// One queue per peer, and one of verified transactions. Clones share the queues.
+#[derive(Clone)]
+pub(crate) struct Inbox {
+    queues: Arc<Mutex<Queues>>,
+    changed: Arc<Notify>,
+    mesh: Option<Mesh>,
+    verifier: TransactionVerifier,
+}
+
+#[derive(Default)]
+struct Queues {
+    peers: BTreeMap<Name, PeerQueue>,
+    verified: VecDeque<SignedTransaction>,
+}
 
 #[derive(Default)]
 struct PeerQueue {
@@ -25,10 +44,19 @@ struct PeerQueue {
 }
 
 impl Inbox {
-    /// Queues an encoded batch. A later round replaces the peer's batches for an earlier one.
+    pub fn new(mesh: Option<Mesh>, verifier: TransactionVerifier) -> Self {
+        Self {
+            queues: Arc::default(),
+            changed: Arc::default(),
+            mesh,
+            verifier,
+        }
+    }
+
+    /// Queues an encoded batch. It replaces the peer's batches for any other round.
     pub fn push(&self, peer: Name, round: Round, batch: Vec<u8>) {
-        let mut queues = self.0.lock();
-        let queue = queues.entry(peer).or_default();
+        let mut queues = self.queues.lock();
+        let queue = queues.peers.entry(peer).or_default();
         if round != queue.round {
             *queue = PeerQueue {
                 round,
@@ -42,19 +70,118 @@ impl Inbox {
             queue.byte_count = byte_count;
             queue.batches.push_back(batch);
         }
+        if queues.needs_prefetch(round) {
+            self.changed.notify_one();
+        }
     }
 
-    /// Takes about `count` transactions for `round`, always from the peer that has had the fewest.
-    /// Also returns the credit limits to grant: a peer's credit grows with what was taken from it.
+    /// Returns about `count` correctly signed transactions, and whether more are waiting.
     pub fn take(
         &self,
         round: Round,
         count: usize,
+        is_on_branch: impl Fn(&TransactionId) -> bool,
+    ) -> (Vec<SignedTransaction>, bool) {
+        let mut transactions: Vec<_> = {
+            let verified = &mut self.queues.lock().verified;
+            verified.drain(..count.min(verified.len())).collect()
+        };
+        if transactions.len() < count {
+            transactions.extend(self.verify_batch(round, count - transactions.len(), is_on_branch));
+        }
+        let queues = self.queues.lock();
+        if queues.needs_prefetch(round) {
+            self.changed.notify_one();
+        }
+        (
+            transactions,
+            queues.needs_prefetch(round) || !queues.verified.is_empty(),
+        )
+    }
+
+    /// Waits until the open round has a backlog that is worth verifying ahead of the builder.
+    pub async fn wait_for_backlog(&self, progress: &watch::Receiver<Progress>) -> Progress {
+        loop {
+            let progress = progress.borrow().clone();
+            if self.queues.lock().needs_prefetch(progress.open_round) {
+                return progress;
+            }
+            self.changed.notified().await;
+        }
+    }
+
+    /// Verifies one batch on the calling thread, while the builder executes the previous one.
+    pub fn prefetch(&self, progress: &Progress) {
+        let transactions =
+            self.verify_batch(progress.open_round, PREFETCH_TRANSACTION_COUNT, |id| {
+                progress.head_history.contains(id)
+            });
+        self.queues.lock().verified.extend(transactions);
+    }
+
+    /// Drops what the block of `round` had no room for. The senders offer it to the next leader.
+    pub fn close_round(&self, round: Round) {
+        let mut queues = self.queues.lock();
+        queues.peers.retain(|_, queue| queue.round > round);
+        queues.verified.clear();
+    }
+
+    fn verify_batch(
+        &self,
+        round: Round,
+        count: usize,
+        is_on_branch: impl Fn(&TransactionId) -> bool,
+    ) -> Vec<SignedTransaction> {
+        let (transactions, credits) = self.queues.lock().take_unverified(round, count);
+        if let Some(mesh) = &self.mesh {
+            for (peer, limit) in credits {
+                mesh.send_message(
+                    Channel::Transactions,
+                    &[peer],
+                    &ForwardMessage::Credit { round, limit },
+                );
+            }
+        }
+        let mut seen = BTreeSet::new();
+        let candidates: Vec<&SignedTransaction> = transactions
+            .iter()
+            .filter(|transaction| {
+                !is_on_branch(&transaction.id())
+                    && seen.insert((transaction.id(), transaction.as_bytes()))
+            })
+            .collect();
+        let verdicts = self.verifier.verify(&candidates);
+        candidates
+            .into_iter()
+            .zip(verdicts)
+            .filter(|(_, is_valid)| *is_valid)
+            .map(|(transaction, _)| transaction.clone())
+            .collect()
+    }
+}
+
+impl Queues {
+    fn needs_prefetch(&self, round: Round) -> bool {
+        let byte_counts = self
+            .peers
+            .values()
+            .filter(|queue| queue.round == round)
+            .map(|queue| queue.byte_count);
+        self.verified.len() < 2 * PREFETCH_TRANSACTION_COUNT
+            && byte_counts.sum::<usize>() >= MIN_PREFETCH_BYTES
+    }
+
+    /// Takes about `count` transactions for `round`, always from the peer that has had the fewest.
+    /// Also returns the credit limits to grant: a peer's credit grows with what was taken from it.
+    fn take_unverified(
+        &mut self,
+        round: Round,
+        count: usize,
     ) -> (Vec<SignedTransaction>, BTreeMap<Name, u64>) {
         let (mut transactions, mut credits) = (Vec::new(), BTreeMap::new());
-        let mut queues = self.0.lock();
         while transactions.len() < count {
-            let waiting = queues
+            let waiting = self
+                .peers
                 .iter_mut()
                 .filter(|(_, queue)| queue.round == round && !queue.batches.is_empty());
             let Some((peer, queue)) = waiting.min_by_key(|(_, queue)| queue.taken_count) else {
@@ -73,10 +200,5 @@ impl Inbox {
             }
         }
         (transactions, credits)
-    }
-
-    /// Drops what the block of `round` had no room for. The senders offer it to the next leader.
-    pub fn close_round(&self, round: Round) {
-        self.0.lock().retain(|_, queue| queue.round > round);
     }
 }

@@ -3,9 +3,11 @@
 //! Each input only records a fact. [`Ledger::advance`] then does whatever the facts allow, so the
 //! order in which blocks, votes and certificates arrive does not matter.
 
+mod build;
 mod fetch;
 mod finalization;
 mod mailbox;
+mod pacing;
 mod progress;
 mod proposal;
 mod query;

@@ -30,7 +30,11 @@ impl StreamReplay {
             None => BlockReplayer::new(chain, parent, self.position.context)?,
         };
         for entries in self.backlog.drain(..) {
-            replayer.replay(&entries)?;
+            if entries.is_empty() {
+                replayer.compute_root()?;
+            } else {
+                replayer.replay(&entries)?;
+            }
         }
         Ok(replayer)
     }
