@@ -9,6 +9,7 @@ mod config;
 pub mod control;
 mod driver;
 pub mod gate;
+mod journal_files;
 pub mod mesh;
 mod reporter;
 mod scheme;

@@ -1,4 +1,4 @@
-//! A runtime context whose clock cannot jump.
+//! The production runtime context, with a clock that cannot jump.
 
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
@@ -12,13 +12,17 @@ use commonware_runtime::{
 };
 use rand::{TryCryptoRng, TryRng};
 
-/// Replaces the clock of a production context with a monotonic one, and delegates the rest.
+use crate::journal_files::JournalFiles;
+
+/// Gives a production context a monotonic clock, creates journal files ahead of time, and
+/// delegates the rest.
 ///
 /// Commonware's Tokio runtime computes deadlines and rate limits from the system's time of day.
 /// After that clock steps back by an hour, its rate limiters drop every message for an hour.
 pub struct SteadyContext<E> {
     inner: E,
     origin: (SystemTime, Instant),
+    journal_files: JournalFiles,
 }
 
 impl<E: Clock> SteadyContext<E> {
@@ -26,6 +30,7 @@ impl<E: Clock> SteadyContext<E> {
     pub fn new(inner: E) -> Self {
         Self {
             origin: (inner.current(), Instant::now()),
+            journal_files: JournalFiles::default(),
             inner,
         }
     }
@@ -68,6 +73,7 @@ impl<E: Supervisor> Supervisor for SteadyContext<E> {
         Self {
             inner: self.inner.child(label),
             origin: self.origin,
+            journal_files: self.journal_files.clone(),
         }
     }
 
@@ -100,8 +106,18 @@ impl<E: Spawner> Spawner for SteadyContext<E> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let origin = self.origin;
-        self.inner.spawn(move |inner| task(Self { inner, origin }))
+        let Self {
+            inner,
+            origin,
+            journal_files,
+        } = self;
+        inner.spawn(move |inner| {
+            task(Self {
+                inner,
+                origin,
+                journal_files,
+            })
+        })
     }
 
     fn stop(
@@ -150,7 +166,7 @@ impl<E: Resolver> Resolver for SteadyContext<E> {
     }
 }
 
-impl<E: Storage> Storage for SteadyContext<E> {
+impl<E: Storage + Spawner + Clock> Storage for SteadyContext<E> {
     type Blob = E::Blob;
 
     async fn open_versioned(
@@ -159,7 +175,9 @@ impl<E: Storage> Storage for SteadyContext<E> {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(E::Blob, u64, BlobVersion), Error> {
-        self.inner.open_versioned(partition, name, versions).await
+        self.journal_files
+            .open_blob(&self.inner, partition, name, versions)
+            .await
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {

@@ -19,10 +19,11 @@ use crate::{ConsensusError, RuntimeContext};
 
 /// The size of the journal's read buffer, and of the write buffer of each view.
 pub(crate) const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
+pub(crate) const PARTITION_PREFIX: &str = "votes-";
 const GATE_PARTITION: &str = "gate";
 
 pub(crate) fn get_partition(epoch: u64) -> String {
-    format!("votes-{epoch}")
+    format!("{PARTITION_PREFIX}{epoch}")
 }
 
 pub(crate) fn create_page_cache() -> CacheRef {

@@ -75,6 +75,27 @@ fn producer_with_an_empty_disk_restores_a_lost_quorum() {
 }
 
 #[test]
+fn journal_file_of_the_next_view_exists_before_its_first_vote() {
+    let mut cluster = Cluster::start(&[&[0, 1]]);
+    cluster.wait_for_views(3);
+    cluster.processes.remove(&1);
+    let directory = cluster.directories[0].path().join("votes-0");
+    wait_until("the last journal file holds only its 4 KiB header", || {
+        let last_path = std::fs::read_dir(&directory)
+            .unwrap()
+            .map(|file| file.unwrap().path())
+            .max();
+        !cluster
+            .get_consensus(0)
+            .status
+            .is_peer_active(&create_name(1))
+            && last_path.unwrap().metadata().unwrap().len() == 4_096
+    });
+    cluster.start_producer(1);
+    cluster.wait_for_views(3);
+}
+
+#[test]
 fn epochs_replace_producers() {
     let mut cluster = Cluster::start(&[&[0, 1, 2, 3], &[1, 2, 3, 4], &[4]]);
     wait_until("epoch 2 finalizes", || cluster.get_final_round(4) >= (2, 5));
