@@ -226,7 +226,10 @@ impl<'a> Cluster<'a> {
     fn crash_node(&mut self, index: usize, disk_fault: DiskFault) {
         self.kill_node(index);
         let (mut disk, service) = (self.machines[index].disk.lock(), &mut self.services[index]);
-        if matches!(disk_fault, DiskFault::Wipe | DiskFault::Rollback) {
+        if matches!(
+            disk_fault,
+            DiskFault::Wipe | DiskFault::Rollback | DiskFault::LostBlocks
+        ) {
             service.reported_height = 0;
             self.checker.lock().record_disk_replacement(index);
         }
@@ -238,6 +241,7 @@ impl<'a> Cluster<'a> {
                 let backup = service.backups.choose(&mut self.context).unwrap();
                 *disk = backup.create_backup().unwrap();
             }
+            DiskFault::LostBlocks => (disk.history, disk.state) = Default::default(),
             DiskFault::CorruptJournal => disk.corrupt_journal().unwrap(),
         }
     }

@@ -31,6 +31,8 @@ pub enum DiskFault {
     Rollback,
     /// The consensus files are damaged.
     CorruptJournal,
+    /// The blocks and the state are deleted, and the consensus files are kept.
+    LostBlocks,
 }
 
 /// A fault of some machines.
@@ -158,7 +160,12 @@ impl Scenario {
             lies: Lie::list_all()
                 .sample(rng, 3)
                 .copied()
-                .chain([Lie::TwoBlocks, Lie::WithheldBlock])
+                .chain([
+                    Lie::TwoBlocks,
+                    Lie::MalformedHeader,
+                    Lie::WithheldBlock,
+                    Lie::MismatchedChunks,
+                ])
                 .collect(),
             has_standby: rng.random_ratio(1, 3),
             follower_count: rng.random_range(0..=2),
@@ -166,7 +173,7 @@ impl Scenario {
             network_latency_ms: *[1, 5, 20, 80].choose(rng).unwrap(),
             ..Self::new(seed, producer_count, duration_ms)
         };
-        scenario.lies.rotate_left(seed as usize % 5);
+        scenario.lies.rotate_left(seed as usize % 7);
         let spare_fault_count = fault_bound - byzantine_count;
         let honest_producers = byzantine_count..scenario.list_key_holders().end;
         if rng.random_ratio(1, 3) {
@@ -271,7 +278,7 @@ struct FaultGenerator {
 }
 
 impl FaultGenerator {
-    const KIND_COUNT: usize = 18;
+    const KIND_COUNT: usize = 19;
 
     fn generate_fault(
         &self,
@@ -314,12 +321,12 @@ impl FaultGenerator {
             16 => Fault::SlowHardware {
                 latency_ms: rng.random_range(20..600),
             },
+            17 => Fault::Crash(DiskFault::LostBlocks),
             _ => Fault::EpochChange,
         };
         let candidates = match fault {
-            Fault::Crash(DiskFault::Wipe | DiskFault::Rollback | DiskFault::CorruptJournal) => {
-                &self.unreliable_disks
-            }
+            Fault::Crash(DiskFault::Kill | DiskFault::PowerLoss) => &self.machines,
+            Fault::Crash(_) => &self.unreliable_disks,
             Fault::ClockJump { offset_ms } if offset_ms.abs() == DAY_MS => &self.unreliable_clocks,
             _ => &self.machines,
         };

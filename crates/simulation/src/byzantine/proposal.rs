@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::Proposal;
 use commonware_consensus::types::{Epoch, Round, View};
@@ -11,15 +12,18 @@ use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::sha256::Digest;
 use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::Clock;
-use meterchain_chain::{BlockBuilder, ChainState};
+use meterchain_chain::{BlockBuilder, BlockError, ChainState};
 use meterchain_consensus::mesh::EpochSender;
 use meterchain_consensus::{Channel, MeshSender};
 use meterchain_node::wire::{
-    BlockMessage, BlockPart, ChunkSigner, StreamPosition, decode_message, encode_message,
+    BlockMessage, BlockPart, ChunkSigner, ForwardMessage, StreamPosition, decode_message,
+    encode_message,
 };
-use meterchain_testkit::{Forgery, forge_block};
-use meterchain_types::{Block, BlockContext, Name, encode, get_block_time_us, get_slot};
-use rand::RngExt;
+use meterchain_testkit::{Forgery, forge_block, sign_block};
+use meterchain_types::{
+    Block, BlockContext, BlockHeader, Name, encode, get_block_time_us, get_slot,
+};
+use rand::{Rng, RngExt};
 
 use super::ByzantineProducer;
 use super::voting::sign_approval;
@@ -42,6 +46,12 @@ pub enum Lie {
     MismatchedChunks,
     /// A valid block that only some peers receive. Requests get its header with another body.
     WithheldBlock,
+    /// A signed header with an extreme or inconsistent field.
+    MalformedHeader,
+    /// A proposal of the last final block itself, under the new view.
+    RepeatedBlock,
+    /// A valid block, with damaged copies of its messages on every channel.
+    DamagedMessages,
 }
 
 impl Lie {
@@ -52,6 +62,9 @@ impl Lie {
             Self::TwoBlocks,
             Self::MismatchedChunks,
             Self::WithheldBlock,
+            Self::MalformedHeader,
+            Self::RepeatedBlock,
+            Self::DamagedMessages,
         ];
         Forgery::ALL
             .iter()
@@ -94,22 +107,11 @@ impl Turn {
         } else {
             slot
         };
-        let [mut block, other_block] =
+        let [block, other_block] =
             [(); 2].map(|()| self.build_block(&parent, claimed_slot, context.random()));
-        if let Lie::Forged(forgery) = lie {
-            let mut checker = producer.checker.lock();
-            let Some(forged) = forge_block(
-                &checker.chain,
-                &parent,
-                &block,
-                &producer.config.keys,
-                forgery,
-            ) else {
-                return;
-            };
-            checker.record_forgery(forged.id(), forgery.rule());
-            block = forged;
-        }
+        let Some(block) = self.alter_block(&parent, block, lie) else {
+            return;
+        };
         producer.lie_count.fetch_add(1, Ordering::Relaxed);
         producer.checker.lock().add_count(format!("lie.{lie:?}"), 1);
         tracing::info!(view = self.view, block_id = %block.id(), "{lie:?}");
@@ -141,7 +143,10 @@ impl Turn {
             if lie != Lie::WithheldBlock || context.random() {
                 self.stream_block(peer_index, sent_block);
             }
-            self.send_proposal(peer_index, sent_block);
+            self.send_proposal(peer_index, sent_block, parent.get_next_parent_view());
+            if lie == Lie::DamagedMessages {
+                self.send_damaged_messages(peer_index, &block, &mut context);
+            }
         }
     }
 
@@ -174,7 +179,93 @@ impl Turn {
         builder.seal().unwrap().0
     }
 
+    /// Returns the block to propose for `lie`, and tells the checker which verdict it must get.
+    fn alter_block(&self, parent: &ChainState, block: Block, lie: Lie) -> Option<Block> {
+        let ByzantineProducer {
+            checker,
+            config,
+            machine,
+            ..
+        } = &*self.producer;
+        let mut checker = checker.lock();
+        let altered = match lie {
+            Lie::Forged(forgery) => {
+                forge_block(&checker.chain, parent, &block, &config.keys, forgery)?
+            }
+            Lie::MalformedHeader => {
+                let mut header = block.header.header().clone();
+                damage_header(&mut header, parent, &mut *machine.rng.lock());
+                sign_block(&checker.chain, header, block.entries.to_vec(), &config.keys)
+            }
+            Lie::RepeatedBlock => {
+                return Some(Block {
+                    header: parent.header.clone(),
+                    ..block
+                });
+            }
+            _ => return Some(block),
+        };
+        match (lie, checker.chain.apply_block(parent, &altered)) {
+            (Lie::Forged(forgery), _) => checker.record_forgery(altered.id(), forgery.rule()),
+            (_, Err(BlockError::Invalid(error))) => {
+                checker.record_forgery(altered.id(), error.rule())
+            }
+            _ => {}
+        }
+        Some(altered)
+    }
+
+    fn send_damaged_messages(&mut self, peer_index: usize, block: &Block, rng: &mut impl Rng) {
+        let round = StreamPosition::of_header(&block.header).round();
+        let transactions: Vec<_> = block
+            .entries
+            .iter()
+            .map(|entry| &entry.transaction)
+            .collect();
+        let mut messages = self.encode_stream(block);
+        messages.push(encode_message(&ForwardMessage::Credit {
+            round,
+            limit: u64::MAX,
+        }));
+        messages.push(encode_message(&ForwardMessage::Transactions {
+            round: round.add_views(1),
+            transactions: encode(&transactions),
+        }));
+        for mut bytes in messages.into_iter().map(Vec::from) {
+            let start = rng.random_range(0..bytes.len());
+            bytes[start..]
+                .iter_mut()
+                .take(8)
+                .for_each(|byte| *byte = u8::MAX);
+            for channel in [Channel::Blocks, Channel::Transactions] {
+                self.blocks.send(
+                    channel,
+                    &[self.epoch.producers[peer_index].name],
+                    bytes.clone().into(),
+                );
+            }
+            // The engine disconnects the sender of a malformed vote, so these are rare.
+            if rng.random_ratio(1, 20) {
+                self.votes.send(
+                    Recipients::One(self.scheme.participants()[peer_index].clone()),
+                    bytes,
+                    true,
+                );
+            }
+        }
+    }
+
     fn stream_block(&self, peer_index: usize, block: &Block) {
+        for message in self.encode_stream(block) {
+            self.blocks.send(
+                Channel::Blocks,
+                &[self.epoch.producers[peer_index].name],
+                message,
+            );
+        }
+    }
+
+    fn encode_stream(&self, block: &Block) -> Vec<Bytes> {
         let config = &self.producer.config;
         let mut signer =
             ChunkSigner::new(config.chain_id, StreamPosition::of_header(&block.header));
@@ -187,23 +278,13 @@ impl Turn {
             header: block.header.clone(),
             chunk_count: signer.chunk_count(),
         });
-        for message in messages {
-            self.blocks.send(
-                Channel::Blocks,
-                &[self.epoch.producers[peer_index].name],
-                encode_message(&message),
-            );
-        }
+        messages.iter().map(encode_message).collect()
     }
 
     /// In Simplex, the leader's notarize vote is its proposal.
-    fn send_proposal(&mut self, peer_index: usize, block: &Block) {
+    fn send_proposal(&mut self, peer_index: usize, block: &Block, parent_view: u64) {
         let round = Round::new(Epoch::new(self.epoch.epoch), View::new(self.view));
-        let proposal = Proposal::new(
-            round,
-            View::new(block.header.parent_view),
-            Digest(block.id().0),
-        );
+        let proposal = Proposal::new(round, View::new(parent_view), Digest(block.id().0));
         for vote in sign_approval(&self.scheme, proposal) {
             self.votes.send(
                 Recipients::One(self.scheme.participants()[peer_index].clone()),
@@ -212,6 +293,21 @@ impl Turn {
             );
         }
     }
+}
+
+fn damage_header(header: &mut BlockHeader, parent: &ChainState, rng: &mut impl Rng) {
+    let field = match rng.random_range(0..9) {
+        0 => return header.next_epoch = Some(parent.epoch.clone()),
+        1 => return header.parent_id = parent.header.parent_id,
+        2 => return header.protocol_version = u32::MAX,
+        3 => &mut header.epoch,
+        4 => &mut header.view,
+        5 => &mut header.parent_view,
+        6 => &mut header.height,
+        7 => &mut header.slot,
+        _ => &mut header.fuel_bucket,
+    };
+    *field = [0, *field + 1, u64::MAX / 500_000, u64::MAX][rng.random_range(0..4)];
 }
 
 impl ByzantineProducer {

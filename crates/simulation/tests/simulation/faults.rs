@@ -91,6 +91,13 @@ fn all_producers_restart_from_every_phase_of_a_view_with_one_empty_disk() {
 }
 
 #[test]
+fn chain_resumes_after_every_consensus_journal_is_lost_between_views() {
+    let mut scenario = Scenario::new(1, 4, 5_000);
+    scenario.add_fault(4_250, 100, 0..4, Fault::Crash(DiskFault::CorruptJournal));
+    assert_reached(&run_checked(&scenario), "gate.repaired_records", 4);
+}
+
+#[test]
 fn nodes_survive_crashes_during_writes_and_recovery_and_a_full_disk() {
     let mut scenario = Scenario {
         follower_count: 1,

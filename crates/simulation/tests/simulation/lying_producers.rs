@@ -60,6 +60,23 @@ fn byzantine_leader_abandons_a_notarized_branch() {
 }
 
 #[test]
+fn malformed_headers_and_messages_stop_no_node() {
+    [
+        Lie::MalformedHeader,
+        Lie::RepeatedBlock,
+        Lie::DamagedMessages,
+    ]
+    .into_par_iter()
+    .for_each(|lie| {
+        let report = run_checked(&Scenario {
+            follower_count: 1,
+            ..create_scenario(lie, 100_000)
+        });
+        assert_reached(&report, &format!("lie.{lie:?}"), 20);
+    });
+}
+
+#[test]
 fn false_poll_replies_do_not_stall_a_new_epoch() {
     let mut scenario = create_scenario(Lie::TwoBlocks, 16_000);
     for start_ms in [2_000, 7_000, 12_000] {
