@@ -30,7 +30,6 @@ const MAX_REQUEST_TRANSACTIONS: usize = 1_000;
 enum Step<'a> {
     Tick,
     Backup,
-    Burst(usize),
     FailPermanently(usize),
     StartFault(&'a ScheduledFault),
     EndFault(&'a ScheduledFault),
@@ -58,7 +57,8 @@ pub(crate) struct Cluster<'a> {
     machines: Vec<Arc<Machine>>,
     services: Vec<Service>,
     process_count: usize,
-    /// The sum over the running processes at the last check of the pools.
+    /// The sums over the running processes at the last check of the pools.
+    pending_count: usize,
     fork_switch_count: u64,
     generator: TransactionGenerator,
     submissions: SubmissionLog,
@@ -106,6 +106,7 @@ impl<'a> Cluster<'a> {
             network: Arc::default(),
             machines,
             process_count: 0,
+            pending_count: 0,
             fork_switch_count: 0,
             submissions: SubmissionLog::default(),
             unsent: Vec::new(),
@@ -143,10 +144,12 @@ impl<'a> Cluster<'a> {
     fn apply_step(&mut self, step: Step<'_>) {
         let final_slot = self.checker.lock().get_head().header.slot;
         match step {
-            Step::Tick => self.unsent.push(self.generator.generate_action(final_slot)),
-            Step::Burst(count) => self
-                .unsent
-                .extend((0..count).map(|_| self.generator.generate_transfer(final_slot))),
+            Step::Tick => {
+                let missing = self.pending_count + self.unsent.len()..self.scenario.backlog_count;
+                self.unsent
+                    .extend(missing.map(|_| self.generator.generate_transfer(final_slot)));
+                self.unsent.push(self.generator.generate_action(final_slot));
+            }
             Step::Backup => {
                 for (machine, service) in self.machines.iter().zip(&mut self.services) {
                     service
@@ -356,6 +359,7 @@ impl<'a> Cluster<'a> {
             .map(|(_, process)| process.count_fork_switches())
             .sum();
         let previous_count = std::mem::replace(&mut self.fork_switch_count, fork_switch_count);
+        self.pending_count = pending_count;
         if pending_count >= 50_000 {
             checker.add_count(
                 "fork_switch.with_50000_pending",
@@ -460,12 +464,7 @@ fn list_steps(scenario: &Scenario) -> Vec<(u64, Step<'_>)> {
             .step_by(TICK_MS as usize)
             .map(|time_ms| (time_ms, Step::Tick)),
     );
-    steps.extend(
-        scenario
-            .bursts
-            .iter()
-            .map(|(&time_ms, &count)| (time_ms, Step::Burst(count))),
-    );
+
     steps.extend(
         scenario
             .permanent_failures

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use meterchain_testkit::{create_genesis, parse_name};
-use meterchain_types::{Genesis, Name};
+use meterchain_types::{Genesis, Name, Parameters};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -106,8 +106,10 @@ pub struct Scenario {
     pub network_latency_ms: u64,
     /// The time for which clients submit transactions. Recovery is checked after it.
     pub duration_ms: u64,
-    /// Bursts of transfers on top of the regular traffic: a count by time in milliseconds.
-    pub bursts: BTreeMap<u64, usize>,
+    /// Clients add transfers to the regular traffic to keep this many transactions pending.
+    pub backlog_count: usize,
+    /// The block budget, in `arcade` transactions per second.
+    pub capacity_per_second: u64,
     /// The schedule.
     pub faults: Vec<ScheduledFault>,
 }
@@ -126,7 +128,8 @@ impl Scenario {
             clock_skew_ms: 0,
             network_latency_ms: 2,
             duration_ms,
-            bursts: BTreeMap::new(),
+            backlog_count: 0,
+            capacity_per_second: 6_000,
             faults: Vec::new(),
         }
     }
@@ -232,6 +235,7 @@ impl Scenario {
 
     pub(crate) fn create_genesis(&self) -> Genesis {
         let mut genesis = create_genesis(self.producer_count, PLAYER_COUNT);
+        genesis.parameters = Parameters::for_capacity(self.capacity_per_second);
         // `player0` exhausts its allowance after a few transactions.
         genesis.accounts[0].allowance_us = 5_100;
         genesis

@@ -7,8 +7,11 @@ use crate::{assert_reached, run_checked};
 /// transactions become final in another block.
 #[test]
 fn fork_switches_with_50000_pending_lose_nothing_and_charge_once() {
-    let mut scenario = Scenario::new(1, 4, 20_000);
-    scenario.bursts.insert(3_000, 90_000);
+    let mut scenario = Scenario {
+        backlog_count: 65_000,
+        capacity_per_second: 2_000,
+        ..Scenario::new(1, 4, 20_000)
+    };
     for index in 0..5 {
         scenario.add_fault(
             3_200 + index * 3_000,
@@ -18,7 +21,7 @@ fn fork_switches_with_50000_pending_lose_nothing_and_charge_once() {
         );
     }
     let report = run_checked(&scenario);
-    assert_reached(&report, "receipt.executed", 90_000);
+    assert_reached(&report, "receipt.executed", 65_000);
     assert_reached(&report, "fork_switch.with_50000_pending", 8);
 }
 
