@@ -1,7 +1,7 @@
 //! Finality certificates: a quorum's signatures on the Simplex finalize message.
 
 use ed25519_zebra::batch;
-use meterchain_types::{Certificate, EpochConfig, Hash, Signature, encode};
+use meterchain_types::{Certificate, EpochConfig, Hash, Signature, SignedHeader, Version, encode};
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 
@@ -31,6 +31,30 @@ pub fn get_quorum(producer_count: usize) -> usize {
 /// Returns the domain of all consensus votes on the chain `chain_id`.
 pub fn get_vote_namespace(chain_id: &Hash) -> Vec<u8> {
     [b"meterchain/vote/v1".as_slice(), &chain_id.0].concat()
+}
+
+/// Returns a quorum's certificate for `header`, given the keys of all `producers` in epoch order.
+pub fn create_certificate(
+    chain_id: &Hash,
+    header: &SignedHeader,
+    producers: &[ProducerKeys],
+) -> Certificate {
+    let unsigned = Certificate {
+        version: Version,
+        epoch: header.epoch,
+        view: header.view,
+        parent_view: header.parent_view,
+        block_id: header.id(),
+        signatures: Vec::new(),
+    };
+    let signatures = (0..)
+        .zip(&producers[..get_quorum(producers.len())])
+        .map(|(index, keys)| (index, sign_certificate(chain_id, &unsigned, keys)))
+        .collect();
+    Certificate {
+        signatures,
+        ..unsigned
+    }
 }
 
 /// Returns the finalize vote of `keys` for the epoch, views and block of `certificate`.

@@ -8,9 +8,12 @@ mod signing;
 mod verifier;
 
 pub use certificate::{
-    CertificateError, get_quorum, get_vote_namespace, sign_certificate, verify_certificate,
+    CertificateError, create_certificate, get_quorum, get_vote_namespace, sign_certificate,
+    verify_certificate,
 };
 pub use finality::{HeaderError, verify_header};
-pub use producer_keys::{ProducerKeys, has_valid_keys, verify_seed_proof};
+pub use producer_keys::{
+    ProducerKeys, derive_devnet_producer_keys, has_valid_keys, verify_seed_proof,
+};
 pub use signing::{SecretKey, derive_devnet_key, sign_transaction, verify_signature};
 pub use verifier::TransactionVerifier;

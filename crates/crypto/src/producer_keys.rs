@@ -86,6 +86,11 @@ pub fn verify_seed_proof(seed_key: &SeedKey, input: &Hash, proof: &SeedProof) ->
         .is_ok()
 }
 
+/// Returns the publicly derivable keys of the devnet producer `name`.
+pub fn derive_devnet_producer_keys(name: &str) -> ProducerKeys {
+    ProducerKeys::from_seed(crate::derive_devnet_key(name).to_seed())
+}
+
 /// Returns whether both keys of `producer` encode curve points.
 pub fn has_valid_keys(producer: &Producer) -> bool {
     ed25519_zebra::VerificationKey::try_from(producer.public_key.0).is_ok()

@@ -4,6 +4,7 @@
 //! what it did in `control.json`. One supervisor process per devnet holds the port reservations
 //! and enforces CPU limits.
 
+mod backfill;
 mod control;
 mod directory;
 mod faults;
@@ -16,6 +17,7 @@ mod process;
 mod status;
 mod supervisor;
 
+pub use backfill::Backfill;
 pub use directory::{Devnet, Placement, Topology};
 pub use genesis::{
     ARCADE_CODE, DEFAULT_ALLOWANCE_US, DEFAULT_BALANCE, DEFAULT_CAPACITY, FULL_BALANCE_HOLDER,

@@ -1,7 +1,8 @@
 //! The genesis of test chains. Every key derives from its owner's name, as on a devnet.
 
 use meterchain_abi::Abi;
-use meterchain_crypto::{ProducerKeys, derive_devnet_key};
+use meterchain_crypto::derive_devnet_key;
+pub use meterchain_crypto::derive_devnet_producer_keys as derive_producer_keys;
 use meterchain_types::{
     AccountKey, Genesis, GenesisAccount, GenesisContract, GenesisRow, Name, PROTOCOL_VERSION,
     Parameters, Producer, Version,
@@ -22,11 +23,6 @@ pub const DEFAULT_BALANCE: u64 = 1_000_000_000;
 /// Parses a name that is known to be valid.
 pub fn parse_name(text: &str) -> Name {
     text.parse().unwrap()
-}
-
-/// Returns the keys of the producer `name`.
-pub fn derive_producer_keys(name: &str) -> ProducerKeys {
-    ProducerKeys::from_seed(derive_devnet_key(name).to_seed())
 }
 
 /// Returns the producer `name`.

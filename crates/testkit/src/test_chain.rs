@@ -4,14 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use meterchain_chain::{BlockBuilder, BlockError, Chain, ChainState};
-use meterchain_crypto::{
-    ProducerKeys, derive_devnet_key, get_quorum, sign_certificate, sign_transaction,
-};
+use meterchain_crypto::{ProducerKeys, create_certificate, derive_devnet_key, sign_transaction};
 use meterchain_platform::{Clocks, WorkerPool};
 use meterchain_state::State;
 use meterchain_types::{
-    Account, Block, BlockContext, Certificate, FinalBlock, Genesis, Receipt, SignedTransaction,
-    SystemAction, Transaction, Version,
+    Account, Block, BlockContext, FinalBlock, Genesis, Receipt, SignedTransaction, SystemAction,
+    Transaction, Version,
 };
 
 use crate::{
@@ -173,35 +171,15 @@ impl TestChain {
 
     /// Like [`Self::append_block`], and adds a quorum's finality certificate.
     pub fn append_final_block(&mut self, transactions: &[SignedTransaction]) -> FinalBlock {
-        let producers = self.head.epoch.producers.clone();
-        let block = self.append_block(transactions);
-        let BlockContext {
-            epoch,
-            view,
-            parent_view,
-            ..
-        } = block.header.context();
-        let mut certificate = Certificate {
-            version: Version,
-            epoch,
-            view,
-            parent_view,
-            block_id: block.id(),
-            signatures: Vec::new(),
-        };
-        certificate.signatures = (0..)
-            .zip(&producers[..get_quorum(producers.len())])
-            .map(|(index, producer)| {
-                (
-                    index,
-                    sign_certificate(
-                        &self.chain.id(),
-                        &certificate,
-                        &derive_producer_keys(producer.name.as_str()),
-                    ),
-                )
-            })
+        let producers: Vec<_> = self
+            .head
+            .epoch
+            .producers
+            .iter()
+            .map(|producer| derive_producer_keys(producer.name.as_str()))
             .collect();
+        let block = self.append_block(transactions);
+        let certificate = create_certificate(&self.chain.id(), &block.header, &producers);
         FinalBlock {
             block,
             certificate: Some(certificate),

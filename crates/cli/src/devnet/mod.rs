@@ -1,5 +1,6 @@
 //! `meterchain devnet`: test networks and their faults.
 
+mod backfill;
 mod creation;
 mod status;
 mod up;
@@ -56,6 +57,8 @@ pub enum DevnetCommand {
     },
     /// Writes a devnet for separate machines; the same arguments give the same files on each
     Generate(GenerateOptions),
+    /// Creates a stopped devnet whose producers already hold a long certified chain
+    Backfill(backfill::BackfillOptions),
     /// Runs the background process of a devnet
     #[command(hide = true)]
     Supervise(Directory),
@@ -135,6 +138,7 @@ impl DevnetCommand {
             } => selection.apply_change(output, |devnet, names| {
                 devnet.set_clock_offset(names, offset_ms)
             }),
+            Self::Backfill(options) => options.run(output),
             Self::Generate(options) => options.run(output),
             Self::Supervise(directory) => run_supervisor(&directory.path),
         }

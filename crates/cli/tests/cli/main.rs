@@ -2,7 +2,9 @@
 
 mod accounts;
 mod bench;
+mod compatibility;
 mod contract;
+mod day_behind;
 mod demo;
 mod devnet;
 mod epochs;

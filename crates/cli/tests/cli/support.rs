@@ -216,6 +216,11 @@ impl TestDevnet {
         Self::start_in(Workspace::new(), options)
     }
 
+    /// Takes over the stopped devnet in `workspace`.
+    pub fn adopt_workspace(workspace: Workspace) -> Self {
+        Self(workspace)
+    }
+
     pub fn start_in(workspace: Workspace, options: &str) -> Self {
         let devnet = Self(workspace);
         devnet.run_verb(&format!("up --detach --worker-threads 2 {options}"));

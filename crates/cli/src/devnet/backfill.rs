@@ -1,0 +1,59 @@
+//! `meterchain devnet backfill`.
+
+use anyhow::Context;
+use clap::value_parser;
+use meterchain_devnet::Backfill;
+use meterchain_platform::{SystemClock, WallClock};
+use meterchain_types::{WINDOW_SLOTS, get_slot};
+use serde_json::json;
+
+use super::{CreationOptions, Directory};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub struct BackfillOptions {
+    #[command(flatten)]
+    directory: Directory,
+    /// The number of blocks; by default the last one is in the current slot
+    #[arg(long, value_name = "N", default_value_t = WINDOW_SLOTS, value_parser = value_parser!(u64).range(1..))]
+    blocks: u64,
+    /// The distance between blocks; above 1, slots are missed
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u64).range(1..))]
+    slots_per_block: u64,
+    /// The number of arcade rolls in each block
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u64).range(..=10_000))]
+    transactions_per_block: u64,
+    #[command(flatten)]
+    creation: CreationOptions,
+}
+
+impl BackfillOptions {
+    pub fn run(mut self, output: Output) -> anyhow::Result<()> {
+        let latest_genesis_slot = self
+            .blocks
+            .checked_mul(self.slots_per_block)
+            .and_then(|slot_count| get_slot(SystemClock.now_us()).checked_sub(slot_count))
+            .filter(|latest| {
+                self.creation
+                    .genesis_slot
+                    .is_none_or(|slot| slot <= *latest)
+            })
+            .with_context(|| {
+                format!(
+                    "{} blocks that are {} slots apart would end in the future",
+                    self.blocks, self.slots_per_block
+                )
+            })?;
+        self.creation
+            .genesis_slot
+            .get_or_insert(latest_genesis_slot);
+        let devnet = self.creation.create_devnet(&self.directory.path, None)?;
+        let header = devnet.generate_history(Backfill {
+            block_count: self.blocks,
+            slots_per_block: self.slots_per_block,
+            transactions_per_block: self.transactions_per_block,
+        })?;
+        let summary = json!({ "final_height": header.height, "final_slot": header.slot, "final_block_id": header.id(), "state_root": header.state_root });
+        output.print_result(&summary, format_args!("Generated {} blocks with state root {}.\nStart the nodes with `meterchain devnet up --dir {}`.", header.height, header.state_root, self.directory.path.display()))
+    }
+}

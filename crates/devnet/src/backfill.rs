@@ -1,0 +1,201 @@
+//! Generates a certified chain faster than real time, for tests of catching up.
+
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use meterchain_chain::{BlockBuilder, Chain, ChainState};
+use meterchain_crypto::{
+    ProducerKeys, create_certificate, derive_devnet_key, derive_devnet_producer_keys,
+    sign_transaction,
+};
+use meterchain_node::{DataDirectory, NodeConfig, load_genesis};
+use meterchain_platform::{Clocks, WorkerPool};
+use meterchain_state::State;
+use meterchain_types::{
+    Block, BlockContext, FinalBlock, Name, SignedHeader, SignedTransaction, SystemAction,
+    Transaction, Version,
+};
+use rayon::prelude::*;
+use tracing::info;
+
+use crate::{Devnet, Role};
+
+/// The number of blocks per sync.
+const BATCH_LENGTH: u64 = 256;
+const PROGRESS_INTERVAL_BLOCKS: u64 = 64 * BATCH_LENGTH;
+
+/// The shape of a generated chain.
+#[derive(Clone, Copy, Debug)]
+pub struct Backfill {
+    /// The number of blocks after genesis.
+    pub block_count: u64,
+    /// The distance between the slots of consecutive blocks.
+    pub slots_per_block: u64,
+    /// The number of `arcade` rolls that each block is offered.
+    pub transactions_per_block: u64,
+}
+
+impl Devnet {
+    /// Builds and certifies the blocks of `backfill`, and stores them as final in each producer's
+    /// empty data directory. Returns the last block. Followers start from genesis.
+    pub fn generate_history(&self, backfill: Backfill) -> anyhow::Result<Arc<SignedHeader>> {
+        let genesis = load_genesis(&self.get_genesis_path())?;
+        let chain = Chain::new(self.chain_id(), WorkerPool::inline());
+        let (genesis_block, head) = chain.create_genesis(&genesis, State::empty())?;
+        let mut stores = Vec::new();
+        for node in self
+            .nodes()
+            .iter()
+            .filter(|node| node.role == Role::Producer)
+        {
+            let directory = DataDirectory::open(&node.data_directory, &self.chain_id())?;
+            let (history, _) =
+                directory.open_stores(&NodeConfig::load(&self.get_config_path(&node.name))?)?;
+            ensure!(
+                history.get_final_height()?.is_none(),
+                "node {} already has blocks",
+                node.name
+            );
+            history.append_final(&[FinalBlock {
+                block: genesis_block.clone(),
+                certificate: None,
+            }])?;
+            stores.push((history, directory));
+        }
+        let mut generator = Generator {
+            producer_keys: head
+                .epoch
+                .producers
+                .iter()
+                .map(|producer| derive_devnet_producer_keys(producer.name.as_str()))
+                .collect(),
+            senders: genesis
+                .accounts
+                .iter()
+                .map(|account| account.name)
+                .collect(),
+            chain,
+            head,
+            backfill,
+        };
+        while generator.head.header.height < backfill.block_count {
+            let blocks = generator.generate_batch()?;
+            stores.par_iter().try_for_each(|(history, _)| {
+                history
+                    .append_final(&blocks)
+                    .and_then(|()| history.maintain(0))
+            })?;
+            let height = generator.head.header.height;
+            if height.is_multiple_of(PROGRESS_INTERVAL_BLOCKS) {
+                info!("generated {height} of {} blocks", backfill.block_count);
+            }
+        }
+        Ok(generator.head.header)
+    }
+}
+
+struct Generator {
+    chain: Chain,
+    head: ChainState,
+    backfill: Backfill,
+    /// In the order of the epoch's producers.
+    producer_keys: Vec<ProducerKeys>,
+    senders: Vec<Name>,
+}
+
+impl Generator {
+    fn generate_batch(&mut self) -> anyhow::Result<Vec<FinalBlock>> {
+        let block_count = BATCH_LENGTH.min(self.backfill.block_count - self.head.header.height);
+        let blocks = (0..block_count)
+            .map(|_| self.build_block())
+            .collect::<anyhow::Result<Vec<_>>>()?;
+        let certify = |block: Block| FinalBlock {
+            certificate: Some(create_certificate(
+                &self.chain.id(),
+                &block.header,
+                &self.producer_keys,
+            )),
+            block,
+        };
+        Ok(blocks.into_par_iter().map(certify).collect())
+    }
+
+    fn build_block(&mut self) -> anyhow::Result<Block> {
+        let parent = &self.head.header;
+        let context = BlockContext {
+            epoch: 0,
+            view: parent.view + 1,
+            parent_view: parent.view,
+            slot: parent.slot + self.backfill.slots_per_block,
+        };
+        let mut transactions = Vec::new();
+        if parent.height + 1 == self.backfill.block_count {
+            transactions.push(self.create_epoch_change(context.slot));
+        }
+        for index in 0..self.backfill.transactions_per_block {
+            transactions.push(self.create_roll(
+                context.slot,
+                parent.height * self.backfill.transactions_per_block + index,
+            )?);
+        }
+        let leader = self
+            .head
+            .epoch
+            .get_leader(context.view)
+            .context("the epoch has no producer")?;
+        let keys = self
+            .producer_keys
+            .iter()
+            .find(|keys| keys.signing_key().public_key() == leader.public_key)
+            .with_context(|| format!("producer {} has no devnet key", leader.name))?;
+        let mut builder =
+            BlockBuilder::new(&self.chain, &self.head, context, keys, Clocks::system())?;
+        builder.execute(&transactions)?;
+        let (block, head) = builder.seal()?;
+        self.head = head;
+        Ok(block)
+    }
+
+    /// Senders are log-uniform, so some are charged all the time and others stay idle for hours.
+    fn create_roll(&self, slot: u64, number: u64) -> anyhow::Result<SignedTransaction> {
+        let exponent = (number as f64 * std::f64::consts::SQRT_2).fract();
+        let rank = ((self.senders.len() + 1) as f64).powf(exponent) as usize;
+        Ok(self.sign_as_sender(Transaction {
+            version: Version,
+            sender: self.senders[rank.min(self.senders.len()) - 1],
+            contract: "arcade".parse()?,
+            action: "roll".parse()?,
+            args: Vec::new(),
+            max_cpu_us: 5_000,
+            expiry_slot: slot + number % 121,
+            salt: number,
+        }))
+    }
+
+    /// No consensus journal covers the generated views, so the chain ends its epoch, and the
+    /// producers start the next one from its last block.
+    fn create_epoch_change(&self, slot: u64) -> SignedTransaction {
+        let epoch = &self.head.epoch;
+        let action = SystemAction::ScheduleEpoch {
+            activation_height: 0,
+            protocol_version: epoch.protocol_version,
+            producers: epoch.producers.clone(),
+            parameters: epoch.parameters.clone(),
+        };
+        self.sign_as_sender(Transaction {
+            version: Version,
+            sender: Name::OPERATOR,
+            contract: Name::SYSTEM,
+            action: action.name(),
+            args: action.encode_args(),
+            max_cpu_us: epoch.parameters.max_transaction_cpu_us,
+            expiry_slot: slot,
+            salt: 0,
+        })
+    }
+
+    fn sign_as_sender(&self, transaction: Transaction) -> SignedTransaction {
+        let key = derive_devnet_key(transaction.sender.as_str());
+        sign_transaction(&self.chain.id(), transaction, &[&key])
+    }
+}
