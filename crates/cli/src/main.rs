@@ -3,6 +3,7 @@
 mod account;
 mod account_file;
 mod allocator;
+mod backup;
 mod bench;
 mod config;
 mod contract;
@@ -17,7 +18,9 @@ mod logging;
 mod options;
 mod output;
 mod parameters;
+mod replay;
 mod runtime;
+mod state;
 mod submit;
 mod time;
 mod tx;
@@ -96,6 +99,15 @@ enum Command {
     Epoch(epoch::EpochCommand),
     /// Measures how long after first finality each node applies new blocks, and compares their roots
     Lag(lag::LagOptions),
+    /// Exports, verifies and imports snapshots of the state
+    #[command(subcommand)]
+    Snapshot(backup::SnapshotCommand),
+    /// Exports and imports final blocks
+    #[command(subcommand)]
+    Blocks(backup::BlocksCommand),
+    /// Dumps and compares states, and reproduces a divergence
+    #[command(subcommand)]
+    State(state::StateCommand),
 }
 
 fn main() -> ExitCode {
@@ -141,5 +153,8 @@ fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Genesis(command) => command.run(output),
         Command::Config(command) => command.run(output),
         Command::Epoch(command) => block_on(command.run(output)),
+        Command::Snapshot(command) => block_on(command.run(output)),
+        Command::Blocks(command) => block_on(command.run(output)),
+        Command::State(command) => block_on(command.run(output)),
     }
 }

@@ -91,6 +91,11 @@ impl Client {
         Ok(status)
     }
 
+    /// Returns the node that the next request goes to first.
+    pub fn get_selected_node(&self) -> &NodeClient {
+        &self.nodes[self.preferred_index.load(Ordering::Relaxed)]
+    }
+
     /// Returns the slot by the local clock, advanced if [`Self::select_node`] found the chain ahead of it.
     pub fn get_current_slot(&self) -> u64 {
         get_slot(SystemClock.now_us()).saturating_add(self.clock_lag_slots.load(Ordering::Relaxed))

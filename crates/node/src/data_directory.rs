@@ -11,6 +11,8 @@ use meterchain_types::Hash;
 
 use crate::NodeConfig;
 
+const MIN_SEGMENT_BYTES: u64 = 64 << 10;
+
 /// A data directory that this process alone uses, for as long as the value lives.
 pub struct DataDirectory {
     path: PathBuf,
@@ -37,7 +39,9 @@ impl DataDirectory {
                 .storage
                 .min_free_bytes
                 .unwrap_or(defaults.min_free_bytes),
-            ..defaults
+            // Pruning removes whole segments, so a small budget needs small ones.
+            segment_bytes: (config.get_retention_bytes().unwrap_or(u64::MAX) / 8)
+                .clamp(MIN_SEGMENT_BYTES, defaults.segment_bytes),
         };
         let history_files = DiskFileSystem::open(self.path.join("history"))?;
         let history = HistoryStore::open(Arc::new(history_files), history_config)?;

@@ -114,16 +114,8 @@ impl Divergence {
         record_file.write_all(&encode(&evidence))?;
         record_file.sync_all()?;
 
-        // A snapshot without history needs only the header of its block.
-        let parent_block = FinalBlock {
-            block: Block {
-                header: parent.header,
-                entries: Arc::default(),
-            },
-            certificate: None,
-        };
         let parent_file = Arc::new(File::create(directory.join(PARENT_FILE))?);
-        SnapshotExport::new(chain.id(), parent_block, parent.state)?
+        SnapshotExport::from_header(chain.id(), parent.header, parent.state)?
             .write_file(parent_file.clone())?;
         parent_file.sync_all()?;
         File::open(&directory)?.sync_all()?;

@@ -2,23 +2,21 @@
 
 use std::ops::RangeInclusive;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
-use futures::{StreamExt, stream};
-use meterchain_chain::{BlockReplayer, Chain, ChainState};
+use anyhow::Context;
+use futures::StreamExt;
+use meterchain_chain::{Chain, ChainState};
 use meterchain_client::{Client, HeaderSummary};
-use meterchain_crypto::verify_certificate;
 use meterchain_platform::WorkerPool;
-use meterchain_storage::{FjallStore, StateStore};
+use meterchain_storage::StateStore;
 use meterchain_types::{Block, FinalBlock, Genesis, SignedHeader};
 use tokio::sync::mpsc;
 
-use crate::runtime::get_core_count;
+use crate::replay::{
+    PREFETCHED_BLOCK_COUNT, ScratchStore, apply_final_block, create_chain, download_blocks,
+};
 
-const PREFETCHED_BLOCK_COUNT: usize = 16;
-const MAX_WORKER_THREADS: usize = 16;
 /// The state is written to a temporary directory this often, so that it can outgrow memory.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -48,29 +46,15 @@ pub async fn replay_chain(
     heights: RangeInclusive<u64>,
     inspect_block: impl BlockInspector,
 ) -> anyhow::Result<Replay> {
-    let directory = tempfile::Builder::new()
-        .prefix("meterchain-verify-")
-        .tempdir()
-        .context("cannot create a temporary directory for the state")?;
-    let store = StateStore::open(Arc::new(FjallStore::open(directory.path())?))?;
+    let scratch = ScratchStore::create()?;
+    let store = scratch.store.clone();
     let (sender, receiver) = mpsc::channel(PREFETCHED_BLOCK_COUNT);
     let last_height = *heights.end();
     let replayer = std::thread::Builder::new()
         .stack_size(WorkerPool::STACK_BYTES)
         .spawn(move || apply_blocks(genesis, store, heights, inspect_block, receiver))?;
 
-    let download_block = async |height| {
-        client
-            .request_with_retries(|node| node.get_final_block(height))
-            .await
-            .with_context(|| format!("no node provides block {height}"))
-    };
-    let mut blocks = pin!(
-        stream::iter(1..=last_height)
-            .map(&download_block)
-            .buffered(PREFETCHED_BLOCK_COUNT)
-            .chain(stream::iter(last_height + 1..).then(&download_block))
-    );
+    let mut blocks = pin!(download_blocks(client, 1..=last_height));
     loop {
         tokio::select! {
             Some(block) = blocks.next() => drop(sender.send(block).await),
@@ -86,10 +70,7 @@ fn apply_blocks(
     inspect_block: impl BlockInspector,
     mut blocks: mpsc::Receiver<anyhow::Result<FinalBlock>>,
 ) -> anyhow::Result<Replay> {
-    let chain = Chain::new(
-        genesis.compute_chain_id(),
-        WorkerPool::new(get_core_count().min(MAX_WORKER_THREADS))?,
-    );
+    let chain = create_chain(genesis.compute_chain_id())?;
     let (mut block, mut head) = chain.create_genesis(&genesis, store.get_empty_state())?;
     drop(genesis);
 
@@ -118,33 +99,6 @@ fn apply_blocks(
             .with_context(|| format!("block {} does not verify", height + 1))?;
         (block, is_certified) = (next.block, next.certificate.is_some());
     }
-}
-
-fn apply_final_block(
-    chain: &Chain,
-    parent: &ChainState,
-    FinalBlock { block, certificate }: &FinalBlock,
-    checks_signatures: bool,
-) -> anyhow::Result<ChainState> {
-    match certificate {
-        Some(certificate) => {
-            ensure!(
-                certificate.block_id == block.id(),
-                "its certificate names block {}, expected {}",
-                certificate.block_id,
-                block.id()
-            );
-            verify_certificate(&chain.id(), &parent.epoch, certificate)?;
-        }
-        None => ensure!(
-            block.header.next_epoch.is_none(),
-            "it ends epoch {} without a certificate of that epoch",
-            block.header.epoch
-        ),
-    }
-    let mut replayer = BlockReplayer::new(chain, parent, block.header.context())?;
-    replayer.replay(&chain.verify_signatures(block.entries.clone(), |_| !checks_signatures)?)?;
-    Ok(replayer.finish(&block.header)?)
 }
 
 fn summarize_header(header: &SignedHeader) -> HeaderSummary {

@@ -1,6 +1,7 @@
 //! Drives the `meterchain` binary from outside, against networks of real processes on loopback.
 
 mod accounts;
+mod backup;
 mod bench;
 mod compatibility;
 mod contract;
@@ -12,6 +13,8 @@ mod faults;
 mod followers;
 mod installation;
 mod interface;
+mod investigation;
+mod snapshot_sync;
 mod support;
 mod tx;
 mod verify;

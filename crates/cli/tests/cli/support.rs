@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use meterchain_client::{ClientError, NodeClient};
+use meterchain_node::NodeConfig;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::{NamedTempFile, TempDir};
@@ -312,6 +313,41 @@ impl TestDevnet {
             .as_array()
             .unwrap()
             .clone()
+    }
+
+    /// Submits `count` packs from ten players, waits until all have executed, and returns them.
+    pub fn open_packs(&self, node_name: &str, count: usize) -> Vec<Value> {
+        let create_pack = |index| {
+            create_request(
+                &format!("player{}", index % 10),
+                "open_pack",
+                json!({ "count": 2 }),
+            )
+        };
+        let signed = self.sign_requests(&Vec::from_iter((0..count).map(create_pack)));
+        for result in self.submit_signed(node_name, &signed, "?wait=final") {
+            assert_eq!(result["receipt"]["outcome"], "executed", "{result}");
+        }
+        signed
+    }
+
+    pub fn load_config(&self, node_name: &str) -> NodeConfig {
+        NodeConfig::load(&self.get_path(format!("net/nodes/{node_name}/config.toml"))).unwrap()
+    }
+
+    pub fn edit_config(&self, node_name: &str, edit: impl FnOnce(&mut NodeConfig)) {
+        let mut config = self.load_config(node_name);
+        edit(&mut config);
+        self.write_file(
+            &format!("net/nodes/{node_name}/config.toml"),
+            toml::to_string(&config).unwrap(),
+        );
+    }
+
+    /// Kills the node and deletes its data directory.
+    pub fn wipe_node(&self, node_name: &str) {
+        self.run_verb(&format!("kill {node_name}"));
+        std::fs::remove_dir_all(self.load_config(node_name).data_directory).unwrap();
     }
 
     /// Runs `action` while `bench` offers load, then checks that no transaction was lost or

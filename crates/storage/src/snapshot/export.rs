@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use meterchain_state::State;
 use meterchain_types::{
-    FinalBlock, Hash, LocalFault, SEED_HISTORY_LENGTH, SignedHeader, Version, encode,
+    Block, FinalBlock, Hash, LocalFault, SEED_HISTORY_LENGTH, SignedHeader, Version, encode,
 };
 
 use super::{HistoryManifest, Manifest, manifest::precedes_lifetime};
@@ -43,6 +43,26 @@ impl SnapshotExport {
             state,
             history_parts: Vec::new(),
         })
+    }
+
+    /// Takes a snapshot that can only be inspected, from the `header` of its block.
+    pub fn from_header(
+        chain_id: Hash,
+        header: Arc<SignedHeader>,
+        state: State,
+    ) -> Result<Self, LocalFault> {
+        let block = Block {
+            header,
+            entries: Arc::default(),
+        };
+        Self::new(
+            chain_id,
+            FinalBlock {
+                block,
+                certificate: None,
+            },
+            state,
+        )
     }
 
     /// Adds the recent history, unless the block has no certificate or `history` lacks a block of

@@ -1,0 +1,134 @@
+//! `meterchain snapshot`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use meterchain_node::{DataDirectory, NodeConfig, load_genesis};
+use meterchain_storage::frame_file::{FrameFormat, FrameWriter};
+use meterchain_storage::snapshot::{Manifest, SnapshotImport, SnapshotVerifier, TrustAnchor};
+use meterchain_types::encode;
+use serde_json::json;
+
+use super::{OutputFile, SnapshotSource};
+use crate::options::NetworkOptions;
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub enum SnapshotCommand {
+    /// Saves the latest final state of a running node, with its recent history
+    Export {
+        #[command(flatten)]
+        network: NetworkOptions,
+        /// The file to create
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        /// Accepts a snapshot without recent history, which `state` commands read but no node installs
+        #[arg(long)]
+        allow_state_only: bool,
+    },
+    /// Checks every part of a snapshot file against a finality certificate
+    Verify {
+        /// The chain's genesis
+        #[arg(long, value_name = "FILE")]
+        genesis: PathBuf,
+        /// The snapshot
+        file: PathBuf,
+    },
+    /// Verifies a snapshot file and installs it in the empty data directory of a stopped node
+    Import {
+        /// The node's TOML configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The snapshot
+        file: PathBuf,
+    },
+}
+
+impl SnapshotCommand {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let (verb, manifest) = match self {
+            Self::Export {
+                network,
+                output,
+                allow_state_only,
+            } => (
+                "exported",
+                export_snapshot(&network, &output, allow_state_only).await?,
+            ),
+            Self::Verify { genesis, file } => ("verified", verify_snapshot(&genesis, &file).await?),
+            Self::Import { config, file } => (
+                "imported",
+                import_snapshot(&NodeConfig::load(&config)?, &file).await?,
+            ),
+        };
+        let (header, entry_count) = (manifest.header(), manifest.verify_subtrees()?.0.entry_count);
+        let (height, state_root) = (header.height, header.state_root);
+        output.print_result(
+            &json!({ "chain_id": manifest.chain_id, "height": height, "block_id": header.id(), "state_root": state_root, "entry_count": entry_count }),
+            format!("{verb} the snapshot at height {height}: {entry_count} entries, state root {state_root}"),
+        )
+    }
+}
+
+async fn export_snapshot(
+    network: &NetworkOptions,
+    path: &Path,
+    allow_state_only: bool,
+) -> anyhow::Result<Manifest> {
+    let file = OutputFile::create(path)?;
+    let source = SnapshotSource::request_latest(network).await?;
+    ensure!(
+        allow_state_only || source.manifest.history.is_some(),
+        "the node cannot prove the recent history of block {}, as in the 5 minutes after installing a snapshot; retry later or use another node",
+        source.manifest.header().height
+    );
+    let mut writer = FrameWriter::new(file.open_handle()?, FrameFormat::Snapshot)?;
+    writer.append_frame(&encode(&source.manifest))?;
+    for index in 0..source.manifest.count_parts() {
+        writer.append_frame(&source.read_part(index).await?)?;
+    }
+    writer.finish()?;
+    file.commit()?;
+    Ok(source.manifest)
+}
+
+fn open_snapshot(
+    genesis_path: &Path,
+    path: &Path,
+) -> anyhow::Result<(SnapshotSource, SnapshotVerifier)> {
+    let source = SnapshotSource::open_file(path)?;
+    let anchor = TrustAnchor::from_genesis(&load_genesis(genesis_path)?);
+    let verifier = SnapshotVerifier::new(source.manifest.clone(), &anchor)
+        .with_context(|| format!("invalid snapshot {}", path.display()))?;
+    Ok((source, verifier))
+}
+
+async fn verify_snapshot(genesis_path: &Path, path: &Path) -> anyhow::Result<Manifest> {
+    let (source, mut verifier) = open_snapshot(genesis_path, path)?;
+    for index in 0..source.manifest.count_parts() {
+        verifier
+            .verify_part(&source.read_part(index).await?)
+            .with_context(|| format!("invalid snapshot part {index}"))?;
+    }
+    Ok(source.manifest)
+}
+
+async fn import_snapshot(config: &NodeConfig, path: &Path) -> anyhow::Result<Manifest> {
+    let (source, verifier) = open_snapshot(&config.genesis_file, path)?;
+    let directory = DataDirectory::open(&config.data_directory, &source.manifest.chain_id)?;
+    let (history, state_store) = directory.open_stores(config)?;
+    let final_height = history.get_final_height()?.unwrap_or(0);
+    ensure!(
+        final_height == 0,
+        "{} holds blocks up to height {final_height}, which a snapshot would replace; move the directory away first",
+        config.data_directory.display()
+    );
+    let mut import = SnapshotImport::begin(verifier, &state_store)?;
+    for index in 0..source.manifest.count_parts() {
+        import
+            .import_part(&source.read_part(index).await?)
+            .with_context(|| format!("cannot import part {index}"))?;
+    }
+    import.finish()?.install(&history, &state_store)?;
+    Ok(source.manifest)
+}

@@ -1,0 +1,96 @@
+//! Reads a snapshot from a file or from a running node.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use meterchain_client::NodeClient;
+use meterchain_state::decode_records;
+use meterchain_storage::frame_file::{FrameFormat, FrameReader};
+use meterchain_storage::snapshot::Manifest;
+use meterchain_types::decode;
+
+use super::files::open_frames;
+use crate::options::NetworkOptions;
+
+/// The node writes the whole snapshot before it returns the manifest.
+const MANIFEST_TIMEOUT: Duration = Duration::from_secs(3_600);
+
+/// A snapshot whose subtrees match its header. The header itself is not verified.
+pub struct SnapshotSource {
+    pub manifest: Manifest,
+    location: Location,
+}
+
+enum Location {
+    File(FrameReader),
+    Node(NodeClient),
+}
+
+impl SnapshotSource {
+    pub fn open_file(path: &Path) -> anyhow::Result<Self> {
+        let frames = open_frames(path, FrameFormat::Snapshot)?;
+        let open = || {
+            let frame_count = frames.frame_count();
+            let source = Self::new(&frames.read_frame(0)?, Location::File(frames))?;
+            let (actual, expected) = (frame_count - 1, source.manifest.count_parts());
+            ensure!(
+                actual == expected,
+                "it has {actual} parts, expected {expected}"
+            );
+            Ok(source)
+        };
+        open().with_context(|| format!("invalid snapshot {}", path.display()))
+    }
+
+    /// Has `node` take a snapshot at `min_height`, or as soon after it as it can.
+    pub async fn request(node: &NodeClient, min_height: u64) -> anyhow::Result<Self> {
+        let request = async {
+            let manifest = node
+                .with_timeout(MANIFEST_TIMEOUT)
+                .get_bytes(&format!("/v1/snapshots?min_height={min_height}"))
+                .await?;
+            Self::new(&manifest, Location::Node(node.clone()))
+        };
+        request
+            .await
+            .with_context(|| format!("cannot get a snapshot from {}", node.url()))
+    }
+
+    /// Has the most advanced node of `network` take a snapshot of its latest final state.
+    pub async fn request_latest(network: &NetworkOptions) -> anyhow::Result<Self> {
+        let client = network.open()?.client;
+        let status = client.select_node().await.context("no node answers")?;
+        Self::request(client.get_selected_node(), status.final_height).await
+    }
+
+    fn new(manifest: &[u8], location: Location) -> anyhow::Result<Self> {
+        let manifest: Manifest = decode(manifest)?;
+        manifest.verify_subtrees()?;
+        Ok(Self { manifest, location })
+    }
+
+    /// Returns the unverified part at `index`.
+    pub async fn read_part(&self, index: usize) -> anyhow::Result<Bytes> {
+        Ok(match &self.location {
+            Location::File(frames) => frames.read_frame(index + 1)?,
+            Location::Node(node) => {
+                node.get_bytes(&format!(
+                    "/v1/snapshots/{}/parts/{index}",
+                    self.manifest.header().height
+                ))
+                .await?
+            }
+        })
+    }
+
+    /// Returns the verified keys and values of the subtree at `index`.
+    pub async fn read_entries(&self, index: usize) -> anyhow::Result<Vec<(Bytes, Bytes)>> {
+        let records = self.read_part(index).await?;
+        self.manifest.subtrees[index]
+            .verify_records(&records)
+            .with_context(|| format!("invalid snapshot part {index}"))?;
+        Ok(decode_records(&records)?)
+    }
+}

@@ -1,0 +1,100 @@
+//! What the commands that replay blocks outside a node share.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use futures::{Stream, StreamExt, stream};
+use meterchain_chain::{BlockReplayer, Chain, ChainState};
+use meterchain_client::Client;
+use meterchain_crypto::verify_header;
+use meterchain_platform::WorkerPool;
+use meterchain_storage::{FjallStore, StateStore};
+use meterchain_types::{FinalBlock, Hash};
+use tempfile::TempDir;
+
+use crate::runtime::get_core_count;
+
+pub const PREFETCHED_BLOCK_COUNT: usize = 16;
+const MAX_WORKER_THREADS: usize = 16;
+
+/// A state store in a temporary directory, so that a replayed state can outgrow memory.
+pub struct ScratchStore {
+    pub store: StateStore,
+    _directory: TempDir,
+}
+
+impl ScratchStore {
+    pub fn create() -> anyhow::Result<Self> {
+        let directory = tempfile::Builder::new()
+            .prefix("meterchain-state-")
+            .tempdir()
+            .context("cannot create a temporary directory for the state")?;
+        Ok(Self {
+            store: StateStore::open(Arc::new(FjallStore::open(&directory)?))?,
+            _directory: directory,
+        })
+    }
+}
+
+pub fn create_chain(chain_id: Hash) -> anyhow::Result<Chain> {
+    Ok(Chain::new(
+        chain_id,
+        WorkerPool::new(get_core_count().min(MAX_WORKER_THREADS))?,
+    ))
+}
+
+/// Runs `function` on a thread whose stack is large enough for contracts.
+pub fn run_on_contract_stack<T: Send>(
+    function: impl FnOnce() -> anyhow::Result<T> + Send,
+) -> anyhow::Result<T> {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new()
+            .stack_size(WorkerPool::STACK_BYTES)
+            .spawn_scoped(scope, function)?;
+        thread
+            .join()
+            .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}
+
+/// Streams the blocks of `heights`, and then later ones for a caller that needs a certificate.
+pub fn download_blocks(
+    client: &Client,
+    heights: RangeInclusive<u64>,
+) -> impl Stream<Item = anyhow::Result<FinalBlock>> {
+    let download_block = move |height| async move {
+        client
+            .request_with_retries(|node| node.get_final_block(height))
+            .await
+            .with_context(|| format!("no node provides block {height}"))
+    };
+    let later_blocks = stream::iter(heights.end() + 1..).then(download_block);
+    stream::iter(heights)
+        .map(download_block)
+        .buffered(PREFETCHED_BLOCK_COUNT)
+        .chain(later_blocks)
+}
+
+/// Checks every rule for `block`, and its certificate if it has one.
+pub fn apply_final_block(
+    chain: &Chain,
+    parent: &ChainState,
+    FinalBlock { block, certificate }: &FinalBlock,
+    checks_signatures: bool,
+) -> anyhow::Result<ChainState> {
+    ensure!(
+        certificate.is_some() || block.header.next_epoch.is_none(),
+        "it ends epoch {} without a certificate of that epoch",
+        block.header.epoch
+    );
+    verify_header(
+        &chain.id(),
+        &parent.epoch,
+        &block.header,
+        certificate.as_ref(),
+    )?;
+    let mut replayer = BlockReplayer::new(chain, parent, block.header.context())?;
+    replayer.replay(&chain.verify_signatures(block.entries.clone(), |_| !checks_signatures)?)?;
+    Ok(replayer.finish(&block.header)?)
+}

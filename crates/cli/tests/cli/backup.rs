@@ -1,0 +1,120 @@
+//! The procedures of `docs/backup.md`.
+
+use crate::support::TestDevnet;
+
+#[test]
+fn whole_network_recovers_from_backups() {
+    let devnet = TestDevnet::start("--producers 4 --followers 1 --accounts 200");
+    let url = devnet.get_url("p0");
+    devnet.open_packs("p0", 50);
+    let first = devnet.run_json(&format!("blocks export --url {url} --output first.blocks"));
+    devnet.run_json(&format!(
+        "snapshot export --url {url} --output state.snapshot"
+    ));
+    let signed = devnet.open_packs("p0", 50);
+    let second = devnet.run_json(&format!(
+        "blocks export --url {url} --from-height {} --output second.blocks",
+        first["to_height"]
+    ));
+    let backup_height = second["to_height"].as_u64().unwrap();
+    let backup_root =
+        devnet.get_json("p0", &format!("/v1/blocks/{backup_height}"))["state_root"].take();
+    let import_blocks = |node_name: &str, files| {
+        let result = devnet.run_json(&format!(
+            "blocks import --config net/nodes/{node_name}/config.toml {files}"
+        ));
+        assert_eq!(result["final_height"], backup_height);
+        assert_eq!(result["state_root"], backup_root);
+    };
+
+    // One restored producer rejoins. Once p0 is dead, no block is final without its vote.
+    devnet.wipe_node("p3");
+    import_blocks("p3", "first.blocks second.blocks");
+    devnet.run_verb("start p3");
+    devnet.wait_for_height("p3", devnet.get_height("p0"));
+    devnet.run_verb("kill p0");
+    devnet.open_packs("p3", 10);
+
+    for node_name in ["p0", "p1", "p2", "p3", "f0"] {
+        devnet.wipe_node(node_name);
+    }
+    for node_name in ["p0", "p1"] {
+        import_blocks(node_name, "second.blocks first.blocks");
+    }
+    for node_name in ["p2", "p3"] {
+        devnet.run_json(&format!(
+            "snapshot import --config net/nodes/{node_name}/config.toml state.snapshot"
+        ));
+        import_blocks(node_name, "second.blocks");
+    }
+    devnet.run_verb("up --detach");
+    devnet.wait_for_height("p0", backup_height + 8);
+    for result in devnet.submit_signed("p2", &signed, "?wait=final") {
+        assert!(result["receipt"]["height"].as_u64().unwrap() <= backup_height);
+    }
+    assert_eq!(
+        devnet.get_json("p0", "/v1/status")["state_root"],
+        backup_root
+    );
+    devnet.open_packs("f0", 10);
+    assert_eq!(
+        devnet.run_json("verify --devnet net --timeout 180")["transaction_count"],
+        110
+    );
+}
+
+#[test]
+fn unusable_backups_are_refused_and_change_nothing() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 200");
+    devnet.open_packs("p0", 50);
+    let exported = devnet.run_json("snapshot export --devnet net --output good.snapshot");
+    devnet.wait_for_height("p0", 3);
+    devnet.run_json("blocks export --devnet net --output good.blocks");
+    devnet.run_json("blocks export --devnet net --from-height 2 --output late.blocks");
+    assert_eq!(
+        devnet.run_json("snapshot verify --genesis net/genesis.json good.snapshot"),
+        exported
+    );
+    for extension in ["snapshot", "blocks"] {
+        let mut bytes = std::fs::read(devnet.get_path(format!("good.{extension}"))).unwrap();
+        devnet.write_file(&format!("truncated.{extension}"), &bytes[..bytes.len() - 8]);
+        let offset = bytes
+            .windows(7)
+            .rposition(|window| window == b"player3")
+            .unwrap();
+        bytes[offset + 6] = b'4';
+        devnet.write_file(&format!("changed.{extension}"), bytes);
+    }
+
+    let import_file = |kind, file| {
+        devnet.run_command(&format!(
+            "{kind} import --config net/nodes/f0/config.toml {file}"
+        ))
+    };
+    import_file("blocks", "good.blocks").expect_failure("another process");
+    devnet.wipe_node("f0");
+    for (kind, file, expected_cause) in [
+        ("snapshot", "truncated.snapshot", "is truncated"),
+        ("snapshot", "changed.snapshot", "invalid snapshot"),
+        ("snapshot", "good.blocks", "does not start with"),
+        ("blocks", "truncated.blocks", "is truncated"),
+        ("blocks", "changed.blocks", "does not verify"),
+        ("blocks", "late.blocks", "needs block 1"),
+    ] {
+        import_file(kind, file).expect_failure(expected_cause);
+    }
+    import_file("blocks", "good.blocks").expect_success();
+    assert!(
+        import_file("blocks", "good.blocks")
+            .expect_success()
+            .stdout
+            .contains("imported 0 blocks")
+    );
+    import_file("snapshot", "good.snapshot").expect_failure("which a snapshot would replace");
+    devnet
+        .run_command("snapshot verify --genesis net/genesis.json changed.snapshot")
+        .expect_failure("invalid snapshot part");
+    devnet
+        .run_command("snapshot export --devnet net --output good.snapshot")
+        .expect_failure("already exists");
+}

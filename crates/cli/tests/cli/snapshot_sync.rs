@@ -1,0 +1,82 @@
+//! Nodes that reach the head in different ways have the same state and the same duplicate set.
+
+use serde_json::Value;
+
+use crate::support::{TestDevnet, wait_until};
+
+fn get_first_height(devnet: &TestDevnet, node_name: &str) -> u64 {
+    devnet.get_json(node_name, "/v1/blocks?limit=1")["first_height"]
+        .as_u64()
+        .unwrap()
+}
+
+/// Resends the final transactions `signed`, and checks that the node knows them and matches `p0`.
+fn assert_node_agrees(devnet: &TestDevnet, node_name: &str, signed: &[Value]) {
+    devnet.wait_for_height(node_name, devnet.get_height("p0"));
+    let expected_root = devnet.get_json("p0", "/v1/status")["state_root"].take();
+    for result in devnet.submit_signed(node_name, signed, "") {
+        assert_eq!(result["status"], "final", "{node_name}: {result}");
+    }
+    let diff = devnet.run_json(&format!("state diff p0 {node_name} --devnet net"));
+    assert_eq!(diff["left"], diff["right"]);
+    assert_eq!(diff["right"]["state_root"], expected_root);
+    let get_usage =
+        |name| devnet.get_json(name, "/v1/accounts/player3")["cpu"]["scaled_usage"].take();
+    assert_eq!(get_usage(node_name), get_usage("p0"));
+    assert_ne!(get_usage(node_name), "0");
+}
+
+#[test]
+fn live_replayed_interrupted_and_restored_nodes_agree() {
+    let devnet = TestDevnet::start("--producers 1 --followers 4 --accounts 200");
+    for node_name in ["f1", "f2", "f3"] {
+        devnet.wipe_node(node_name);
+    }
+    devnet.edit_config("f3", |config| {
+        config.storage.snapshot_sync_min_height = Some(1)
+    });
+    let mut signed = Vec::new();
+    for _ in 0..3 {
+        signed.extend(devnet.open_packs("p0", 200));
+        devnet.run_verb("start f2");
+        wait_until("f2 has replayed a block", || {
+            crate::support::get_json(&devnet.get_url("f2"), "/v1/blocks/1").is_ok()
+        });
+        devnet.run_verb("kill f2");
+    }
+    devnet.wait_for_height("p0", devnet.get_height("p0") + 1);
+    devnet.run_verb("start f1 f2 f3");
+    for node_name in ["f0", "f1", "f2", "f3"] {
+        assert_node_agrees(&devnet, node_name, &signed);
+        assert_eq!(get_first_height(&devnet, node_name) > 0, node_name == "f3");
+    }
+
+    signed.extend(devnet.open_packs("f3", 20));
+    devnet.run_verb("kill f3");
+    devnet.run_verb("start f3");
+    assert_node_agrees(&devnet, "f3", &signed);
+}
+
+#[test]
+fn follower_behind_the_retention_of_its_peers_installs_a_snapshot() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 200");
+    devnet.open_packs("f0", 10);
+    devnet.run_verb("kill f0 p0");
+    devnet.edit_config("p0", |config| config.storage.retention_bytes = Some(1));
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 1);
+    devnet.open_packs("p0", 500);
+
+    // Blocks are kept for one transaction lifetime, so the producer's clock skips that time.
+    let mut offset_ms = 0;
+    wait_until("p0 has pruned", || {
+        offset_ms += 310_000;
+        devnet.run_verb(&format!("skew --offset-ms={offset_ms} p0"));
+        devnet.wait_for_height("p0", devnet.get_height("p0") + 4);
+        get_first_height(&devnet, "p0") > 0
+    });
+    let signed = devnet.open_packs("p0", 10);
+    devnet.run_verb("start f0");
+    assert_node_agrees(&devnet, "f0", &signed);
+    assert!(get_first_height(&devnet, "f0") > get_first_height(&devnet, "p0"));
+}
