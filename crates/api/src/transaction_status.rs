@@ -20,6 +20,8 @@ pub enum Status {
     Unknown,
     Pending,
     Final(FinalEntry),
+    /// Final in a block before the snapshot that this node started from.
+    FinalWithoutReceipt(Box<ApiError>),
     Expired,
     Refused(Box<Refusal>),
     /// Final or expired in blocks that this node does not have.
@@ -31,7 +33,7 @@ impl Status {
         match self {
             Self::Unknown => "unknown",
             Self::Pending => "pending",
-            Self::Final(_) => "final",
+            Self::Final(_) | Self::FinalWithoutReceipt(_) => "final",
             Self::Expired => "expired",
             Self::Refused(_) | Self::HistoryUnavailable(_) => "refused",
         }
@@ -162,5 +164,9 @@ fn find_status(
         "the transaction's lifetime",
         history.get_first_height()?.unwrap_or(0),
     );
-    Ok(Some(Status::HistoryUnavailable(Box::new(error))))
+    Ok(Some(if is_final {
+        Status::FinalWithoutReceipt(Box::new(error))
+    } else {
+        Status::HistoryUnavailable(Box::new(error))
+    }))
 }

@@ -207,7 +207,7 @@ pub async fn get_transaction(
     }
 
     let result = tracker.results.remove(0);
-    if let Status::HistoryUnavailable(error) = result.status {
+    if let Status::HistoryUnavailable(error) | Status::FinalWithoutReceipt(error) = result.status {
         return Err(*error);
     }
     let head = context.get_head();
@@ -245,7 +245,7 @@ fn write_result(
                 .write_value("retryable", &refusal.is_retryable())
                 .write_value("details", refusal);
         }
-        Status::HistoryUnavailable(error) => {
+        Status::HistoryUnavailable(error) | Status::FinalWithoutReceipt(error) => {
             object.write_value("error", error);
         }
         _ => {}
