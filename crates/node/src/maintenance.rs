@@ -13,6 +13,9 @@ use tokio::sync::watch;
 /// The pause between checkpoints, which bounds what a restart replays. It is random, so that a
 /// quorum of producers never checkpoints at the same moment.
 const CHECKPOINT_INTERVAL: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(12);
+/// Changed pages cannot be evicted, so a node that catches up checkpoints sooner.
+const MAX_BLOCKS_PER_CHECKPOINT: u64 = 32;
+const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) async fn run_checkpoints(
     mut context: impl Clock + Rng,
@@ -22,7 +25,13 @@ pub(crate) async fn run_checkpoints(
 ) -> Result<(), LocalFault> {
     while final_state.changed().await.is_ok() {
         let interval = context.random_range(CHECKPOINT_INTERVAL);
-        context.sleep(interval).await;
+        let due_height = final_state.borrow().header.height + MAX_BLOCKS_PER_CHECKPOINT;
+        context.sleep(MIN_CHECKPOINT_INTERVAL).await;
+        tokio::select! {
+            biased;
+            _ = final_state.wait_for(|state| state.header.height >= due_height) => {}
+            () = context.sleep(interval - MIN_CHECKPOINT_INTERVAL) => {}
+        }
         final_state.mark_unchanged();
         if let Some(height) = state_store.checkpoint()? {
             history.maintain(height)?;
