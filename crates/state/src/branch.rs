@@ -15,6 +15,7 @@ use crate::{
     hashing::{EMPTY_HASH, get_nibble, hash_inner, is_bit_set},
     node::Node,
     overlay::Overlay,
+    prefetch::prefetch_reference_counts,
 };
 
 /// The 16 subtrees below one path. The contents never change; `resident` and `last_used` are a
@@ -29,7 +30,7 @@ pub(crate) struct Branch {
     pub last_used: [AtomicU64; 16],
     /// A binary heap: the top is at index 1, the children of `i` are at `2i` and `2i + 1`, and
     /// indexes from 16 stand for `summaries`.
-    inner_hashes: [Hash; 16],
+    pub inner_hashes: [Hash; 16],
 }
 
 impl Branch {
@@ -158,6 +159,12 @@ impl Branch {
             }
         }
         index - 16
+    }
+}
+
+impl Drop for Branch {
+    fn drop(&mut self) {
+        prefetch_reference_counts(self.resident.get_mut());
     }
 }
 

@@ -2,8 +2,10 @@
 
 use std::{ops::Range, sync::Arc};
 
+use bytemuck::{Pod, Zeroable, cast_slice};
 use bytes::Bytes;
 use meterchain_types::Hash;
+use triomphe::ThinArc;
 
 use crate::{
     InvalidSubtree, Path, Summary,
@@ -15,7 +17,8 @@ use crate::{
 };
 
 /// The cached hashes of one entry.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
 pub(crate) struct Leaf {
     pub key_hash: Hash,
     leaf_hash: Hash,
@@ -23,8 +26,8 @@ pub(crate) struct Leaf {
     /// a bucket separates exactly one pair of adjacent leaves.
     separator_hash: Hash,
     record_offset: usize,
-    /// Whether the inner nodes above this leaf have to be hashed again.
-    is_dirty: bool,
+    /// 1 if the inner nodes above this leaf have to be hashed again.
+    dirty_flag: u8,
 }
 
 impl Leaf {
@@ -34,36 +37,53 @@ impl Leaf {
             leaf_hash: hash_leaf(&key_hash, &Hash::of_bytes(value)),
             separator_hash: EMPTY_HASH,
             record_offset,
-            is_dirty: true,
+            dirty_flag: 1,
         }
     }
 }
 
-/// All entries of a small subtree, in the order of their key hashes.
-pub(crate) struct Bucket {
-    pub records: Bytes,
-    pub leaves: Vec<Leaf>,
+/// All entries of a small subtree, in the order of their key hashes. One allocation holds the
+/// header, the leaves and the records, because cache misses dominate the cost of a bucket.
+#[derive(Clone)]
+pub(crate) struct Bucket(ThinArc<BucketHeader, u8>);
+
+pub(crate) struct BucketHeader {
+    pub summary: Summary,
     pub version: u64,
-    hash: Hash,
 }
 
 impl Bucket {
-    pub fn get_summary(&self) -> Summary {
-        Summary {
-            hash: self.hash,
-            entry_count: self.leaves.len(),
-            byte_count: self.records.len(),
-        }
+    pub fn header(&self) -> &BucketHeader {
+        &self.0.header.header
+    }
+
+    /// Returns the leaves and the records.
+    pub fn get_contents(&self) -> (&[Leaf], &[u8]) {
+        let leaf_bytes = self
+            .header()
+            .summary
+            .entry_count
+            .saturating_mul(size_of::<Leaf>());
+        let (leaves, records) = self.0.slice.split_at(leaf_bytes);
+        (cast_slice(leaves), records)
     }
 
     pub fn get(&self, key_hash: &Hash) -> Option<Bytes> {
-        let leaf = self.leaves.iter().find(|leaf| leaf.key_hash == *key_hash)?;
-        Some(self.records.slice_ref(self.get_value(leaf)))
+        let leaf = self
+            .get_contents()
+            .0
+            .iter()
+            .find(|leaf| leaf.key_hash == *key_hash)?;
+        Some(Bytes::copy_from_slice(self.get_value(leaf)))
     }
 
     pub fn get_value(&self, leaf: &Leaf) -> &[u8] {
-        let record = Record::read(&mut &self.records[leaf.record_offset..]);
+        let record = Record::read(&mut &self.get_contents().1[leaf.record_offset..]);
         record.expect("a leaf points to a complete record").value
+    }
+
+    pub fn count_references(&self) -> usize {
+        ThinArc::strong_count(&self.0)
     }
 }
 
@@ -101,9 +121,7 @@ impl LeafList {
         updates: &[Update<'_>],
         key_changes: &mut Vec<(Bytes, bool)>,
     ) -> Self {
-        let (records, leaves) = bucket
-            .map(|bucket| (&bucket.records[..], &bucket.leaves[..]))
-            .unwrap_or_default();
+        let (leaves, records) = bucket.map(Bucket::get_contents).unwrap_or_default();
         let added_records = updates.iter().filter_map(Update::to_record);
         let added_bytes: usize = added_records
             .map(|record| record.get_encoded_length())
@@ -139,7 +157,7 @@ impl LeafList {
             merged
                 .leaves
                 .iter_mut()
-                .for_each(|leaf| leaf.is_dirty = true);
+                .for_each(|leaf| leaf.dirty_flag = 1);
         }
         merged
     }
@@ -170,21 +188,18 @@ impl LeafList {
         if entry_count == 0 {
             return None;
         }
-        if (Summary {
+        let mut summary = Summary {
             entry_count,
             byte_count,
             ..Summary::EMPTY
-        })
-        .fits_bucket()
-        {
-            let hash = rehash_leaves(&mut self.leaves, path.get_start_bit());
-            let bucket = Bucket {
-                records: self.records.into(),
-                leaves: self.leaves,
-                version,
-                hash,
-            };
-            return Some(Node::Bucket(Arc::new(bucket)));
+        };
+        if summary.fits_bucket() {
+            summary.hash = rehash_leaves(&mut self.leaves, path.get_start_bit());
+            let contents = [cast_slice(&self.leaves), &self.records[..]].concat();
+            return Some(Node::Bucket(Bucket(ThinArc::from_header_and_slice(
+                BucketHeader { summary, version },
+                &contents,
+            ))));
         }
         let children =
             split_by_nibble(&self.leaves, path, |leaf| &leaf.key_hash).map(|(nibble, range)| {
@@ -222,11 +237,11 @@ pub(crate) fn get_cached_hash(leaves: &[Leaf], start_bit: u8) -> Hash {
 
 /// Hashes the inner nodes above dirty leaves, and returns the hash of the subtree.
 fn rehash_leaves(leaves: &mut [Leaf], start_bit: u8) -> Hash {
-    if !leaves.iter().any(|leaf| leaf.is_dirty) {
+    if leaves.iter().all(|leaf| leaf.dirty_flag == 0) {
         return get_cached_hash(leaves, start_bit);
     }
     let Some((bit_index, left_count)) = find_split(leaves, start_bit) else {
-        leaves[0].is_dirty = false;
+        leaves[0].dirty_flag = 0;
         return leaves[0].leaf_hash;
     };
     let (left, right) = leaves.split_at_mut(left_count);

@@ -8,12 +8,12 @@ use std::{
 use crate::{
     Summary,
     branch::Branch,
-    bucket::{Bucket, Leaf},
+    bucket::{BucketHeader, Leaf},
     node::Node,
 };
 
 /// Reference counts, allocator headers and spare capacity of one page.
-const PAGE_OVERHEAD_BYTES: usize = 192;
+const PAGE_OVERHEAD_BYTES: usize = 128;
 
 /// Evicts pages with versions up to `stored_version`, oldest use first, until the pages below
 /// `root` fit `budget_bytes`. Returns their size afterwards.
@@ -61,7 +61,7 @@ fn measure_usage(root: &Branch) -> BTreeMap<u64, usize> {
 )]
 fn estimate_page_bytes(summary: &Summary) -> usize {
     let content_bytes = if summary.fits_bucket() {
-        size_of::<Bucket>() + summary.entry_count * size_of::<Leaf>() + summary.byte_count
+        size_of::<BucketHeader>() + summary.entry_count * size_of::<Leaf>() + summary.byte_count
     } else {
         size_of::<Branch>()
     };

@@ -24,6 +24,7 @@ mod hashing;
 mod node;
 mod overlay;
 mod path;
+mod prefetch;
 mod proof;
 mod record;
 mod scan;

@@ -65,7 +65,7 @@ impl Summary {
 /// The top page of a subtree that has at least one entry.
 #[derive(Clone)]
 pub(crate) enum Node {
-    Bucket(Arc<Bucket>),
+    Bucket(Bucket),
     Branch(Arc<Branch>),
 }
 
@@ -85,14 +85,14 @@ impl Node {
 
     pub fn encode(&self) -> Bytes {
         match self {
-            Self::Bucket(bucket) => bucket.records.clone(),
+            Self::Bucket(bucket) => Bytes::copy_from_slice(bucket.get_contents().1),
             Self::Branch(branch) => branch.encode(),
         }
     }
 
     pub fn get_summary(&self) -> Summary {
         match self {
-            Self::Bucket(bucket) => bucket.get_summary(),
+            Self::Bucket(bucket) => bucket.header().summary,
             Self::Branch(branch) => branch.get_summary(),
         }
     }
@@ -100,7 +100,7 @@ impl Node {
     /// Returns the version of the state that created the page, or 0 for a loaded page.
     pub fn get_version(&self) -> u64 {
         match self {
-            Self::Bucket(bucket) => bucket.version,
+            Self::Bucket(bucket) => bucket.header().version,
             Self::Branch(branch) => branch.version,
         }
     }

@@ -1,6 +1,10 @@
 //! Addresses of subtrees.
 
-use std::{fmt, io, str::FromStr};
+use std::{
+    fmt::{self, Write},
+    io,
+    str::FromStr,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterchain_types::Hash;
@@ -65,9 +69,12 @@ impl Path {
 
 impl fmt::Display for Path {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("/")?;
-        self.iter_nibbles()
-            .try_for_each(|nibble| write!(formatter, "{nibble:x}"))
+        let digits = self
+            .iter_nibbles()
+            .filter_map(|nibble| char::from_digit(nibble.into(), 16));
+        std::iter::once('/')
+            .chain(digits)
+            .try_for_each(|character| formatter.write_char(character))
     }
 }
 

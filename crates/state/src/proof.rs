@@ -83,7 +83,7 @@ impl State {
                 )?,
             };
         };
-        let mut leaves = &bucket.leaves[..];
+        let mut leaves = bucket.get_contents().0;
         while let Some((bit_index, left_count)) = find_split(leaves, 0) {
             let (left, right) = leaves.split_at(left_count);
             let (selected, other) = if is_bit_set(&key_hash, bit_index) {

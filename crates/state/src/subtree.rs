@@ -98,7 +98,7 @@ pub(crate) fn append_records(
     records: &mut Vec<u8>,
 ) -> Result<(), LocalFault> {
     match node {
-        Node::Bucket(bucket) => records.extend_from_slice(&bucket.records),
+        Node::Bucket(bucket) => records.extend_from_slice(bucket.get_contents().1),
         Node::Branch(branch) => {
             for nibble in 0..16 {
                 if let Some(child) = branch.peek_child(nibble, overlay)? {

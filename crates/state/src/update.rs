@@ -12,12 +12,14 @@ use crate::{
     bucket::LeafList,
     node::Node,
     overlay::Overlay,
+    prefetch::{MAX_PREFETCHED_UPDATES, prefetch_updates},
     record::Record,
     subtree::append_records,
 };
 
 /// Below this number of updates, waking the workers costs more than it saves.
 const MIN_PARALLEL_UPDATES: usize = 512;
+const KEYS_PER_TASK: usize = 4096;
 
 pub(crate) struct Update<'a> {
     pub key_hash: Hash,
@@ -26,6 +28,11 @@ pub(crate) struct Update<'a> {
 }
 
 impl Update<'_> {
+    /// Returns integers that sort like the key hash, and compare without a call to `memcmp`.
+    fn to_sort_key(&self) -> [u128; 2] {
+        bytemuck::cast::<_, [[u8; 16]; 2]>(self.key_hash).map(u128::from_be_bytes)
+    }
+
     pub fn to_record(&self) -> Option<Record<'_>> {
         self.value.map(|value| Record {
             key: self.key,
@@ -57,12 +64,20 @@ impl Updater<'_> {
         let mut updates: Vec<_> = writes
             .iter()
             .map(|(key, value)| Update {
-                key_hash: Hash::of_bytes(key),
+                key_hash: Hash::ZERO,
                 key,
                 value: value.as_ref(),
             })
             .collect();
-        updates.sort_unstable_by_key(|update| update.key_hash);
+        self.workers
+            .map(updates.chunks_mut(KEYS_PER_TASK), |updates| {
+                for update in &mut *updates {
+                    update.key_hash = Hash::of_bytes(update.key);
+                }
+                updates.sort_unstable_by_key(Update::to_sort_key);
+            });
+        // The stable sort only merges the sorted chunks.
+        updates.sort_by_key(Update::to_sort_key);
         let mut effects = Effects::default();
         let root = self.update_node(root, Path::ROOT, &updates, &mut effects)?;
         Ok((root, effects))
@@ -99,6 +114,14 @@ impl Updater<'_> {
     ) -> Result<Option<Node>, LocalFault> {
         let update_child = |nibble, range: Range<usize>, effects: &mut Effects| {
             let child = branch.peek_child(nibble, self.overlay)?;
+            let is_prefetched =
+                updates.len() <= MAX_PREFETCHED_UPDATES && branch.path != Path::ROOT;
+            if !is_prefetched
+                && range.len() <= MAX_PREFETCHED_UPDATES
+                && let Some(child) = &child
+            {
+                prefetch_updates(child, &updates[range.clone()]);
+            }
             self.update_node(
                 child.as_ref(),
                 branch.path.join(nibble),

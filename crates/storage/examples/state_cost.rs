@@ -20,6 +20,9 @@ use rustix::time::{ClockId, clock_gettime};
 #[path = "../tests/storage/state_header.rs"]
 mod state_header;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const BLOCK_COUNT: u64 = 240;
 const ACCOUNT_BYTES: usize = 81;
 

@@ -8,6 +8,8 @@ use crate::encode;
 
 define_byte_array!(
     /// A SHA-256 digest.
+    #[derive(bytemuck::Pod, bytemuck::Zeroable)]
+    #[repr(transparent)]
     Hash, 32
 );
 
