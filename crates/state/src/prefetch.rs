@@ -70,7 +70,10 @@ pub(crate) fn prefetch_reference_counts(children: &[Option<Node>; 16]) {
 }
 
 fn read_lines<T, Field>(items: &[T], read_field: impl Fn(&T) -> Field) {
-    for item in items.iter().step_by(CACHE_LINE_BYTES / size_of::<T>()) {
+    for item in items
+        .iter()
+        .step_by(const { CACHE_LINE_BYTES / size_of::<T>() })
+    {
         black_box(read_field(item));
     }
 }
