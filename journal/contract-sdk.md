@@ -41,3 +41,8 @@ Single samples with a release binary, on a 32-core machine with a load average n
 | `contract call` | 0.5 s |
 | `contract query` of 60,000 rows | 0.8 s |
 | `tx replay` from genesis, after 580,000 transactions | 10 s |
+
+`tx replay` is the slowest, and the only one that grows with the chain, because nodes keep no past states. Starting from a
+snapshot bounds it by the state size and the blocks since the snapshot. After 200,000 `arcade` transactions, with a
+development build and alternating runs, it took 5.8, 4.5 and 4.8 s from genesis, and 0.95, 0.58 and 0.65 s from a
+snapshot taken just before the transaction. The output was identical.

@@ -7,5 +7,5 @@ mod source;
 
 pub use self::blocks::BlocksCommand;
 pub use self::files::OutputFile;
-pub use self::snapshot::SnapshotCommand;
+pub use self::snapshot::{SnapshotCommand, load_chain_state};
 pub use self::source::SnapshotSource;

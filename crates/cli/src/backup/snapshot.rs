@@ -3,10 +3,14 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use meterchain_chain::{ChainState, RecentHistory};
 use meterchain_node::{DataDirectory, NodeConfig, load_genesis};
+use meterchain_storage::StateStore;
 use meterchain_storage::frame_file::{FrameFormat, FrameWriter};
-use meterchain_storage::snapshot::{Manifest, SnapshotImport, SnapshotVerifier, TrustAnchor};
-use meterchain_types::encode;
+use meterchain_storage::snapshot::{
+    Manifest, SnapshotImport, SnapshotVerifier, StagedSnapshot, TrustAnchor,
+};
+use meterchain_types::{Genesis, encode};
 use serde_json::json;
 
 use super::{OutputFile, SnapshotSource};
@@ -93,18 +97,18 @@ async fn export_snapshot(
 }
 
 fn open_snapshot(
-    genesis_path: &Path,
+    genesis: &Genesis,
     path: &Path,
 ) -> anyhow::Result<(SnapshotSource, SnapshotVerifier)> {
     let source = SnapshotSource::open_file(path)?;
-    let anchor = TrustAnchor::from_genesis(&load_genesis(genesis_path)?);
+    let anchor = TrustAnchor::from_genesis(genesis);
     let verifier = SnapshotVerifier::new(source.manifest.clone(), &anchor)
         .with_context(|| format!("invalid snapshot {}", path.display()))?;
     Ok((source, verifier))
 }
 
 async fn verify_snapshot(genesis_path: &Path, path: &Path) -> anyhow::Result<Manifest> {
-    let (source, mut verifier) = open_snapshot(genesis_path, path)?;
+    let (source, mut verifier) = open_snapshot(&load_genesis(genesis_path)?, path)?;
     for index in 0..source.manifest.count_parts() {
         verifier
             .verify_part(&source.read_part(index).await?)
@@ -114,7 +118,7 @@ async fn verify_snapshot(genesis_path: &Path, path: &Path) -> anyhow::Result<Man
 }
 
 async fn import_snapshot(config: &NodeConfig, path: &Path) -> anyhow::Result<Manifest> {
-    let (source, verifier) = open_snapshot(&config.genesis_file, path)?;
+    let (source, verifier) = open_snapshot(&load_genesis(&config.genesis_file)?, path)?;
     let directory = DataDirectory::open(&config.data_directory, &source.manifest.chain_id)?;
     let (history, state_store) = directory.open_stores(config)?;
     let final_height = history.get_final_height()?.unwrap_or(0);
@@ -123,12 +127,37 @@ async fn import_snapshot(config: &NodeConfig, path: &Path) -> anyhow::Result<Man
         "{} holds blocks up to height {final_height}, which a snapshot would replace; move the directory away first",
         config.data_directory.display()
     );
-    let mut import = SnapshotImport::begin(verifier, &state_store)?;
+    stage_snapshot(&source, verifier, &state_store)
+        .await?
+        .install(&history, &state_store)?;
+    Ok(source.manifest)
+}
+
+/// Verifies the snapshot file at `path` and loads it into the empty scratch `store`.
+pub async fn load_chain_state(
+    genesis: &Genesis,
+    path: &Path,
+    store: &StateStore,
+) -> anyhow::Result<ChainState> {
+    let (source, verifier) = open_snapshot(genesis, path)?;
+    let (state, seeds, ids) = stage_snapshot(&source, verifier, store)
+        .await?
+        .install_state(store)?;
+    let header = source.manifest.header();
+    let history = RecentHistory::restore(header, seeds, ids.into_iter())?;
+    Ok(ChainState::restore(header.clone(), state, history)?)
+}
+
+async fn stage_snapshot(
+    source: &SnapshotSource,
+    verifier: SnapshotVerifier,
+    store: &StateStore,
+) -> anyhow::Result<StagedSnapshot> {
+    let mut import = SnapshotImport::begin(verifier, store)?;
     for index in 0..source.manifest.count_parts() {
         import
             .import_part(&source.read_part(index).await?)
             .with_context(|| format!("cannot import part {index}"))?;
     }
-    import.finish()?.install(&history, &state_store)?;
-    Ok(source.manifest)
+    Ok(import.finish()?)
 }

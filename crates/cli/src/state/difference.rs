@@ -38,7 +38,8 @@ impl Difference {
     }
 }
 
-fn parse_key(key: &[u8]) -> Option<(&'static str, String, &[u8])> {
+/// Splits a state key into the kind of entry, its name and, for a row, the contract's own key.
+pub fn parse_key(key: &[u8]) -> Option<(&'static str, String, &[u8])> {
     let (&prefix, mut rest) = key.split_first()?;
     let kind = match prefix {
         state_key::ACCOUNT_PREFIX => "account",
@@ -59,7 +60,8 @@ fn parse_key(key: &[u8]) -> Option<(&'static str, String, &[u8])> {
     Some((kind, name.to_string(), rest))
 }
 
-fn decode_value(key: &[u8], value: &[u8]) -> Option<Value> {
+/// Converts the value of one of the node's own records to JSON.
+pub fn decode_value(key: &[u8], value: &[u8]) -> Option<Value> {
     Some(match *key.first()? {
         state_key::ACCOUNT_PREFIX => {
             let Account {

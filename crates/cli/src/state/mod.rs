@@ -1,7 +1,7 @@
 //! `meterchain state`: dumps and compares states, and reproduces divergences.
 
 mod diff;
-mod difference;
+pub mod difference;
 mod rebuild;
 mod reproduce;
 

@@ -55,8 +55,14 @@ impl RebuildOptions {
             }
             Ok(())
         };
-        let replay =
-            replay_chain(&network.client, genesis, height..=height + 1, save_parent).await?;
+        let replay = replay_chain(
+            &network.client,
+            genesis,
+            None,
+            height..=height + 1,
+            save_parent,
+        )
+        .await?;
         file.commit()?;
         let state_root = replay.headers[0].state_root;
         output.print_result(

@@ -102,6 +102,7 @@ pub async fn verify_chain(
     let replay = replay_chain(
         &network.client,
         genesis,
+        None,
         from_height..=to_height,
         |_, _, _| Ok(()),
     )

@@ -1,10 +1,11 @@
 //! Downloads final blocks and applies them to a fresh state, checking every rule and certificate.
 
 use std::ops::RangeInclusive;
+use std::path::Path;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::StreamExt;
 use meterchain_chain::{Chain, ChainState};
 use meterchain_client::{Client, HeaderSummary};
@@ -13,6 +14,7 @@ use meterchain_storage::StateStore;
 use meterchain_types::{Block, FinalBlock, Genesis, SignedHeader};
 use tokio::sync::mpsc;
 
+use crate::backup::load_chain_state;
 use crate::replay::{
     PREFETCHED_BLOCK_COUNT, ScratchStore, apply_final_block, create_chain, download_blocks,
 };
@@ -39,22 +41,36 @@ impl<F: Fn(&Chain, &ChainState, &Block) -> anyhow::Result<()> + Send + 'static> 
 {
 }
 
-/// Replays from genesis to the first block at or after the end of `heights` that has its own certificate.
+/// Replays from genesis, or from an earlier snapshot, to the first block at or after the end of
+/// `heights` that has its own certificate.
 pub async fn replay_chain(
     client: &Client,
     genesis: Genesis,
+    snapshot_path: Option<&Path>,
     heights: RangeInclusive<u64>,
     inspect_block: impl BlockInspector,
 ) -> anyhow::Result<Replay> {
     let scratch = ScratchStore::create()?;
     let store = scratch.store.clone();
+    let chain = create_chain(genesis.compute_chain_id())?;
+    let head = match snapshot_path {
+        Some(path) => load_chain_state(&genesis, path, &store).await?,
+        None => chain.create_genesis(&genesis, store.get_empty_state())?.1,
+    };
+    drop(genesis);
+    let start_height = head.header.height;
+    ensure!(
+        start_height == 0 || start_height < *heights.start(),
+        "the snapshot has height {start_height}, expected one below {}",
+        heights.start()
+    );
     let (sender, receiver) = mpsc::channel(PREFETCHED_BLOCK_COUNT);
     let last_height = *heights.end();
     let replayer = std::thread::Builder::new()
         .stack_size(WorkerPool::STACK_BYTES)
-        .spawn(move || apply_blocks(genesis, store, heights, inspect_block, receiver))?;
+        .spawn(move || apply_blocks(&chain, head, store, heights, inspect_block, receiver))?;
 
-    let mut blocks = pin!(download_blocks(client, 1..=last_height));
+    let mut blocks = pin!(download_blocks(client, start_height + 1..=last_height));
     loop {
         tokio::select! {
             Some(block) = blocks.next() => drop(sender.send(block).await),
@@ -64,23 +80,21 @@ pub async fn replay_chain(
 }
 
 fn apply_blocks(
-    genesis: Genesis,
+    chain: &Chain,
+    mut head: ChainState,
     store: StateStore,
     heights: RangeInclusive<u64>,
     inspect_block: impl BlockInspector,
     mut blocks: mpsc::Receiver<anyhow::Result<FinalBlock>>,
 ) -> anyhow::Result<Replay> {
-    let chain = create_chain(genesis.compute_chain_id())?;
-    let (mut block, mut head) = chain.create_genesis(&genesis, store.get_empty_state())?;
-    drop(genesis);
-
+    let mut entry_count = 0;
     let (mut replay, mut is_certified, mut checkpointed_at) =
         (Replay::default(), true, Instant::now());
     loop {
         let height = head.header.height;
         if heights.contains(&height) {
             replay.headers.push(summarize_header(&head.header));
-            replay.transaction_count += block.entries.len() as u64;
+            replay.transaction_count += entry_count as u64;
         }
         if height >= *heights.end() && is_certified {
             return Ok(replay);
@@ -94,10 +108,10 @@ fn apply_blocks(
         let next = blocks
             .blocking_recv()
             .context("the download was cancelled")??;
-        inspect_block(&chain, &head, &next.block)?;
-        head = apply_final_block(&chain, &head, &next, height + 1 >= *heights.start())
+        inspect_block(chain, &head, &next.block)?;
+        head = apply_final_block(chain, &head, &next, height + 1 >= *heights.start())
             .with_context(|| format!("block {} does not verify", height + 1))?;
-        (block, is_certified) = (next.block, next.certificate.is_some());
+        (entry_count, is_certified) = (next.block.entries.len(), next.certificate.is_some());
     }
 }
 

@@ -174,6 +174,25 @@ fn replay_shows_the_state_at_the_transaction_within_its_block() {
 }
 
 #[test]
+fn replay_from_a_snapshot_equals_replay_from_genesis() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 4");
+    let send_roll = || {
+        let result = devnet.run_json("contract call --devnet net --sender player0 arcade roll");
+        format!("tx replay --devnet net {}", result["id"].as_str().unwrap())
+    };
+    let earlier_replay = send_roll();
+    devnet.run_json("snapshot export --devnet net --output snapshot");
+    let later_replay = send_roll();
+    assert_eq!(
+        devnet.run_json(&format!("{later_replay} --snapshot snapshot")),
+        devnet.run_json(&later_replay)
+    );
+    devnet
+        .run_command(&format!("{earlier_replay} --snapshot snapshot"))
+        .expect_failure("expected one below");
+}
+
+#[test]
 fn failures_name_their_cause() {
     let workspace = Workspace::new();
     workspace

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use meterchain_state::State;
-use meterchain_types::{FinalBlock, LocalFault};
+use meterchain_types::{FinalBlock, Hash, LocalFault, TransactionId};
 
 use super::{ImportError, InvalidSnapshot, Manifest, SnapshotVerifier};
 use crate::{HistoryStore, StateStore, state_store::StateImport};
@@ -45,6 +45,17 @@ impl StagedSnapshot {
     /// Returns the snapshot's block.
     pub fn block(&self) -> &FinalBlock {
         &self.0.verifier.manifest.block
+    }
+
+    /// Replaces only the contents of `state_store`, for a replay outside a node. Returns the state
+    /// with the seeds and the transaction ids of the recent history.
+    pub fn install_state(
+        self,
+        state_store: &StateStore,
+    ) -> Result<(State, Vec<Hash>, Vec<TransactionId>), LocalFault> {
+        let verifier = self.0.verifier;
+        let state = state_store.activate_import(verifier.manifest.header().id())?;
+        Ok((state, verifier.seeds, verifier.transaction_ids))
     }
 
     /// Replaces the contents of both stores. The block must be above the final height.

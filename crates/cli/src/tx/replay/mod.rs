@@ -22,6 +22,7 @@ use self::state_format::EntryFormatter;
 use self::tracer::{HostCall, Tracer};
 use crate::options::NetworkOptions;
 use crate::output::Output;
+use crate::runtime::run_until_interrupted;
 use crate::verify::replay::replay_chain;
 
 #[derive(clap::Args)]
@@ -33,6 +34,9 @@ pub struct ReplayOptions {
     /// The chain's genesis, from which the state is rebuilt [default: the devnet's]
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
+    /// Starts from this earlier file of `snapshot export`, instead of replaying from genesis
+    #[arg(long, value_name = "FILE")]
+    snapshot: Option<PathBuf>,
 }
 
 impl ReplayOptions {
@@ -61,7 +65,16 @@ impl ReplayOptions {
             }
             Ok(())
         };
-        replay_chain(&network.client, genesis, height..=height, inspect_block).await?;
+        let replay = replay_chain(
+            &network.client,
+            genesis,
+            self.snapshot.as_deref(),
+            height..=height,
+            inspect_block,
+        );
+        run_until_interrupted(replay)
+            .await?
+            .context("interrupted")?;
         let trace = receiver
             .try_recv()
             .with_context(|| format!("block {height} lacks transaction {id}"))?;
