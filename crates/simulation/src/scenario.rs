@@ -135,7 +135,7 @@ impl Scenario {
     }
 
     /// Generates a scenario within the fault bound. Every 50th seed has 21 producers, of which 6
-    /// are Byzantine in every 100th.
+    /// are Byzantine in every 100th. Every 40th has a backlog, which makes the leader relay its chunks.
     pub fn generate(seed: u64) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let producer_count = if seed.is_multiple_of(50) {
@@ -170,6 +170,7 @@ impl Scenario {
                     Lie::MismatchedChunks,
                 ])
                 .collect(),
+            backlog_count: if seed % 40 == 39 { 400 } else { 0 },
             has_standby: rng.random_ratio(1, 3),
             follower_count: rng.random_range(0..=2),
             clock_skew_ms: *[0, 0, 20, 150].choose(rng).unwrap(),

@@ -77,6 +77,17 @@ fn malformed_headers_and_messages_stop_no_node() {
 }
 
 #[test]
+fn backlog_drains_although_byzantine_producers_relay_and_include_nothing() {
+    let byzantine_styles = vec![VotingStyle::Echo; 2];
+    let report = run_checked(&Scenario {
+        byzantine_styles,
+        backlog_count: 1_000,
+        ..Scenario::new(1, 7, 8_000)
+    });
+    assert_reached(&report, "receipt.executed", 4_000);
+}
+
+#[test]
 fn false_poll_replies_do_not_stall_a_new_epoch() {
     let mut scenario = create_scenario(Lie::TwoBlocks, 16_000);
     for start_ms in [2_000, 7_000, 12_000] {
