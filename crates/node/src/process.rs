@@ -42,6 +42,13 @@ impl NodeListener for Api {
 
 /// Runs a node until SIGTERM, SIGINT or a local fault. Stopping needs no shutdown sequence.
 pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
+    // Huge pages triple an idle follower's private memory; see `journal/follower-memory.md`.
+    #[cfg(target_os = "linux")]
+    if config.producer.is_none()
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
+    {
+        warn!("cannot disable transparent huge pages: {error}");
+    }
     let genesis = load_genesis(&config.genesis_file)?;
     check_config(&config, &genesis)?;
     let directory = DataDirectory::open(&config.data_directory, &genesis.compute_chain_id())?;
