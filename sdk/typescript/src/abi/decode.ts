@@ -1,0 +1,85 @@
+/** Conversion of Borsh bytes to values. */
+
+import { bytesToNumberLE } from "@noble/curves/utils.js";
+
+import { AbiError } from "../errors.js";
+import { parseValue } from "./parse.js";
+import { type AbiType, type AbiValue, getElementType, INTEGER_LAYOUTS, type IntegerType } from "./schema.js";
+
+const UTF8_DECODER = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+
+/** Decodes all of `bytes`, or throws an {@link AbiError}. */
+export function decodeValue<const T extends AbiType>(type: T, bytes: Uint8Array): AbiValue<T> {
+  const decoder = new Decoder(bytes);
+  const value = decoder.readValue(type);
+  decoder.checkConsumed();
+  return value as AbiValue<T>;
+}
+
+class Decoder {
+  readonly #bytes: Uint8Array;
+  #offset = 0;
+
+  constructor(bytes: Uint8Array) {
+    this.#bytes = bytes;
+  }
+
+  checkConsumed(): void {
+    if (this.#offset < this.#bytes.length)
+      throw new AbiError(`expected ${this.#offset} bytes, got ${this.#bytes.length}`);
+  }
+
+  readValue(type: AbiType): unknown {
+    if (type === "unit") return null;
+    if (type === "bool") return this.#readVariant([false, true]);
+    if (type === "string") return this.#readText("u32");
+    if (type === "name") return parseValue("name", this.#readText("u8"));
+    if (typeof type === "string") return this.#readInteger(type);
+    if ("option" in type) return this.readValue("bool") ? this.readValue(type.option) : null;
+    if ("enum" in type) return this.#readVariant(type.enum.variants);
+    if ("struct" in type) {
+      return Object.fromEntries(type.struct.fields.map((field) => [field.name, this.readValue(field.type)]));
+    }
+    const length = "list" in type ? Number(this.#readInteger("u32")) : type.array.length;
+    const element = getElementType(type);
+    if (element === "u8") return new Uint8Array(this.#readBytes(length));
+    // Every element occupies at least one byte, which bounds the allocation.
+    this.#checkAvailable(length);
+    return Array.from({ length }, () => this.readValue(element));
+  }
+
+  #readInteger(type: IntegerType): number | bigint {
+    const { byteCount, isSigned } = INTEGER_LAYOUTS[type];
+    const unsigned = bytesToNumberLE(this.#readBytes(byteCount));
+    const integer = isSigned ? BigInt.asIntN(8 * byteCount, unsigned) : unsigned;
+    return byteCount < 8 ? Number(integer) : integer;
+  }
+
+  #readVariant<Variant>(variants: readonly Variant[]): Variant {
+    const tag = Number(this.#readInteger("u8"));
+    const variant = variants[tag];
+    if (variant === undefined) throw new AbiError(`expected a tag below ${variants.length}, got ${tag}`);
+    return variant;
+  }
+
+  #readText(lengthType: IntegerType): string {
+    const bytes = this.#readBytes(Number(this.#readInteger(lengthType)));
+    try {
+      return UTF8_DECODER.decode(bytes);
+    } catch (cause) {
+      throw new AbiError("expected UTF-8 text", { cause });
+    }
+  }
+
+  #readBytes(byteCount: number): Uint8Array {
+    this.#checkAvailable(byteCount);
+    this.#offset += byteCount;
+    return this.#bytes.subarray(this.#offset - byteCount, this.#offset);
+  }
+
+  #checkAvailable(byteCount: number): void {
+    if (this.#offset + byteCount > this.#bytes.length) {
+      throw new AbiError(`expected at least ${this.#offset + byteCount} bytes, got ${this.#bytes.length}`);
+    }
+  }
+}

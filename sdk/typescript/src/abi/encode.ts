@@ -1,0 +1,101 @@
+/** Conversion of values and row keys to bytes. */
+
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+
+import { AbiError } from "../errors.js";
+import { parseValue } from "./parse.js";
+import { type AbiTable, type AbiType, getElementType, INTEGER_LAYOUTS, type IntegerType } from "./schema.js";
+
+/** Returns the Borsh encoding of `value`, or throws an {@link AbiError} that starts with `path`. */
+export function encodeValue(type: AbiType, value: unknown, path?: string): Uint8Array {
+  const encoder = new Encoder();
+  encoder.writeValue(type, parseValue(type, value, path));
+  return encoder.getBytes();
+}
+
+/** Checks `parts` as the leading parts of a key of `table`, or with `isComplete` as a whole key. */
+export function parseKeyParts(table: AbiTable, parts: unknown, isComplete: boolean): unknown[] {
+  const partCount = table.key.length;
+  if (!Array.isArray(parts) || parts.length > partCount || (isComplete && parts.length < partCount)) {
+    throw new AbiError(
+      `key of table ${table.name}: expected an array of ${isComplete ? "" : "at most "}${partCount} parts`,
+    );
+  }
+  return table.key
+    .slice(0, parts.length)
+    .map((type, index) => parseValue(type, parts[index], `key[${index}]`));
+}
+
+/** Returns the bytes under which a contract stores the row `key` of `table`. Their order is the keys' order. */
+export function encodeRowKey(table: AbiTable, key: unknown): Uint8Array {
+  const parts = parseKeyParts(table, key, true);
+  const encoder = new Encoder();
+  encoder.writeBytes(utf8ToBytes(`${table.name}\0`));
+  for (const [index, type] of table.key.entries()) encoder.writeBytes(encodeKeyPart(type, parts[index]));
+  return encoder.getBytes();
+}
+
+function encodeKeyPart(type: AbiType, part: unknown): Uint8Array {
+  if (type === "name") return utf8ToBytes(`${part as string}\0`);
+  const bytes = encodeValue(type, part);
+  if (typeof type !== "string" || type === "bool") return bytes;
+  const signMask = INTEGER_LAYOUTS[type as IntegerType].isSigned ? 0x80 : 0;
+  return bytes.reverse().map((byte, index) => (index === 0 ? byte ^ signMask : byte));
+}
+
+class Encoder {
+  #buffer = new Uint8Array(64);
+  #length = 0;
+
+  getBytes(): Uint8Array {
+    return this.#buffer.slice(0, this.#length);
+  }
+
+  /** `value` must be a result of `parseValue` for `type`. */
+  writeValue(type: AbiType, value: unknown): void {
+    if (type === "unit") return;
+    if (type === "bool") {
+      this.#writeInteger("u8", Number(value));
+    } else if (type === "string" || type === "name") {
+      const bytes = utf8ToBytes(value as string);
+      this.#writeInteger(type === "name" ? "u8" : "u32", bytes.length);
+      this.writeBytes(bytes);
+    } else if (typeof type === "string") {
+      this.#writeInteger(type, value as number | bigint);
+    } else if ("option" in type) {
+      this.writeValue("bool", value !== null);
+      if (value !== null) this.writeValue(type.option, value);
+    } else if ("struct" in type) {
+      for (const field of type.struct.fields)
+        this.writeValue(field.type, (value as Record<string, unknown>)[field.name]);
+    } else if ("enum" in type) {
+      this.#writeInteger("u8", type.enum.variants.indexOf(value as string));
+    } else {
+      const elements = value as unknown[] | Uint8Array;
+      if ("list" in type) this.#writeInteger("u32", elements.length);
+      if (elements instanceof Uint8Array) this.writeBytes(elements);
+      else for (const element of elements) this.writeValue(getElementType(type), element);
+    }
+  }
+
+  writeBytes(bytes: Uint8Array): void {
+    this.#reserveBytes(bytes.length);
+    this.#buffer.set(bytes, this.#length);
+    this.#length += bytes.length;
+  }
+
+  #writeInteger(type: IntegerType, value: number | bigint): void {
+    const { byteCount } = INTEGER_LAYOUTS[type];
+    this.#reserveBytes(byteCount);
+    for (let index = 0, remainder = BigInt(value); index < byteCount; index++, remainder >>= 8n) {
+      this.#buffer[this.#length++] = Number(remainder & 0xffn);
+    }
+  }
+
+  #reserveBytes(byteCount: number): void {
+    if (this.#length + byteCount <= this.#buffer.length) return;
+    const buffer = new Uint8Array(2 * (this.#length + byteCount));
+    buffer.set(this.#buffer);
+    this.#buffer = buffer;
+  }
+}

@@ -1,0 +1,95 @@
+/** The stored form of an account, the actions that change its keys, and the decay of its usage. */
+
+import { hex } from "@scure/base";
+
+import { decodeValue } from "./abi/decode.js";
+import { encodeValue } from "./abi/encode.js";
+import { createStructType } from "./abi/schema.js";
+import type { AccountKey, AccountRecord, Action, ChainParameters, Usage, UsageWindow } from "./models.js";
+import { BYTES_32, checkVersion, ED25519_SCHEME } from "./transaction.js";
+
+const ACCOUNT_VERSION = 1;
+
+const SESSION_TYPE = createStructType("Session", [
+  { name: "contract", type: "name" },
+  { name: "expiry_slot", type: "u64" },
+]);
+
+const KEY_TYPE = createStructType("AccountKey", [
+  { name: "scheme", type: "u8" },
+  { name: "public_key", type: BYTES_32 },
+  // The scope is an enum whose bytes equal those of an option.
+  { name: "session", type: { option: SESSION_TYPE } },
+]);
+
+const ACCOUNT_TYPE = createStructType("Account", [
+  { name: "version", type: "u8" },
+  { name: "allowance_us", type: "u64" },
+  { name: "scaled_usage", type: "u128" },
+  { name: "last_charged_slot", type: "u64" },
+  { name: "storage_quota_bytes", type: "u64" },
+  { name: "can_deploy", type: "bool" },
+  { name: "threshold", type: "u8" },
+  { name: "keys", type: { list: KEY_TYPE } },
+]);
+
+const SET_KEYS_TYPE = createStructType("SetKeys", [
+  { name: "account", type: "name" },
+  { name: "keys", type: { list: KEY_TYPE } },
+  { name: "threshold", type: "u8" },
+]);
+
+export function decodeAccount(bytes: Uint8Array): AccountRecord {
+  const { version, allowance_us, scaled_usage, last_charged_slot, keys, ...fields } = decodeValue(
+    ACCOUNT_TYPE,
+    bytes,
+  );
+  checkVersion("account", ACCOUNT_VERSION, version);
+  return {
+    ...fields,
+    cpu: { allowance_us, scaled_usage, last_charged_slot: Number(last_charged_slot) },
+    keys: keys.map(({ public_key, session }) => ({
+      public_key: hex.encode(public_key),
+      scope: session ? { session: { ...session, expiry_slot: Number(session.expiry_slot) } } : "full",
+    })),
+  };
+}
+
+/** The sender adds `key` to its own account. Adding a session key again changes its scope. */
+export function createAddKeyAction(key: AccountKey): Action {
+  const encodedArgs = encodeValue(KEY_TYPE, convertKey(key), "key");
+  return { contract: "system", action: "add_key", args: { key }, encodedArgs };
+}
+
+/** The sender removes a key from its own account. */
+export function createRemoveKeyAction(publicKey: string): Action {
+  const encodedArgs = encodeValue(BYTES_32, publicKey, "publicKey");
+  return { contract: "system", action: "remove_key", args: { public_key: publicKey }, encodedArgs };
+}
+
+/** `account` or the operator replaces all of the account's keys. */
+export function createSetKeysAction(account: string, keys: AccountKey[], threshold: number): Action {
+  const args = { account, keys, threshold };
+  const encodedArgs = encodeValue(SET_KEYS_TYPE, { ...args, keys: keys.map(convertKey) }, "args");
+  return { contract: "system", action: "set_keys", args, encodedArgs };
+}
+
+function convertKey({ public_key, scope }: AccountKey) {
+  // The copy makes a misspelled scope an error instead of a full key.
+  return { scheme: ED25519_SCHEME, public_key, session: scope === "full" ? null : { ...scope.session } };
+}
+
+/** Returns exactly what a node reports at `slot`, from `last_charged_slot` on, if nothing else is charged. */
+export function computeUsage(
+  window: UsageWindow,
+  slot: number,
+  parameters: Pick<ChainParameters, "window_slots" | "precision">,
+): Usage {
+  if (slot < window.last_charged_slot)
+    throw new RangeError(`slot ${slot} precedes last_charged_slot ${window.last_charged_slot}`);
+  const precision = BigInt(parameters.precision);
+  const remainingSlots = Math.max(0, parameters.window_slots - (slot - window.last_charged_slot));
+  const decayed = (window.scaled_usage * BigInt(remainingSlots)) / BigInt(parameters.window_slots);
+  const used_us = (decayed + precision - 1n) / precision;
+  return { used_us, available_us: used_us < window.allowance_us ? window.allowance_us - used_us : 0n };
+}

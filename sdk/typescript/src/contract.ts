@@ -1,0 +1,231 @@
+import { hex } from "@scure/base";
+
+import { encodeRowKey, encodeValue, parseKeyParts } from "./abi/encode.js";
+import { parseValue } from "./abi/parse.js";
+import {
+  type Abi,
+  type AbiRecord,
+  type AbiTable,
+  type AbiTuple,
+  type AbiType,
+  type AbiValue,
+  createStructType,
+  type Declaration,
+  type DeclaredName,
+  getDeclaration,
+  SECTIONS,
+} from "./abi/schema.js";
+import type { Client, SendOptions } from "./client.js";
+import { AbiError, ApiError, UndecodableResultError } from "./errors.js";
+import type { Signer } from "./keys.js";
+import type { Action, Proof, Receipt } from "./models.js";
+import { type StateRootSource, verifyRowProof } from "./proof.js";
+import type { SubscriptionOptions } from "./subscription.js";
+import type { Transport } from "./transport.js";
+
+const MAX_PAGE_SIZE = 1_000;
+
+type ActionName<A extends Abi> = DeclaredName<A, "actions">;
+type TableName<A extends Abi> = DeclaredName<A, "tables">;
+type EventName<A extends Abi> = DeclaredName<A, "events">;
+type KeyInput<A extends Abi, Name> = AbiTuple<Declaration<A, "tables", Name>["key"], bigint | number>;
+
+export type ActionArgs<A extends Abi, Name> = AbiRecord<
+  Declaration<A, "actions", Name>["args"],
+  bigint | number
+>;
+export type ActionResult<A extends Abi, Name> = AbiValue<Declaration<A, "actions", Name>["returns"]>;
+export type RowValue<A extends Abi, Name> = AbiValue<Declaration<A, "tables", Name>["value"]>;
+export type EventData<A extends Abi, Name> = AbiRecord<Declaration<A, "events", Name>["fields"]>;
+
+export interface Row<A extends Abi, Name> {
+  key: AbiTuple<Declaration<A, "tables", Name>["key"]>;
+  value: RowValue<A, Name>;
+}
+
+export interface RowRange<A extends Abi, Name> {
+  /** The leading key parts. */
+  prefix?: Partial<KeyInput<A, Name>>;
+  /** Starts after this key, which does not have to exist. */
+  after?: KeyInput<A, Name> | undefined;
+  /** The maximum number of rows. By default there is none. */
+  limit?: number;
+}
+
+interface JsonRow {
+  key: unknown;
+  value: unknown;
+  value_hex?: string;
+}
+
+interface RowPage {
+  height: number;
+  rows: JsonRow[];
+  next_cursor: string | null;
+}
+
+/** A deployed contract, from {@link Client.loadContract}. */
+export class Contract<A extends Abi = Abi> {
+  readonly name: string;
+  readonly abi: A;
+  readonly #client: Client;
+  readonly #transport: Transport;
+
+  constructor(client: Client, transport: Transport, name: string, abi: A) {
+    this.#client = client;
+    this.#transport = transport;
+    this.name = name;
+    this.abi = abi;
+  }
+
+  /** Checks and encodes `args`, for {@link Client.simulateAction} or {@link Client.signAction}. */
+  createAction<Name extends ActionName<A>>(action: Name, args: ActionArgs<A, Name>): Action {
+    const type: AbiType = createStructType(action, getDeclaration(this.abi, "actions", action).args);
+    return {
+      contract: this.name,
+      action,
+      args: parseValue(type, args, "args"),
+      encodedArgs: encodeValue(type, args),
+    };
+  }
+
+  /** Sends an action and waits until it is final. Throws unless it was executed. */
+  async callAction<Name extends ActionName<A>>(
+    signer: Signer,
+    action: Name,
+    args: ActionArgs<A, Name>,
+    options?: SendOptions,
+  ): Promise<{ value: ActionResult<A, Name>; receipt: Receipt }> {
+    const receipt = await this.#client.sendAction(signer, this.createAction(action, args), options);
+    const { returns } = getDeclaration(this.abi, "actions", action);
+    try {
+      const value = parseField(returns, receipt.return_value, receipt.return_value_hex, "return_value");
+      return { value: value as ActionResult<A, Name>, receipt };
+    } catch (cause) {
+      throw new UndecodableResultError(receipt, { cause });
+    }
+  }
+
+  /** Returns the data of this contract's events `event` in `receipt`. */
+  getEvents<Name extends EventName<A>>(receipt: Receipt, event: Name): EventData<A, Name>[] {
+    const type = createStructType(event, getDeclaration(this.abi, "events", event).fields);
+    return receipt.events
+      .filter(({ contract, name }) => contract === this.name && name === event)
+      .map(
+        ({ data, data_hex }) =>
+          parseField(type, data, data_hex, `${event} at height ${receipt.height}`) as EventData<A, Name>,
+      );
+  }
+
+  /** Yields each final `event` once and in order, across node failures. */
+  async *subscribeEvents<Name extends EventName<A>>(
+    event: Name,
+    options: SubscriptionOptions & { sender?: string } = {},
+  ): AsyncGenerator<{ data: EventData<A, Name>; receipt: Receipt }> {
+    getDeclaration(this.abi, "events", event);
+    for await (const block of this.#client.subscribeBlocks({ ...options, contract: this.name, event })) {
+      for (const receipt of block.transactions) {
+        for (const data of this.getEvents(receipt, event)) yield { data, receipt };
+      }
+    }
+  }
+
+  /** Returns the value of the row whose key parts are `key`, or undefined if there is none. */
+  async getRow<Name extends TableName<A>>(
+    tableName: Name,
+    key: KeyInput<A, Name>,
+  ): Promise<RowValue<A, Name> | undefined> {
+    const table = getDeclaration(this.abi, "tables", tableName);
+    const row = await this.#requestRow(table, key, false);
+    return "value" in row
+      ? (parseField(table.value, row.value, row.value_hex, tableName) as RowValue<A, Name>)
+      : undefined;
+  }
+
+  /** Like {@link getRow}, but proves the value or its absence against the root from `getStateRoot`. */
+  async getProvenRow<Name extends TableName<A>>(
+    tableName: Name,
+    key: KeyInput<A, Name>,
+    getStateRoot: StateRootSource,
+  ): Promise<RowValue<A, Name> | undefined> {
+    const table = getDeclaration(this.abi, "tables", tableName);
+    const { height, proof } = await this.#requestRow(table, key, true);
+    return verifyRowProof(await getStateRoot(height), this.name, table, key, proof) as
+      RowValue<A, Name> | undefined;
+  }
+
+  /** Yields rows in key order. Each page of 1,000 is read at the then final height. */
+  async *scanRows<Name extends TableName<A>>(
+    tableName: Name,
+    { prefix, after, limit = Infinity }: RowRange<A, Name> = {},
+  ): AsyncGenerator<Row<A, Name>> {
+    const table = getDeclaration(this.abi, "tables", tableName);
+    const prefixText = formatKeyParts(parseKeyParts(table, prefix ?? [], false));
+    let cursor: string | null | undefined = after && hex.encode(encodeRowKey(table, after));
+    for (let remainingCount = limit; remainingCount > 0 && cursor !== null;) {
+      const query = { prefix: prefixText, cursor, limit: Math.min(remainingCount, MAX_PAGE_SIZE) };
+      const page: RowPage = await this.#transport.requestAnyNode<RowPage>(
+        { path: this.#getRowsPath(table), query },
+        ({ height }) => height,
+      );
+      for (const row of page.rows) {
+        const key = parseKeyParts(table, table.key.length === 1 ? [row.key] : row.key, true);
+        yield { key, value: parseField(table.value, row.value, row.value_hex, tableName) } as Row<A, Name>;
+      }
+      remainingCount -= page.rows.length;
+      cursor = page.next_cursor;
+    }
+  }
+
+  async #requestRow(table: AbiTable, key: unknown, proof: boolean) {
+    type RowResponse = Partial<JsonRow> & { height: number; proof: Proof };
+    const path = `${this.#getRowsPath(table)}/${formatKeyParts(parseKeyParts(table, key, true))}`;
+    try {
+      return await this.#transport.requestAnyNode<RowResponse>(
+        { path, query: { proof } },
+        ({ height }) => height,
+      );
+    } catch (error) {
+      if (error instanceof ApiError && error.code === "unknown_row") return error.details as RowResponse;
+      throw error;
+    }
+  }
+
+  #getRowsPath(table: AbiTable): string {
+    return `v1/contracts/${this.name}/tables/${table.name}/rows`;
+  }
+}
+
+/** Throws unless `deployed` has every action, table and event of `expected`, unchanged. */
+export function checkCompatibility(contract: string, expected: Abi, deployed: Abi): void {
+  for (const section of SECTIONS) {
+    for (const declaration of expected[section]) {
+      const actual = deployed[section].find(({ name }) => name === declaration.name);
+      if (formatSorted(actual) !== formatSorted(declaration)) {
+        throw new AbiError(
+          `the deployed ABI differs in ${section}.${declaration.name}; run \`meterchain contract query ${contract} --typescript\` again`,
+        );
+      }
+    }
+  }
+}
+
+function formatSorted(declaration: unknown): string {
+  return JSON.stringify(declaration, (_, value: unknown) =>
+    value && typeof value === "object"
+      ? Object.fromEntries(Object.entries(value).sort(([left], [right]) => (left < right ? -1 : 1)))
+      : value,
+  );
+}
+
+/** A node sends `undecodedHex` beside a null `value` if the bytes do not match the ABI. */
+function parseField(type: AbiType, value: unknown, undecodedHex: string | undefined, path: string): unknown {
+  if (undecodedHex !== undefined)
+    throw new AbiError(`${path}: the stored bytes do not match the contract's ABI`);
+  return parseValue(type, value, path);
+}
+
+/** Checked key parts need no escaping in a URL. */
+function formatKeyParts(parts: unknown[]): string {
+  return parts.map((part) => (part instanceof Uint8Array ? hex.encode(part) : String(part))).join(",");
+}

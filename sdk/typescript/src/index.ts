@@ -1,0 +1,14 @@
+export { decodeValue } from "./abi/decode.js";
+export { encodeRowKey, encodeValue } from "./abi/encode.js";
+export { formatJson, isName, parseValue } from "./abi/parse.js";
+export type { Abi, AbiField, AbiTable, AbiType, AbiValue } from "./abi/schema.js";
+export { computeUsage, createAddKeyAction, createRemoveKeyAction, createSetKeysAction } from "./account.js";
+export { Client, type SendOptions } from "./client.js";
+export type { ActionArgs, ActionResult, Contract, EventData, Row, RowRange, RowValue } from "./contract.js";
+export * from "./errors.js";
+export { SecretKey, type Signer, type SigningKey } from "./keys.js";
+export type * from "./models.js";
+export { type StateRootSource, verifyAccountProof, verifyRowProof } from "./proof.js";
+export type { ReceiptFilter, SubscriptionOptions } from "./subscription.js";
+export { decodeTransaction, signTransaction, type Transaction } from "./transaction.js";
+export type { ClientOptions } from "./transport.js";

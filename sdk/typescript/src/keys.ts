@@ -1,0 +1,66 @@
+/** Ed25519 keys. Of WebCrypto they need only `getRandomValues`, which plain-HTTP pages have too. */
+
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+
+import { MeterchainError } from "./errors.js";
+import type { ChainInfo } from "./models.js";
+
+/** Anything that makes Ed25519 signatures, such as a {@link SecretKey} or a wallet. */
+export interface SigningKey {
+  /** Hex. */
+  readonly publicKey: string;
+  signMessage(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
+}
+
+/** An account with one session key, or with as many full keys as its threshold. */
+export interface Signer {
+  account: string;
+  keys: readonly SigningKey[];
+}
+
+export class SecretKey implements SigningKey {
+  readonly #seed: Uint8Array;
+  readonly publicKey: string;
+
+  private constructor(seed: Uint8Array) {
+    this.#seed = seed;
+    this.publicKey = hex.encode(ed25519.getPublicKey(seed));
+  }
+
+  static generate(): SecretKey {
+    return new SecretKey(ed25519.utils.randomSecretKey());
+  }
+
+  /** Reads the result of {@link toHex}, or the content of a file from `meterchain key generate`. */
+  static fromHex(text: string): SecretKey {
+    const digits = text.trim();
+    if (!/^[0-9a-f]{64}$/i.test(digits))
+      throw new MeterchainError("invalid_key", "expected a secret key of 64 hex digits");
+    return new SecretKey(hex.decode(digits));
+  }
+
+  toHex(): string {
+    return hex.encode(this.#seed);
+  }
+
+  signMessage(message: Uint8Array): Uint8Array {
+    return ed25519.sign(message, this.#seed);
+  }
+}
+
+/** Returns the publicly known key of `account`. Throws `not_a_devnet` on any other chain. */
+export function deriveDevnetKey(
+  chain: Pick<ChainInfo, "chain_id" | "is_devnet">,
+  account: string,
+): SecretKey {
+  if (!chain.is_devnet) {
+    throw new MeterchainError(
+      "not_a_devnet",
+      `chain ${chain.chain_id} is not a devnet, so its keys cannot be derived`,
+    );
+  }
+  return SecretKey.fromHex(hex.encode(sha256(utf8ToBytes(`meterchain/devnet/${account}`))));
+}

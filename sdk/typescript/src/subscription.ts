@@ -1,0 +1,83 @@
+/** The block stream, resumed at any node after a failure. */
+
+import { createParser, type EventSourceMessage } from "eventsource-parser";
+
+import { ApiError } from "./errors.js";
+import type { BlockSummary, ErrorBody } from "./models.js";
+import { type ApiRequest, isNodeSpecific, type Transport } from "./transport.js";
+
+/** A node that finalizes nothing sends a comment at this interval. */
+const KEEPALIVE_INTERVAL_MS = 5_000;
+
+export interface SubscriptionOptions {
+  /** The first block. The default is the next one to become final once the iteration has started. */
+  fromHeight?: number;
+  /** The last block. By default the subscription does not end. */
+  toHeight?: number;
+  /** Ends the iteration with the signal's reason. */
+  signal?: AbortSignal;
+}
+
+/** Selects the receipts that match every field that is set. */
+export interface ReceiptFilter {
+  sender?: string;
+  contract?: string;
+  action?: string;
+  event?: string;
+}
+
+/** Yields each final block exactly once, in order. */
+export async function* streamBlocks<B extends BlockSummary>(
+  transport: Transport,
+  query: ApiRequest["query"],
+  { fromHeight, toHeight, signal }: SubscriptionOptions & { fromHeight: number },
+): AsyncGenerator<B> {
+  const prunedNodes = new Set<URL>();
+  let nextHeight = fromHeight;
+  let failureCount = 0;
+  while (nextHeight <= (toHeight ?? Infinity)) {
+    const node = transport.getCurrentNode();
+    const request = {
+      path: "v1/stream",
+      query: { ...query, from_height: nextHeight, to_height: toHeight },
+      waitMs: KEEPALIVE_INTERVAL_MS,
+      signal,
+    };
+    try {
+      for await (const { event, data } of readUntilStalled(transport.streamText(node, request))) {
+        signal?.throwIfAborted();
+        if (event === "error") throw new ApiError((JSON.parse(data) as { error: ErrorBody }).error);
+        if (event !== "block") continue;
+        const block = JSON.parse(data) as B;
+        transport.requireHeight(block.height);
+        nextHeight = block.height + 1;
+        failureCount = 0;
+        prunedNodes.clear();
+        yield block;
+        if (block.height === toHeight) return;
+      }
+    } catch (error) {
+      if (!isNodeSpecific(error)) throw error;
+      if (error.code === "history_unavailable" && transport.includesAllNodes(prunedNodes.add(node)))
+        throw error;
+    }
+    transport.skipNode(node);
+    await transport.waitBeforeRetry(++failureCount);
+  }
+}
+
+/** Ends at a keepalive comment, because a partitioned node would send only those. */
+async function* readUntilStalled(chunks: AsyncIterable<string>): AsyncGenerator<EventSourceMessage> {
+  const messages: (EventSourceMessage | "keepalive")[] = [];
+  const parser = createParser({
+    onEvent: (message) => messages.push(message),
+    onComment: () => messages.push("keepalive"),
+  });
+  for await (const chunk of chunks) {
+    parser.feed(chunk);
+    for (const message of messages.splice(0)) {
+      if (message === "keepalive") return;
+      yield message;
+    }
+  }
+}

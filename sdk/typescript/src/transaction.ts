@@ -1,0 +1,103 @@
+/** The encoding, id and signatures of a transaction. */
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import { concatBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { base64, hex } from "@scure/base";
+
+import { decodeValue } from "./abi/decode.js";
+import { encodeValue } from "./abi/encode.js";
+import { parseValue } from "./abi/parse.js";
+import { createStructType } from "./abi/schema.js";
+import { MeterchainError } from "./errors.js";
+import type { SigningKey } from "./keys.js";
+import type { SignedTransaction } from "./models.js";
+
+export const MAX_TRANSACTION_BYTES = 576 * 1024;
+export const ED25519_SCHEME = 1;
+export const BYTES_32 = { array: { element: "u8", length: 32 } } as const;
+
+const TRANSACTION_VERSION = 1;
+const DIGEST_DOMAIN = utf8ToBytes("meterchain/transaction/v1");
+const AUTHORIZATION_DOMAIN = utf8ToBytes("meterchain/authorization/v1");
+
+const TRANSACTION_TYPE = createStructType("Transaction", [
+  { name: "version", type: "u8" },
+  { name: "sender", type: "name" },
+  { name: "contract", type: "name" },
+  { name: "action", type: "name" },
+  { name: "args", type: { list: "u8" } },
+  { name: "max_cpu_us", type: "u64" },
+  { name: "expiry_slot", type: "u64" },
+  { name: "salt", type: "u64" },
+]);
+
+const AUTHORIZATIONS_TYPE = {
+  list: createStructType("Authorization", [
+    { name: "scheme", type: "u8" },
+    { name: "public_key", type: BYTES_32 },
+    { name: "signature", type: { array: { element: "u8", length: 64 } } },
+  ]),
+};
+
+const SIGNED_TRANSACTION_TYPE = createStructType("SignedTransaction", [
+  { name: "body", type: TRANSACTION_TYPE },
+  { name: "authorizations", type: AUTHORIZATIONS_TYPE },
+]);
+
+export interface Transaction {
+  sender: string;
+  contract: string;
+  action: string;
+  /** Borsh. */
+  args: Uint8Array;
+  max_cpu_us: number | bigint;
+  expiry_slot: number | bigint;
+  /** Random by default. */
+  salt?: bigint;
+}
+
+/** Signs `transaction` for the chain `chainId`, without contacting a node. */
+export async function signTransaction(
+  chainId: string,
+  transaction: Transaction,
+  keys: readonly SigningKey[],
+): Promise<SignedTransaction> {
+  const salt = transaction.salt ?? decodeValue("u64", randomBytes(8));
+  const body = encodeValue(
+    TRANSACTION_TYPE,
+    { ...transaction, version: TRANSACTION_VERSION, salt },
+    "transaction",
+  );
+  const digest = sha256(concatBytes(DIGEST_DOMAIN, body));
+  const message = sha256(concatBytes(AUTHORIZATION_DOMAIN, parseValue(BYTES_32, chainId, "chainId"), digest));
+  const authorizations = await Promise.all(
+    keys.map(async (key) => ({
+      scheme: ED25519_SCHEME,
+      public_key: key.publicKey,
+      signature: await key.signMessage(message),
+    })),
+  );
+  const bytes = concatBytes(body, encodeValue(AUTHORIZATIONS_TYPE, authorizations, "keys"));
+  if (bytes.length > MAX_TRANSACTION_BYTES) {
+    throw new MeterchainError(
+      "malformed",
+      `transaction size ${bytes.length} exceeds ${MAX_TRANSACTION_BYTES} bytes`,
+    );
+  }
+  const id = concatBytes(encodeValue("u64", transaction.expiry_slot).reverse(), digest.subarray(0, 24));
+  return { id: hex.encode(id), transaction: base64.encode(bytes) };
+}
+
+/** Returns the content of a signed transaction, without checking its signatures. */
+export function decodeTransaction({
+  transaction,
+}: Pick<SignedTransaction, "transaction">): Required<Transaction> {
+  const { version, ...body } = decodeValue(SIGNED_TRANSACTION_TYPE, base64.decode(transaction)).body;
+  checkVersion("transaction", TRANSACTION_VERSION, version);
+  return body;
+}
+
+export function checkVersion(format: string, expected: number, actual: number): void {
+  if (actual !== expected)
+    throw new MeterchainError("unsupported_version", `expected ${format} version ${expected}, got ${actual}`);
+}

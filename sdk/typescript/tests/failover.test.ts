@@ -1,0 +1,165 @@
+import { Client, type ClientOptions, type UnknownOutcomeError } from "@meterchain/client";
+import { beforeAll, beforeEach, expect, onTestFinished, test } from "vitest";
+
+import { abi } from "../../../web/src/game/abi.js";
+import { Devnet } from "./devnet.js";
+
+const INITIAL_BALANCE = 10n ** 12n;
+
+let devnet: Devnet;
+
+beforeAll(async () => {
+  devnet = await Devnet.start("--producers 4 --accounts 10");
+  return () => devnet.stop();
+});
+
+// This restarts the killed nodes and waits until all are ready.
+beforeEach(async () => {
+  await devnet.controlNodes("up --detach");
+});
+
+async function injectFault(fault: "kill" | "pause" | "partition") {
+  await devnet.controlNodes(`${fault} p0`);
+  if (fault === "kill") return;
+  onTestFinished(async () => {
+    await devnet.controlNodes(fault === "pause" ? "resume p0" : "heal");
+  });
+}
+
+/** Returns a client that starts at p0, and a transfer of one coin. */
+async function connectPlayer(name: string, options: ClientOptions = {}, urls = devnet.urls) {
+  const client = new Client(urls, { retryTimeoutMs: 60_000, ...options });
+  const arcade = await client.loadContract("arcade", abi);
+  return {
+    client,
+    player: await client.getDevnetSigner(name),
+    transfer: arcade.createAction("transfer", { to: "recipient", amount: 1 }),
+    countTransfers: async () => Number(INITIAL_BALANCE - ((await arcade.getRow("balances", [name])) ?? 0n)),
+  };
+}
+
+const isSubmission = (url: URL) => url.pathname === "/v1/transactions";
+
+function createRefusal(code: string, retryable: boolean): Response {
+  return Response.json({
+    results: [{ status: "refused", error: { code, message: code, retryable, details: {} } }],
+  });
+}
+
+test.each([
+  ["kill", "player0"],
+  ["pause", "player1"],
+  ["partition", "player2"],
+] as const)("a transaction and a subscription survive `devnet %s` of their node", async (fault, name) => {
+  const { client, player, transfer, countTransfers } = await connectPlayer(name);
+  const transaction = await client.signAction(player, transfer);
+  const blocks = new Client(devnet.urls).subscribeBlocks({ fromHeight: 0, sender: name });
+  await blocks.next();
+
+  await injectFault(fault);
+  const receipt = await client.submitTransaction(transaction);
+  expect(await client.submitTransaction(transaction)).toEqual(receipt);
+  expect(await countTransfers()).toBe(1);
+
+  let expectedHeight = 1;
+  for await (const { height, transactions } of blocks) {
+    expect(height).toBe(expectedHeight++);
+    expect(transactions).toEqual(height === receipt.height ? [receipt] : []);
+    if (height > receipt.height) break;
+  }
+  expect(expectedHeight).toBe(receipt.height + 2);
+});
+
+test("after a lost response, another node's refusal is not reported as the outcome", async () => {
+  let submissionCount = 0;
+  const { client, player, transfer, countTransfers } = await connectPlayer("player3", {
+    async fetch(url, init) {
+      if (!isSubmission(url) || ++submissionCount > 2) return fetch(url, init);
+      if (submissionCount === 2) return createRefusal("allowance_exceeded", false);
+      await (await fetch(url, init)).text();
+      return new Response("<h1>Bad Gateway</h1>", { status: 502 });
+    },
+  });
+  expect((await client.sendAction(player, transfer)).outcome).toBe("executed");
+  expect(await countTransfers()).toBe(1);
+});
+
+test("a full mempool moves the transaction to the next node", async () => {
+  const { client, player, transfer } = await connectPlayer("player4", {
+    fetch: async (url, init) =>
+      isSubmission(url) && url.origin === devnet.getUrl(0)
+        ? createRefusal("mempool_full", true)
+        : fetch(url, init),
+  });
+  expect((await client.sendAction(player, transfer)).outcome).toBe("executed");
+});
+
+test("a read skips a node that is behind a receipt", async () => {
+  let unreachableUrl = devnet.getUrl(0);
+  let staleRequestCount = 0;
+  const options: ClientOptions = {
+    async fetch(url, init) {
+      // p1 returns only after p0 has had the chance to give a stale answer.
+      if (url.origin === unreachableUrl && staleRequestCount === 0) throw new TypeError("connection refused");
+      if (url.origin === devnet.getUrl(0)) staleRequestCount++;
+      return fetch(url, init);
+    },
+  };
+  const { client, player, transfer, countTransfers } = await connectPlayer(
+    "player5",
+    options,
+    devnet.urls.slice(0, 2),
+  );
+  await injectFault("partition");
+  await devnet.runCommand(
+    `account create newcomer --allowance-us 1 --public-key ${player.keys[0]?.publicKey ?? ""}`,
+  );
+  await client.sendAction(player, transfer);
+  unreachableUrl = devnet.getUrl(1);
+  expect(await countTransfers()).toBe(1);
+  staleRequestCount = 0;
+  expect((await client.getAccount("newcomer")).cpu.allowance_us).toBe(1n);
+});
+
+test("an outcome is unknown during a partition, and expired after it", async () => {
+  const { client, player, transfer, countTransfers } = await connectPlayer("player6", {}, [devnet.getUrl(0)]);
+  await injectFault("partition");
+  // Nodes apply a partition at their next poll of the fault file.
+  const majority = new Client(devnet.getUrl(1));
+  const measureLag = async () =>
+    (await majority.getStatus()).final_slot - (await client.getStatus()).final_slot;
+  await expect.poll(measureLag).toBeGreaterThan(4);
+
+  const signed = await client.signAction(player, transfer, { lifetimeSeconds: 1 });
+  const [error] = (await client.submitBatch([signed], { timeoutMs: 500 })) as [UnknownOutcomeError];
+  expect(error).toMatchObject({ code: "unknown_outcome", transaction: signed });
+  await devnet.controlNodes("heal");
+  await expect(client.submitTransaction(error.transaction)).rejects.toMatchObject({
+    name: "MeterchainError",
+    code: "expired",
+  });
+  expect(await countTransfers()).toBe(0);
+});
+
+test("a subscription fails once every node has pruned its next block", async () => {
+  const error = { code: "history_unavailable", message: "pruned", retryable: false, details: {} };
+  const origins: string[] = [];
+  const client = new Client(devnet.urls, {
+    fetch(url) {
+      origins.push(url.origin);
+      return Promise.resolve(new Response(`event: error\ndata: ${JSON.stringify({ error })}\n\n`));
+    },
+  });
+  await expect(client.subscribeBlocks({ fromHeight: 0 }).next()).rejects.toMatchObject(error);
+  expect(origins).toEqual(devnet.urls);
+});
+
+test("errors name an unreachable node and an invalid URL", async () => {
+  await injectFault("kill");
+  await expect(new Client(devnet.getUrl(0), { retryTimeoutMs: 0 }).getStatus()).rejects.toThrow(
+    `request to ${devnet.getUrl(0)}/ failed`,
+  );
+  expect((await new Client(` ${new URL(devnet.getUrl(1)).host}/ `).getStatus()).ready).toBe(true);
+  for (const url of ["", "/v1", "file:///game.html"])
+    expect(() => new Client(url)).toThrow("expected a node URL");
+});
