@@ -96,6 +96,8 @@ impl DemoOptions {
         );
         if self.keep_running {
             let url = &devnet.nodes()[devnet.nodes().len() - 1].api_url;
+            info!("explorer: {url}/explorer");
+            info!("game: {url}/game");
             info!("HTTP API: {url}/v1/status");
             info!(
                 "other commands reach this network with --devnet {}",

@@ -1,4 +1,4 @@
-//! The routing table. `openapi.json` describes each route.
+//! The routing table. `openapi.json` describes each route except the web pages.
 
 mod accounts;
 mod blocks;
@@ -9,6 +9,7 @@ mod simulate;
 mod snapshots;
 mod stream;
 mod transactions;
+mod web;
 
 use std::io;
 use std::sync::Arc;
@@ -58,6 +59,7 @@ pub fn create_router(context: Arc<Context>) -> io::Result<Router> {
         .route("/health/ready", get(node::get_readiness))
         .route("/metrics", get(node::get_metrics))
         .route("/openapi.json", get(node::get_openapi_document))
+        .merge(web::create_router())
         .fallback(async |uri: Uri| {
             ApiError::not_found(format!(
                 "no route matches {}; see /openapi.json",

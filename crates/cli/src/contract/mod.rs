@@ -6,6 +6,7 @@ mod harness;
 mod project;
 mod query;
 mod scaffold;
+mod serve;
 mod toolchain;
 
 use std::path::PathBuf;
@@ -19,7 +20,7 @@ use crate::runtime::block_on;
 
 #[derive(clap::Subcommand)]
 pub enum ContractCommand {
-    /// Creates the project ./NAME, with a small game, its tests and a copy of the SDK
+    /// Creates the project ./NAME, with a small game, its tests, its page and a copy of the SDK
     New {
         /// The name of the package, the contract and its account
         name: Name,
@@ -40,6 +41,8 @@ pub enum ContractCommand {
     Call(call::CallOptions),
     /// Prints a contract's ABI or its rows
     Query(query::QueryOptions),
+    /// Serves the pages in ./web on loopback, and forwards every other request to a node
+    Serve(serve::ServeOptions),
     /// Serves the SDK's `TestChain` on stdin and stdout
     #[command(hide = true)]
     Harness,
@@ -74,6 +77,7 @@ impl ContractCommand {
             Self::Deploy(options) => block_on(options.run(output)),
             Self::Call(options) => block_on(options.run(output)),
             Self::Query(options) => block_on(options.run(output)),
+            Self::Serve(options) => block_on(options.run(output)),
             Self::Harness => harness::serve_requests(),
         }
     }

@@ -41,6 +41,8 @@ const TEMPLATE_FILES: &[(&str, &str)] = embed_files!("sdk/rust/template":
     "README.md",
     "src/lib.rs",
     "tests/guess.rs",
+    "web/dice.js",
+    "web/index.html",
 );
 
 const NAME_PLACEHOLDER: &str = "CONTRACT_NAME";

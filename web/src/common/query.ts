@@ -1,0 +1,33 @@
+import { useEffect, useState } from "preact/hooks";
+
+export interface Query<T> {
+  data?: T;
+  error?: unknown;
+}
+
+/**
+ * Runs `load` whenever it changes, and `refreshMs` after each result. The previous data stays
+ * available until the next success.
+ */
+export function useQuery<T>(load: () => Promise<T>, refreshMs?: number): Query<T> {
+  const [query, setQuery] = useState<Query<T>>({});
+  useEffect(() => {
+    let isActive = true;
+    let timer: number | undefined;
+    async function refreshQuery() {
+      const result = await load().then(
+        (data) => ({ data }),
+        (error: unknown) => ({ error }),
+      );
+      if (!isActive) return;
+      setQuery(({ data }) => ({ data, ...result }));
+      if (refreshMs) timer = window.setTimeout(() => void refreshQuery(), refreshMs);
+    }
+    void refreshQuery();
+    return () => {
+      isActive = false;
+      clearTimeout(timer);
+    };
+  }, [load, refreshMs]);
+  return query;
+}

@@ -1,0 +1,77 @@
+import type { Receipt } from "@meterchain/client";
+import { useCallback, useState } from "preact/hooks";
+
+import { client } from "../common/client.js";
+import { Panel, QueryResult } from "../common/components.js";
+import { formatInteger, formatMicroseconds, formatTime } from "../common/format.js";
+import { useQuery } from "../common/query.js";
+import { Details, Link, PAGE_SIZE, PagedTable, RECEIPT_COLUMNS } from "./components.js";
+
+async function loadBlock(id: string) {
+  // `getBlock` would wait for a future block.
+  const { final_height } = await client.getStatus();
+  if (!/^\d+$/.test(id) || Number(id) > final_height)
+    throw new Error(`expected a height from 0 to ${final_height}, got ${id}`);
+  return client.getBlock(Number(id));
+}
+
+export function BlockPage({ id }: { id: string }) {
+  return (
+    <QueryResult query={useQuery(useCallback(() => loadBlock(id), [id]))}>
+      {(block) => (
+        <>
+          <h1>Block {formatInteger(block.height)}</h1>
+          <Panel title="Header">
+            <Details
+              values={{
+                Time: formatTime(block.time_us),
+                Producer: `${block.producer}, in epoch ${block.epoch}, view ${block.view}, slot ${block.slot}`,
+                Transactions: `${formatInteger(block.transaction_count)}, charged ${formatMicroseconds(block.charged_us)}`,
+                Id: <code>{block.id}</code>,
+                Parent:
+                  block.height > 0 ? (
+                    <Link to="blocks" id={block.height - 1} label={<code>{block.parent_id}</code>} />
+                  ) : (
+                    "None"
+                  ),
+                "State root": <code>{block.state_root}</code>,
+                Seed: <code>{block.seed}</code>,
+              }}
+            />
+          </Panel>
+          <ReceiptList receipts={block.transactions} />
+        </>
+      )}
+    </QueryResult>
+  );
+}
+
+function ReceiptList({ receipts }: { receipts: Receipt[] }) {
+  const [filter, setFilter] = useState("");
+  const loadPage = useCallback(
+    (offset?: number) => {
+      const matches = receipts.filter(({ sender, contract, action, outcome }) =>
+        `${sender} ${contract}.${action} ${outcome}`.includes(filter),
+      );
+      const end = (offset ?? 0) + PAGE_SIZE;
+      return Promise.resolve({
+        rows: matches.slice(offset, end),
+        nextCursor: end < matches.length ? end : undefined,
+      });
+    },
+    [receipts, filter],
+  );
+  return (
+    <Panel title="Transactions">
+      <div class="controls">
+        <input
+          aria-label="Filter"
+          placeholder="Sender, action or outcome"
+          size={26}
+          onInput={(event) => setFilter(event.currentTarget.value.trim().toLowerCase())}
+        />
+      </div>
+      <PagedTable key={filter} columns={Object.values(RECEIPT_COLUMNS)} loadPage={loadPage} />
+    </Panel>
+  );
+}

@@ -1,0 +1,141 @@
+import type { BlockSummary, ChainInfo } from "@meterchain/client";
+
+import { client } from "../common/client.js";
+import { ErrorAlert, Panel, QueryResult, Statistics } from "../common/components.js";
+import { formatInteger, formatMicroseconds } from "../common/format.js";
+import { useQuery } from "../common/query.js";
+import { type Column, Link, Table } from "./components.js";
+import { computeProducerStatistics, type ProducerStatistics } from "./producer-statistics.js";
+import { RECENT_BLOCK_COUNT, useRecentBlocks } from "./recent-blocks.js";
+
+const STATUS_REFRESH_INTERVAL_MS = 1_000;
+const MIN_LISTED_BLOCK_COUNT = 12;
+const RATE_BLOCK_COUNT = 10;
+const CHART_HEIGHT = 100;
+
+const BLOCK_COLUMNS: Column<BlockSummary>[] = [
+  { title: "Height", renderCell: (block) => <Link to="blocks" id={block.height} /> },
+  { title: "Producer", renderCell: (block) => block.producer },
+  { title: "State root", renderCell: (block) => <code>{block.state_root.slice(0, 10)}…</code> },
+  { title: "Transactions", isNumeric: true, renderCell: (block) => formatInteger(block.transaction_count) },
+  { title: "Charged", isNumeric: true, renderCell: (block) => formatMicroseconds(block.charged_us) },
+];
+
+const PRODUCER_COLUMNS: Column<ProducerStatistics>[] = [
+  { title: "Producer", renderCell: (row) => row.name },
+  { title: "Blocks", isNumeric: true, renderCell: (row) => row.blockCount },
+  { title: "Missed turns", isNumeric: true, renderCell: (row) => <MissCount count={row.missedTurnCount} /> },
+  { title: "Missed slots", isNumeric: true, renderCell: (row) => <MissCount count={row.missedSlotCount} /> },
+  { title: "Charged", isNumeric: true, renderCell: (row) => formatMicroseconds(row.chargedUs) },
+  {
+    title: "Mean bill",
+    isNumeric: true,
+    renderCell: (row) =>
+      row.transactionCount > 0 ? `${(row.chargedUs / row.transactionCount).toFixed(1)} µs` : "–",
+  },
+];
+
+const loadStatus = () => client.getStatus();
+
+export function OverviewPage({ chain }: { chain: ChainInfo }) {
+  const recentBlocks = useRecentBlocks();
+  const status = useQuery(loadStatus, STATUS_REFRESH_INTERVAL_MS);
+  const producers = chain.producers.map(({ name }) => name);
+  return (
+    <QueryResult query={recentBlocks}>
+      {(blocks) => {
+        const latest = blocks.at(-1);
+        const statistics = computeProducerStatistics(chain.epoch, producers, blocks);
+        statistics.sort((left, right) => left.name.localeCompare(right.name, "en", { numeric: true }));
+        return (
+          latest && (
+            <>
+              <ErrorAlert
+                error={status.error ?? (status.data?.ready === false && "This node is still catching up.")}
+              />
+              <Statistics
+                values={{
+                  "Final height": formatInteger(latest.height),
+                  "Age of the final block": formatAge(latest.time_us),
+                  "Transactions per second": formatInteger(computeRate(blocks)),
+                  "Pending at this node": status.data ? formatInteger(status.data.pending_count) : "–",
+                }}
+              />
+              <Panel title="Transactions by slot">
+                <SlotChart blocks={blocks} lastSlot={latest.slot} />
+                <p class="note">
+                  The last {RECENT_BLOCK_COUNT} slots; red ones have no block. Every block shown is final. Its
+                  age is by this browser's clock.
+                </p>
+              </Panel>
+              <div class="columns">
+                <Panel title="Final blocks">
+                  <Table
+                    columns={BLOCK_COLUMNS}
+                    rows={blocks.slice(-Math.max(MIN_LISTED_BLOCK_COUNT, producers.length)).reverse()}
+                  />
+                </Panel>
+                <Panel title="Producers">
+                  <Table columns={PRODUCER_COLUMNS} rows={statistics} />
+                  <p class="note">
+                    Epoch {chain.epoch}, within the last {blocks.length} blocks. A leader that is known to be
+                    down misses its turn without costing a slot.
+                  </p>
+                </Panel>
+              </div>
+            </>
+          )
+        );
+      }}
+    </QueryResult>
+  );
+}
+
+function formatAge(timeUs: number): string {
+  return `${((Date.now() - timeUs / 1_000) / 1_000).toFixed(2)} s`;
+}
+
+function computeRate(blocks: BlockSummary[]): number {
+  const [first, ...others] = blocks.slice(-RATE_BLOCK_COUNT - 1);
+  const last = others.at(-1);
+  if (!first || !last) return 0;
+  return (
+    (others.reduce((sum, block) => sum + block.transaction_count, 0) * 1e6) / (last.time_us - first.time_us)
+  );
+}
+
+function MissCount({ count }: { count: number }) {
+  return <span class={count > 0 ? "badge failed" : undefined}>{formatInteger(count)}</span>;
+}
+
+function SlotChart({ blocks, lastSlot }: { blocks: BlockSummary[]; lastSlot: number }) {
+  const blocksBySlot = new Map(blocks.map((block) => [block.slot, block]));
+  const firstSlot = Math.min(...blocksBySlot.keys());
+  const maximumCount = Math.max(1, ...blocks.map((block) => block.transaction_count));
+  const bars = Array.from({ length: RECENT_BLOCK_COUNT }, (_, index) => {
+    const slot = lastSlot + 1 - RECENT_BLOCK_COUNT + index;
+    const block = blocksBySlot.get(slot);
+    if (!block)
+      return (
+        slot > firstSlot && <rect key={slot} class="missed" x={index} width={0.75} height={CHART_HEIGHT} />
+      );
+    const height = Math.max(3, (CHART_HEIGHT * block.transaction_count) / maximumCount);
+    return (
+      <a key={slot} href={`#/blocks/${block.height}`} tabindex={-1}>
+        <title>{`Block ${block.height} by ${block.producer}: ${block.transaction_count} transactions`}</title>
+        <rect x={index} y={CHART_HEIGHT - height} width={0.75} height={height} />
+      </a>
+    );
+  });
+  return (
+    <svg
+      class="chart slots"
+      role="img"
+      aria-label="Transactions in each recent slot"
+      viewBox={`0 0 ${RECENT_BLOCK_COUNT} ${CHART_HEIGHT}`}
+      preserveAspectRatio="none"
+    >
+      {bars}
+    </svg>
+  );
+}

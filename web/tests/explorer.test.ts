@@ -1,0 +1,165 @@
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
+
+import { Client } from "@meterchain/client";
+import type { Browser, Page } from "playwright-core";
+import { beforeAll, expect, test } from "vitest";
+
+import { Devnet } from "../../sdk/typescript/tests/devnet.js";
+import { deployEchoContract } from "../../sdk/typescript/tests/echo-contract.js";
+import {
+  clickButton,
+  expectText,
+  getField,
+  getRows,
+  launchBrowser,
+  openPage,
+  saveScreenshot,
+} from "./browser.js";
+
+let devnet: Devnet;
+let client: Client;
+let browser: Browser;
+
+beforeAll(async () => {
+  devnet = await Devnet.start("--producers 4 --accounts 100");
+  client = new Client(devnet.getUrl());
+  return () => devnet.stop();
+});
+
+beforeAll(async () => {
+  browser = await launchBrowser();
+  return () => browser.close();
+});
+
+async function submitSearch(page: Page, text: string) {
+  await page.getByRole("searchbox").fill(text);
+  await page.keyboard.press("Enter");
+}
+
+test("a receipt shows its bill and its recorded inputs", async () => {
+  const arcade = await client.loadContract("arcade");
+  const { receipt } = await arcade.callAction(await client.getDevnetSigner("player1"), "battle", {
+    opponent: "player2",
+    rounds: 50,
+  });
+  const page = await openPage(browser, devnet.getUrl());
+  await submitSearch(page, ` ${receipt.id.toUpperCase()} `);
+  await expectText(getField(page, "Outcome")).toBe("executed");
+  await expectText(getField(page, "Charged")).toBe(`${receipt.charged_us.toLocaleString("en-US")} µs`);
+  const rows = (await getRows(page, "Recorded inputs").allTextContents()).map((row) =>
+    row.replaceAll(",", ""),
+  );
+  expect(rows.length).toBeGreaterThanOrEqual(6);
+  for (const [index, { kind, value }] of receipt.inputs.entries())
+    expect(rows[index]).toContain(`${index}${kind}${value}`);
+  await saveScreenshot(page, "transaction");
+
+  await submitSearch(page, String(receipt.height));
+  await expectText(getField(page, "State root")).toBe((await client.getBlock(receipt.height)).state_root);
+  await expectText(getRows(page, "Transactions")).toContain("player1 arcade.battle executed");
+  await saveScreenshot(page, "block");
+  await page.getByLabel("Filter").fill("player2");
+  await expect.poll(() => getRows(page, "Transactions").count()).toBe(0);
+});
+
+test("an account shows its refill, when it can play again, and its paged history", async () => {
+  await writeFile(
+    join(devnet.directory, "accounts.csv"),
+    "name,allowance_us,used_us\nalice,1000000,700000\n",
+  );
+  await devnet.runCommand(`account import accounts.csv --url ${devnet.getUrl()}`);
+  const alice = await client.createSession(await client.getDevnetSigner("alice"), "arcade");
+  const arcade = await client.loadContract("arcade");
+  await Promise.all(Array.from({ length: 26 }, () => arcade.callAction(alice, "roll", {})));
+
+  const page = await openPage(browser, `${devnet.getUrl()}/explorer/`);
+  await submitSearch(page, "Alice");
+  await expectText(getField(page, "CPU allowance")).toBe("1,000,000 µs");
+  const points = await page.locator("polyline").getAttribute("points");
+  const heights = (points ?? "").split(" ").map((point) => -Number(point.split(",")[1]));
+  expect(heights.length).toBeGreaterThan(2);
+  expect(heights).toEqual([...new Set(heights)].sort((left, right) => left - right));
+
+  await expectText(page.locator("output")).toContain("is available now");
+  await page.getByLabel("A limit of").fill("500,000");
+  const retrySlot = (await client.getAccount("alice", { requiredUs: 500_000 })).cpu.retry_slot ?? NaN;
+  await expectText(page.locator("output")).toContain(new Date(retrySlot * 500).toISOString().slice(11, 23));
+
+  await expect.poll(() => getRows(page, "History").count()).toBe(25);
+  await clickButton(page, "Next");
+  await expectText(getRows(page, "History").last()).toContain("system.add_key");
+  expect(await getRows(page, "History").count()).toBe(2);
+  await saveScreenshot(page, "account");
+  await page.setViewportSize({ width: 390, height: 800 });
+  expect(await page.evaluate(() => document.documentElement.scrollWidth)).toBe(390);
+  await saveScreenshot(page, "account-narrow");
+});
+
+test("markup in arguments, events, rows and searches stays text", async () => {
+  const text = "</pre><img src=x onerror=alert(1)><b>bold</b>";
+  await deployEchoContract(devnet);
+  const echo = await client.loadContract("echo");
+  const { receipt } = await echo.callAction(await client.getDevnetSigner("player0"), "post_note", { text });
+  const page = await openPage(browser, `${devnet.getUrl()}/explorer#/transactions/${receipt.id}`);
+  for (const locator of [
+    getField(page, "Arguments"),
+    getField(page, "Return value"),
+    getRows(page, "Events"),
+  ]) {
+    await expectText(locator).toContain(text);
+  }
+  await page.getByRole("link", { name: "echo" }).click();
+  await clickButton(page, "notes");
+  await expectText(getRows(page, "Tables")).toContain(text);
+  await submitSearch(page, text);
+  await expectText(page.getByRole("alert")).toContain(text);
+});
+
+test("a contract's rows are paged", async () => {
+  const page = await openPage(browser, `${devnet.getUrl()}/explorer#/contracts/arcade`);
+  const response = await fetch(`${devnet.getUrl()}/v1/contracts/arcade/tables/balances/rows`);
+  const { rows } = (await response.json()) as { rows: { key: string }[] };
+  await clickButton(page, "Next");
+  await expectText(getRows(page, "Tables").first()).toContain(JSON.stringify(rows[25]?.key));
+  await clickButton(page, "Previous");
+  await expectText(getRows(page, "Tables").last()).toContain(JSON.stringify(rows[24]?.key));
+  await saveScreenshot(page, "contract");
+});
+
+test.each([
+  ["accounts/nobody", "nobody does not exist"],
+  ["accounts/%zz", "expected a name"],
+  ["blocks/99999999", "expected a height from 0 to"],
+  ["constructor", "no page matches"],
+])("the route %s explains its error", async (route, message) => {
+  const page = await openPage(browser, `${devnet.getUrl()}/explorer#/${route}`);
+  await expectText(page.getByRole("alert")).toContain(message);
+});
+
+test("files have a content security policy and can be revalidated", async () => {
+  const url = `${devnet.getUrl()}/explorer`;
+  const { headers } = await fetch(url);
+  expect(headers.get("content-security-policy")).toContain("default-src 'self'");
+  expect((await fetch(url, { headers: { "if-none-match": headers.get("etag") ?? "" } })).status).toBe(304);
+});
+
+test("the overview follows the chain, counts a stopped producer's misses and survives its node's restart", async () => {
+  const page = await openPage(browser, devnet.getUrl());
+  const readHeight = async () =>
+    Number((await getField(page, "Final height").innerText()).replaceAll(",", ""));
+  const cells = getRows(page, "Producers").filter({ hasText: "p0" }).locator("td");
+  await devnet.runCommand("bench --rate 200 --duration 4");
+  await expectText(cells.last()).toMatch(/^[\d.]+ µs$/);
+  const missedTurnCount = Number(await cells.nth(2).innerText());
+  await devnet.controlNodes("kill p0");
+  await expect.poll(async () => Number(await cells.nth(2).innerText())).toBeGreaterThan(missedTurnCount + 1);
+  await saveScreenshot(page, "overview");
+
+  await devnet.controlNodes("kill p3");
+  await expectText(page.getByRole("alert").first()).toContain("failed");
+  const height = await readHeight();
+  await devnet.controlNodes("start p0 p3");
+  await expect.poll(readHeight).toBeGreaterThan(height + 2);
+  await expect.poll(() => page.getByRole("alert").count()).toBe(0);
+});

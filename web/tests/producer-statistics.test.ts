@@ -1,0 +1,86 @@
+import { expect, test } from "vitest";
+
+import { computeProducerStatistics, type ProducedBlock } from "../src/explorer/producer-statistics.js";
+
+const PRODUCERS = ["a", "b", "c"];
+
+function createBlock([epoch, view, slot]: readonly [number, number, number]): ProducedBlock {
+  return {
+    epoch,
+    view,
+    slot,
+    producer: PRODUCERS[(epoch + view) % PRODUCERS.length] ?? "",
+    transaction_count: 2,
+    charged_us: 30,
+  };
+}
+
+test.each([
+  {
+    name: "consecutive blocks",
+    blocks: [
+      [1, 2, 10],
+      [1, 3, 11],
+    ],
+    turns: [0, 0, 0],
+    slots: [0, 0, 0],
+  },
+  {
+    name: "a late block",
+    blocks: [
+      [1, 2, 10],
+      [1, 3, 13],
+    ],
+    turns: [0, 0, 0],
+    slots: [0, 2, 0],
+  },
+  {
+    name: "a skipped leader",
+    blocks: [
+      [1, 2, 10],
+      [1, 4, 11],
+    ],
+    turns: [0, 1, 0],
+    slots: [0, 0, 0],
+  },
+  {
+    name: "two timeouts",
+    blocks: [
+      [1, 2, 10],
+      [1, 5, 14],
+    ],
+    turns: [0, 1, 1],
+    slots: [0, 2, 1],
+  },
+  {
+    name: "several rotations",
+    blocks: [
+      [1, 2, 10],
+      [1, 10, 18],
+    ],
+    turns: [2, 3, 2],
+    slots: [2, 3, 2],
+  },
+  {
+    name: "an epoch boundary",
+    blocks: [
+      [0, 50, 10],
+      [1, 2, 12],
+    ],
+    turns: [0, 0, 1],
+    slots: [0, 0, 1],
+  },
+] as const)("misses are attributed for $name", ({ blocks, turns, slots }) => {
+  const statistics = computeProducerStatistics(1, PRODUCERS, blocks.map(createBlock));
+  expect(statistics.map((row) => row.missedTurnCount)).toEqual(turns);
+  expect(statistics.map((row) => row.missedSlotCount)).toEqual(slots);
+});
+
+test("bills are summed for the producer of each block", () => {
+  const blocks = [3, 4, 6].map((view) => createBlock([0, view, view]));
+  expect(computeProducerStatistics(0, PRODUCERS, blocks)).toMatchObject([
+    { name: "a", blockCount: 2, transactionCount: 4, chargedUs: 60 },
+    { name: "b", blockCount: 1, transactionCount: 2, chargedUs: 30 },
+    { name: "c", blockCount: 0, transactionCount: 0, chargedUs: 0 },
+  ]);
+});

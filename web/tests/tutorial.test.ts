@@ -1,0 +1,60 @@
+import { readFile, rm } from "node:fs/promises";
+import { delimiter, dirname, join } from "node:path";
+
+import { Client } from "@meterchain/client";
+import { expect, onTestFinished, test } from "vitest";
+
+import { BINARY, createTemporaryDirectory, REPOSITORY } from "../../sdk/typescript/tests/devnet.js";
+import {
+  clickButton,
+  expectText,
+  getField,
+  getRows,
+  launchBrowser,
+  openPage,
+  saveScreenshot,
+} from "./browser.js";
+import { startProgram } from "./process.js";
+
+test("docs/tutorial.md works command for command, outside the repository", async () => {
+  const directory = await createTemporaryDirectory();
+  // If a command fails, removing the directory also ends the devnet.
+  onTestFinished(() => rm(directory, { recursive: true }));
+  const browser = await launchBrowser();
+  onTestFinished(() => browser.close());
+
+  const tutorial = await readFile(join(REPOSITORY, "docs/tutorial.md"), "utf8");
+  const script = [...tutorial.matchAll(/^```sh\n(.*?)^```/gms)].map(([, commands]) => commands).join("");
+  const shell = startProgram(directory, "bash", ["-euo", "pipefail", "-c", script], {
+    ...process.env,
+    PATH: [dirname(BINARY), process.env.PATH].join(delimiter),
+  });
+  const url = await shell.waitForOutput(/(?<=serving web at )http\S+/);
+
+  const dicePage = await openPage(browser, url);
+  await clickButton(dicePage, "4");
+  await expectText(dicePage.getByRole("status")).toMatch(/^Rolled [1-6]\..* Final at height \d+$/);
+  await saveScreenshot(dicePage, "tutorial-dice");
+
+  const coinPage = await openPage(browser, `${url}coin.html`);
+  await clickButton(coinPage, "Flip");
+  const link = coinPage.getByRole("link", { name: /^Streak [01], final at height \d+$/ });
+  const [streak, height] = ((await link.innerText()).match(/\d+/g) ?? []).map(Number);
+  const { transactions } = await new Client(url).getAccountHistory("player2");
+  expect(transactions).toMatchObject([
+    { contract: "dice", action: "flip", outcome: "executed", height, return_value: streak },
+    { action: "add_key" },
+  ]);
+  await link.click();
+  await expectText(getField(coinPage, "Final in block")).toBe(String(height));
+  await expectText(getRows(coinPage, "Recorded inputs")).toContain("random");
+  await coinPage.getByRole("link", { name: "Explorer" }).click();
+  await expect
+    .poll(async () => Number(await getField(coinPage, "Final height").innerText()))
+    .toBeGreaterThan(height ?? NaN);
+
+  const { exitCode, output } = await shell.interruptProgram();
+  expect(exitCode, output).toBe(0);
+  expect(output).toContain("tails_resets_the_streak ... ok");
+  expect(output).toMatch(new RegExp(`"player2" +${String(streak)}\n`));
+});
