@@ -5,7 +5,9 @@ import type { Receipt, SignedTransaction, TransactionResult } from "./models.js"
 import { isNodeSpecific, type Transport } from "./transport.js";
 
 /** How long one node gets to finalize a transaction before the next one receives it too. */
-const FINALITY_WAIT_MS = 2_000;
+const FIRST_WAIT_MS = 1_000;
+/** The wait grows to this, so that a backlog causes few copies. */
+const MAX_WAIT_MS = 4_000;
 
 /** The transactions whose outcome an earlier call has left unknown. */
 const undecidedTransactions = new WeakSet<SignedTransaction>();
@@ -32,7 +34,9 @@ export async function submitUntilDecided(
   let undecided = submissions;
   for (let attemptCount = 1; undecided.length > 0; attemptCount++) {
     const node = transport.getCurrentNode();
-    const waitMs = Math.ceil(Math.max(0, Math.min(FINALITY_WAIT_MS, deadline - performance.now())));
+    const waitMs = Math.ceil(
+      Math.max(0, Math.min(FIRST_WAIT_MS * attemptCount, MAX_WAIT_MS, deadline - performance.now())),
+    );
     const startTime = performance.now();
     await submitToNode(transport, node, undecided, waitMs);
     undecided = undecided.filter((submission) => !submission.result);

@@ -6,8 +6,9 @@ import { ApiError } from "./errors.js";
 import type { BlockSummary, ErrorBody } from "./models.js";
 import { type ApiRequest, isNodeSpecific, type Transport } from "./transport.js";
 
-/** A node that finalizes nothing sends a comment at this interval. */
-const KEEPALIVE_INTERVAL_MS = 5_000;
+/** Covers one missed slot. Each failure extends it, for a slow node or a halted chain. */
+const BLOCK_WAIT_MS = 1_000;
+const MAX_BLOCK_WAIT_MS = 5_000;
 
 export interface SubscriptionOptions {
   /** The first block. The default is the next one to become final once the iteration has started. */
@@ -40,7 +41,7 @@ export async function* streamBlocks<B extends BlockSummary>(
     const request = {
       path: "v1/stream",
       query: { ...query, from_height: nextHeight, to_height: toHeight },
-      waitMs: KEEPALIVE_INTERVAL_MS,
+      waitMs: Math.min(BLOCK_WAIT_MS * (failureCount + 1), MAX_BLOCK_WAIT_MS),
       signal,
     };
     try {

@@ -8,7 +8,7 @@ const MIN_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 2_000;
 
 export interface ClientOptions {
-  /** How long a node may take to start its response before the next node is tried. The default is 2,000. */
+  /** How long a node may take to start its response before the next node is tried. The default is 1,000. */
   responseTimeoutMs?: number;
   /** How long a request is retried, and how long past its lifetime a transaction is awaited. The default is 15,000. */
   retryTimeoutMs?: number;
@@ -36,7 +36,7 @@ export class Transport {
 
   constructor(urls: readonly (string | URL)[], options: ClientOptions) {
     this.#nodes = urls.map(parseNodeUrl);
-    this.#responseTimeoutMs = options.responseTimeoutMs ?? 2_000;
+    this.#responseTimeoutMs = options.responseTimeoutMs ?? 1_000;
     this.retryTimeoutMs = options.retryTimeoutMs ?? 15_000;
     this.#fetch = (url, init) => (options.fetch ?? fetch)(url, init);
     this.getCurrentNode();

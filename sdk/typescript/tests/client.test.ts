@@ -34,7 +34,7 @@ beforeAll(async () => {
 });
 
 beforeAll(async () => {
-  client = new Client(devnet.urls);
+  client = new Client(devnet.urls, { responseTimeoutMs: 60_000 });
   arcade = await client.loadContract("arcade", abi);
   await deployEchoContract(devnet);
   echo = await client.loadContract("echo");

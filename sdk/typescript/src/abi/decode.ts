@@ -1,7 +1,5 @@
 /** Conversion of Borsh bytes to values. */
 
-import { bytesToNumberLE } from "@noble/curves/utils.js";
-
 import { AbiError } from "../errors.js";
 import { parseValue } from "./parse.js";
 import { type AbiType, type AbiValue, getElementType, INTEGER_LAYOUTS, type IntegerType } from "./schema.js";
@@ -18,10 +16,12 @@ export function decodeValue<const T extends AbiType>(type: T, bytes: Uint8Array)
 
 class Decoder {
   readonly #bytes: Uint8Array;
+  readonly #view: DataView;
   #offset = 0;
 
   constructor(bytes: Uint8Array) {
     this.#bytes = bytes;
+    this.#view = new DataView(bytes.buffer, bytes.byteOffset, bytes.length);
   }
 
   checkConsumed(): void {
@@ -50,9 +50,15 @@ class Decoder {
 
   #readInteger(type: IntegerType): number | bigint {
     const { byteCount, isSigned } = INTEGER_LAYOUTS[type];
-    const unsigned = bytesToNumberLE(this.#readBytes(byteCount));
-    const integer = isSigned ? BigInt.asIntN(8 * byteCount, unsigned) : unsigned;
-    return byteCount < 8 ? Number(integer) : integer;
+    this.#checkAvailable(byteCount);
+    const [view, offset] = [this.#view, this.#offset];
+    this.#offset += byteCount;
+    if (byteCount === 1) return isSigned ? view.getInt8(offset) : view.getUint8(offset);
+    if (byteCount === 2) return isSigned ? view.getInt16(offset, true) : view.getUint16(offset, true);
+    if (byteCount === 4) return isSigned ? view.getInt32(offset, true) : view.getUint32(offset, true);
+    const highOffset = offset + byteCount - 8;
+    const highWord = isSigned ? view.getBigInt64(highOffset, true) : view.getBigUint64(highOffset, true);
+    return byteCount === 8 ? highWord : (highWord << 64n) | view.getBigUint64(offset, true);
   }
 
   #readVariant<Variant>(variants: readonly Variant[]): Variant {

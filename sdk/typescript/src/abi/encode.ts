@@ -45,6 +45,7 @@ function encodeKeyPart(type: AbiType, part: unknown): Uint8Array {
 
 class Encoder {
   #buffer = new Uint8Array(64);
+  #view = new DataView(this.#buffer.buffer);
   #length = 0;
 
   getBytes(): Uint8Array {
@@ -86,10 +87,12 @@ class Encoder {
 
   #writeInteger(type: IntegerType, value: number | bigint): void {
     const { byteCount } = INTEGER_LAYOUTS[type];
-    this.#reserveBytes(byteCount);
-    for (let index = 0, remainder = BigInt(value); index < byteCount; index++, remainder >>= 8n) {
-      this.#buffer[this.#length++] = Number(remainder & 0xffn);
-    }
+    // A narrower integer is written as 8 bytes, and the next value overwrites the excess.
+    this.#reserveBytes(Math.max(8, byteCount));
+    const integer = BigInt(value);
+    this.#view.setBigUint64(this.#length, integer, true);
+    if (byteCount > 8) this.#view.setBigUint64(this.#length + 8, integer >> 64n, true);
+    this.#length += byteCount;
   }
 
   #reserveBytes(byteCount: number): void {
@@ -97,5 +100,6 @@ class Encoder {
     const buffer = new Uint8Array(2 * (this.#length + byteCount));
     buffer.set(this.#buffer);
     this.#buffer = buffer;
+    this.#view = new DataView(buffer.buffer);
   }
 }
