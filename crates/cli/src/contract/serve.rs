@@ -17,9 +17,9 @@ use serde_json::json;
 use tokio::net::TcpListener;
 use tower_http::services::ServeDir;
 
-use crate::devnet::run_until_interrupted;
 use crate::options::NetworkOptions;
 use crate::output::Output;
+use crate::runtime::run_until_interrupted;
 
 #[derive(clap::Args)]
 pub struct ServeOptions {
