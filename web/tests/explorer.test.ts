@@ -93,6 +93,7 @@ test("an account shows its refill, when it can play again, and its paged history
   await saveScreenshot(page, "account");
   await page.setViewportSize({ width: 390, height: 800 });
   expect(await page.evaluate(() => document.documentElement.scrollWidth)).toBe(390);
+  await expect.poll(async () => (await page.locator(".chart").boundingBox())?.height).toBeGreaterThan(200);
   await saveScreenshot(page, "account-narrow");
 });
 
