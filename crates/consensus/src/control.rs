@@ -12,6 +12,7 @@ use meterchain_platform::Clocks;
 use meterchain_types::{Version, decode, encode};
 use tokio::sync::{OwnedMutexGuard, mpsc};
 
+use crate::gate::poll::PollInput;
 use crate::gate::state::SharedGate;
 use crate::mesh::{ChannelSender, MeshReceiver};
 use crate::status::HEARTBEAT_MS;
@@ -85,7 +86,7 @@ impl ControlSender {
 pub(crate) struct ControlActor<A> {
     pub sender: ControlSender,
     pub receiver: OwnedMutexGuard<MeshReceiver>,
-    pub poll_replies: mpsc::Sender<(PublicKey, PollReply)>,
+    pub poll_inputs: mpsc::Sender<(PublicKey, PollInput)>,
     pub gate: SharedGate,
     pub oracle: Oracle<PublicKey>,
     pub status: ConsensusStatus,
@@ -148,10 +149,13 @@ impl<A: Application> ControlActor<A> {
                 };
                 drop(gate);
                 self.sender
-                    .send(&Recipients::One(key), Body::PollReply(reply));
+                    .send(&Recipients::One(key.clone()), Body::PollReply(reply));
+                let _ = self.poll_inputs.try_send((key, PollInput::PeerStarted));
             }
             // A dropped reply is requested again.
-            Body::PollReply(reply) => drop(self.poll_replies.try_send((key, reply))),
+            Body::PollReply(reply) => {
+                drop(self.poll_inputs.try_send((key, PollInput::Reply(reply))))
+            }
         }
     }
 }

@@ -40,7 +40,7 @@ impl<A: Application> Driver<A> {
     pub async fn run(
         self,
         context: impl RuntimeContext,
-        mut mesh_task: Handle<()>,
+        mut mesh_task: Handle<ConsensusError>,
         mut epochs: watch::Receiver<EpochStart>,
     ) -> ConsensusError {
         let driver = Arc::new(self);
@@ -63,7 +63,7 @@ impl<A: Application> Driver<A> {
                     Ok(Err(error)) => error,
                     Err(_) => ConsensusError::Stopped("engine"),
                 },
-                _ = &mut mesh_task => return ConsensusError::Stopped("mesh"),
+                result = &mut mesh_task => return result.unwrap_or(ConsensusError::Stopped("mesh")),
             }
             // The abort extends to every task that the epoch spawned.
             epoch_task.abort();
@@ -105,11 +105,11 @@ impl<A: Application> Driver<A> {
             epoch,
             sender: self.mesh.control.sender.clone(),
         };
-        let (poll_replies, replies) = mpsc::channel(4 * start.config.producers.len());
+        let (poll_inputs, inputs) = mpsc::channel(4 * start.config.producers.len());
         let control_actor = ControlActor {
             sender: control.clone(),
             receiver: self.mesh.control.receiver.clone().lock_owned().await,
-            poll_replies,
+            poll_inputs,
             gate: scheme.gate.clone(),
             oracle: self.mesh.oracle.clone(),
             status: self.mesh.status.clone(),
@@ -125,7 +125,7 @@ impl<A: Application> Driver<A> {
             context: context.child("gate"),
             scheme: scheme.clone(),
             control,
-            replies,
+            inputs,
             engine_certificates,
             local_key: get_private_key(&self.config.keys).public_key(),
         };

@@ -14,7 +14,8 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::{ChaCha20Poly1305, Signer};
 use commonware_p2p::authenticated::lookup;
 use commonware_p2p::{
-    Address, AddressableManager, Ingress, Receiver as _, Recipients, Sender as _,
+    Address, AddressableManager, AddressableTrackedPeers, Ingress, Receiver as _, Recipients,
+    Sender as _,
 };
 use commonware_runtime::{Handle, IoBuf, IoBufs, Quota};
 use commonware_stream::cups::{self, Cups};
@@ -33,10 +34,8 @@ use crate::{ConsensusConfig, ConsensusError, ConsensusStatus, RuntimeContext};
 pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
 /// The largest producer set. Each channel's mailbox holds this many bursts.
 const MAX_PEERS: usize = 128;
-/// Stands in for an unknown address. The mesh accepts connections only from peers that have an
-/// address, and dialling port 0 on loopback fails at once.
-pub(crate) const UNKNOWN_SOCKET: SocketAddr =
-    SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+/// Stands in where the network requires an address that it neither dials nor checks.
+const UNKNOWN_SOCKET: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
 /// The application's channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -166,17 +165,22 @@ impl Mesh {
         peers.retain(|(key, _)| scheme.is_some() && *key != local_key);
 
         let addresses = parse_addresses(&config.peer_addresses)?;
-        let tracked_peers = peers.iter().map(|(key, name)| {
-            let address = addresses.get(name).cloned().unwrap_or_else(|| {
+        let (mut dialled_peers, mut inbound_peers) = (Vec::new(), Vec::new());
+        for (key, name) in &peers {
+            if let Some(address) = addresses.get(name) {
+                dialled_peers.push((key.clone(), address.clone()));
+            } else {
                 tracing::warn!(producer = %name, "no address is configured, waiting for an inbound connection");
-                Address::Symmetric(UNKNOWN_SOCKET)
-            });
-            (key.clone(), address)
-        });
+                inbound_peers.push((key.clone(), Address::Symmetric(UNKNOWN_SOCKET)));
+            }
+        }
         self.status.set_peers(&peers);
-        self.oracle
-            .clone()
-            .track(epoch.epoch, Map::from_iter_dedup(tracked_peers));
+        // The network accepts connections from the second set, but never dials it.
+        let tracked_peers = AddressableTrackedPeers::new(
+            Map::from_iter_dedup(dialled_peers),
+            Map::from_iter_dedup(inbound_peers),
+        );
+        self.oracle.clone().track(epoch.epoch, tracked_peers);
         Ok(scheme)
     }
 }
@@ -186,7 +190,7 @@ pub struct StartedMesh {
     /// The channels of consensus.
     pub mesh: Mesh,
     /// Resolves if the mesh stops.
-    pub task: Handle<()>,
+    pub task: Handle<ConsensusError>,
     /// Sends the application's messages.
     pub sender: MeshSender,
     /// Receives [`Channel::Blocks`].
@@ -233,7 +237,7 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
         // restored producer into a lasting fault.
         block_duration: Duration::from_millis(200),
     };
-    let (mut network, oracle) = lookup::Network::new(context, network_config);
+    let (mut network, oracle) = lookup::Network::new(context.child("network"), network_config);
     let mut register_channel = |index: u64, quota: Quota, is_priority: bool| {
         let (sender, receiver) = network.register(index, quota);
         let sender = parking_lot::Mutex::new(sender);
@@ -262,6 +266,15 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
     let data_quota = Quota::per_second(NZU32!(10_000)).allow_burst(NZU32!(128));
     let (blocks, block_receiver) = register_channel(4, data_quota, false);
     let (transactions, transaction_receiver) = register_channel(5, data_quota, false);
+    let address = config.listen_address;
+    let task = context.spawn(move |context| async move {
+        // The network would panic on this error, without naming the address.
+        if context.bind(address).await.is_err() {
+            return ConsensusError::CannotListen(address);
+        }
+        let _ = network.start().await;
+        ConsensusError::Stopped("mesh")
+    });
     StartedMesh {
         mesh: Mesh {
             oracle,
@@ -271,7 +284,7 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
             resolver,
             control,
         },
-        task: network.start(),
+        task,
         sender: MeshSender {
             blocks,
             transactions,

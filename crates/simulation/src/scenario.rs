@@ -264,6 +264,7 @@ impl Scenario {
         index == self.list_key_holders().end
     }
 
+    /// Leaves out the standby, as configurations written before it joined would.
     pub(crate) fn list_mesh_addresses(&self) -> BTreeMap<Name, String> {
         let create_entry = |index| {
             (
@@ -271,7 +272,7 @@ impl Scenario {
                 Machine::get_address(index, MESH_PORT).to_string(),
             )
         };
-        self.list_key_holders().map(create_entry).collect()
+        (0..self.producer_count).map(create_entry).collect()
     }
 }
 

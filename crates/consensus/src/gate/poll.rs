@@ -30,11 +30,18 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time in one view after which the unproven claims of up to `f` peers are ignored.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(20);
 
+pub(crate) enum PollInput {
+    Reply(PollReply),
+    /// The peer sent a request of its own, so it can now answer one. Asking it at once keeps the
+    /// first producer that enters an epoch from being the last to vote in it.
+    PeerStarted,
+}
+
 pub(crate) struct Poller<E> {
     pub context: E,
     pub scheme: GatedScheme,
     pub control: ControlSender,
-    pub replies: mpsc::Receiver<(PublicKey, PollReply)>,
+    pub inputs: mpsc::Receiver<(PublicKey, PollInput)>,
     /// Feeds the engine's certificate channel.
     pub engine_certificates: mpsc::Sender<Message<PublicKey>>,
     pub local_key: PublicKey,
@@ -118,11 +125,15 @@ impl<E: RuntimeContext> Poller<E> {
                     }
                     retry_timer = Box::pin(self.context.sleep(RETRY_INTERVAL));
                 }
-                Some((key, reply)) = self.replies.recv() => {
-                    if reply.nonce == nonce && !replies.contains_key(&key) && self.record_certificates(&reply) {
-                        replies.insert(key, reply);
+                Some((key, input)) = self.inputs.recv() => match input {
+                    _ if replies.contains_key(&key) => {}
+                    PollInput::PeerStarted => self.control.send(&Recipients::One(key), Body::PollRequest { nonce }),
+                    PollInput::Reply(reply) => {
+                        if reply.nonce == nonce && self.record_certificates(&reply) {
+                            replies.insert(key, reply);
+                        }
                     }
-                }
+                },
             }
         }
     }

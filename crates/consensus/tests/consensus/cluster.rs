@@ -182,7 +182,7 @@ pub struct Cluster {
     pub processes: BTreeMap<usize, Process>,
     pub records: Vec<Arc<Mutex<Record>>>,
     pub directories: Vec<TempDir>,
-    addresses: Vec<SocketAddr>,
+    pub addresses: Vec<SocketAddr>,
     epochs: Arc<Vec<Arc<EpochConfig>>>,
     current_epoch: watch::Sender<EpochStart>,
 }
