@@ -16,7 +16,7 @@ Only the chosen design was built. The others were rejected by reasoning.
 | Limit each rejected sender separately | The total grows with the number of accounts and nodes |
 | Block a sender after some rejections | A developer who tests an overflow loses the account for a while |
 | One record per sender, contract and action | Built first. A relayed transaction is rejected for its allowance whatever its action is, so new action names evaded it |
-| One record per sender with up to four actions, and one fuel budget shared by all throttled senders | Chosen. Free work is bounded at a tenth of the block, and the sender's other actions are unaffected |
+| One record per sender with up to four actions, and one fuel budget shared by all throttled senders | Chosen. Free work is bounded, and the sender's other actions are unaffected |
 
 For fair selection, ranks stored in the pool (as in fair queueing) need a virtual time, which one
 entry that no block can take would hold back for five minutes. The passes are kept in the cursor
@@ -37,6 +37,10 @@ work, one run each. They show behaviour; the latencies are not clean figures.
 | Default capacity | 4,000/s and `--flood 20000` | Nothing refused or lost; p99 904 ms in the first second, 722 ms in the second, then 572 to 631 ms |
 | `--capacity 1000`, all to `p0` | 3,000/s for 15 s | 1,064 final per second |
 | The same | 12,000/s for 70 s | 1,042 final per second, no missed slot; `p0` used 622 MB; pending bills returned to 0 |
+
+These runs gave throttled senders a tenth of the block fuel. On 21 machines that still let 2,400
+overflows a second into blocks, too many for half-core producers, so the share is now 1%. Entries
+admitted before the throttle applied drain at up to 2%.
 
 ## Limits
 

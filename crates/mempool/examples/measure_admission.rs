@@ -49,6 +49,11 @@ fn main() {
     measure_answer("over allowance", &excessive, "allowance_exceeded");
     measure_answer("throttled", &overflowing, "sender_throttled");
     print_cost("selected", || {
-        assert_eq!(node.select_all().len(), TRANSACTION_COUNT)
+        assert_eq!(
+            node.mempool
+                .select(&mut Default::default(), TRANSACTION_COUNT, |_| false)
+                .len(),
+            TRANSACTION_COUNT
+        )
     });
 }

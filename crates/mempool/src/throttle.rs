@@ -15,9 +15,9 @@ const REPAYMENT_DIVISOR: u64 = 4;
 const RECORD_LIFETIME_SLOTS: u64 = 1_200;
 const MAX_RECORD_COUNT: usize = 100_000;
 /// All producers together admit this fraction of the block budget from throttled senders.
-const ADMISSION_DIVISOR: u64 = 10;
+const ADMISSION_DIVISOR: u64 = 100;
 /// Unused admission budget accumulates for this many slots.
-const BURST_SLOTS: i128 = 10;
+const BURST_SLOTS: i128 = 30;
 
 /// A sender with this many distinct rejected actions is throttled in all of its actions.
 const MAX_ACTION_COUNT: usize = 4;

@@ -101,7 +101,7 @@ fn paying_players_are_in_the_next_block_during_a_flood_and_after_a_restart() {
             // The first block's receipts identify the flooding senders.
             if block_index > 0 {
                 assert_eq!(node.submit_batch(&paying), ["final"; 100]);
-                assert!((1..fuel_per_slot / 4).contains(&sum_rejected_fuel(&block)));
+                assert!((1..fuel_per_slot / 30).contains(&sum_rejected_fuel(&block)));
                 assert!(node.mempool.get_status().pending_count < 1_000);
             }
         }
