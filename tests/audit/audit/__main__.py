@@ -1,0 +1,126 @@
+"""The command line of the promise audit."""
+
+import argparse
+import json
+import logging
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+from pathlib import Path
+
+from audit.checker.check import check_record
+from audit.checker.formats import FormatError, read_block_file
+from audit.local.devnet import Devnet, start_devnet
+from audit.local.faults import FAULTS, inject_faults
+from audit.record import BLOCKS_FILE, FAULTS_FILE, REPORT_FILE, load_record
+from audit.recorder.binary import AuditError, run_meterchain
+from audit.recorder.probes import SENDER_COUNT
+from audit.recorder.session import RecordingOptions, record_session
+
+logger = logging.getLogger(__name__)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="scripts/audit", description="See docs/guarantees.md.")
+    commands = parser.add_subparsers(dest="command", required=True)
+    load = argparse.ArgumentParser(add_help=False)
+    load.add_argument("--seed", type=int, default=0, help="selects the faults and the traffic")
+    load.add_argument(
+        "--rate", type=int, default=200, help="transactions per second of `bench`; 0 omits it"
+    )
+
+    run = commands.add_parser(
+        "run", parents=[load], help="start a devnet, inject faults, record and check"
+    )
+    run.add_argument("--producers", type=int, default=4)
+    run.add_argument("--followers", type=int, default=1)
+    run.add_argument("--accounts", type=int, default=1000)
+    run.add_argument("--rounds", type=int, default=1, help="how often each fault is injected")
+    run.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    run.add_argument(
+        "--output", type=Path, help="a new directory; by default only a failed run is kept"
+    )
+
+    record = commands.add_parser(
+        "record", parents=[load], help="record a running devnet while you inject faults"
+    )
+    record.add_argument("--devnet", type=Path, required=True, help="the devnet's directory")
+    record.add_argument("--output", type=Path, required=True, help="a new directory")
+    record.add_argument("--duration", type=float, help="seconds; the default is until SIGTERM")
+
+    check = commands.add_parser("check", help="check a record; needs no node and no binary")
+    check.add_argument("directory", type=Path)
+    check.add_argument(
+        "--damaged-disks",
+        nargs="+",
+        default=[],
+        metavar="NODE",
+        help="nodes whose disks you wiped, rolled back or corrupted during `record`",
+    )
+
+    arguments = parser.parse_args()
+    if arguments.command == "run" and (
+        arguments.producers < 4 or arguments.accounts < 2 * SENDER_COUNT
+    ):
+        parser.error(f"run needs at least 4 producers and {2 * SENDER_COUNT} accounts")
+    return arguments
+
+
+def check_directory(directory: Path, damaged_nodes: list[str]) -> bool:
+    blocks = read_block_file(directory / BLOCKS_FILE)
+    report = check_record(load_record(directory), blocks, damaged_nodes)
+    (directory / REPORT_FILE).write_text(json.dumps(report.to_json(), indent=2))
+    print(report.format_text())
+    return report.has_passed()
+
+
+def record_running_devnet(arguments: argparse.Namespace) -> None:
+    arguments.output.mkdir(parents=True)
+    stop_event = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
+    options = RecordingOptions(arguments.devnet, arguments.output, arguments.rate, arguments.seed)
+    record_session(options, lambda: stop_event.wait(arguments.duration))
+
+
+def run_local_audit(arguments: argparse.Namespace) -> bool:
+    if arguments.output:
+        arguments.output.mkdir(parents=True)
+    directory = arguments.output or Path(tempfile.mkdtemp(prefix="meterchain-audit-"))
+    logger.info("seed %d; the record and the node logs are in %s", arguments.seed, directory)
+    devnet_directory = directory / "devnet"
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        start_devnet(devnet_directory, arguments.producers, arguments.followers, arguments.accounts)
+        devnet = Devnet(devnet_directory, directory / FAULTS_FILE)
+        record_session(
+            RecordingOptions(devnet_directory, directory, arguments.rate, arguments.seed),
+            lambda: inject_faults(devnet, arguments.seed, arguments.faults, arguments.rounds),
+        )
+    finally:
+        if (devnet_directory / "devnet.json").exists():
+            run_meterchain("devnet", "down", "--dir", devnet_directory)
+    has_passed = check_directory(directory, [])
+    if has_passed and not arguments.output:
+        shutil.rmtree(directory)
+    return has_passed
+
+
+def main() -> int:
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    arguments = parse_arguments()
+    try:
+        if arguments.command == "record":
+            record_running_devnet(arguments)
+            return 0
+        if arguments.command == "check":
+            return 0 if check_directory(arguments.directory, arguments.damaged_disks) else 1
+        return 0 if run_local_audit(arguments) else 1
+    except (AuditError, FormatError, OSError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        return 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

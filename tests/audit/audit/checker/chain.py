@@ -1,0 +1,193 @@
+"""A model of every usage window and `arcade` balance, fed only with final blocks."""
+
+from audit.checker.formats import (
+    Block,
+    Epoch,
+    Header,
+    Reader,
+    Receipt,
+    Transaction,
+    skip_account_keys,
+)
+from audit.checker.inputs import check_bill, check_inputs
+from audit.checker.report import Promise, Report
+from audit.checker.window import PRECISION, WINDOW_SLOTS, Window
+from audit.record import Json
+
+MAX_LIFETIME_SLOTS = 600
+MAX_BALANCE = 2**64 - 1
+BALANCE_ROW_PREFIX = b"balances\0"
+
+
+def decode_balances(rows: dict[bytes, bytes], prefix: bytes) -> dict[str, int]:
+    return {
+        key[len(prefix) : -1].decode(): int.from_bytes(value, "little")
+        for key, value in rows.items()
+        if key.startswith(prefix)
+    }
+
+
+def decode_entries(entries: list[Json]) -> dict[bytes, bytes]:
+    return {bytes.fromhex(entry["key"]): bytes.fromhex(entry["value"]) for entry in entries}
+
+
+class ChainModel:
+    """Of the `arcade` actions that move coins, it knows only `transfer`."""
+
+    def __init__(self, report: Report, genesis: Json) -> None:
+        self.report = report
+        producers = sorted(genesis["producers"], key=lambda producer: producer["public_key"])
+        self.epoch = Epoch([producer["name"] for producer in producers], genesis["parameters"])
+        self.windows = {
+            account["name"]: Window(
+                int(account["allowance_us"]),
+                int(account.get("used_us", 0)) * PRECISION,
+                genesis["slot"],
+            )
+            for account in genesis["accounts"]
+        }
+        arcade = next(contract for contract in genesis["contracts"] if contract["name"] == "arcade")
+        self.balances = decode_balances(decode_entries(arcade["rows"]), BALANCE_ROW_PREFIX)
+        self.headers: list[Header] = []
+        self.heights_by_id: dict[str, int] = {}
+        self.certified_height = 0
+
+    def apply_block(self, block: Block) -> None:
+        header = block.header
+        self.report.coverage["blocks"] += 1
+        self.report.require_equal(
+            Promise.DURABILITY, header.height, len(self.headers), "height of the next block"
+        )
+        if self.headers:
+            self.check_header(block, self.headers[-1])
+            self.check_certificate(block)
+        for transaction, receipt in block.entries:
+            self.apply_entry(header, transaction, receipt)
+        self.headers.append(header)
+        self.epoch = header.next_epoch or self.epoch
+
+    def check_header(self, block: Block, parent: Header) -> None:
+        report, header, producers = self.report, block.header, self.epoch.producers
+        subject = f"block {header.height}"
+        report.require_equal(
+            Promise.DURABILITY, header.parent_id, parent.id, "{}: parent_id", subject
+        )
+
+        refill = self.epoch.parameters["fuel_per_slot"]
+        budget = min(2 * refill, parent.fuel_bucket + (header.slot - parent.slot) * refill)
+        expected = {
+            "producer": producers[(header.epoch + header.view) % len(producers)],
+            "fuel_bucket": budget - sum(receipt.fuel for _, receipt in block.entries),
+            "commitments": block.body_hashes,
+        }
+        report.require_fields(Promise.VALID_BLOCKS, vars(header), expected, subject)
+        is_later = header.slot > parent.slot and (header.epoch, header.view) > (
+            parent.epoch,
+            parent.view,
+        )
+        report.require(
+            Promise.VALID_BLOCKS, is_later, "{}: slot or view is not after its parent's", subject
+        )
+
+        if block.entries and all(receipt.outcome == "rejected" for _, receipt in block.entries):
+            report.coverage["blocks with only rejections"] += 1
+            template = "{} has only rejections, but its state_root"
+            report.require_equal(
+                Promise.OVERFLOW, header.state_root, parent.state_root, template, subject
+            )
+
+    def check_certificate(self, block: Block) -> None:
+        if (certificate := block.certificate) is None:
+            return
+        producer_count = len(self.epoch.producers)
+        quorum = producer_count - (producer_count - 1) // 3
+        signers = set(certificate.signer_indexes).intersection(range(producer_count))
+        is_valid = certificate.block_id == block.header.id and len(signers) >= quorum
+        template = "block {} has no quorum in {}"
+        self.report.require(
+            Promise.DURABILITY, is_valid, template, block.header.height, certificate
+        )
+        self.certified_height = block.header.height
+
+    def apply_entry(self, header: Header, transaction: Transaction, receipt: Receipt) -> None:
+        report = self.report
+        report.coverage[f"receipts: {receipt.error_code or 'executed'}"] += 1
+        earlier_height = self.heights_by_id.get(transaction.id)
+        template = "{} has receipts at heights {} and {}"
+        report.require(
+            Promise.SINGLE_CHARGE,
+            earlier_height is None,
+            template,
+            transaction.id,
+            earlier_height,
+            header.height,
+        )
+        self.heights_by_id[transaction.id] = header.height
+        is_unexpired = 0 <= transaction.expiry_slot - header.slot <= MAX_LIFETIME_SLOTS
+        template = "{} is outside its lifetime in slot {}"
+        report.require(Promise.VALID_BLOCKS, is_unexpired, template, transaction.id, header.slot)
+
+        check_inputs(report, header, transaction.id, receipt)
+        check_bill(report, self.epoch.parameters, transaction, receipt)
+        self.charge_sender(header.slot, transaction, receipt)
+        if transaction.contract == "system" and receipt.error_code is None:
+            self.apply_system_action(header.slot, transaction)
+        elif (transaction.contract, transaction.action) == ("arcade", "transfer"):
+            self.apply_transfer(transaction, receipt)
+
+    def charge_sender(self, slot: int, transaction: Transaction, receipt: Receipt) -> None:
+        window = self.windows[transaction.sender]
+        available_us = window.get_available_us(slot)
+        is_over_allowance = transaction.max_cpu_us > available_us
+        is_correct = is_over_allowance == (receipt.error_code == "allowance_exceeded")
+        template = "error_code is {} with {} us available: {}"
+        self.report.require(
+            Promise.REFUSALS, is_correct, template, receipt.error_code, available_us, transaction
+        )
+        if receipt.outcome != "rejected":
+            window.charge_bill(slot, receipt.cpu_us)
+            if window.scaled_usage * WINDOW_SLOTS >= 2**64:
+                self.report.coverage["charges beyond 64-bit window arithmetic"] += 1
+        self.report.require_equal(
+            Promise.EXACT_WINDOWS,
+            receipt.scaled_usage,
+            window.scaled_usage,
+            "{}: scaled_usage",
+            transaction.id,
+        )
+
+    def apply_system_action(self, slot: int, transaction: Transaction) -> None:
+        reader = Reader(transaction.args)
+        if transaction.action == "create_account":
+            name = reader.read_name()
+            skip_account_keys(reader)
+            reader.read_integer(1)  # threshold
+            allowance_us, used_us = reader.read_integer(), reader.read_integer()
+            self.windows[name] = Window(allowance_us, used_us * PRECISION, slot)
+        elif transaction.action == "set_allowance":
+            name = reader.read_name()
+            self.windows[name].allowance_us = reader.read_integer()
+
+    def apply_transfer(self, transaction: Transaction, receipt: Receipt) -> None:
+        if receipt.error_code in ("allowance_exceeded", "cpu_exceeded", "invalid_arguments"):
+            return
+        reader = Reader(transaction.args)
+        recipient, amount = reader.read_name(), reader.read_integer()
+        updates = {name: self.balances.get(name, 0) for name in (transaction.sender, recipient)}
+        is_funded = updates[transaction.sender] >= amount
+        updates[transaction.sender] -= amount
+        updates[recipient] += amount
+        expected = None
+        if not is_funded:
+            expected = "aborted"
+        elif updates[recipient] > MAX_BALANCE:
+            expected = "arithmetic_overflow"
+        else:
+            self.balances.update(updates)
+        self.report.require_equal(
+            Promise.OVERFLOW,
+            receipt.error_code,
+            expected,
+            "transfer {}: error_code",
+            transaction.id,
+        )

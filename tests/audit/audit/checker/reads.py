@@ -1,0 +1,124 @@
+"""Compares reads, refusals and the state dump with the model, at the height that each names."""
+
+from dataclasses import asdict
+
+from audit.checker.chain import BALANCE_ROW_PREFIX, ChainModel, decode_balances, decode_entries
+from audit.checker.formats import Reader
+from audit.checker.merkle import compute_proof_root, compute_root
+from audit.checker.report import Promise
+from audit.checker.responses import decode_submission, get_allowance_refusal
+from audit.checker.window import Window
+from audit.record import Exchange, Json, Kind
+
+ACCOUNT_KEY_PREFIX = b"\x01"
+BALANCE_KEY_PREFIX = b"\x04\x06arcade" + BALANCE_ROW_PREFIX
+
+
+def encode_account_key(name: str) -> bytes:
+    return ACCOUNT_KEY_PREFIX + bytes([len(name)]) + name.encode()
+
+
+def encode_balance_key(name: str) -> bytes:
+    return BALANCE_KEY_PREFIX + name.encode() + b"\0"
+
+
+def decode_window(account: bytes) -> Window:
+    reader = Reader(account)
+    reader.read_version()
+    return Window(reader.read_integer(), reader.read_integer(16), reader.read_integer())
+
+
+def check_reads(model: ChainModel, exchanges: list[Exchange]) -> None:
+    """Checks `exchanges`, which were all answered from the model's latest block."""
+    header = model.headers[-1]
+    first_refusals: dict[str, tuple[str, Json]] = {}
+    expected: dict[str, Json]
+    for exchange in exchanges:
+        subject = f"{exchange.kind} from {exchange.node} at height {header.height}"
+        if exchange.kind == Kind.STATUS:
+            expected = {
+                "final_block_id": header.id,
+                "final_slot": header.slot,
+                "state_root": header.state_root,
+            }
+            model.report.require_fields(Promise.AGREEMENT, exchange.response, expected, subject)
+        elif exchange.kind == Kind.ACCOUNT:
+            check_account(model, exchange, f"{exchange.request}: {subject}")
+        elif exchange.kind == Kind.BALANCE:
+            expected = {"value": model.balances.get(exchange.request)}
+            model.report.require_fields(Promise.AGREEMENT, exchange.response, expected, subject)
+            check_proof(model, encode_balance_key(exchange.request), exchange, subject)
+        elif exchange.kind == Kind.SUBMIT:
+            check_refusal(model, exchange, first_refusals)
+
+
+def check_account(model: ChainModel, exchange: Exchange, subject: str) -> None:
+    slot = model.headers[-1].slot
+    window = model.windows[exchange.request]
+    expected = asdict(window) | {
+        "used_us": window.get_used_us(slot),
+        "available_us": window.get_available_us(slot),
+    }
+    model.report.require_fields(Promise.EXACT_WINDOWS, exchange.response["cpu"], expected, subject)
+    check_proof(model, encode_account_key(exchange.request), exchange, subject)
+
+
+def check_proof(model: ChainModel, key: bytes, exchange: Exchange, subject: str) -> None:
+    proof = exchange.response["proof"]
+    root = compute_proof_root(key, bytes.fromhex(proof["value"]), proof["steps"])
+    expected = model.headers[-1].state_root
+    model.report.coverage["proofs"] += 1
+    model.report.require_equal(Promise.AGREEMENT, root, expected, "{}: proof root", subject)
+
+
+def check_refusal(
+    model: ChainModel, exchange: Exchange, first_refusals: dict[str, tuple[str, Json]]
+) -> None:
+    report, header = model.report, model.headers[-1]
+    transaction, refusal = decode_submission(exchange), get_allowance_refusal(exchange)
+    subject = f"refusal of {transaction.id} by {exchange.node} at height {header.height}"
+    window = model.windows[transaction.sender]
+    available_us = window.get_available_us(header.slot)
+    is_over_allowance = transaction.max_cpu_us > available_us
+    report.require(Promise.REFUSALS, is_over_allowance, "{}: the allowance suffices", subject)
+    expected = {
+        "required_us": transaction.max_cpu_us,
+        "available_us": available_us,
+        "retry_slot": window.find_retry_slot(header.slot, transaction.max_cpu_us),
+    }
+    report.require_fields(Promise.REFUSALS, refusal["details"], expected, subject)
+    first_node, first_refusal = first_refusals.setdefault(transaction.id, (exchange.node, refusal))
+    if first_node != exchange.node:
+        report.coverage["refusals compared between nodes"] += 1
+        # The text form also compares the order of the fields.
+        report.require_equal(Promise.REFUSALS, str(refusal), str(first_refusal), "{}", subject)
+
+
+def check_state_dump(model: ChainModel, dump: Json) -> None:
+    """Checks `dump`, which is of the model's latest block."""
+    report, entries = model.report, decode_entries(dump["entries"])
+    report.coverage["state entries hashed"] += len(entries)
+    root = model.headers[-1].state_root
+    report.require_equal(Promise.AGREEMENT, compute_root(entries), root, "root of the dump")
+    windows = {
+        key[2:].decode(): decode_window(value)
+        for key, value in entries.items()
+        if key.startswith(ACCOUNT_KEY_PREFIX)
+    }
+    for name in sorted(windows.keys() | model.windows.keys()):
+        report.require_equal(
+            Promise.EXACT_WINDOWS,
+            windows.get(name),
+            model.windows.get(name),
+            "dumped window of {}",
+            name,
+        )
+    balances = decode_balances(entries, BALANCE_KEY_PREFIX)
+    for name in sorted(balances.keys() | model.balances.keys()):
+        report.require_equal(
+            Promise.OVERFLOW,
+            balances.get(name, 0),
+            model.balances.get(name, 0),
+            "dumped balance of {}",
+            name,
+        )

@@ -1,0 +1,135 @@
+"""Compares every status and receipt that a client got with the final chain."""
+
+from collections import defaultdict
+
+from audit.checker.chain import ChainModel
+from audit.checker.formats import Block
+from audit.checker.report import Promise
+from audit.checker.responses import decode_submission, get_transaction_result
+from audit.checker.timeline import HeightBounds
+from audit.record import Exchange, Json, Kind
+
+# A transaction that a running node holds for this many blocks counts as lost if it then expires.
+MAX_INCLUSION_DELAY_BLOCKS = 240
+
+
+def get_expiry_slot(transaction_id: str) -> int:
+    return int(transaction_id[:16], 16)
+
+
+class TransactionChecker:
+    def __init__(self, model: ChainModel, exchanges: list[Exchange], bounds: HeightBounds) -> None:
+        self.model = model
+        self.report = model.report
+        self.bounds = bounds
+        self.exchanges_by_id: defaultdict[str, list[Exchange]] = defaultdict(list)
+        self.receipts_by_id: defaultdict[str, list[tuple[str, Json]]] = defaultdict(list)
+        for exchange in exchanges:
+            if exchange.kind in (Kind.SUBMIT, Kind.LOOKUP):
+                is_submission = exchange.kind == Kind.SUBMIT
+                transaction_id = (
+                    decode_submission(exchange).id if is_submission else exchange.request
+                )
+                self.exchanges_by_id[transaction_id].append(exchange)
+                if receipt := (get_transaction_result(exchange) or {}).get("receipt"):
+                    self.receipts_by_id[transaction_id].append((exchange.node, receipt))
+            elif exchange.kind == Kind.HISTORY and exchange.http_status == 200:
+                for receipt in exchange.response["transactions"]:
+                    self.receipts_by_id[receipt["id"]].append((exchange.node, receipt))
+
+    def check_receipts(self, block: Block) -> None:
+        """Compares the receipts that clients got for the transactions of `block`."""
+        for transaction, receipt in block.entries:
+            for node, actual in self.receipts_by_id.pop(transaction.id, ()):
+                inputs = {
+                    kind: [item["value"] for item in actual["inputs"] if item["kind"] == kind]
+                    for kind in ("time", "cpu", "random")
+                }
+                expected = {
+                    "id": transaction.id,
+                    "height": block.header.height,
+                    "sender": transaction.sender,
+                    "action": transaction.action,
+                    "outcome": receipt.outcome,
+                    "error_code": receipt.error_code,
+                    "cpu_us": receipt.cpu_us,
+                    "charged_us": receipt.charged_us,
+                    "fuel": receipt.fuel,
+                    "time": receipt.times_us,
+                    "cpu": receipt.cpu_readings_us,
+                    "random": [draw.hex() for draw in receipt.draws],
+                }
+                subject = f"receipt of {transaction.id} from {node}"
+                self.report.require_fields(
+                    Promise.SINGLE_CHARGE, actual | inputs, expected, subject
+                )
+
+    def check_statuses(self) -> None:
+        """Checks every status, once the model has the whole chain."""
+        for transaction_id, receipts in self.receipts_by_id.items():
+            template = "{} gave a receipt for {}, which is not in the chain"
+            self.report.require(Promise.DURABILITY, False, template, receipts[0][0], transaction_id)
+        for transaction_id, exchanges in self.exchanges_by_id.items():
+            for exchange in exchanges:
+                if result := get_transaction_result(exchange):
+                    self.check_status(transaction_id, exchange, result)
+            submissions = [exchange for exchange in exchanges if exchange.kind == Kind.SUBMIT]
+            if submissions and all(has_status(exchange, "refused") for exchange in submissions):
+                is_absent = transaction_id not in self.model.heights_by_id
+                template = "{} is in the chain although every submission was refused"
+                self.report.require(Promise.TRANSACTION_STATUS, is_absent, template, transaction_id)
+
+    def check_status(self, transaction_id: str, exchange: Exchange, result: Json) -> None:
+        report, status = self.report, result["status"]
+        error_code = result.get("error", {}).get("code", "")
+        report.coverage[f"statuses: {status} {error_code}".strip()] += 1
+        subject = (
+            f"{exchange.node} answered {status} for {transaction_id} at time {exchange.sent_at:.3f}"
+        )
+        report.require_fields(Promise.TRANSACTION_STATUS, result, {"id": transaction_id}, subject)
+        height = self.model.heights_by_id.get(transaction_id)
+        if status == "final":
+            template = "{}, but it is not in the chain"
+            report.require(Promise.DURABILITY, height is not None, template, subject)
+        elif "expired" in (status, error_code):
+            is_expired = height is None and self.model.headers[-1].slot >= get_expiry_slot(
+                transaction_id
+            )
+            template = "{}, but it is unexpired or in a block (height {})"
+            report.require(Promise.TRANSACTION_STATUS, is_expired, template, subject, height)
+        elif height is not None:
+            minimum = self.bounds.get_minimum_height(exchange.node, exchange.sent_at)
+            template = "{}, but it is in block {} and the node must have had block {}"
+            report.require(Promise.FRESHNESS, height > minimum, template, subject, height, minimum)
+        if status == "pending":
+            self.check_acceptance(transaction_id, exchange, subject)
+
+    def check_acceptance(self, transaction_id: str, acceptance: Exchange, subject: str) -> None:
+        """Requires that a node keeps what it accepted for as long as its process runs."""
+        timeline = self.bounds.timelines[acceptance.node]
+        is_dropped = any(
+            later.node == acceptance.node
+            and later.sent_at > acceptance.received_at
+            and has_status(later, "unknown")
+            and not timeline.may_have_exited(acceptance.sent_at, later.received_at)
+            for later in self.exchanges_by_id[transaction_id]
+        )
+        self.report.require(Promise.PENDING_BILLS, not is_dropped, "{}, and later unknown", subject)
+        if transaction_id in self.model.heights_by_id or timeline.may_have_exited(
+            acceptance.sent_at
+        ):
+            return
+        headers = self.model.headers
+        deadline_height = (
+            timeline.get_height_before(acceptance.received_at) + MAX_INCLUSION_DELAY_BLOCKS
+        )
+        has_expired_early = (
+            get_expiry_slot(transaction_id) < headers[min(deadline_height, len(headers) - 1)].slot
+        )
+        template = "{} and kept running, but it is not in the chain"
+        self.report.require(Promise.PENDING_BILLS, has_expired_early, template, subject)
+
+
+def has_status(exchange: Exchange, status: str) -> bool:
+    result = get_transaction_result(exchange)
+    return result is not None and result["status"] == status

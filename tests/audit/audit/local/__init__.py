@@ -1,0 +1,1 @@
+"""Runs a devnet on this machine and injects seeded faults into it."""

@@ -1,0 +1,119 @@
+"""Controls a local devnet through `meterchain devnet`, and logs each fault to the record."""
+
+import json
+import logging
+import shutil
+import time
+from dataclasses import asdict
+from pathlib import Path
+
+from audit.record import FaultEvent, read_json
+from audit.recorder.accounts import BOUNDARY_VALUES_US
+from audit.recorder.binary import AuditError, run_meterchain
+from audit.recorder.client import Nodes
+from audit.recorder.session import require_progress
+
+FORBIDDEN_LOG_TEXTS = ("panicked", "invalid block", "conflicting votes")
+
+logger = logging.getLogger(__name__)
+
+
+def start_devnet(
+    directory: Path, producer_count: int, follower_count: int, account_count: int
+) -> None:
+    """Every player starts with a usage at or near an integer limit."""
+    usages_us = BOUNDARY_VALUES_US[:-1]
+    rows = (
+        f"player{index},{2**64 - 1},{10**12},{usages_us[index % len(usages_us)]}\n"
+        for index in range(account_count)
+    )
+    accounts_path = directory.with_name("players.csv")
+    accounts_path.write_text("name,allowance_us,balance,used_us\n" + "".join(rows))
+    run_meterchain(
+        "devnet",
+        "up",
+        f"--dir={directory}",
+        f"--producers={producer_count}",
+        f"--followers={follower_count}",
+        f"--accounts-file={accounts_path}",
+        "--detach",
+    )
+
+
+class Devnet:
+    def __init__(self, directory: Path, faults_path: Path) -> None:
+        self.directory = directory
+        self.faults_path = faults_path
+        self.nodes = Nodes(directory)
+        self.data_directories = {
+            node["name"]: Path(node["data_directory"])
+            for node in read_json(directory / "devnet.json")["nodes"]
+        }
+        producers = read_json(directory / "genesis.json")["producers"]
+        producers.sort(key=lambda producer: producer["public_key"])
+        self.producers: list[str] = [producer["name"] for producer in producers]
+        self.followers = [name for name in self.nodes.names if name not in self.producers]
+        self.fault_bound = (len(self.producers) - 1) // 3
+        self.corrupted_nodes: set[str] = set()
+
+    def log_fault(self, action: str, nodes: list[str], damages_disk: bool = False) -> None:
+        logger.info("  %s %s", action, " ".join(nodes))
+        event = FaultEvent(time.monotonic(), action, nodes, damages_disk)
+        with self.faults_path.open("a") as file:
+            print(json.dumps(asdict(event)), file=file)
+
+    def run_verb(self, verb: str, nodes: list[str], *options: str) -> None:
+        self.log_fault(" ".join([verb, *options]), nodes)
+        run_meterchain("devnet", verb, "--dir", self.directory, *options, *nodes)
+
+    def wipe_disk(self, node: str) -> None:
+        self.log_fault("wipe", [node], damages_disk=True)
+        shutil.rmtree(self.data_directories[node])
+
+    def find_process_id(self, node: str) -> int | None:
+        """Returns None if the process that the devnet started for `node` has exited."""
+        process = read_json(self.directory / "control.json")["nodes"][node]["process"]
+        if process is None:
+            return None
+        try:
+            fields = Path(f"/proc/{process['pid']}/stat").read_text().rpartition(")")[2].split()
+        except OSError:
+            return None
+        state, start_ticks = fields[0], int(fields[19])
+        return (
+            int(process["pid"]) if state != "Z" and start_ticks == process["start_ticks"] else None
+        )
+
+    def read_log(self, node: str) -> list[str]:
+        return (self.directory / "nodes" / node / "node.log").read_text().splitlines()
+
+    def read_log_tail(self, node: str) -> str:
+        return "\n".join(self.read_log(node)[-6:])
+
+    def wait_for_leader(self) -> str:
+        """Returns, in the middle of a slot, the producer that should be building its block."""
+        time.sleep((0.25 - time.time()) % 0.5)
+        header = self.nodes.fetch_json(self.producers[0], "/v1/blocks?limit=1")["blocks"][0]
+        return self.producers[int(header["epoch"] + header["view"] + 1) % len(self.producers)]
+
+    def wait_for_recovery(self) -> None:
+        require_progress(self.nodes, self.repair_stopped_nodes)
+
+    def repair_stopped_nodes(self) -> None:
+        """Follows the runbook for `corrupt data`. Any other exit is a failure."""
+        for node in self.nodes.names:
+            if self.find_process_id(node) is not None:
+                continue
+            log_tail = self.read_log_tail(node)
+            if node not in self.corrupted_nodes or "corrupt data" not in log_tail:
+                raise AuditError(f"{node} exited unexpectedly:\n{log_tail}")
+            self.corrupted_nodes.remove(node)
+            self.wipe_disk(node)
+            self.run_verb("start", [node])
+
+    def check_logs(self) -> None:
+        """All producers are honest, so none may panic, reject a block or see a double vote."""
+        for node in self.nodes.names:
+            for line in self.read_log(node):
+                if any(text in line for text in FORBIDDEN_LOG_TEXTS):
+                    raise AuditError(f"{node} logged: {line}")

@@ -1,0 +1,110 @@
+"""The files of a record, which are all that the recorder and the checker have in common."""
+
+import json
+from dataclasses import dataclass
+from enum import StrEnum
+from pathlib import Path
+from typing import Any, TypeAlias
+
+Json: TypeAlias = Any
+
+GENESIS_FILE = "genesis.json"
+EXCHANGES_FILE = "exchanges.jsonl"
+FAULTS_FILE = "faults.jsonl"
+BLOCKS_FILE = "chain.blocks"
+STATE_FILE = "state.json"
+END_STATE_FILE = "end-state.json"
+REPORT_FILE = "report.json"
+
+BLOCKS_FILE_HEADER = b"meterchain/blocks/v1\n"
+
+
+class Kind(StrEnum):
+    """The endpoint of a request."""
+
+    STATUS = "status"
+    SUBMIT = "submit"
+    LOOKUP = "lookup"
+    ACCOUNT = "account"
+    BALANCE = "balance"
+    HISTORY = "history"
+    STREAM = "stream"
+
+
+class TransportError(StrEnum):
+    """Why a request has no response."""
+
+    REFUSED = "refused"
+    DISCONNECTED = "disconnected"
+    TIMEOUT = "timeout"
+
+
+@dataclass(slots=True)
+class Exchange:
+    """One request and its response. Times are seconds on the recorder's monotonic clock.
+
+    `request` is a base64 transaction for SUBMIT, an id for LOOKUP, an account name for ACCOUNT,
+    BALANCE and HISTORY, and the first and last height for STREAM.
+    """
+
+    node: str
+    kind: Kind
+    request: Json
+    sent_at: float
+    received_at: float
+    http_status: int | None = None
+    response: Json = None
+    transport_error: TransportError | None = None
+
+
+@dataclass
+class FaultEvent:
+    """One step of fault injection, on the same clock as the exchanges."""
+
+    time: float
+    action: str
+    nodes: list[str]
+    damages_disk: bool = False
+
+
+@dataclass
+class EndState:
+    """What was collected after the last fault. `statuses` and `headers` are by node name."""
+
+    statuses: dict[str, Json]
+    headers: dict[str, list[Json]]
+    bench_report: Json
+    verify_report: Json
+    recovery_failures: list[str]
+
+
+@dataclass
+class Record:
+    """A whole record except for its blocks, which are streamed."""
+
+    genesis: Json
+    exchanges: list[Exchange]
+    faults: list[FaultEvent]
+    state_dump: Json
+    end_state: EndState
+
+
+def read_json(path: Path) -> Json:
+    return json.loads(path.read_bytes())
+
+
+def read_json_lines(path: Path) -> list[Json]:
+    with path.open() as lines:
+        return [json.loads(line) for line in lines]
+
+
+def load_record(directory: Path) -> Record:
+    faults_path = directory / FAULTS_FILE
+    faults = read_json_lines(faults_path) if faults_path.exists() else []
+    return Record(
+        genesis=read_json(directory / GENESIS_FILE),
+        exchanges=[Exchange(**fields) for fields in read_json_lines(directory / EXCHANGES_FILE)],
+        faults=[FaultEvent(**fields) for fields in faults],
+        state_dump=read_json(directory / STATE_FILE),
+        end_state=EndState(**read_json(directory / END_STATE_FILE)),
+    )

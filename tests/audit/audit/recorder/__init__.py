@@ -1,0 +1,1 @@
+"""Drives load through the HTTP API and records every request and response."""

@@ -1,0 +1,122 @@
+"""An HTTP client that appends each exchange to the record."""
+
+import json
+import threading
+import time
+from contextlib import closing
+from dataclasses import asdict
+from http.client import HTTPConnection, HTTPException
+from pathlib import Path
+from typing import TextIO
+from urllib.parse import urlsplit
+
+from audit.record import Exchange, Json, Kind, TransportError, read_json
+from audit.recorder.binary import AuditError
+
+REQUEST_TIMEOUT_SECONDS = 5
+DOWNLOAD_TIMEOUT_SECONDS = 60
+PATH_TEMPLATES = {
+    Kind.STATUS: "/v1/status",
+    Kind.SUBMIT: "/v1/transactions",
+    Kind.LOOKUP: "/v1/transactions/{0}",
+    Kind.ACCOUNT: "/v1/accounts/{0}?proof=true",
+    Kind.BALANCE: "/v1/contracts/arcade/tables/balances/rows/{0}?proof=true",
+    Kind.HISTORY: "/v1/accounts/{0}/history?limit=3",
+    Kind.STREAM: "/v1/stream?from_height={0[0]}&to_height={0[1]}&receipts=none",
+}
+
+
+class Nodes:
+    """The API addresses of a devnet. Its own requests are not recorded."""
+
+    def __init__(self, devnet_directory: Path) -> None:
+        nodes = read_json(devnet_directory / "devnet.json")["nodes"]
+        self.urls: dict[str, str] = {node["name"]: node["api_url"] for node in nodes}
+        self.names = list(self.urls)
+
+    def create_connection(
+        self, node: str, timeout: float = REQUEST_TIMEOUT_SECONDS
+    ) -> HTTPConnection:
+        return HTTPConnection(urlsplit(self.urls[node]).netloc, timeout=timeout)
+
+    def fetch_bytes(self, node: str, path: str, timeout: float = DOWNLOAD_TIMEOUT_SECONDS) -> bytes:
+        try:
+            with closing(self.create_connection(node, timeout)) as connection:
+                connection.request("GET", path)
+                response = connection.getresponse()
+                body = response.read()
+        except (OSError, HTTPException) as error:
+            raise AuditError(f"GET {path} on {node} failed: {error!r}") from error
+        if response.status != 200:
+            raise AuditError(f"GET {path} on {node} returned {response.status}: {body!r}")
+        return body
+
+    def fetch_json(self, node: str, path: str) -> Json:
+        return json.loads(self.fetch_bytes(node, path))
+
+    def fetch_status(self, node: str) -> Json:
+        """Returns None if `node` does not answer."""
+        try:
+            return json.loads(self.fetch_bytes(node, "/v1/status", REQUEST_TIMEOUT_SECONDS))
+        except AuditError:
+            return None
+
+    def fetch_statuses(self) -> dict[str, Json]:
+        return {node: self.fetch_status(node) for node in self.names}
+
+    def fetch_highest_height(self) -> int:
+        statuses = self.fetch_statuses().values()
+        return max((int(status["final_height"]) for status in statuses if status), default=0)
+
+
+class RecordingClient:
+    def __init__(self, nodes: Nodes, output: TextIO) -> None:
+        self.nodes = nodes
+        self.output = output
+        self.lock = threading.Lock()
+
+    def send_request(self, node: str, kind: Kind, request: Json, query: str = "") -> Exchange:
+        with closing(self.nodes.create_connection(node)) as connection:
+            return self.send_on_connection(connection, node, kind, request, query)
+
+    def send_on_connection(
+        self,
+        connection: HTTPConnection,
+        node: str,
+        kind: Kind,
+        request: Json = None,
+        query: str = "",
+    ) -> Exchange:
+        path = PATH_TEMPLATES[kind].format(request) + query
+        exchange = Exchange(node, kind, request, sent_at=time.monotonic(), received_at=0)
+        try:
+            if kind == Kind.SUBMIT:
+                connection.request("POST", path, json.dumps({"transactions": [request]}).encode())
+            else:
+                connection.request("GET", path)
+            response = connection.getresponse()
+            body = response.read()
+            is_stream = kind == Kind.STREAM and response.status == 200
+            exchange.response = parse_events(body) if is_stream else json.loads(body)
+            exchange.http_status = response.status
+        except (OSError, HTTPException) as error:
+            connection.close()
+            exchange.transport_error = classify_error(error)
+        exchange.received_at = time.monotonic()
+        line = json.dumps(asdict(exchange), separators=(",", ":"))
+        with self.lock:
+            print(line, file=self.output)
+        return exchange
+
+
+def parse_events(body: bytes) -> list[Json]:
+    lines = body.splitlines()
+    return [json.loads(line.removeprefix(b"data:")) for line in lines if line.startswith(b"data:")]
+
+
+def classify_error(error: Exception) -> TransportError:
+    if isinstance(error, ConnectionRefusedError):
+        return TransportError.REFUSED
+    if isinstance(error, TimeoutError):
+        return TransportError.TIMEOUT
+    return TransportError.DISCONNECTED

@@ -1,0 +1,133 @@
+"""One recording: background load and recorded clients during the faults, then the collection."""
+
+import json
+import logging
+import shutil
+import signal
+import subprocess
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+from audit.record import EXCHANGES_FILE, GENESIS_FILE, Json
+from audit.recorder.accounts import create_probe_accounts
+from audit.recorder.binary import AuditError, Signer, build_command
+from audit.recorder.client import Nodes, RecordingClient
+from audit.recorder.collection import are_all_idle, collect_end_state, have_all_reached, wait_until
+from audit.recorder.probes import LONG_LIFETIME_SLOTS, Probes
+
+CLIENT_COUNT = 16
+MAX_LOAD_SECONDS = 7200
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class RecordingOptions:
+    devnet_directory: Path
+    output_directory: Path
+    rate: int
+    seed: int
+
+
+class BackgroundLoad:
+    """A `meterchain bench` process that runs until `finish_load`."""
+
+    def __init__(self, options: RecordingOptions) -> None:
+        command = build_command(
+            "bench",
+            f"--devnet={options.devnet_directory}",
+            f"--rate={options.rate}",
+            f"--seed={options.seed}",
+            f"--duration={MAX_LOAD_SECONDS}",
+            f"--lifetime={LONG_LIFETIME_SLOTS // 2}",
+            "--json",
+        )
+        with (options.output_directory / "bench.log").open("w") as log:
+            self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
+
+    def finish_load(self) -> Json:
+        """Ends the schedule, waits for the outstanding transactions and returns the report."""
+        self.process.send_signal(signal.SIGINT)
+        output, _ = self.process.communicate()
+        if not output:
+            raise AuditError(f"bench exited with code {self.process.returncode}; see bench.log")
+        return json.loads(output)
+
+    def close(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+
+def record_session(options: RecordingOptions, inject_faults: Callable[[], object]) -> None:
+    """Records until `inject_faults` returns. An AuditError from it is recorded as a failure."""
+    devnet_directory, output_directory = options.devnet_directory, options.output_directory
+    shutil.copy(devnet_directory / GENESIS_FILE, output_directory)
+    nodes = Nodes(devnet_directory)
+    require_progress(nodes)
+    prefix = f"audit{nodes.fetch_highest_height()}"
+    accounts = create_probe_accounts(
+        devnet_directory, output_directory / "probe-accounts.csv", prefix
+    )
+    require_progress(nodes)
+
+    failures: list[str] = []
+    with ExitStack() as stack:
+        output = stack.enter_context((output_directory / EXCHANGES_FILE).open("w"))
+        signer = stack.enter_context(closing(Signer(devnet_directory)))
+        load = stack.enter_context(closing(BackgroundLoad(options))) if options.rate else None
+        executor = stack.enter_context(ThreadPoolExecutor(len(nodes.names) + CLIENT_COUNT))
+        probes = Probes(RecordingClient(nodes, output), signer, accounts)
+        stop_polling = threading.Event()
+        stack.callback(stop_polling.set)
+        stack.callback(probes.stop_event.set)
+        pollers = [executor.submit(probes.poll_status, node, stop_polling) for node in nodes.names]
+        clients = [
+            executor.submit(probes.run_scenarios, Random(f"{options.seed}/{index}"))
+            for index in range(CLIENT_COUNT)
+        ]
+        require_progress(nodes)
+        logger.info("recording")
+        try:
+            inject_faults()
+            require_progress(nodes)
+        except AuditError as error:
+            logger.error("%s", error)
+            failures.append(str(error))
+
+        logger.info("ending the load")
+        probes.stop_event.set()
+        bench_report = load.finish_load() if load else None
+        for client in clients:
+            client.result()
+        if wait_until(lambda: are_all_idle(nodes)):
+            # On the idle chain, this gives a block that holds only a rejection.
+            probes.submit_overflow(Random(options.seed))
+            wait_until(lambda: are_all_idle(nodes))
+        stop_polling.set()
+        for poller in pollers:
+            poller.result()
+    logger.info("collecting the final chain")
+    collect_end_state(nodes, devnet_directory, output_directory, bench_report, failures)
+
+
+def require_progress(nodes: Nodes, on_poll: Callable[[], None] = lambda: None) -> None:
+    """Waits until every node is ready and has four blocks more than any node has now."""
+    height = nodes.fetch_highest_height() + 4
+
+    def has_progressed() -> bool:
+        on_poll()
+        return have_all_reached(nodes, height)
+
+    if not wait_until(has_progressed):
+        states = {
+            node: status and (status["ready"], status["final_height"])
+            for node, status in nodes.fetch_statuses().items()
+        }
+        raise AuditError(
+            f"not every node became ready at height {height}; (ready, height): {states}"
+        )

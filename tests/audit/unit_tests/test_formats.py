@@ -1,0 +1,50 @@
+"""Checks the checker's own decoders and formulas against the published test vectors."""
+
+import unittest
+from pathlib import Path
+
+from audit.checker.formats import FormatError, Reader, decode_final_block, read_signed_transaction
+from audit.checker.merkle import compute_root
+from audit.checker.window import WINDOW_SLOTS, Window
+
+VECTOR_DIRECTORY = Path(__file__).parents[3] / "crates/chain/tests/golden"
+
+
+def read_vector(name: str) -> bytes:
+    return bytes.fromhex((VECTOR_DIRECTORY / f"{name}.hex").read_text())
+
+
+class FormatsTest(unittest.TestCase):
+    def test_transaction_id_matches_the_vector(self) -> None:
+        transaction = read_signed_transaction(Reader(read_vector("signed_transaction")))
+        self.assertEqual(transaction.id, read_vector("transaction_id").hex())
+
+    def test_block_id_matches_its_certificate(self) -> None:
+        block = decode_final_block(read_vector("final_block"))
+        assert block.certificate is not None
+        self.assertEqual(block.header.id, block.certificate.block_id)
+
+    def test_block_with_every_field_decodes(self) -> None:
+        block = decode_final_block(read_vector("block_with_every_field") + b"\0")
+        self.assertIsNotNone(block.header.next_epoch)
+        self.assertEqual(block.body_hashes, block.header.commitments)
+
+    def test_missing_and_trailing_bytes_are_errors(self) -> None:
+        data = read_vector("final_block")
+        self.assertRaises(FormatError, decode_final_block, data[:-1])
+        self.assertRaises(FormatError, decode_final_block, data + b"\0")
+
+    def test_root_matches_the_documented_example(self) -> None:
+        expected = "f38284db44433640bf4f174fcf5227f684fb0a8cf0c4c552653ec6d6f4a6ff1f"
+        self.assertEqual(compute_root({b"a": b"1", b"b": b"2", b"c": b""}), expected)
+
+    def test_charge_counts_a_quarter_after_two_half_days(self) -> None:
+        window = Window(allowance_us=1_000, scaled_usage=0, last_charged_slot=0)
+        window.charge_bill(0, 1_000)
+        window.charge_bill(WINDOW_SLOTS // 2, 0)
+        self.assertEqual(window.get_used_us(WINDOW_SLOTS), 250)
+
+    def test_overdrawn_account_recovers_after_one_window(self) -> None:
+        window = Window(allowance_us=100, scaled_usage=(2**64 - 1) * 1_000, last_charged_slot=7)
+        self.assertEqual(window.find_retry_slot(7, 100), 7 + WINDOW_SLOTS)
+        self.assertIsNone(window.find_retry_slot(7, 101))
