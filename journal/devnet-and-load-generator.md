@@ -50,3 +50,13 @@ the load. So `bench` probes each node's status and resends only when that node i
 
 A progress file can disagree with the chain after a crash between sending and recording. `account import` asks the chain about every row
 instead, which also is the dry run. Importing 60,000 accounts took 35 s, of which the default rate limit accounts for 30.
+
+## Operations under load
+
+Two runs with 21 producers at 4,000 `arcade` transactions a second, all on the one machine. Each ended with a matching `verify`.
+
+| Operation | Lost or refused | Missed slots | p99 |
+|---|---|---|---|
+| Killing and restarting each producer in turn | 0 of 401,058 | 3 | 897 ms |
+| The same, earlier, beside a devnet of 1,000 processes | 0 of 501,237 | 15 | 6,155 ms |
+| Four epochs in 22 s: add, remove, raise the budget, replace a key | 0 of 88,000, twice | 0 and 0 | 590 and 625 ms |
