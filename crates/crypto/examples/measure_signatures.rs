@@ -1,8 +1,10 @@
 //! Prints the CPU time per transaction of [`TransactionVerifier::verify`] on one thread.
 //!
-//! Run with `cargo run --release -p meterchain-crypto --example measure_signatures [portable]`.
+//! Run with `cargo run --release -p meterchain-crypto --example measure_signatures [avx2|portable]`.
 
-use meterchain_crypto::{TransactionVerifier, derive_devnet_key, sign_transaction};
+use meterchain_crypto::{
+    SignatureBackend, TransactionVerifier, derive_devnet_key, sign_transaction,
+};
 use meterchain_platform::{Clocks, WorkerPool};
 use meterchain_types::{Hash, Name, SignedTransaction, Transaction, Version};
 use rand::{RngExt, SeedableRng};
@@ -43,13 +45,17 @@ fn print_row(label: &str, cases: &[(SignedTransaction, bool)]) {
         .iter()
         .map(|(transaction, is_valid)| (transaction, *is_valid))
         .unzip();
+    let backend_limit = match std::env::args().nth(1).as_deref() {
+        None => SignatureBackend::Ifma,
+        Some("avx2") => SignatureBackend::Avx2,
+        Some("portable") => SignatureBackend::Portable,
+        Some(other) => panic!("unknown backend {other}, expected avx2 or portable"),
+    };
     let clock = Clocks::system().cpu;
     print!("{label:<24}");
     for batch_size in BATCH_SIZES {
-        let mut verifier = TransactionVerifier::new(Hash::ZERO, WorkerPool::inline());
-        if std::env::args().any(|argument| argument == "portable") {
-            verifier = verifier.to_portable();
-        }
+        let verifier = TransactionVerifier::new(Hash::ZERO, WorkerPool::inline())
+            .with_backend_limit(backend_limit);
         let start_ns = clock.thread_cpu_ns();
         let actual: Vec<bool> = transactions
             .chunks(batch_size)

@@ -7,6 +7,7 @@ mod producer_keys;
 mod signing;
 mod verifier;
 
+pub use batch::SignatureBackend;
 pub use certificate::{
     CertificateError, create_certificate, get_quorum, get_vote_namespace, sign_certificate,
     verify_certificate,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meterchain_platform::WorkerPool;
 use meterchain_types::{Hash, SignedTransaction};
 
-use crate::batch::{KeyCaches, verify_batch};
+use crate::batch::{KeyCaches, SignatureBackend, verify_batch};
 
 /// A smaller batch is not split across threads, because its fixed cost would dominate.
 const MIN_BATCH_SIZE: usize = 128;
@@ -18,7 +18,7 @@ pub struct TransactionVerifier {
     chain_id: Hash,
     workers: WorkerPool,
     key_caches: Arc<KeyCaches>,
-    allows_ifma: bool,
+    backend_limit: SignatureBackend,
 }
 
 impl TransactionVerifier {
@@ -28,15 +28,15 @@ impl TransactionVerifier {
             chain_id,
             workers,
             key_caches: Arc::default(),
-            allows_ifma: true,
+            backend_limit: SignatureBackend::Ifma,
         }
     }
 
-    /// Returns a verifier that runs the code for processors without AVX-512 IFMA, so that tests and
-    /// measurements cover both on one machine.
-    pub fn to_portable(&self) -> Self {
+    /// Returns a verifier that uses no faster backend than `backend_limit`, so that tests and
+    /// measurements cover all of them on one machine. The default is the fastest that is supported.
+    pub fn with_backend_limit(&self, backend_limit: SignatureBackend) -> Self {
         Self {
-            allows_ifma: false,
+            backend_limit,
             ..self.clone()
         }
     }
@@ -70,7 +70,7 @@ impl TransactionVerifier {
                     .map(|authorization| (authorization, message)),
             );
         }
-        let mut verdicts = verify_batch(&items, &self.key_caches, self.allows_ifma).into_iter();
+        let mut verdicts = verify_batch(&items, &self.key_caches, self.backend_limit).into_iter();
         let signature_counts = transactions
             .iter()
             .map(|transaction| transaction.authorizations().len());

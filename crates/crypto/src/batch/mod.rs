@@ -4,10 +4,10 @@
 //! R + k·A − s·B has small order. A batch checks one random linear combination of these points,
 //! which accepts an invalid signature with probability at most 2^-127.
 
-#[cfg(target_arch = "x86_64")]
-mod ifma;
 mod key_cache;
 mod portable;
+#[cfg(target_arch = "x86_64")]
+mod simd;
 
 use std::collections::HashMap;
 
@@ -20,6 +20,17 @@ use sha2::{Digest, Sha256, Sha512};
 use self::key_cache::KeyCache;
 use self::portable::PortableBackend;
 
+/// The implementations of batch verification, slowest first. All give the same verdicts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SignatureBackend {
+    /// curve25519-dalek, on any processor.
+    Portable,
+    /// Four points at a time with AVX2.
+    Avx2,
+    /// Eight points at a time with AVX-512 IFMA.
+    Ifma,
+}
+
 /// A compressed point.
 type Encoding = [u8; 32];
 
@@ -27,7 +38,7 @@ type Encoding = [u8; 32];
 #[derive(Default)]
 pub(crate) struct KeyCaches {
     #[cfg(target_arch = "x86_64")]
-    ifma: KeyCache<ifma::DecodedPoint>,
+    simd: KeyCache<simd::DecodedPoint>,
     portable: KeyCache<EdwardsPoint>,
 }
 
@@ -63,20 +74,31 @@ trait Backend {
 pub(crate) fn verify_batch(
     items: &[(&Authorization, Hash)],
     key_caches: &KeyCaches,
-    allows_ifma: bool,
+    limit: SignatureBackend,
 ) -> Vec<bool> {
     let batch = Batch::parse(items);
+    // A single signature would leave all lanes but one idle.
     #[cfg(target_arch = "x86_64")]
-    // A single signature would leave seven of the eight lanes idle.
-    if allows_ifma
-        && items.len() > 1
-        && let Some(backend) =
-            ifma::IfmaBackend::new(&batch.commitments, &batch.keys, &key_caches.ifma)
-    {
-        return batch.verify_claims(&backend);
+    if items.len() > 1 {
+        use simd::{Avx2, Ifma, SimdBackend, Token};
+        if limit >= SignatureBackend::Ifma
+            && let Some(token) = Ifma::detect()
+        {
+            let backend =
+                SimdBackend::new(token, &batch.commitments, &batch.keys, &key_caches.simd);
+            return batch.verify_claims(&backend);
+        }
+        if limit >= SignatureBackend::Avx2
+            && items.len() >= Avx2::MIN_BATCH_SIZE
+            && let Some(token) = Avx2::detect()
+        {
+            let backend =
+                SimdBackend::new(token, &batch.commitments, &batch.keys, &key_caches.simd);
+            return batch.verify_claims(&backend);
+        }
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = allows_ifma;
+    let _ = limit;
     let backend = PortableBackend::new(&batch.commitments, &batch.keys, &key_caches.portable);
     batch.verify_claims(&backend)
 }

@@ -6,7 +6,8 @@ use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use meterchain_crypto::{
-    SecretKey, TransactionVerifier, derive_devnet_key, sign_transaction, verify_signature,
+    SecretKey, SignatureBackend, TransactionVerifier, derive_devnet_key, sign_transaction,
+    verify_signature,
 };
 use meterchain_platform::WorkerPool;
 use meterchain_types::{
@@ -72,10 +73,15 @@ fn modify_authorization(
     SignedTransaction::new(transaction.body().clone(), authorizations)
 }
 
-fn create_verifiers() -> [TransactionVerifier; 3] {
+fn create_verifiers() -> [TransactionVerifier; 4] {
     let inline = TransactionVerifier::new(CHAIN_ID, WorkerPool::inline());
     let parallel = TransactionVerifier::new(CHAIN_ID, WorkerPool::new(3).unwrap());
-    [inline.to_portable(), inline, parallel]
+    [
+        inline.with_backend_limit(SignatureBackend::Portable),
+        inline.with_backend_limit(SignatureBackend::Avx2),
+        inline,
+        parallel,
+    ]
 }
 
 /// Checks `cases` one by one, and in batches of each of `batch_sizes`.

@@ -1,8 +1,6 @@
-//! Eight points of the curve −x² + y² = 1 + d·x²·y², with the complete formulas of RFC 8032 §5.1.4.
+//! One point per lane on −x² + y² = 1 + d·x²·y², with the complete formulas of RFC 8032 §5.1.4.
 
-use std::arch::x86_64::__m512i;
-
-use super::field::{Field, LaneMask, Limbs};
+use super::field::{Field, LaneMask, Limbs, Token, Unreduced};
 
 /// The curve constant d = −121665 / 121666.
 pub const CURVE_D: Limbs = [
@@ -22,49 +20,46 @@ const CURVE_2D: Limbs = [
 ];
 
 /// Extended coordinates: the point (x/z, y/z), with t = x·y/z.
-#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
-#[repr(C)]
-pub struct Point {
-    pub x: Field,
-    pub y: Field,
-    pub z: Field,
-    pub t: Field,
+#[derive(Clone)]
+pub struct Point<F> {
+    pub x: F,
+    pub y: F,
+    pub z: F,
+    pub t: F,
 }
 
 /// The form in which a point is added to another.
 #[derive(Clone, Copy)]
-pub struct Addend {
-    y_plus_x: Field,
-    y_minus_x: Field,
-    t_times_2d: Field,
-    z: Field,
+pub struct Addend<F> {
+    y_plus_x: F,
+    y_minus_x: F,
+    t_times_2d: F,
+    z: F,
 }
 
 /// One lane of an [`Addend`] whose z is 1.
 #[derive(Clone, Copy)]
 pub struct DecodedPoint([Limbs; 3]);
 
-impl Addend {
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn identity() -> Self {
-        let one = Field::from_integer(1);
+impl<F: Field> Addend<F> {
+    #[inline(always)]
+    pub fn identity(token: F::Token) -> Self {
+        let one = token.broadcast_integer(1);
         Self {
             y_plus_x: one,
             y_minus_x: one,
-            t_times_2d: Field::from_integer(0),
+            t_times_2d: token.broadcast_integer(0),
             z: one,
         }
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn broadcast(point: &DecodedPoint) -> Self {
+    #[inline(always)]
+    pub fn broadcast(token: F::Token, point: &DecodedPoint) -> Self {
         Self {
-            y_plus_x: Field::broadcast(point.0[0]),
-            y_minus_x: Field::broadcast(point.0[1]),
-            t_times_2d: Field::broadcast(point.0[2]),
-            z: Field::from_integer(1),
+            y_plus_x: token.broadcast(point.0[0]),
+            y_minus_x: token.broadcast(point.0[1]),
+            t_times_2d: token.broadcast(point.0[2]),
+            z: token.broadcast_integer(1),
         }
     }
 
@@ -86,8 +81,7 @@ impl Addend {
     }
 
     /// Takes the lanes in `mask` from `other`.
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[inline(always)]
     pub fn blend(&self, mask: LaneMask, other: &Self) -> Self {
         Self {
             y_plus_x: self.y_plus_x.blend(mask, &other.y_plus_x),
@@ -97,20 +91,7 @@ impl Addend {
         }
     }
 
-    /// Gives lane `i` the point of lane `indices[i] mod 8`.
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn permute(&self, indices: __m512i) -> Self {
-        Self {
-            y_plus_x: self.y_plus_x.permute(indices),
-            y_minus_x: self.y_minus_x.permute(indices),
-            t_times_2d: self.t_times_2d.permute(indices),
-            z: self.z.permute(indices),
-        }
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
+    #[inline(always)]
     pub fn negate_lanes(&self, mask: LaneMask) -> Self {
         Self {
             y_plus_x: self.y_plus_x.blend(mask, &self.y_minus_x),
@@ -121,11 +102,10 @@ impl Addend {
     }
 }
 
-impl Point {
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn identity() -> Self {
-        let (zero, one) = (Field::from_integer(0), Field::from_integer(1));
+impl<F: Field> Point<F> {
+    #[inline(always)]
+    pub fn identity(token: F::Token) -> Self {
+        let (zero, one) = (token.broadcast_integer(0), token.broadcast_integer(1));
         Self {
             x: zero,
             y: one,
@@ -134,33 +114,38 @@ impl Point {
         }
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn to_addend(self) -> Addend {
-        Addend {
-            y_plus_x: self.y.add(self.x).reduce(),
-            y_minus_x: self.y.subtract(self.x).reduce(),
-            t_times_2d: self.t.multiply(&Field::broadcast(CURVE_2D)).reduce(),
-            z: self.z,
-        }
+    #[inline(always)]
+    pub fn to_addend(&self) -> Addend<F> {
+        self.x.token().run(
+            #[inline(always)]
+            || Addend {
+                y_plus_x: self.y.add(self.x).reduce(),
+                y_minus_x: self.y.subtract(self.x).reduce(),
+                t_times_2d: self
+                    .t
+                    .multiply(&self.t.token().broadcast(CURVE_2D))
+                    .reduce(),
+                z: self.z,
+            },
+        )
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn add(&self, addend: &Addend) -> Self {
-        self.add_point::<false>(addend)
+    #[inline(always)]
+    pub fn add(&self, addend: &Addend<F>) -> Self {
+        self.x.token().run(
+            #[inline(always)]
+            || self.add_point::<false>(addend),
+        )
     }
 
     /// Adds a point whose z is 1, which saves one of the eight multiplications.
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub fn add_affine(&self, addend: &Addend) -> Self {
+    #[inline(always)]
+    pub fn add_affine(&self, addend: &Addend<F>) -> Self {
         self.add_point::<true>(addend)
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    fn add_point<const IS_AFFINE: bool>(&self, addend: &Addend) -> Self {
+    #[inline(always)]
+    fn add_point<const IS_AFFINE: bool>(&self, addend: &Addend<F>) -> Self {
         // The variables have their names from RFC 8032.
         let a = self.y.subtract(self.x).reduce().multiply(&addend.y_minus_x);
         let b = self.y.add(self.x).reduce().multiply(&addend.y_plus_x);
@@ -182,8 +167,25 @@ impl Point {
     }
 
     /// Multiplies by 2^`doubling_count`.
-    #[target_feature(enable = "avx512ifma")]
-    pub fn double(mut self, doubling_count: usize) -> Self {
+    pub fn double(&self, doubling_count: usize) -> Self {
+        self.x.token().run(
+            #[inline(always)]
+            || self.clone().double_repeatedly(doubling_count),
+        )
+    }
+
+    /// Gives lane `i` the point of lane `i + distance`, where that exists.
+    pub fn shift_lanes(mut self, distance: usize) -> Self {
+        for coordinate in [&mut self.x, &mut self.y, &mut self.z, &mut self.t] {
+            for lane in distance..F::LANE_COUNT {
+                coordinate.set_lane(lane - distance, coordinate.get_lane(lane));
+            }
+        }
+        self
+    }
+
+    #[inline(always)]
+    fn double_repeatedly(mut self, doubling_count: usize) -> Self {
         for remaining_count in (0..doubling_count).rev() {
             let (a, b, half_c) = (self.x.square(), self.y.square(), self.z.square());
             let (g, h) = (a.subtract(b), a.add(b));
@@ -202,9 +204,11 @@ impl Point {
     }
 
     /// Returns the lanes whose point times 8 is the identity, the only point with y = 1.
-    #[target_feature(enable = "avx512ifma")]
     pub fn find_small_order_lanes(&self) -> LaneMask {
         let multiple = self.double(3);
-        multiple.y.subtract(multiple.z).find_zero_lanes()
+        self.x.token().run(
+            #[inline(always)]
+            || multiple.y.subtract(multiple.z).find_zero_lanes(),
+        )
     }
 }

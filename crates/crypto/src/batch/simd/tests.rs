@@ -8,16 +8,18 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::decoding::decode_points;
-use super::field::{Field, LANE_COUNT, Limbs, Unreduced};
+use super::field::{Field, Limbs, Token, Unreduced, canonicalize_limbs};
 use super::multiscalar::{Term, sum_terms};
 use super::point::Addend;
+use super::{Avx2, Ifma};
 
-fn run_if_supported(test: unsafe fn(&mut ChaCha8Rng)) {
-    if super::is_supported() {
-        // SAFETY: the test functions are unsafe only because they need the detected features.
-        unsafe { test(&mut ChaCha8Rng::seed_from_u64(0)) }
-    } else {
-        eprintln!("skipped: the processor lacks AVX-512 IFMA");
+fn run_if_supported<T: Token>(test: fn(T, &mut ChaCha8Rng)) {
+    match T::detect() {
+        Some(token) => test(token, &mut ChaCha8Rng::seed_from_u64(0)),
+        None => eprintln!(
+            "skipped: the processor lacks {}",
+            std::any::type_name::<T>()
+        ),
     }
 }
 
@@ -30,13 +32,12 @@ fn convert_to_integer(limbs: Limbs) -> BigUint {
 
 #[test]
 fn field_operations_are_exact_at_the_limb_bounds() {
-    #[target_feature(enable = "avx512ifma")]
-    fn check_operations(rng: &mut ChaCha8Rng) {
+    fn check_operations<T: Token>(token: T, rng: &mut ChaCha8Rng) {
         const RADIX: u64 = 1 << 51;
         let modulus = (BigUint::from(1u8) << 255u8) - 19u8;
         for _ in 0..3_000 {
-            let mut operands = [Field::from_integer(0); 2];
-            for index in 0..2 * LANE_COUNT {
+            let mut operands = [token.broadcast_integer(0); 2];
+            for index in 0..2 * T::Field::LANE_COUNT {
                 let choices = [
                     0,
                     1,
@@ -59,7 +60,7 @@ fn field_operations_are_exact_at_the_limb_bounds() {
                 .add(product)
                 .add(product)
                 .subtract(square.add(square).add(square));
-            for lane in 0..LANE_COUNT {
+            for lane in 0..T::Field::LANE_COUNT {
                 let [x, y] =
                     operands.map(|operand| convert_to_integer(operand.get_lane(lane)) % &modulus);
                 let expected = [x.clone(), &x * &y, &x * &x, 3u8 * &x * (&modulus + &y - &x)];
@@ -68,26 +69,26 @@ fn field_operations_are_exact_at_the_limb_bounds() {
                     .zip(expected)
                 {
                     assert_eq!(
-                        convert_to_integer(actual.canonicalize().get_lane(lane)),
+                        convert_to_integer(canonicalize_limbs(actual.reduce().get_lane(lane))),
                         expected % &modulus
                     );
                 }
             }
         }
     }
-    run_if_supported(check_operations);
+    run_if_supported(check_operations::<Ifma>);
+    run_if_supported(check_operations::<Avx2>);
 }
 
 #[test]
 fn decoding_and_multiscalar_sums_match_the_library_at_every_window_size() {
-    #[target_feature(enable = "avx512ifma")]
-    fn check_sums(rng: &mut ChaCha8Rng) {
+    fn check_sums<T: Token>(token: T, rng: &mut ChaCha8Rng) {
         for (encoding_count, short_percent) in [0, 1, 9, 40, 200, 400, 700, 1_000, 3_000]
             .into_iter()
             .flat_map(|count| [(count, 0), (count, 50), (count, 95)])
         {
             let encodings: Vec<[u8; 32]> = (0..encoding_count).map(|_| rng.random()).collect();
-            let decoded = decode_points(&encodings);
+            let decoded = decode_points(token, &encodings);
             let (mut terms, mut scalars, mut points) =
                 ([Vec::new(), Vec::new()], Vec::new(), Vec::new());
             for (encoding, actual) in encodings.iter().zip(&decoded) {
@@ -111,16 +112,18 @@ fn decoding_and_multiscalar_sums_match_the_library_at_every_window_size() {
             let negated_sum = (-EdwardsPoint::vartime_multiscalar_mul(scalars, points))
                 .compress()
                 .0;
-            let difference = sum_terms(&terms[1], &terms[0]).add(&Addend::broadcast(
-                &decode_points(&[negated_sum])[0].unwrap(),
+            let difference = sum_terms(token, &terms[1], &terms[0]).add(&Addend::broadcast(
+                token,
+                &decode_points(token, &[negated_sum])[0].unwrap(),
             ));
             assert_eq!(
                 difference.y.subtract(difference.z).find_zero_lanes() & 1,
                 1,
                 "{encoding_count} encodings"
             );
-            assert_eq!(Unreduced::from(difference.z).find_zero_lanes(), 0);
+            assert_eq!(difference.z.find_lanes(|limbs| limbs == [0; 5]), 0);
         }
     }
-    run_if_supported(check_sums);
+    run_if_supported(check_sums::<Ifma>);
+    run_if_supported(check_sums::<Avx2>);
 }

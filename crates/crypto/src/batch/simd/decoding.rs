@@ -1,7 +1,9 @@
 //! Point decompression. As ZIP-215 requires, y may be unreduced and x = 0 may have either sign.
 
 use super::super::Encoding;
-use super::field::{Field, LANE_COUNT, LaneMask, Limbs, decode_limbs, raise_to_root_exponent};
+use super::field::{
+    Field, LaneMask, Limbs, Token, Unreduced, decode_limbs, raise_to_root_exponent,
+};
 use super::point::{CURVE_D, DecodedPoint, Point};
 
 const SQRT_MINUS_ONE: Limbs = [
@@ -12,17 +14,22 @@ const SQRT_MINUS_ONE: Limbs = [
     765476049583133,
 ];
 /// The number of vectors whose exponentiations are interleaved.
-const VECTOR_COUNT: usize = 3;
+const VECTOR_COUNT: usize = 2;
 
 /// Returns the point of each encoding, or `None` if no point has its y.
-#[target_feature(enable = "avx512ifma")]
-pub fn decode_points(encodings: &[Encoding]) -> Vec<Option<DecodedPoint>> {
+pub fn decode_points<T: Token>(token: T, encodings: &[Encoding]) -> Vec<Option<DecodedPoint>> {
     let mut points = Vec::with_capacity(encodings.len());
-    for chunk in encodings.chunks(VECTOR_COUNT * LANE_COUNT) {
-        if chunk.len() <= LANE_COUNT {
-            decode_vectors::<1>(chunk, &mut points);
+    for chunk in encodings.chunks(VECTOR_COUNT * T::Field::LANE_COUNT) {
+        if chunk.len() <= T::Field::LANE_COUNT {
+            token.run(
+                #[inline(always)]
+                || decode_vectors::<T, 1>(token, chunk, &mut points),
+            );
         } else {
-            decode_vectors::<VECTOR_COUNT>(chunk, &mut points);
+            token.run(
+                #[inline(always)]
+                || decode_vectors::<T, VECTOR_COUNT>(token, chunk, &mut points),
+            );
         }
     }
     points
@@ -30,12 +37,16 @@ pub fn decode_points(encodings: &[Encoding]) -> Vec<Option<DecodedPoint>> {
 
 /// Solves x² = u / v for u = y² − 1 and v = d·y² + 1. If there is a solution, it is
 /// u·(u·v)^((p − 5) / 8), or that value times the square root of −1.
-#[target_feature(enable = "avx512ifma")]
-fn decode_vectors<const N: usize>(encodings: &[Encoding], points: &mut Vec<Option<DecodedPoint>>) {
-    let one = Field::from_integer(1);
+#[inline(always)]
+fn decode_vectors<T: Token, const N: usize>(
+    token: T,
+    encodings: &[Encoding],
+    points: &mut Vec<Option<DecodedPoint>>,
+) {
+    let one = token.broadcast_integer(1);
     let [mut y, mut u, mut v, mut products] = [[one; N]; 4];
     let mut sign_masks: [LaneMask; N] = [0; N];
-    for (index, chunk) in encodings.chunks(LANE_COUNT).enumerate() {
+    for (index, chunk) in encodings.chunks(T::Field::LANE_COUNT).enumerate() {
         for (lane, encoding) in chunk.iter().enumerate() {
             y[index].set_lane(lane, decode_limbs(encoding));
             sign_masks[index] |= encoding[31] >> 7 << lane;
@@ -43,13 +54,13 @@ fn decode_vectors<const N: usize>(encodings: &[Encoding], points: &mut Vec<Optio
         let y_squared = y[index].square().reduce();
         u[index] = y_squared.subtract(one).reduce();
         v[index] = y_squared
-            .multiply(&Field::broadcast(CURVE_D))
+            .multiply(&token.broadcast(CURVE_D))
             .add(one)
             .reduce();
         products[index] = u[index].multiply(&v[index]).reduce();
     }
     let powers = raise_to_root_exponent(&products);
-    for (index, chunk) in encodings.chunks(LANE_COUNT).enumerate() {
+    for (index, chunk) in encodings.chunks(T::Field::LANE_COUNT).enumerate() {
         let (y, u, v) = (y[index], u[index], v[index]);
         let candidate = u.multiply(&powers[index]).reduce();
         let check = candidate.square().reduce().multiply(&v);
@@ -60,10 +71,10 @@ fn decode_vectors<const N: usize>(encodings: &[Encoding], points: &mut Vec<Optio
         let x = candidate.blend(
             negated_lanes,
             &candidate
-                .multiply(&Field::broadcast(SQRT_MINUS_ONE))
+                .multiply(&token.broadcast(SQRT_MINUS_ONE))
                 .reduce(),
         );
-        let x = x.negate_lanes(x.find_odd_lanes() ^ sign_masks[index]);
+        let x = x.negate_lanes(x.find_lanes(|limbs| limbs[0] & 1 == 1) ^ sign_masks[index]);
         let addend = Point {
             x,
             y,
