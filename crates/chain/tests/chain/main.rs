@@ -7,6 +7,7 @@ mod formats;
 mod genesis;
 mod history;
 mod honest_blocks;
+mod parallel;
 mod rows;
 mod rules;
 mod simulation;
