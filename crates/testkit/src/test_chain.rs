@@ -151,7 +151,10 @@ impl TestChain {
     /// Builds the next block without appending it.
     pub fn build_block(&self, transactions: &[SignedTransaction]) -> (Block, ChainState) {
         let mut builder = self.start_block();
-        builder.execute(transactions).unwrap();
+        // As in a node, the first batch tells the builder which actions to run in parallel.
+        for batch in transactions.chunks(32) {
+            builder.execute(batch).unwrap();
+        }
         builder.seal().unwrap()
     }
 
