@@ -79,6 +79,15 @@ def partition_without_quorum(devnet: Devnet, random: Random) -> None:
     devnet.run_verb("heal", [])
 
 
+def accumulate_backlog(devnet: Devnet, random: Random) -> None:
+    """Halts the chain for 60,000 transactions at 4,000 a second, and interrupts the draining."""
+    for duration_seconds in (15, 2, 2):
+        devnet.run_verb("partition", random.sample(devnet.producers, len(devnet.producers) // 2))
+        time.sleep(duration_seconds)
+        devnet.run_verb("heal", [])
+        time.sleep(random.uniform(1, 2))
+
+
 def throttle_nodes(devnet: Devnet, random: Random) -> None:
     nodes = choose_minority(devnet, random)
     devnet.run_verb("throttle", nodes, "--cores=0.05")
@@ -121,6 +130,21 @@ def roll_back_disks(devnet: Devnet, random: Random) -> None:
 
 def kill_all_and_lose_disks(devnet: Devnet, random: Random) -> None:
     replace_disks(devnet, random, restarts_all=True)
+
+
+def wipe_disk_without_quorum(devnet: Devnet, random: Random) -> None:
+    """With f producers dead, the chain can continue only with the votes of a wiped one."""
+    wiped_node, *dead_nodes = random.sample(devnet.producers, devnet.fault_bound + 1)
+    devnet.run_verb("kill", dead_nodes)
+    hold_fault(random)
+    devnet.run_verb("kill", [wiped_node])
+    devnet.wipe_disk(wiped_node)
+    hold_fault(random)
+    height = devnet.nodes.fetch_highest_height()
+    devnet.run_verb("start", [wiped_node])
+    if not wait_until(lambda: devnet.nodes.fetch_highest_height() >= height + 4):
+        raise AuditError(f"the chain did not resume from height {height} with {wiped_node}")
+    devnet.run_verb("start", dead_nodes)
 
 
 def replace_disks(devnet: Devnet, random: Random, restarts_all: bool) -> None:
@@ -201,12 +225,14 @@ FAULTS: dict[str, Callable[[Devnet, Random], None]] = {
         pause_mid_block,
         partition_minority,
         partition_without_quorum,
+        accumulate_backlog,
         throttle_nodes,
         skew_clocks,
         jump_clocks,
         wipe_disks,
         roll_back_disks,
         kill_all_and_lose_disks,
+        wipe_disk_without_quorum,
         corrupt_files,
         fill_disk,
     )
