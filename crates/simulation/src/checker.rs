@@ -30,6 +30,8 @@ pub(crate) struct Checker {
     /// The state after each final block, by height.
     states: Vec<ChainState>,
     final_transactions: BTreeSet<TransactionId>,
+    /// Blocks that a node has replayed and stored, by height and id.
+    candidates: BTreeMap<u64, BTreeMap<Hash, Block>>,
     /// Each charged account's scaled usage and last charged slot, computed without the node's code.
     windows: BTreeMap<Name, (u128, u64)>,
     /// The rule that each forged block breaks, by block id in hex.
@@ -57,6 +59,7 @@ impl Checker {
             counters: BTreeMap::new(),
             states: vec![state],
             final_transactions: BTreeSet::new(),
+            candidates: BTreeMap::new(),
             windows: BTreeMap::new(),
             forged_blocks: BTreeMap::new(),
             rejections: BTreeMap::new(),
@@ -152,12 +155,45 @@ impl Checker {
                 "usage window of {name} at height {height}"
             );
         }
+        self.count_overlapping_candidates(block);
         self.add_count("chain.final_blocks", 1);
         self.add_count(
             "chain.epoch_changes",
             block.header.next_epoch.is_some().into(),
         );
         self.states.push(state);
+    }
+
+    pub fn record_candidates(&mut self, blocks: Vec<Block>) {
+        for block in blocks {
+            self.candidates
+                .entry(block.header.height)
+                .or_default()
+                .insert(block.id(), block);
+        }
+    }
+
+    /// Counts the candidates that `block` replaces and that share a transaction with it.
+    fn count_overlapping_candidates(&mut self, block: &Block) {
+        let ids: BTreeSet<_> = block
+            .entries
+            .iter()
+            .map(|entry| entry.transaction.id())
+            .collect();
+        for (candidate_id, candidate) in self
+            .candidates
+            .remove(&block.header.height)
+            .unwrap_or_default()
+        {
+            if candidate_id != block.id()
+                && candidate
+                    .entries
+                    .iter()
+                    .any(|entry| ids.contains(&entry.transaction.id()))
+            {
+                self.add_count("fork_switch.overlapping_blocks", 1);
+            }
+        }
     }
 
     fn charge_sender(&mut self, entry: &BlockEntry, slot: u64) {

@@ -76,6 +76,7 @@ impl NodeListener for CheckingListener {
 pub(crate) struct NodeProcess {
     pub admission: Admission,
     pub mempool: Mempool,
+    pub history: HistoryStore,
     pub status: Arc<Mutex<ProcessStatus>>,
     /// Runs client requests, which end with the process.
     pub request_context: ProcessContext,
@@ -164,6 +165,7 @@ impl NodeProcess {
         Ok(Self {
             admission,
             mempool,
+            history,
             status,
             request_context,
             metrics,

@@ -23,6 +23,7 @@ fn fork_switches_with_50000_pending_lose_nothing_and_charge_once() {
     let report = run_checked(&scenario);
     assert_reached(&report, "receipt.executed", 65_000);
     assert_reached(&report, "fork_switch.with_50000_pending", 8);
+    assert_reached(&report, "fork_switch.overlapping_blocks", 3);
 }
 
 #[test]
@@ -161,6 +162,17 @@ fn slow_frozen_and_misdated_validators_reject_nothing() {
         },
     );
     assert_reached(&run_checked(&scenario), "chain.final_blocks", 20);
+}
+
+/// Leaders rotate, so in one of the runs the frozen producer is the one whose turn begins.
+#[test]
+fn next_leader_frozen_at_the_handover_costs_one_slot() {
+    let count_missed_slots = |index: usize| {
+        let mut scenario = Scenario::new(1, 4, 6_000);
+        scenario.add_fault(2_999, 1_000, [index], Fault::Pause);
+        run_checked(&scenario).get_count("chain.missed_slots")
+    };
+    assert_eq!((0..4).map(count_missed_slots).max(), Some(1));
 }
 
 #[test]

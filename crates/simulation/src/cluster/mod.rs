@@ -1,5 +1,7 @@
 //! Runs a scenario's schedule, restarts nodes as a service manager would, and checks recovery.
 
+mod faults;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +10,7 @@ use commonware_runtime::{Clock, Spawner, Supervisor, deterministic};
 use meterchain_mempool::{MempoolStatus, Origin};
 use meterchain_types::{Genesis, SignedTransaction};
 use rand::RngExt;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IteratorRandom;
 
 use crate::byzantine::ByzantineProducer;
 use crate::checker::SharedChecker;
@@ -168,87 +170,6 @@ impl<'a> Cluster<'a> {
         }
     }
 
-    fn set_fault_active(&mut self, scheduled: &ScheduledFault, is_active: bool) {
-        set_current_task(&self.machines[scheduled.machine_indexes.first().copied().unwrap_or(0)]);
-        tracing::info!(is_active, "{scheduled:?}");
-        if scheduled.fault == Fault::EpochChange && is_active {
-            self.unsent.push(
-                self.generator
-                    .generate_epoch_change(self.scenario, self.checker.lock().get_head()),
-            );
-        }
-        let others: Vec<_> = (0..self.machines.len())
-            .filter(|index| !scheduled.machine_indexes.contains(index))
-            .collect();
-        for &index in &scheduled.machine_indexes {
-            let machine = self.machines[index].clone();
-            match scheduled.fault {
-                Fault::Crash(disk_fault) => self.set_crashed(index, disk_fault, is_active),
-                Fault::InterruptedWrite { operation_count }
-                | Fault::InterruptedRecovery { operation_count } => {
-                    if is_active && matches!(scheduled.fault, Fault::InterruptedRecovery { .. }) {
-                        self.crash_node(index, DiskFault::PowerLoss);
-                    }
-                    self.services[index].has_failing_disk = true;
-                    machine
-                        .get_disk()
-                        .history
-                        .fail_after(is_active.then_some(operation_count));
-                }
-                Fault::FullDisk { available_bytes } => {
-                    self.services[index].has_failing_disk = true;
-                    machine
-                        .get_disk()
-                        .history
-                        .set_available_bytes(is_active.then_some(available_bytes));
-                }
-                Fault::Partition => self.set_partitioned(index, &others, is_active),
-                Fault::OneWayPartition => self.network.set_blocked(&[index], &others, is_active),
-                _ => update_conditions(&machine, scheduled, is_active),
-            }
-        }
-    }
-
-    fn set_partitioned(&self, index: usize, others: &[usize], is_active: bool) {
-        self.network.set_blocked(&[index], others, is_active);
-        self.network.set_blocked(others, &[index], is_active);
-    }
-
-    fn set_crashed(&mut self, index: usize, disk_fault: DiskFault, is_active: bool) {
-        if disk_fault == DiskFault::PowerLoss {
-            self.set_partitioned(index, &Vec::from_iter(0..self.machines.len()), is_active);
-        }
-        if is_active {
-            self.services[index].outage_count += 1;
-            self.crash_node(index, disk_fault);
-        } else {
-            self.services[index].outage_count -= 1;
-        }
-    }
-
-    fn crash_node(&mut self, index: usize, disk_fault: DiskFault) {
-        self.kill_node(index);
-        let (mut disk, service) = (self.machines[index].disk.lock(), &mut self.services[index]);
-        if matches!(
-            disk_fault,
-            DiskFault::Wipe | DiskFault::Rollback | DiskFault::LostBlocks
-        ) {
-            service.reported_height = 0;
-            self.checker.lock().record_disk_replacement(index);
-        }
-        match disk_fault {
-            DiskFault::Kill => {}
-            DiskFault::PowerLoss => disk.lose_power(self.context.random()),
-            DiskFault::Wipe => *disk = Disk::default(),
-            DiskFault::Rollback => {
-                let backup = service.backups.choose(&mut self.context).unwrap();
-                *disk = backup.create_backup().unwrap();
-            }
-            DiskFault::LostBlocks => (disk.history, disk.state) = Default::default(),
-            DiskFault::CorruptJournal => disk.corrupt_journal().unwrap(),
-        }
-    }
-
     /// The node's clients resend what it had accepted, whether or not that has become final.
     fn kill_node(&mut self, index: usize) {
         let service = &mut self.services[index];
@@ -361,6 +282,9 @@ impl<'a> Cluster<'a> {
         let previous_count = std::mem::replace(&mut self.fork_switch_count, fork_switch_count);
         self.pending_count = pending_count;
         if pending_count >= 50_000 {
+            for (_, process) in self.list_processes() {
+                checker.record_candidates(process.history.load_candidates().unwrap());
+            }
             checker.add_count(
                 "fork_switch.with_50000_pending",
                 fork_switch_count.saturating_sub(previous_count),
@@ -480,41 +404,4 @@ fn list_steps(scenario: &Scenario) -> Vec<(u64, Step<'_>)> {
     }
     steps.sort_by_key(|(time_ms, _)| *time_ms);
     steps
-}
-
-/// Starts or ends a fault that only changes the machine's [`Conditions`].
-fn update_conditions(machine: &Machine, scheduled: &ScheduledFault, is_active: bool) {
-    let (mut conditions, normal) = (machine.conditions.lock(), &machine.normal_conditions);
-    let select_latency = |latency_ms, normal_latency| {
-        if is_active {
-            Duration::from_millis(latency_ms)
-        } else {
-            normal_latency
-        }
-    };
-    match scheduled.fault {
-        Fault::MessageLoss { percent } => {
-            conditions.loss_percent = if is_active { percent } else { 0 }
-        }
-        Fault::Delay { latency_ms } => {
-            conditions.network_latency = select_latency(latency_ms, normal.network_latency)
-        }
-        Fault::ConnectionReset => conditions.reset_count += 1,
-        Fault::ClockJump { offset_ms } => {
-            conditions.clock_offset_ms = if is_active {
-                offset_ms
-            } else {
-                normal.clock_offset_ms
-            }
-        }
-        Fault::Pause => {
-            conditions.paused_until = is_active
-                .then(|| machine.clock.current() + Duration::from_millis(scheduled.duration_ms))
-        }
-        Fault::SlowHardware { latency_ms } => {
-            conditions.cpu_latency = select_latency(latency_ms, normal.cpu_latency);
-            conditions.sync_latency = select_latency(latency_ms, normal.sync_latency);
-        }
-        _ => {}
-    }
 }
