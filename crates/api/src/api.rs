@@ -45,6 +45,8 @@ pub struct Services {
     pub read_snapshot: Arc<dyn Fn(SnapshotQuery) -> SnapshotFuture + Send + Sync>,
     /// Returns the body of `/metrics`.
     pub render_metrics: Arc<dyn Fn() -> String + Send + Sync>,
+    /// Takes the error code of each refused transaction.
+    pub record_refusal: Arc<dyn Fn(&str) + Send + Sync>,
     /// Whether the genesis allows publicly derivable keys.
     pub is_devnet: bool,
 }

@@ -80,9 +80,9 @@ impl Committer {
         self.state_store.finalize(&block.header, &state.state);
         // The slots that a snapshot skips were not missed.
         if self.final_state.borrow().header.id() == block.header.parent_id {
-            self.metrics.record_final_block(
+            self.metrics.blocks.record_final_block(
                 block,
-                self.final_state.borrow().header.slot,
+                &self.final_state.borrow(),
                 self.wall_clock.now_us(),
             );
         }

@@ -27,7 +27,6 @@ mod process;
 mod readiness;
 mod recovery;
 mod relay_host;
-mod relay_metrics;
 mod signature_stage;
 mod snapshots;
 mod stream;

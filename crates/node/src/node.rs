@@ -24,7 +24,7 @@ use crate::config::NodeConfig;
 use crate::forwarding::{Forwarder, Inbox};
 use crate::ledger::{Ledger, LedgerInputs, LedgerMailbox, LedgerServices, LedgerStop, Progress};
 use crate::maintenance::{run_checkpoints, run_compiler};
-use crate::metrics::NodeMetrics;
+use crate::metrics::{NodeMetrics, StatusSampler};
 use crate::peers::Mesh;
 use crate::readiness::{StatusPublisher, create_local_status, find_epoch_start};
 use crate::recovery::{RecoveredChain, recover_chain};
@@ -245,6 +245,19 @@ impl Node {
                 Err(consensus.failure.await?.into())
             });
         }
+
+        let sampler = StatusSampler {
+            mempool: mempool.clone(),
+            history: history.clone(),
+            consensus: mesh.as_ref().map(|mesh| mesh.status.clone()),
+            local_status: local_status.subscribe(),
+            network_status: network.subscribe(),
+            has_diverged: has_diverged.subscribe(),
+        };
+        tasks.spawn_shared(
+            "status_metrics",
+            sampler.start(context.child("clock"), &metrics).map(Ok),
+        );
 
         let receiver = StreamReceiver::new(
             chain_id,

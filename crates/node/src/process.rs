@@ -11,7 +11,6 @@ use meterchain_consensus::SteadyContext;
 use meterchain_crypto::ProducerKeys;
 use meterchain_platform::{AllowAllPeers, Clocks, PeerFilter, WorkerPool};
 use meterchain_types::{FinalBlock, Genesis};
-use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
@@ -87,14 +86,7 @@ async fn serve_node(
     let is_devnet = genesis.is_devnet;
     drop(genesis);
 
-    let mut registry = Registry::with_prefix("meterchain");
-    node.metrics.register(&mut registry);
-    let render_metrics = Arc::new(move || {
-        let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &registry)
-            .expect("writing to a String cannot fail");
-        text
-    });
+    let (metrics, refusal_metrics) = (node.metrics.clone(), node.metrics.clone());
     let snapshots = node.snapshots.clone();
     let services = Services {
         read_snapshot: Arc::new(move |query| Box::pin(snapshots.clone().answer_query(query))),
@@ -103,7 +95,8 @@ async fn serve_node(
         mempool: node.mempool.clone(),
         admission: node.admission.clone(),
         clocks,
-        render_metrics,
+        render_metrics: Arc::new(move || metrics.render_text()),
+        record_refusal: Arc::new(move |code| refusal_metrics.record_refusal(code)),
         is_devnet,
     };
     let api = Api::new(config.api, services, node.final_state().clone());

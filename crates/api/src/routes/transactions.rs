@@ -93,6 +93,11 @@ pub async fn submit_transactions(
             .await?;
         tracker.search_history(search_indexes).await?;
     }
+    for result in &tracker.results {
+        if let Status::Refused(refusal) = &result.status {
+            (context.services.record_refusal)(refusal.code());
+        }
+    }
     if let Some(final_blocks) = final_blocks {
         context
             .wait_unless_lagging(tracker.wait_until_decided(final_blocks, deadline))

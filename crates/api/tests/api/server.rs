@@ -77,6 +77,7 @@ pub fn run_with_config(config: ApiConfig, test: impl AsyncFnOnce(TestServer)) {
             clocks: Clocks::system(),
             is_devnet: true,
             read_snapshot: Arc::new(|_| Box::pin(async { Err("no snapshot".to_owned()) })),
+            record_refusal: Arc::new(|_| {}),
             render_metrics: Arc::new(|| "meterchain_test 1\n".into()),
         };
         let api = Api::new(config, services, chain.head.clone());

@@ -14,6 +14,7 @@ mod followers;
 mod installation;
 mod interface;
 mod investigation;
+mod monitoring;
 mod snapshot_sync;
 mod support;
 mod tx;

@@ -1,0 +1,141 @@
+//! Gauges that are sampled from the node's current status.
+
+use std::time::Duration;
+
+use commonware_runtime::Clock;
+use meterchain_consensus::{ConsensusStatus, GateState};
+use meterchain_mempool::Mempool;
+use meterchain_network::{LocalStatus, NetworkStatus};
+use meterchain_storage::HistoryStore;
+use tokio::sync::watch;
+
+use super::NodeMetrics;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A gauge's name, its help text and the function that samples it.
+type GaugeDefinition<Source> = (&'static str, &'static str, fn(&Source) -> f64);
+
+const NODE_GAUGES: [GaugeDefinition<StatusSampler>; 8] = [
+    ("ready", "1 once the node has caught up", |node| {
+        node.local_status.borrow().is_ready.into()
+    }),
+    (
+        "diverged",
+        "1 if replay disagrees with a certified block",
+        |node| (*node.has_diverged.borrow()).into(),
+    ),
+    (
+        "final_height",
+        "Height of the last final block on this node's disk",
+        |node| node.get_final_height() as f64,
+    ),
+    (
+        "lag_blocks",
+        "Final blocks that a peer has and this node has not applied",
+        |node| {
+            let peer_height = node
+                .network_status
+                .borrow()
+                .ready_height
+                .unwrap_or_default();
+            peer_height.saturating_sub(node.get_final_height()) as f64
+        },
+    ),
+    (
+        "pending_transactions",
+        "Transactions in the mempool",
+        |node| node.mempool.get_status().pending_count as f64,
+    ),
+    (
+        "pending_bytes",
+        "Encoded size of the mempool's transactions",
+        |node| node.mempool.get_status().pending_bytes as f64,
+    ),
+    (
+        "history_bytes",
+        "Size of the block log and its indexes",
+        |node| node.history.get_stored_bytes() as f64,
+    ),
+    (
+        "disk_available_bytes",
+        "Free space on the data directory's disk",
+        |node| {
+            node.history
+                .get_available_bytes()
+                .map_or(f64::NAN, |bytes| bytes as f64)
+        },
+    ),
+];
+
+const PRODUCER_GAUGES: [GaugeDefinition<ConsensusStatus>; 4] = [
+    ("voting", "1 while this producer votes", |status| {
+        (status.get_gate_state() == GateState::Voting).into()
+    }),
+    (
+        "gated",
+        "1 while the rejoin gate keeps this producer from voting",
+        |status| {
+            matches!(
+                status.get_gate_state(),
+                GateState::Polling | GateState::Observing
+            )
+            .into()
+        },
+    ),
+    (
+        "quorum_margin",
+        "Reachable producers, this one included, beyond a quorum",
+        |status| status.get_quorum_margin() as f64,
+    ),
+    (
+        "peer_clock_skew_seconds",
+        "Median difference between the other producers' clocks and this one's",
+        |status| status.get_clock_skew_us().unwrap_or_default() as f64 / 1e6,
+    ),
+];
+
+pub(crate) struct StatusSampler {
+    pub mempool: Mempool,
+    pub history: HistoryStore,
+    pub consensus: Option<ConsensusStatus>,
+    pub local_status: watch::Receiver<LocalStatus>,
+    pub network_status: watch::Receiver<NetworkStatus>,
+    pub has_diverged: watch::Receiver<bool>,
+}
+
+impl StatusSampler {
+    /// Registers the gauges, and returns the task that updates them.
+    pub fn start<C: Clock>(
+        self,
+        clock: C,
+        metrics: &NodeMetrics,
+    ) -> impl Future<Output = ()> + use<C> {
+        let node_gauges = NODE_GAUGES
+            .map(|(name, help, sample)| (metrics.registry.add_gauge(name, help), sample));
+        let producer_gauges = self.consensus.clone().map(|status| {
+            (
+                status,
+                PRODUCER_GAUGES
+                    .map(|(name, help, sample)| (metrics.registry.add_gauge(name, help), sample)),
+            )
+        });
+        async move {
+            loop {
+                node_gauges
+                    .iter()
+                    .for_each(|(gauge, sample)| gauge.set(sample(&self)));
+                if let Some((status, gauges)) = &producer_gauges {
+                    gauges
+                        .iter()
+                        .for_each(|(gauge, sample)| gauge.set(sample(status)));
+                }
+                clock.sleep(SAMPLE_INTERVAL).await;
+            }
+        }
+    }
+
+    fn get_final_height(&self) -> u64 {
+        self.local_status.borrow().header.height
+    }
+}

@@ -1,0 +1,223 @@
+# Each alert must fire for the faulty instance and not for the healthy one.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+tests:
+  - interval: 30s
+    input_series:
+      - series: up{job="meterchain",instance="healthy"}
+        values: 1x20
+      - series: up{job="meterchain",instance="faulty"}
+        values: 0x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainNodeDown
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: The node does not answer.
+  - interval: 30s
+    input_series:
+      - series: meterchain_ready{job="meterchain",instance="healthy"}
+        values: 0 0 1x18
+      - series: meterchain_ready{job="meterchain",instance="faulty"}
+        values: 0x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainNodeNotReady
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: The node has not caught up.
+  - interval: 30s
+    input_series:
+      - series: meterchain_diverged{job="meterchain",instance="healthy"}
+        values: 0x20
+      - series: meterchain_diverged{job="meterchain",instance="faulty"}
+        values: 1x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainNodeDiverged
+        exp_alerts:
+          - exp_labels: { severity: critical, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: The node disagrees with a certified block and has stopped applying blocks.
+  - interval: 30s
+    input_series:
+      - series: meterchain_final_height{job="meterchain",instance="healthy"}
+        values: 0+60x20
+      - series: meterchain_final_height{job="meterchain",instance="faulty"}
+        values: 500x20
+      - series: meterchain_ready{job="meterchain",instance="healthy"}
+        values: 1x20
+      - series: meterchain_ready{job="meterchain",instance="faulty"}
+        values: 1x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainFinalityStalled
+        exp_alerts:
+          - exp_labels: { severity: critical, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: No block has become final on the node for a minute.
+  - interval: 30s
+    input_series:
+      - series: meterchain_finality_latency_seconds_bucket{le="0.5",job="meterchain",instance="healthy"}
+        values: 0+60x20
+      - series: meterchain_finality_latency_seconds_bucket{le="0.5",job="meterchain",instance="faulty"}
+        values: 0+30x20
+      - series: meterchain_finality_latency_seconds_bucket{le="1",job="meterchain",instance="healthy"}
+        values: 0+60x20
+      - series: meterchain_finality_latency_seconds_bucket{le="1",job="meterchain",instance="faulty"}
+        values: 0+60x20
+      - series: meterchain_finality_latency_seconds_bucket{le="+Inf",job="meterchain",instance="healthy"}
+        values: 0+60x20
+      - series: meterchain_finality_latency_seconds_bucket{le="+Inf",job="meterchain",instance="faulty"}
+        values: 0+60x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainFinalitySlow
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: A tenth of the blocks become final more than 500 ms after their block time.
+  - interval: 30s
+    input_series:
+      - series: meterchain_missed_slots_total{job="meterchain",instance="healthy"}
+        values: 0+1x20
+      - series: meterchain_missed_slots_total{job="meterchain",instance="faulty"}
+        values: 0+3x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainSlotsMissed
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: More than 2% of the slots have no block.
+  - interval: 30s
+    input_series:
+      - series: meterchain_quorum_margin{job="meterchain",instance="healthy"}
+        values: 1x20
+      - series: meterchain_quorum_margin{job="meterchain",instance="faulty"}
+        values: 0x20
+      - series: meterchain_voting{job="meterchain",instance="healthy"}
+        values: 1x20
+      - series: meterchain_voting{job="meterchain",instance="faulty"}
+        values: 1x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainQuorumAtRisk
+        exp_alerts:
+          - exp_labels: { severity: critical, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: The chain cannot lose another producer.
+  - interval: 30s
+    input_series:
+      - series: meterchain_gated{job="meterchain",instance="healthy"}
+        values: 1 0x19
+      - series: meterchain_gated{job="meterchain",instance="faulty"}
+        values: 1x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainProducerGated
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: The rejoin gate keeps the producer from voting.
+  - interval: 30s
+    input_series:
+      - series: meterchain_peer_clock_skew_seconds{job="meterchain",instance="healthy"}
+        values: 0.05x20
+      - series: meterchain_peer_clock_skew_seconds{job="meterchain",instance="faulty"}
+        values: -0.3x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainClockSkewed
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: The clock is more than 150 ms from those of the other producers.
+  - interval: 30s
+    input_series:
+      - series: meterchain_invalid_blocks_total{rule="R7",job="meterchain",instance="healthy"}
+        values: 0x20
+      - series: meterchain_invalid_blocks_total{rule="R7",job="meterchain",instance="faulty"}
+        values: 0x10 1x9
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainInvalidBlock
+        exp_alerts:
+          - exp_labels: { severity: critical, job: meterchain, instance: faulty, rule: R7 }
+            exp_annotations:
+              summary: A producer signed an invalid block. The log names it.
+  - interval: 30s
+    input_series:
+      - series: meterchain_equivocations_total{producer="p1",job="meterchain",instance="healthy"}
+        values: 0x20
+      - series: meterchain_equivocations_total{producer="p1",job="meterchain",instance="faulty"}
+        values: 1x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainEquivocation
+        exp_alerts:
+          - exp_labels: { severity: critical, job: meterchain, instance: faulty, producer: p1 }
+            exp_annotations:
+              summary: A producer sent conflicting votes. Two nodes may be using its key.
+  - interval: 30s
+    input_series:
+      - series: meterchain_lag_blocks{job="meterchain",instance="healthy"}
+        values: 1x20
+      - series: meterchain_lag_blocks{job="meterchain",instance="faulty"}
+        values: 40x20
+      - series: meterchain_ready{job="meterchain",instance="healthy"}
+        values: 1x20
+      - series: meterchain_ready{job="meterchain",instance="faulty"}
+        values: 1x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainNodeLagging
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: The node is more than 10 blocks behind.
+  - interval: 30s
+    input_series:
+      - series: meterchain_refusals_total{code="mempool_full",job="meterchain",instance="healthy"}
+        values: 7x20
+      - series: meterchain_refusals_total{code="mempool_full",job="meterchain",instance="faulty"}
+        values: 0+100x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainMempoolFull
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty, code: mempool_full }
+            exp_annotations:
+              summary: The node refuses transactions for lack of capacity.
+  - interval: 30s
+    input_series:
+      - series: meterchain_clamped_bills_total{bound="ceiling",producer="p1",job="meterchain",instance="healthy"}
+        values: 0+60x20
+      - series: meterchain_clamped_bills_total{bound="ceiling",producer="p1",job="meterchain",instance="faulty"}
+        values: 0+5000x20
+      - series: meterchain_final_transactions_total{outcome="executed",producer="p1",job="meterchain",instance="healthy"}
+        values: 0+6000x20
+      - series: meterchain_final_transactions_total{outcome="executed",producer="p1",job="meterchain",instance="faulty"}
+        values: 0+6000x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainBillsAtCeiling
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty, producer: p1 }
+            exp_annotations:
+              summary: A busy producer bills most transactions at the ceiling. It is too slow for the fuel rates.
+  - interval: 30s
+    input_series:
+      - series: meterchain_disk_available_bytes{job="meterchain",instance="healthy"}
+        values: 9e11-3e7x20
+      - series: meterchain_disk_available_bytes{job="meterchain",instance="faulty"}
+        values: 5e10-3e7x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainDiskFilling
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: The disk will be full within a day.

@@ -1,0 +1,89 @@
+groups:
+  - name: meterchain
+    rules:
+      - alert: MeterchainNodeDown
+        expr: up{job="meterchain"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The node does not answer.
+      - alert: MeterchainNodeNotReady
+        expr: meterchain_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The node has not caught up.
+      - alert: MeterchainNodeDiverged
+        expr: meterchain_diverged == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The node disagrees with a certified block and has stopped applying blocks.
+      - alert: MeterchainFinalityStalled
+        expr: changes(meterchain_final_height[1m]) == 0 and meterchain_ready == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No block has become final on the node for a minute.
+      - alert: MeterchainFinalitySlow
+        expr: histogram_quantile(0.9, rate(meterchain_finality_latency_seconds_bucket[2m])) > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A tenth of the blocks become final more than 500 ms after their block time.
+      - alert: MeterchainSlotsMissed
+        expr: increase(meterchain_missed_slots_total[5m]) > 12
+        labels: { severity: warning }
+        annotations:
+          summary: More than 2% of the slots have no block.
+      - alert: MeterchainQuorumAtRisk
+        expr: meterchain_quorum_margin < 1 and meterchain_voting == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The chain cannot lose another producer.
+      - alert: MeterchainProducerGated
+        expr: meterchain_gated == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The rejoin gate keeps the producer from voting.
+      - alert: MeterchainClockSkewed
+        expr: abs(meterchain_peer_clock_skew_seconds) > 0.15
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The clock is more than 150 ms from those of the other producers.
+      - alert: MeterchainInvalidBlock
+        expr: increase(meterchain_invalid_blocks_total[10m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A producer signed an invalid block. The log names it.
+      - alert: MeterchainEquivocation
+        expr: meterchain_equivocations_total > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A producer sent conflicting votes. Two nodes may be using its key.
+      - alert: MeterchainNodeLagging
+        expr: meterchain_lag_blocks > 10 and meterchain_ready == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The node is more than 10 blocks behind.
+      - alert: MeterchainMempoolFull
+        expr: rate(meterchain_refusals_total{code="mempool_full"}[2m]) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The node refuses transactions for lack of capacity.
+      - alert: MeterchainBillsAtCeiling
+        expr: sum without (bound) (rate(meterchain_clamped_bills_total{bound="ceiling"}[5m])) > 0.5 * (sum without (outcome) (rate(meterchain_final_transactions_total[5m])) > 10)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A busy producer bills most transactions at the ceiling. It is too slow for the fuel rates.
+      - alert: MeterchainDiskFilling
+        expr: predict_linear(meterchain_disk_available_bytes[1h], 24 * 3600) < 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The disk will be full within a day.
