@@ -1,16 +1,12 @@
 //! The state that a block's transactions so far have left.
 
-use std::collections::BTreeSet;
-use std::ops::Bound;
-use std::sync::OnceLock;
-
 use bytes::Bytes;
 use indexmap::IndexMap;
 use meterchain_state::{State, StateReader, WriteSet};
 use meterchain_types::LocalFault;
 use parking_lot::RwLock;
 
-use crate::overlay::scan_through_writes;
+use crate::scan_index::ScanIndex;
 
 /// The parent's state with the block's writes. One thread writes, and speculating workers read.
 pub(crate) struct BlockState {
@@ -22,8 +18,8 @@ pub(crate) struct BlockState {
 struct Writes {
     /// Values with their versions. This hash map iterates in insertion order, not in hash order.
     entries: IndexMap<Bytes, (Option<Bytes>, usize)>,
-    /// The keys of `entries`. Most blocks have no scan, so the first scan builds this index.
-    sorted_keys: OnceLock<BTreeSet<Bytes>>,
+    /// Most blocks have no scan, so the first scan builds this index.
+    scan_index: Option<ScanIndex>,
 }
 
 impl BlockState {
@@ -37,8 +33,10 @@ impl BlockState {
     /// Applies `new_writes` under `version`, which must exceed 0 and every earlier version.
     pub fn add_writes(&self, new_writes: WriteSet, version: usize) {
         let mut writes = self.writes.write();
-        if let Some(sorted_keys) = writes.sorted_keys.get_mut() {
-            sorted_keys.extend(new_writes.keys().cloned());
+        if let Some(index) = &mut writes.scan_index {
+            for (key, value) in &new_writes {
+                index.record_write(key, value.is_some());
+            }
         }
         writes.entries.extend(
             new_writes
@@ -91,13 +89,24 @@ impl StateReader for BlockState {
     ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
         let Writes {
             entries,
-            sorted_keys,
-        } = &*self.writes.read();
-        let sorted_keys = sorted_keys.get_or_init(|| entries.keys().cloned().collect());
-        scan_through_writes(&self.parent, prefix, after, limit, |start| {
-            sorted_keys
-                .range::<[u8], _>((start, Bound::Unbounded))
-                .map(|key| (key, &entries[key].0))
-        })
+            scan_index,
+        } = &mut *self.writes.write();
+        let index = scan_index.get_or_insert_with(|| {
+            ScanIndex::new(entries.iter().map(|(key, (value, _))| (key, value)))
+        });
+        let is_written = |key: &[u8]| entries.contains_key(key);
+        let (mut rows, mut cursor) = (Vec::new(), after.map(Bytes::copy_from_slice));
+        while rows.len() < limit
+            && let Some(key) =
+                index.find_next_key(&self.parent, is_written, prefix, cursor.as_deref())?
+        {
+            let value = match entries.get(&key) {
+                Some((value, _)) => value.clone(),
+                None => self.parent.get(&key)?,
+            };
+            rows.extend(value.map(|value| (key.clone(), value)));
+            cursor = Some(key);
+        }
+        Ok(rows)
     }
 }

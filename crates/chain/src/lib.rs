@@ -23,9 +23,9 @@ pub mod execution;
 mod genesis;
 mod history;
 mod open_block;
-mod overlay;
 pub mod records;
 mod replayer;
+mod scan_index;
 mod simulation;
 mod speculation;
 

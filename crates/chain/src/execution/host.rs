@@ -11,8 +11,8 @@ use meterchain_vm::{Halt, Host};
 
 use super::Environment;
 use super::meter::Meter;
-use crate::overlay::Overlay;
 use crate::records;
+use crate::scan_index::ScanIndex;
 
 pub(super) struct TransactionHost<'a, R, S: InputSource> {
     pub environment: &'a Environment<'a>,
@@ -23,17 +23,11 @@ pub(super) struct TransactionHost<'a, R, S: InputSource> {
     /// The state key and the value of the latest row read, unless a write has followed. A contract
     /// usually writes the row that it has just read, and this saves that write a lookup.
     pub latest_read: Option<(Bytes, Option<Bytes>)>,
+    /// Built from `writes` by the first scan.
+    pub scan_index: Option<ScanIndex>,
 }
 
 impl<R: StateReader, S: InputSource> TransactionHost<'_, R, S> {
-    /// Returns the state with this transaction's writes.
-    pub fn get_overlay(&self) -> Overlay<'_, R> {
-        Overlay {
-            base: self.state,
-            writes: &self.writes,
-        }
-    }
-
     /// Returns the row's state key and its value.
     fn read_row(
         &self,
@@ -41,7 +35,10 @@ impl<R: StateReader, S: InputSource> TransactionHost<'_, R, S> {
         row_key: &[u8],
     ) -> Result<(Bytes, Option<Bytes>), LocalFault> {
         let key = state_key::row(contract, row_key);
-        let value = self.get_overlay().get(&key)?;
+        let value = match self.writes.get(&key) {
+            Some(value) => value.clone(),
+            None => self.state.get(&key)?,
+        };
         Ok((key, value))
     }
 
@@ -72,6 +69,9 @@ impl<R: StateReader, S: InputSource> TransactionHost<'_, R, S> {
                 .checked_signed_diff(old_bytes)
                 .and_then(|delta| total.checked_add(delta))
                 .ok_or(ErrorCode::ArithmeticOverflow)?;
+        }
+        if let Some(index) = &mut self.scan_index {
+            index.record_write(&key, value.is_some());
         }
         self.writes.insert(key, value.map(Bytes::copy_from_slice));
         Ok(())
@@ -113,12 +113,16 @@ impl<R: StateReader, S: InputSource> Host for TransactionHost<'_, R, S> {
         after: Option<&[u8]>,
     ) -> Result<Option<Bytes>, LocalFault> {
         let after = after.map(|after| state_key::row(contract, after));
-        let mut entries =
-            self.get_overlay()
-                .scan(&state_key::row(contract, prefix), after.as_deref(), 1)?;
-        Ok(entries
-            .pop()
-            .map(|(key, _)| key.slice(state_key::row(contract, &[]).len()..)))
+        let index = self
+            .scan_index
+            .get_or_insert_with(|| ScanIndex::new(&self.writes));
+        let key = index.find_next_key(
+            self.state,
+            |key| self.writes.contains_key(key),
+            &state_key::row(contract, prefix),
+            after.as_deref(),
+        )?;
+        Ok(key.map(|key| key.slice(state_key::row(contract, &[]).len()..)))
     }
 
     fn get_block_seed(&mut self, height: u64) -> Option<Hash> {

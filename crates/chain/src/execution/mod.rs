@@ -177,6 +177,7 @@ pub(crate) fn run_action<S: InputSource>(
         writes: WriteSet::new(),
         storage_deltas: BTreeMap::new(),
         latest_read: None,
+        scan_index: None,
     };
     let execution = if transaction.contract == Name::SYSTEM {
         system::run_system_action(&mut host, transaction, call.initial_fuel)?
