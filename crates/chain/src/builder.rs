@@ -121,7 +121,18 @@ impl BlockBuilder {
         &mut self,
         transactions: &[SignedTransaction],
     ) -> Result<Vec<BlockEntry>, LocalFault> {
+        Ok(self.execute_until(transactions, || false)?.0)
+    }
+
+    /// Like [`Self::execute`], but also stops after a transaction if `should_stop` returns true.
+    /// Returns the new entries and the transactions that it has not reached.
+    pub fn execute_until<'a>(
+        &mut self,
+        transactions: &'a [SignedTransaction],
+        mut should_stop: impl FnMut() -> bool,
+    ) -> Result<(Vec<BlockEntry>, &'a [SignedTransaction]), LocalFault> {
         let first_index = self.entries.len();
+        let mut remaining: &[_] = &[];
         let batch = RecordedBatch {
             transactions: transactions.into(),
             config: self.recorder_config.clone(),
@@ -129,7 +140,8 @@ impl BlockBuilder {
         };
         let mut speculation = Speculation::start(&self.block.shared, &batch);
         for (index, transaction) in transactions.iter().enumerate() {
-            if self.is_full {
+            if self.is_full || (index > 0 && should_stop()) {
+                remaining = &transactions[index..];
                 break;
             }
             let sender = match self.block.check_transaction(transaction) {
@@ -151,7 +163,7 @@ impl BlockBuilder {
             )?;
             self.append_output(transaction, output);
         }
-        Ok(self.entries[first_index..].to_vec())
+        Ok((self.entries[first_index..].to_vec(), remaining))
     }
 
     /// Appends the transaction if it fits. Leaving it out cancels its draws, so the decision uses

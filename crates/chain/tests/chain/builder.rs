@@ -137,3 +137,18 @@ fn block_closes_before_the_byte_limit() {
     );
     assert_eq!(get_verdict(&chain, &builder.seal().unwrap().0), Ok(()));
 }
+
+#[test]
+fn interrupted_batch_resumes_to_the_same_block() {
+    let chain = TestChain::default();
+    let transactions = ["player0", "player1", "player0"].map(|name| chain.sign_roll(name));
+    let mut builder = chain.start_block();
+    let (entries, remaining) = builder.execute_until(&transactions, || true).unwrap();
+    assert_eq!((entries.len(), remaining), (1, &transactions[1..]));
+    let (entries, remaining) = builder.execute_until(remaining, || false).unwrap();
+    assert_eq!((entries.len(), remaining.len()), (2, 0));
+    assert_eq!(
+        builder.seal().unwrap().0,
+        chain.build_block(&transactions).0
+    );
+}

@@ -5,10 +5,10 @@ use std::time::Duration;
 use meterchain_chain::{BlockBuilder, ChainState};
 use meterchain_consensus::{Channel, ViewContext};
 use meterchain_mempool::Cursor;
-use meterchain_types::{Block, BlockContext, BlockEntry, LocalFault, Name};
+use meterchain_types::{Block, BlockContext, BlockEntry, LocalFault, Name, SignedTransaction};
 
 use super::LedgerServices;
-use super::pacing::StepPacer;
+use super::pacing::{StepPacer, execute_slice};
 use crate::peers::Mesh;
 use crate::wire::{
     BlockMessage, Chunk, ChunkSigner, Round, StreamPosition, encode_message, split_by_size,
@@ -29,7 +29,7 @@ pub(super) struct Build {
     signer: ChunkSigner,
     cursor: Cursor,
     pacer: StepPacer,
-    /// When the seal is due by the wall clock. It only paces the steps.
+    /// When the seal is due by the wall clock. It only paces and bounds the steps.
     seal_time_us: u64,
     mesh: Mesh,
     peers: Vec<Name>,
@@ -93,9 +93,7 @@ impl Build {
                     .take(self.round, STEP_TRANSACTION_COUNT, is_on_branch);
             let has_backlog = has_more || transactions.len() >= STEP_TRANSACTION_COUNT;
             transactions.extend(forwarded);
-            for entries in split_by_size(&self.builder.execute(&transactions)?, CHUNK_BYTES) {
-                self.send_chunk(services, entries);
-            }
+            self.execute_batch(services, &transactions)?;
             if has_backlog {
                 return Ok(Duration::ZERO);
             }
@@ -107,6 +105,25 @@ impl Build {
             .pacer
             .compute_pause(transactions.len(), time_until_seal)
             .saturating_sub(step_time))
+    }
+
+    fn execute_batch(
+        &mut self,
+        services: &LedgerServices,
+        mut transactions: &[SignedTransaction],
+    ) -> Result<(), LocalFault> {
+        while !transactions.is_empty() {
+            let entries = execute_slice(
+                &mut self.builder,
+                &mut transactions,
+                &*services.clocks.wall,
+                self.seal_time_us,
+            )?;
+            for entries in split_by_size(&entries, CHUNK_BYTES) {
+                self.send_chunk(services, entries);
+            }
+        }
+        Ok(())
     }
 
     /// Ends the stream and returns the block.
