@@ -202,3 +202,78 @@ impl Queues {
         (transactions, credits)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meterchain_testkit::{TestChain, parse_name};
+    use meterchain_types::encode;
+
+    use super::*;
+
+    const ROUND: Round = Round { epoch: 0, view: 1 };
+
+    fn create_inbox() -> (Inbox, [SignedTransaction; 4]) {
+        let chain = TestChain::default();
+        (
+            Inbox::new(None, chain.chain.verifier().clone()),
+            std::array::from_fn(|_| chain.sign_roll("player0")),
+        )
+    }
+
+    #[test]
+    fn forged_copy_does_not_displace_the_transaction() {
+        let (inbox, [valid, included, ..]) = create_inbox();
+        let forged =
+            SignedTransaction::new(valid.body().clone(), included.authorizations().to_vec());
+        inbox.push(parse_name("p1"), ROUND, vec![0xff; 9]);
+        inbox.push(
+            parse_name("p1"),
+            ROUND,
+            encode(&vec![&forged, &valid, &valid, &included]),
+        );
+        assert_eq!(
+            inbox.take(ROUND, 10, |id| *id == included.id()),
+            (vec![valid], false)
+        );
+    }
+
+    #[test]
+    fn peers_are_served_in_turn() {
+        let (inbox, transactions) = create_inbox();
+        for (peer, transaction) in ["p1", "p1", "p1", "p2"].into_iter().zip(&transactions) {
+            inbox.push(parse_name(peer), ROUND, encode(&vec![transaction]));
+        }
+        let [first, _, _, last] = transactions;
+        assert_eq!(inbox.take(ROUND, 2, |_| false).0, [first, last]);
+    }
+
+    #[test]
+    fn closing_a_round_keeps_later_batches() {
+        let (inbox, [current, later, ..]) = create_inbox();
+        inbox.push(parse_name("p1"), ROUND, encode(&vec![current]));
+        inbox.push(parse_name("p2"), ROUND.add_views(4), encode(&vec![&later]));
+        inbox.close_round(ROUND);
+        assert_eq!(inbox.take(ROUND, 10, |_| false).0, []);
+        assert_eq!(inbox.take(ROUND.add_views(4), 10, |_| false).0, [later]);
+    }
+
+    #[test]
+    fn credit_grows_with_the_transactions_taken() {
+        let (inbox, [transaction, ..]) = create_inbox();
+        inbox.push(parse_name("p1"), ROUND, encode(&vec![transaction; 200]));
+        let (_, credits) = inbox.queues.lock().take_unverified(ROUND, 200);
+        assert_eq!(credits, [(parse_name("p1"), INITIAL_CREDIT + 400)].into());
+    }
+
+    #[test]
+    fn queue_of_one_peer_is_bounded() {
+        let (inbox, _) = create_inbox();
+        for _ in 0..5 {
+            inbox.push(parse_name("p1"), ROUND, vec![0; MAX_BYTES_PER_PEER / 3]);
+        }
+        assert_eq!(
+            inbox.queues.lock().peers[&parse_name("p1")].batches.len(),
+            2
+        );
+    }
+}

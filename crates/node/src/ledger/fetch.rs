@@ -193,13 +193,11 @@ impl Ledger {
         let message = block
             .header
             .compute_signing_message(&self.services.chain_id);
-        let producer = self
-            .tree
-            .final_state()
-            .epoch
-            .producers
-            .iter()
-            .find(|producer| producer.name == block.header.producer);
+        // A name can have another key in another epoch.
+        let epoch = &self.tree.final_state().epoch;
+        let producer = epoch.producers.iter().find(|producer| {
+            (epoch.epoch, producer.name) == (block.header.epoch, block.header.producer)
+        });
         producer.is_some_and(|producer| {
             verify_signature(&producer.public_key, &message, block.header.signature())
         }) && block.has_matching_body()

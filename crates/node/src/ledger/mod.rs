@@ -95,6 +95,7 @@ pub(crate) struct Ledger {
     commits: Vec<Commit>,
     entered_round: Round,
     nullified_rounds: BTreeSet<Round>,
+    notarized_rounds: BTreeSet<Round>,
     head_id: Hash,
     fetch_timer: Timer,
     vote_timer: Timer,
@@ -121,6 +122,7 @@ impl Ledger {
             commits: Vec::new(),
             entered_round: Round::default(),
             nullified_rounds: BTreeSet::new(),
+            notarized_rounds: BTreeSet::new(),
             fetch_timer: Timer::default(),
             vote_timer: Timer::default(),
         }
@@ -186,7 +188,9 @@ impl Ledger {
             }
             Event::PeerAhead { .. } => self.services.network.request_catch_up(),
             Event::Equivocation { producer } => self.services.metrics.record_equivocation(producer),
-            Event::Notarized { .. } => {}
+            Event::Notarized { epoch, view, .. } => {
+                self.notarized_rounds.insert(Round { epoch, view });
+            }
         }
     }
 
@@ -241,6 +245,14 @@ impl Ledger {
         progress.branch_generation = previous.branch_generation + u64::from(!is_same_branch);
         self.streams
             .retain(|round, _| progress.is_round_relevant(*round));
+        // Otherwise the tree gains a block and its state in each view while nothing becomes final.
+        self.tree.remove_leaves(|round| {
+            !progress.is_round_relevant(round)
+                && self.nullified_rounds.contains(&round)
+                && !self.notarized_rounds.contains(&round)
+        });
+        self.notarized_rounds
+            .retain(|round| *round > progress.final_round);
         self.sealed_streams
             .retain(|block_id, _| self.tree.get_node(block_id).is_some());
         self.nullified_rounds

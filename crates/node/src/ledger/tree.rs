@@ -1,6 +1,6 @@
 //! The blocks above the last final block, with their verdicts and speculative states.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use meterchain_chain::ChainState;
@@ -88,6 +88,18 @@ impl BlockTree {
         self.nodes.remove(block_id);
     }
 
+    /// Removes the blocks without a child whose round `is_abandoned`.
+    pub fn remove_leaves(&mut self, is_abandoned: impl Fn(Round) -> bool) {
+        let parent_ids: BTreeSet<Hash> = self
+            .nodes
+            .values()
+            .map(|node| node.block.header.parent_id)
+            .collect();
+        self.nodes.retain(|block_id, node| {
+            parent_ids.contains(block_id) || !is_abandoned(Round::of_header(&node.block.header))
+        });
+    }
+
     /// Returns a pending block whose parent is valid, with the parent's state.
     pub fn find_replayable(&self) -> Option<(Block, ChainState)> {
         self.nodes
@@ -170,4 +182,87 @@ impl BlockTree {
 fn can_extend(final_header: &SignedHeader, header: &SignedHeader) -> bool {
     Round::of_header(header) > Round::of_header(final_header)
         && (header.parent_id == final_header.id() || header.height > final_header.height + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use meterchain_testkit::TestChain;
+
+    use super::*;
+
+    /// Returns three blocks on genesis, in views 1 to 3. Each `missed_slot_count` gives another fork.
+    fn build_branch(missed_slot_count: u64) -> [(Block, ChainState); 3] {
+        let mut chain = TestChain::default();
+        chain.next_slot += missed_slot_count;
+        std::array::from_fn(|_| (chain.append_block(&[]), chain.head.clone()))
+    }
+
+    fn create_tree<'a>(
+        valid_blocks: impl IntoIterator<Item = &'a (Block, ChainState)>,
+    ) -> BlockTree {
+        let genesis = TestChain::default().head;
+        let mut tree = BlockTree::new(genesis.clone(), vec![genesis.header]);
+        for (block, state) in valid_blocks {
+            tree.insert(block.clone(), false);
+            tree.get_node_mut(&block.id()).unwrap().verdict = Verdict::Valid(state.clone());
+        }
+        tree
+    }
+
+    #[test]
+    fn blocks_in_reverse_order_become_replayable_with_the_first() {
+        let (mut tree, [(first, _), (second, _), (third, _)]) = (create_tree([]), build_branch(0));
+        let (tip_id, tip_round) = (third.id(), Round::of_header(&third.header));
+        for block in [&third, &second, &first] {
+            assert!(tree.find_replayable().is_none());
+            assert_eq!(
+                tree.find_missing(tip_id, tip_round),
+                Some((block.id(), Round::of_header(&block.header)))
+            );
+            tree.insert(block.clone(), false);
+        }
+        assert_eq!(tree.find_missing(tip_id, tip_round), None);
+        assert_eq!(tree.find_replayable().unwrap().0, first);
+    }
+
+    #[test]
+    fn finalization_keeps_only_descendants() {
+        let (kept, abandoned) = (build_branch(0), build_branch(1));
+        let mut tree = create_tree(kept.iter().chain(&abandoned));
+        assert_eq!(tree.finalize(kept[0].1.clone()), 3);
+        for (block, _) in [&kept[0], &abandoned[0], &abandoned[1]] {
+            tree.insert(block.clone(), false);
+        }
+        assert_eq!(
+            BTreeSet::from_iter(tree.nodes.keys().copied()),
+            [kept[1].0.id(), kept[2].0.id()].into()
+        );
+        assert!(tree.get_final_header(&kept[0].0.id()).is_some());
+        assert_eq!(tree.finalize(kept[1].1.clone()), 0);
+    }
+
+    #[test]
+    fn head_is_the_latest_eligible_valid_block() {
+        let branch = build_branch(0);
+        let mut tree = create_tree(&branch[..2]);
+        for (block, _) in &branch {
+            tree.insert(block.clone(), false);
+        }
+        let heights = [0, 1, 3].map(|view| tree.get_head(|round| round.view <= view).header.height);
+        assert_eq!(heights, [0, 1, 2]);
+    }
+
+    #[test]
+    fn removing_leaves_keeps_every_ancestry_complete() {
+        let (kept, abandoned) = (build_branch(0), build_branch(1));
+        let mut tree = create_tree(kept.iter().chain(&abandoned[..1]));
+        tree.remove_leaves(|round| round.view < 3);
+        assert_eq!(
+            (
+                tree.nodes.len(),
+                tree.walk_ancestry(&kept[2].0.id()).count()
+            ),
+            (3, 3)
+        );
+    }
 }

@@ -96,3 +96,96 @@ impl Assembly {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meterchain_crypto::derive_devnet_key;
+    use meterchain_testkit::TestChain;
+
+    use super::*;
+    use crate::wire::ChunkSigner;
+
+    fn build_block() -> Block {
+        let chain = TestChain::default();
+        chain
+            .build_block(&["player0", "player1", "player2"].map(|name| chain.sign_roll(name)))
+            .0
+    }
+
+    /// Returns chunk `index` of the stream that has one entry of `block` in each chunk.
+    fn create_chunk(block: &Block, index: usize) -> Chunk {
+        let mut signer = ChunkSigner::new(Hash::ZERO, StreamPosition::of_header(&block.header));
+        let mut chunks: Vec<_> = block
+            .entries
+            .chunks(1)
+            .map(|entries| signer.sign_chunk(entries, &derive_devnet_key("p0")))
+            .collect();
+        chunks.remove(index)
+    }
+
+    fn create_sealed_assembly(block: &Block) -> Assembly {
+        let mut assembly = Assembly::new(StreamPosition::of_header(&block.header), 4096);
+        assembly.add_seal(block.header.clone(), 3);
+        assembly
+    }
+
+    /// Returns the offsets of the entries that `chunk` releases.
+    fn deliver_chunk(assembly: &mut Assembly, chunk: Chunk) -> Vec<usize> {
+        assembly.add_chunk(chunk.compute_digest(&Hash::ZERO), chunk);
+        std::iter::from_fn(|| assembly.poll_event())
+            .filter_map(|event| match event {
+                StreamEvent::Entries { offset, .. } => Some(offset),
+                StreamEvent::Sealed(_) => None,
+            })
+            .collect()
+    }
+
+    #[test]
+    fn reordered_and_repeated_chunks_give_the_block() {
+        let block = build_block();
+        let mut assembly = create_sealed_assembly(&block);
+        let offsets = [2, 2, 0, 0, 1, 1]
+            .map(|index| deliver_chunk(&mut assembly, create_chunk(&block, index)));
+        assert_eq!(offsets.concat(), [0, 1, 2]);
+        assert_eq!(assembly.block(), Some(&block));
+    }
+
+    #[test]
+    fn inconsistent_chunk_does_not_complete_the_block() {
+        let block = build_block();
+        let edits: [fn(&mut Chunk); 3] = [
+            |chunk| chunk.previous_digest = Hash::ZERO,
+            |chunk| chunk.position.context.slot += 1,
+            |chunk| chunk.entries.push(0),
+        ];
+        for edit in edits {
+            let mut assembly = create_sealed_assembly(&block);
+            let mut chunks = [0, 1, 2].map(|index| create_chunk(&block, index));
+            edit(&mut chunks[1]);
+            assert_eq!(
+                chunks
+                    .map(|chunk| deliver_chunk(&mut assembly, chunk))
+                    .concat(),
+                [0]
+            );
+            assert_eq!(assembly.block(), None);
+        }
+    }
+
+    #[test]
+    fn chunks_beyond_the_limits_are_not_buffered() {
+        let block = build_block();
+        let mut assembly = create_sealed_assembly(&block);
+        for index in [MAX_CHUNK_COUNT, 1, 2, 3] {
+            deliver_chunk(
+                &mut assembly,
+                Chunk {
+                    index,
+                    entries: vec![0; 10_000],
+                    ..create_chunk(&block, 1)
+                },
+            );
+        }
+        assert_eq!(Vec::from_iter(assembly.early_chunks.into_keys()), [1, 2]);
+    }
+}
