@@ -15,7 +15,7 @@ use meterchain_client::{
 use meterchain_types::{AccountKey, Hash, Name, SystemAction};
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
-use tracing::{info, warn};
+use tracing::info;
 
 use super::changes::resolve_key;
 use crate::account_file::{AccountFile, AccountRow, Column, RowError, check_row_errors};
@@ -39,6 +39,9 @@ pub struct ImportOptions {
     /// Imports the valid rows even if others have errors
     #[arg(long)]
     skip_invalid: bool,
+    /// Creates accounts without the balances in the file, which only a contract's actions can credit
+    #[arg(long)]
+    ignore_balances: bool,
     /// Accounts per second, which leaves the rest of the block budget to the players
     #[arg(long, value_name = "N", default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
@@ -56,7 +59,7 @@ struct Report {
     existing_count: usize,
     /// Valid rows that were not imported.
     remaining_count: usize,
-    /// Rows with a balance, which is a contract's data and is not imported.
+    /// Rows whose balance `--ignore-balances` left out.
     ignored_balance_count: usize,
     errors: Vec<RowError>,
 }
@@ -133,16 +136,20 @@ impl ImportOptions {
             if is_devnet { &[] } else { &[Column::PublicKey] },
         )?;
         (report.row_count, report.errors) = (rows.len() + errors.len(), errors);
-        report.ignored_balance_count = rows.iter().filter(|row| row.balance > 0).count();
-        if report.ignored_balance_count > 0 {
-            warn!(
-                "the column balance is not imported: on a running chain only a contract's own actions change its rows"
-            );
+        if self.ignore_balances {
+            report.ignored_balance_count = rows.iter().filter(|row| row.balance > 0).count();
         }
         let mut accounts = Vec::new();
         for row in rows {
             match resolve_key(row.name, row.public_key, is_devnet) {
                 _ if row.name == Name::SYSTEM => report.add_error(&row, "the name is reserved"),
+                _ if row.balance > 0 && !self.ignore_balances => report.add_error(
+                    &row,
+                    format_args!(
+                        "balance {} cannot be imported; use --ignore-balances",
+                        row.balance
+                    ),
+                ),
                 Ok(key) => accounts.push(NewAccount {
                     row,
                     key: AccountKey::full(key),

@@ -161,3 +161,17 @@ fn an_import_reports_row_errors_and_resumes_after_a_kill() {
         .expect_failure("line 3");
     assert_eq!(get_counts(completion.parse_json()), [1, 1_000, 0]);
 }
+
+#[test]
+fn an_import_drops_balances_only_on_request() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 0");
+    devnet.write_file("list.csv", "name,allowance_us,balance\nann,1,0\nbob,1,70\n");
+    devnet
+        .run_command("account import list.csv --devnet net")
+        .expect_failure("line 3: account bob: balance 70");
+    let report = devnet.run_json("account import list.csv --ignore-balances --devnet net");
+    assert_eq!(
+        [&report["created_count"], &report["ignored_balance_count"]],
+        [2, 1]
+    );
+}
