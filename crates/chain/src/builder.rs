@@ -14,7 +14,7 @@ use meterchain_vm::limits::{
 
 use crate::execution::{TransactionOutput, complete_transaction};
 use crate::open_block::OpenBlock;
-use crate::speculation::{Batch, MIN_SPECULATED_FUEL, Speculation};
+use crate::speculation::{Batch, MIN_HEAVY_FUEL, Speculation};
 use crate::{BlockError, Chain, ChainState};
 
 /// An upper bound on an encoded receipt. The added constants cover names, tags and lengths.
@@ -169,7 +169,7 @@ impl BlockBuilder {
     /// Appends the transaction if it fits. Leaving it out cancels its draws, so the decision uses
     /// its reservation and the largest possible receipt, which do not depend on what was drawn.
     fn append_output(&mut self, transaction: &SignedTransaction, output: TransactionOutput) {
-        if output.receipt.fuel >= MIN_SPECULATED_FUEL {
+        if output.receipt.fuel >= MIN_HEAVY_FUEL {
             self.heavy_actions.insert_mut(
                 (transaction.contract, transaction.action),
                 output.receipt.fuel,

@@ -47,7 +47,9 @@ impl Chain {
     pub fn new(chain_id: Hash, workers: WorkerPool) -> Self {
         Self {
             id: chain_id,
-            speculation_worker_count: 0,
+            // Speculation executes 1.5 times as fast for up to 2.7 times the CPU time, which smaller
+            // machines need for signatures. See `journal/parallel-execution.md`.
+            speculation_worker_count: if workers.thread_count() >= 8 { 4 } else { 0 },
             verifier: TransactionVerifier::new(chain_id, workers.clone()),
             workers,
             engine: Engine::shared(),

@@ -22,8 +22,12 @@ use crate::block_state::BlockState;
 use crate::execution::{ActionOutput, check_allowance, run_action};
 use crate::open_block::SharedBlock;
 
-/// A lighter action costs less to run than to hand to another core and back.
-pub(crate) const MIN_SPECULATED_FUEL: u64 = 300_000;
+/// A lighter action costs about as much to run as to hand to another core and back.
+pub(crate) const MIN_HEAVY_FUEL: u64 = 300_000;
+/// A batch runs in parallel if its heavy actions use this much fuel, which is about 2 ms.
+const MIN_PARALLEL_FUEL: u64 = 25_000_000;
+/// In a long batch, a worker is added for this many transactions that wait for one.
+const BACKLOG_PER_WORKER: usize = 8;
 /// How far workers run ahead of the calling thread. A longer distance causes more conflicts.
 const MAX_LOOKAHEAD: usize = 32;
 /// How often an idle worker polls for a task before it returns to the pool.
@@ -41,10 +45,6 @@ pub(crate) trait Batch: Clone + Send + Sync + 'static {
     fn get_transaction(&self, index: usize) -> &SignedTransaction;
     fn estimate_fuel(&self, index: usize) -> u64;
     fn create_source(&self, index: usize) -> Self::Source<'_>;
-
-    fn is_heavy(&self, index: usize) -> bool {
-        self.estimate_fuel(index) >= MIN_SPECULATED_FUEL
-    }
 }
 
 enum Task {
@@ -113,7 +113,7 @@ impl<B: Batch> Schedule<B> {
                     index,
                 )
             })
-            .filter(|(start_index, index)| start_index < index && batch.is_heavy(*index))
+            .filter(|(start_index, index)| start_index < index)
             .collect();
         queue.sort_unstable();
         let tasks = (0..batch.len())
@@ -199,13 +199,16 @@ impl<B: Batch> Speculation<B> {
     /// Returns `None` if the chain has no workers for speculation or `batch` has no work for them.
     pub fn start(block: &Arc<SharedBlock>, batch: &B) -> Option<Self> {
         let max_worker_count = block.chain.speculation_worker_count;
-        (max_worker_count > 0 && (1..batch.len()).any(|index| batch.is_heavy(index))).then(|| {
-            Self {
+        let heavy_fuel = (0..batch.len())
+            .map(|index| batch.estimate_fuel(index))
+            .filter(|fuel| *fuel >= MIN_HEAVY_FUEL);
+        (max_worker_count > 0 && heavy_fuel.fold(0, u64::saturating_add) >= MIN_PARALLEL_FUEL).then(
+            || Self {
                 schedule: Arc::new(Schedule::new(block.clone(), batch.clone())),
                 max_worker_count,
                 conflict_budget: MAX_EXCESS_CONFLICTS,
-            }
-        })
+            },
+        )
     }
 
     /// Returns the action output of transaction `index` on the block's current state, if a worker
@@ -218,7 +221,7 @@ impl<B: Batch> Speculation<B> {
         self.add_workers();
         // A worker may have been descheduled, so wait no longer than running the action takes.
         let task = poll_briefly(
-            self.schedule.batch.estimate_fuel(index) / FUEL_PER_POLL,
+            self.schedule.batch.estimate_fuel(index).max(MIN_HEAVY_FUEL) / FUEL_PER_POLL,
             || {
                 let mut task = self.schedule.tasks[index].try_lock()?;
                 (!matches!(*task, Task::Running))
@@ -240,10 +243,11 @@ impl<B: Batch> Speculation<B> {
         let schedule = &self.schedule;
         let mut position = schedule.queue_position.load(Relaxed);
         for _ in schedule.worker_count.load(Relaxed)..self.max_worker_count {
+            position =
+                position.saturating_add((schedule.batch.len() / 16).clamp(1, BACKLOG_PER_WORKER));
             if !schedule.is_ready(position) {
                 return;
             }
-            position = position.saturating_add(1);
             schedule.worker_count.fetch_add(1, Relaxed);
             let worker = Arc::clone(schedule);
             schedule

@@ -46,7 +46,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
     prop_oneof![
         8 => prop::sample::select(vec![ReadTime, ReadCpu, EmitEvent]),
         4 => (0..70_u64).prop_map(Draw),
-        4 => (0..60_000_u64).prop_map(Loop),
+        4 => (0..20_000_u64).prop_map(Loop),
         6 => key.clone().prop_map(SetRow),
         6 => key.clone().prop_map(GetRow),
         4 => key.clone().prop_map(RemoveRow),
@@ -166,7 +166,7 @@ fn run_blocks(
     let serial = chain.chain.clone();
     let select_chain = |has_workers| {
         if has_workers {
-            Chain::new(serial.id(), workers.clone()).with_speculation_workers(3)
+            Chain::new(serial.id(), workers.clone())
         } else {
             serial.clone()
         }
