@@ -2,6 +2,7 @@
 
 use meterchain_crypto::has_valid_keys;
 use meterchain_metering::window::WindowOverflow;
+use meterchain_platform::WorkerPool;
 use meterchain_state::{State, WriteSet};
 use meterchain_types::{
     Block, BlockHeader, BodyCommitments, ContractRecord, ContractVersion, Genesis, GenesisAccount,
@@ -66,6 +67,15 @@ impl Chain {
         genesis: &Genesis,
         empty: State,
     ) -> Result<(Block, ChainState), GenesisError> {
+        self.create_genesis_with(genesis, |writes, workers| empty.apply(writes, workers))
+    }
+
+    /// Like [`Self::create_genesis`], with `create_state` turning the initial entries into a state.
+    pub fn create_genesis_with(
+        &self,
+        genesis: &Genesis,
+        create_state: impl FnOnce(WriteSet, &WorkerPool) -> Result<State, LocalFault>,
+    ) -> Result<(Block, ChainState), GenesisError> {
         if genesis.protocol_version > PROTOCOL_VERSION {
             return Err(LocalFault::UpgradeRequired {
                 height: 0,
@@ -74,7 +84,7 @@ impl Chain {
             }
             .into());
         }
-        let state = empty.apply(create_writes(genesis)?, &self.workers)?;
+        let state = create_state(create_writes(genesis)?, &self.workers)?;
         let mut seed_proof = SeedProof::ZERO;
         seed_proof.0[..32].copy_from_slice(&self.id.0);
         let header = BlockHeader {

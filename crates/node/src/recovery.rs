@@ -52,7 +52,9 @@ pub fn recover_final_state(
     let mut state = match state_store.load_checkpoint()? {
         Some((header, state)) => restore_checkpoint(history, header, state)?,
         None => {
-            let (block, state) = chain.create_genesis(genesis, state_store.get_empty_state())?;
+            let (block, state) = chain.create_genesis_with(genesis, |writes, workers| {
+                state_store.create_initial_state(writes, workers)
+            })?;
             if history.get_final_height()?.is_none() {
                 history.append_final(&[FinalBlock {
                     block,

@@ -18,6 +18,7 @@
 
 mod branch;
 mod bucket;
+mod bulk_load;
 mod checkpoint;
 mod eviction;
 mod hashing;
@@ -32,6 +33,7 @@ mod state;
 mod subtree;
 mod update;
 
+pub use bulk_load::build_pages;
 pub use checkpoint::{Changes, Checkpoint, CheckpointReader};
 pub use node::Summary;
 pub use path::{InvalidPath, Path};

@@ -7,13 +7,7 @@ use meterchain_platform::WorkerPool;
 use meterchain_types::{Hash, LocalFault};
 
 use crate::{
-    Summary,
-    hashing::get_nibble,
-    node::Node,
-    overlay::Overlay,
-    record::{MAX_KEY_BYTES, MAX_VALUE_BYTES},
-    scan::scan_keys,
-    update::Updater,
+    Summary, hashing::get_nibble, node::Node, overlay::Overlay, scan::scan_keys, update::Updater,
 };
 
 /// New values by key. `None` removes the key.
@@ -69,15 +63,6 @@ impl State {
 
     /// Returns the state that results from `writes`.
     pub fn apply(&self, writes: WriteSet, workers: &WorkerPool) -> Result<Self, LocalFault> {
-        for (key, value) in &writes {
-            let (key_bytes, value_bytes) = (key.len(), value.as_ref().map_or(0, Bytes::len));
-            if key_bytes > MAX_KEY_BYTES || value_bytes > MAX_VALUE_BYTES {
-                return Err(LocalFault::Storage(format!(
-                    "state entry has a {key_bytes}-byte key and a {value_bytes}-byte value; \
-                     the limits are {MAX_KEY_BYTES} and {MAX_VALUE_BYTES}"
-                )));
-            }
-        }
         let mut overlay = self.overlay.rebase();
         overlay.version = overlay.version.saturating_add(1);
         let updater = Updater {

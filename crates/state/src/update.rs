@@ -13,7 +13,7 @@ use crate::{
     node::Node,
     overlay::Overlay,
     prefetch::{MAX_PREFETCHED_UPDATES, prefetch_updates},
-    record::Record,
+    record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record},
     subtree::append_records,
 };
 
@@ -41,6 +41,39 @@ impl Update<'_> {
     }
 }
 
+/// Checks the sizes of `writes`, and returns them in the order of their key hashes.
+pub(crate) fn sort_updates<'a>(
+    writes: &'a WriteSet,
+    workers: &WorkerPool,
+) -> Result<Vec<Update<'a>>, LocalFault> {
+    for (key, value) in writes {
+        let (key_bytes, value_bytes) = (key.len(), value.as_ref().map_or(0, Bytes::len));
+        if key_bytes > MAX_KEY_BYTES || value_bytes > MAX_VALUE_BYTES {
+            return Err(LocalFault::Storage(format!(
+                "state entry has a {key_bytes}-byte key and a {value_bytes}-byte value; \
+                     the limits are {MAX_KEY_BYTES} and {MAX_VALUE_BYTES}"
+            )));
+        }
+    }
+    let mut updates: Vec<_> = writes
+        .iter()
+        .map(|(key, value)| Update {
+            key_hash: Hash::ZERO,
+            key,
+            value: value.as_ref(),
+        })
+        .collect();
+    workers.map(updates.chunks_mut(KEYS_PER_TASK), |updates| {
+        for update in &mut *updates {
+            update.key_hash = Hash::of_bytes(update.key);
+        }
+        updates.sort_unstable_by_key(Update::to_sort_key);
+    });
+    // The stable sort only merges the sorted chunks.
+    updates.sort_by_key(Update::to_sort_key);
+    Ok(updates)
+}
+
 /// What a checkpoint needs to know beyond the new pages.
 #[derive(Default)]
 pub(crate) struct Effects {
@@ -61,23 +94,7 @@ impl Updater<'_> {
         root: Option<&Node>,
         writes: &WriteSet,
     ) -> Result<(Option<Node>, Effects), LocalFault> {
-        let mut updates: Vec<_> = writes
-            .iter()
-            .map(|(key, value)| Update {
-                key_hash: Hash::ZERO,
-                key,
-                value: value.as_ref(),
-            })
-            .collect();
-        self.workers
-            .map(updates.chunks_mut(KEYS_PER_TASK), |updates| {
-                for update in &mut *updates {
-                    update.key_hash = Hash::of_bytes(update.key);
-                }
-                updates.sort_unstable_by_key(Update::to_sort_key);
-            });
-        // The stable sort only merges the sorted chunks.
-        updates.sort_by_key(Update::to_sort_key);
+        let updates = sort_updates(writes, self.workers)?;
         let mut effects = Effects::default();
         let root = self.update_node(root, Path::ROOT, &updates, &mut effects)?;
         Ok((root, effects))

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meterchain_state::{Changes, State, Summary};
+use meterchain_platform::WorkerPool;
+use meterchain_state::{Changes, Checkpoint, State, Summary, WriteSet, build_pages};
 use meterchain_types::{Hash, LocalFault, SignedHeader, Version};
 
 use super::{
-    StateStore,
+    Latest, StateStore,
     layout::{
-        ACTIVE_RECORD, CheckpointRecord, STAGED_RECORD, encode_changes, encode_index_key,
-        encode_page_key,
+        ACTIVE_RECORD, CheckpointRecord, STAGED_RECORD, create_reader, encode_changes,
+        encode_index_key, encode_page_key,
     },
     open_active_checkpoint,
 };
@@ -19,6 +20,8 @@ use crate::key_value::{Bank, Column, KeyValueStore};
 /// Keys arrive in hash order. Larger sorted runs leave less for the store to compact.
 const KEYS_PER_RUN: usize = 1 << 20;
 const PAGE_BYTES_PER_RUN: usize = 64 << 20;
+/// The memory that a new entry takes until the end of its checkpoint.
+const UNSTORED_ENTRY_BYTES: usize = 1024;
 
 /// Fills the unused bank. The active state is unaffected until [`StateStore::activate_import`].
 pub(crate) struct StateImport {
@@ -58,6 +61,35 @@ impl StateStore {
             keys: Vec::new(),
             _exclusive_use: exclusive_use,
         })
+    }
+
+    /// Returns the state that holds only `writes`, to build genesis on. A large one is written to
+    /// disk directly, which needs half the memory of applying and checkpointing it.
+    pub fn create_initial_state(
+        &self,
+        writes: WriteSet,
+        workers: &WorkerPool,
+    ) -> Result<State, LocalFault> {
+        if writes.len() * UNSTORED_ENTRY_BYTES <= self.0.cache_bytes
+            || self.load_checkpoint()?.is_some()
+        {
+            return self.get_empty_state().apply(writes, workers);
+        }
+        let mut import = self.begin_import()?;
+        let (summary, upper_pages) =
+            build_pages(&writes, workers, |subtree| import.add_subtree(subtree))?;
+        import.write_run()?;
+        let (store, bank) = (&*self.0.store, import.bank);
+        store.write(encode_changes(bank, upper_pages))?;
+        // Until the first checkpoint names this bank, a restart ignores it.
+        let (checkpoint, state) = Checkpoint::open(create_reader(store, bank), &summary)?;
+        let mut stored = self.0.stored.lock();
+        (stored.checkpoint, stored.bank) = (checkpoint, bank);
+        *self.0.latest.lock() = Latest {
+            header: None,
+            state: State::empty(),
+        };
+        Ok(state)
     }
 
     /// Returns the header of the import that is complete but not active, if there is one.

@@ -84,6 +84,44 @@ fn crash_returns_to_the_last_checkpoint() {
     assert_eq!(store.checkpoint().unwrap(), Some(6));
 }
 
+#[test]
+fn initial_state_larger_than_the_cache_survives_crashes() {
+    let disk = Arc::new(MemoryStore::default());
+    let open_store = || StateStore::open_with_cache(disk.clone(), 0).unwrap();
+    let workers = WorkerPool::inline();
+    let create_writes = |count: u32| {
+        (0..count)
+            .map(|index| (index.to_string().into(), Some(Bytes::new())))
+            .collect()
+    };
+    open_store()
+        .create_initial_state(create_writes(30_000), &workers)
+        .unwrap();
+    disk.sync().unwrap();
+
+    let store = open_store();
+    assert!(store.load_checkpoint().unwrap().is_none());
+    let state = apply_block(
+        &store
+            .create_initial_state(create_writes(20_000), &workers)
+            .unwrap(),
+        1,
+    );
+    store.finalize(&create_header(1, state.root()), &state);
+    store.checkpoint().unwrap();
+    disk.crash();
+
+    let expected = apply_block(
+        &State::empty()
+            .apply(create_writes(20_000), &workers)
+            .unwrap(),
+        1,
+    );
+    let (_, actual) = open_store().load_checkpoint().unwrap().unwrap();
+    assert_eq!(actual.root(), expected.root());
+    assert!(list_entries(&actual).unwrap() == list_entries(&expected).unwrap());
+}
+
 /// Writes enough for fjall to flush and compact while the first states are still held.
 #[test]
 fn states_stay_correct_during_concurrent_checkpoints() {
