@@ -22,7 +22,7 @@ use super::JobRunner;
 const MAX_SNAPSHOT_COUNT: usize = 4;
 const MAX_WAITING_REQUESTS: usize = 256;
 const MAX_CONCURRENT_READS: usize = 4;
-/// A request without a minimum height gets a snapshot that is at most this many blocks old.
+/// A request without a minimum height gets a snapshot completed at most this many blocks ago.
 const MAX_AGE_BLOCKS: u64 = 120;
 /// A request can wait for a height that is at most this many blocks ahead.
 const MAX_LEAD_BLOCKS: u64 = 32;
@@ -30,8 +30,11 @@ const HEIGHT_TIMEOUT: Duration = Duration::from_secs(20);
 const TICK_INTERVAL: Duration = Duration::from_secs(10);
 /// A snapshot is deleted after this many ticks without a request.
 const MAX_IDLE_TICKS: u32 = 9;
-/// The pause after a snapshot, relative to its duration. It limits snapshots to a quarter core.
-const PAUSE_FACTOR: u32 = 3;
+/// A snapshot adds this multiple of its duration to a debt that time repays, which limits
+/// snapshots to a quarter of a core on average.
+const DEBT_FACTOR: u32 = 4;
+/// Above this debt, requests are refused. Delaying them would miss the heights that they ask for.
+const MAX_DEBT: Duration = Duration::from_secs(300);
 /// The disk space that a snapshot leaves for the blocks that arrive while it exists.
 const SPARE_BYTES: u64 = 1 << 30;
 const FILE_NAME: &str = "snapshot.tmp";
@@ -41,6 +44,8 @@ pub(crate) struct Snapshot {
     pub manifest: Bytes,
     pub is_installable: bool,
     frames: FrameReader,
+    /// The final height when the file was complete. A large snapshot takes minutes.
+    completion_height: u64,
 }
 
 struct Lease {
@@ -190,28 +195,24 @@ impl SnapshotWriter {
     }
 
     async fn answer_requests(mut self, clock: &impl Clock, mut requests: SnapshotRequests) {
-        let mut pause_end = clock.current();
+        let mut debt_end = clock.current();
         while let Some(Request {
             min_height,
             mut reply,
         }) = requests.recv().await
         {
-            let min_height = min_height.unwrap_or_else(|| {
-                let final_height = self.final_state.borrow().header.height;
-                final_height - MAX_AGE_BLOCKS.min(final_height / 2)
-            });
-            let existing = self
-                .server
-                .leases_by_height
-                .lock()
-                .range_mut(min_height..)
-                .next()
-                .map(|(_, lease)| lease.renew());
+            let existing = self.find_snapshot(min_height);
+            let min_height = min_height.unwrap_or(0);
             let provide_snapshot = async {
                 if let Some(snapshot) = existing {
                     return Ok(snapshot);
                 }
-                clock.sleep_until(pause_end).await;
+                let debt = debt_end.duration_since(clock.current()).unwrap_or_default();
+                ensure!(
+                    debt <= MAX_DEBT,
+                    "the node has taken too many snapshots; retry in {} s",
+                    (debt - MAX_DEBT).as_secs() + 1
+                );
                 let state = tokio::select! {
                     biased;
                     () = reply.closed() => bail!("the request was cancelled"),
@@ -224,8 +225,8 @@ impl SnapshotWriter {
                     .runner
                     .run_job(move || writer.write_snapshot(state))
                     .await?;
-                pause_end = clock.current()
-                    + clock.current().duration_since(start).unwrap_or_default() * PAUSE_FACTOR;
+                let duration = clock.current().duration_since(start).unwrap_or_default();
+                debt_end = debt_end.max(start) + duration * DEBT_FACTOR;
                 result
                     .inspect_err(|error| warn!("cannot take a snapshot: {error:#}"))
                     .context("cannot take a snapshot; the node's log has the cause")
@@ -233,6 +234,22 @@ impl SnapshotWriter {
             let result = provide_snapshot.await;
             reply.send(result).ok();
         }
+    }
+
+    fn find_snapshot(&self, min_height: Option<u64>) -> Option<Arc<Snapshot>> {
+        let final_height = self.final_state.borrow().header.height;
+        let mut leases = self.server.leases_by_height.lock();
+        let lease = match min_height {
+            Some(min_height) => leases
+                .range_mut(min_height..)
+                .next()
+                .map(|(_, lease)| lease),
+            None => leases.values_mut().next_back().filter(|lease| {
+                lease.snapshot.completion_height + MAX_AGE_BLOCKS.min(final_height / 2)
+                    >= final_height
+            }),
+        };
+        lease.map(Lease::renew)
     }
 
     async fn wait_for_height(&mut self, min_height: u64) -> anyhow::Result<ChainState> {
@@ -281,6 +298,7 @@ impl SnapshotWriter {
             manifest: encode(export.manifest()).into(),
             is_installable: export.manifest().history.is_some(),
             frames: FrameReader::new(file, FrameFormat::Snapshot)?,
+            completion_height: self.final_state.borrow().header.height,
         });
         info!(
             height,

@@ -156,7 +156,11 @@ impl KeyValueStore for FjallStore {
             .map_err(convert_error)
     }
 
-    fn ingest(&self, column: Column, entries: &[(&[u8], &[u8])]) -> Result<(), LocalFault> {
+    fn ingest(
+        &self,
+        column: Column,
+        entries: &mut dyn Iterator<Item = (&[u8], &[u8])>,
+    ) -> Result<(), LocalFault> {
         let keyspace = self
             .get_or_create_keyspace(&mut self.keyspaces.lock(), column)?
             .clone();
@@ -169,7 +173,7 @@ impl KeyValueStore for FjallStore {
         }
         let mut ingestion = keyspace.start_ingestion().map_err(convert_error)?;
         for (key, value) in entries {
-            ingestion.write(*key, *value).map_err(convert_error)?;
+            ingestion.write(key, value).map_err(convert_error)?;
         }
         ingestion.finish().map_err(convert_error)
     }

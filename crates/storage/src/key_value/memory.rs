@@ -60,7 +60,12 @@ impl KeyValueStore for MemoryStore {
         Ok(())
     }
 
-    fn ingest(&self, column: Column, entries: &[(&[u8], &[u8])]) -> Result<(), LocalFault> {
+    fn ingest(
+        &self,
+        column: Column,
+        entries: &mut dyn Iterator<Item = (&[u8], &[u8])>,
+    ) -> Result<(), LocalFault> {
+        let entries = Vec::from_iter(entries);
         assert!(
             entries.is_sorted_by(|left, right| left.0 < right.0),
             "keys must strictly ascend"

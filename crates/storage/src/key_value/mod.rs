@@ -46,7 +46,11 @@ pub trait KeyValueStore: Send + Sync {
     fn sync(&self) -> Result<(), LocalFault>;
 
     /// Adds many `entries`, whose keys must strictly ascend, faster than `write` does.
-    fn ingest(&self, column: Column, entries: &[(&[u8], &[u8])]) -> Result<(), LocalFault>;
+    fn ingest(
+        &self,
+        column: Column,
+        entries: &mut dyn Iterator<Item = (&[u8], &[u8])>,
+    ) -> Result<(), LocalFault>;
 
     /// Deletes all entries of `column`.
     fn clear(&self, column: Column) -> Result<(), LocalFault>;

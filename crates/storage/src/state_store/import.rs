@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use meterchain_platform::WorkerPool;
 use meterchain_state::{Changes, Checkpoint, State, Summary, WriteSet, build_pages};
 use meterchain_types::{Hash, LocalFault, SignedHeader, Version};
@@ -18,7 +19,7 @@ use super::{
 use crate::key_value::{Bank, Column, KeyValueStore};
 
 /// Keys arrive in hash order. Larger sorted runs leave less for the store to compact.
-const KEYS_PER_RUN: usize = 1 << 20;
+const KEY_BYTES_PER_RUN: usize = 192 << 20;
 const PAGE_BYTES_PER_RUN: usize = 64 << 20;
 /// The memory that a new entry takes until the end of its checkpoint.
 const UNSTORED_ENTRY_BYTES: usize = 1024;
@@ -29,8 +30,34 @@ pub(crate) struct StateImport {
     bank: Bank,
     pages: Vec<(Vec<u8>, Bytes)>,
     page_bytes: usize,
-    keys: Vec<Vec<u8>>,
+    key_lists: Vec<SortedKeys>,
+    key_bytes: usize,
     _exclusive_use: Arc<()>,
+}
+
+/// The index keys of one subtree. They are sorted while they fit the CPU cache, and stored
+/// contiguously, so that merging the subtrees reads memory sequentially.
+struct SortedKeys {
+    bytes: Vec<u8>,
+    lengths: Vec<u16>,
+}
+
+impl SortedKeys {
+    fn new(keys: &[(Bytes, bool)]) -> Self {
+        let mut keys = Vec::from_iter(keys.iter().map(|(key, _)| encode_index_key(key)));
+        keys.sort_unstable();
+        // `MAX_KEY_BYTES` bounds the keys of every state.
+        Self {
+            bytes: keys.concat(),
+            lengths: keys.iter().map(|key| key.len() as u16).collect(),
+        }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        self.lengths.iter().scan(&self.bytes[..], |rest, length| {
+            rest.split_off(..usize::from(*length))
+        })
+    }
 }
 
 impl StateStore {
@@ -58,7 +85,8 @@ impl StateStore {
             bank,
             pages: Vec::new(),
             page_bytes: 0,
-            keys: Vec::new(),
+            key_lists: Vec::new(),
+            key_bytes: 0,
             _exclusive_use: exclusive_use,
         })
     }
@@ -78,7 +106,7 @@ impl StateStore {
         let mut import = self.begin_import()?;
         let (summary, upper_pages) =
             build_pages(&writes, workers, |subtree| import.add_subtree(subtree))?;
-        import.write_run()?;
+        import.write_runs()?;
         let (store, bank) = (&*self.0.store, import.bank);
         store.write(encode_changes(bank, upper_pages))?;
         // Until the first checkpoint names this bank, a restart ignores it.
@@ -131,10 +159,14 @@ impl StateImport {
             self.pages
                 .extend(page.map(|page| (encode_page_key(&path), page)));
         }
-        self.keys
-            .extend(subtree.keys.iter().map(|(key, _)| encode_index_key(key)));
-        if self.keys.len() >= KEYS_PER_RUN || self.page_bytes >= PAGE_BYTES_PER_RUN {
-            self.write_run()?;
+        if self.page_bytes >= PAGE_BYTES_PER_RUN {
+            self.write_page_run()?;
+        }
+        let keys = SortedKeys::new(&subtree.keys);
+        self.key_bytes += keys.bytes.len();
+        self.key_lists.push(keys);
+        if self.key_bytes >= KEY_BYTES_PER_RUN {
+            self.write_key_run()?;
         }
         Ok(())
     }
@@ -146,7 +178,7 @@ impl StateImport {
         summary: Summary,
         upper_pages: Changes,
     ) -> Result<(), LocalFault> {
-        self.write_run()?;
+        self.write_runs()?;
         let record = CheckpointRecord {
             version: Version,
             bank: self.bank,
@@ -160,19 +192,25 @@ impl StateImport {
         self.store.sync()
     }
 
-    fn write_run(&mut self) -> Result<(), LocalFault> {
-        let pages: Vec<_> = self
-            .pages
-            .iter()
-            .map(|(key, page)| (&key[..], &page[..]))
-            .collect();
-        self.store.ingest(Column::Pages(self.bank), &pages)?;
-        self.keys.sort_unstable();
-        let keys: Vec<_> = self.keys.iter().map(|key| (&key[..], &[][..])).collect();
-        self.store.ingest(Column::Keys(self.bank), &keys)?;
-        self.pages.clear();
-        self.keys.clear();
+    fn write_runs(&mut self) -> Result<(), LocalFault> {
+        self.write_page_run()?;
+        self.write_key_run()
+    }
+
+    fn write_page_run(&mut self) -> Result<(), LocalFault> {
+        let pages = std::mem::take(&mut self.pages);
         self.page_bytes = 0;
-        Ok(())
+        self.store.ingest(
+            Column::Pages(self.bank),
+            &mut pages.iter().map(|(key, page)| (&key[..], &page[..])),
+        )
+    }
+
+    fn write_key_run(&mut self) -> Result<(), LocalFault> {
+        let key_lists = std::mem::take(&mut self.key_lists);
+        self.key_bytes = 0;
+        let keys = key_lists.iter().map(SortedKeys::iter).kmerge();
+        self.store
+            .ingest(Column::Keys(self.bank), &mut keys.map(|key| (key, &[][..])))
     }
 }

@@ -10,6 +10,10 @@ use meterchain_storage::{
 
 const COLUMN: Column = Column::Keys(Bank::First);
 
+fn to_bytes<'a>((key, value): (&'a str, &'a str)) -> (&'a [u8], &'a [u8]) {
+    (key.as_bytes(), value.as_bytes())
+}
+
 fn list_keys(view: &dyn KeyValueView) -> Vec<Bytes> {
     view.scan_keys(COLUMN, (Bound::Unbounded, Bound::Unbounded), 100)
         .unwrap()
@@ -24,7 +28,12 @@ fn view_is_unchanged_by_later_writes_ingestion_and_clearing() {
     ];
     for store in stores {
         let mut views = vec![store.create_view()];
-        store.ingest(COLUMN, &[(b"a", b"1"), (b"b", b"")]).unwrap();
+        store
+            .ingest(
+                COLUMN,
+                &mut [("a", "1"), ("b", "")].into_iter().map(to_bytes),
+            )
+            .unwrap();
         views.push(store.create_view());
         store
             .write(vec![
@@ -34,7 +43,9 @@ fn view_is_unchanged_by_later_writes_ingestion_and_clearing() {
             .unwrap();
         views.push(store.create_view());
         store.clear(COLUMN).unwrap();
-        store.ingest(COLUMN, &[(b"d", b"4")]).unwrap();
+        store
+            .ingest(COLUMN, &mut [("d", "4")].into_iter().map(to_bytes))
+            .unwrap();
         views.push(store.create_view());
         let keys: Vec<_> = views
             .iter()
@@ -55,7 +66,9 @@ fn entries_ingested_after_clearing_survive_reopening() {
     store.clear(COLUMN).unwrap();
     drop(store);
     let store = FjallStore::open(&directory).unwrap();
-    store.ingest(COLUMN, &[(b"new", b"")]).unwrap();
+    store
+        .ingest(COLUMN, &mut [("new", "")].into_iter().map(to_bytes))
+        .unwrap();
     assert!(
         FjallStore::open(&directory)
             .is_err_and(|fault| fault.to_string().contains("another process"))
