@@ -45,16 +45,43 @@ impl DataDirectory {
         };
         let history_files = DiskFileSystem::open(self.path.join("history"))?;
         let history = HistoryStore::open(Arc::new(history_files), history_config)?;
-        let (state_path, cache_bytes) = (self.path.join("state"), config.storage.state_cache_bytes);
-        let state_store = FjallStore::open(&state_path)
-            .and_then(|store| {
-                StateStore::open_with_cache(
-                    Arc::new(store),
-                    cache_bytes.unwrap_or(StateStore::DEFAULT_CACHE_BYTES),
-                )
-            })
-            .with_context(|| format!("cannot open the state in {}", state_path.display()))?;
+        let cache_bytes = config
+            .storage
+            .state_cache_bytes
+            .unwrap_or(StateStore::DEFAULT_CACHE_BYTES);
+        let state_store = self.open_state_store(&history, cache_bytes)?;
         Ok((history, state_store))
+    }
+
+    /// The state is derived data, so a corrupt one is discarded if `history` can rebuild it.
+    fn open_state_store(
+        &self,
+        history: &HistoryStore,
+        cache_bytes: usize,
+    ) -> anyhow::Result<StateStore> {
+        let path = self.path.join("state");
+        let open_store =
+            || StateStore::open_with_cache(Arc::new(FjallStore::open(&path)?), cache_bytes);
+        let result = match open_store() {
+            Err(fault @ LocalFault::Corruption(_)) => {
+                ensure!(
+                    history.get_first_height()?.unwrap_or(0) == 0,
+                    "{fault}; the stored blocks cannot rebuild the state, so move {} away and sync from peers or a backup",
+                    self.path.display()
+                );
+                tracing::warn!(%fault, "rebuilding the state from the block log");
+                // The rename keeps a crash from leaving a partly deleted store.
+                let discarded_path = self.path.join("state.corrupt");
+                std::fs::remove_dir_all(&discarded_path).ok();
+                std::fs::rename(&path, &discarded_path)?;
+                std::fs::remove_dir_all(&discarded_path)?;
+                // Creates the directory durably.
+                DiskFileSystem::open(&path)?;
+                open_store()
+            }
+            result => result,
+        };
+        result.with_context(|| format!("cannot open the state in {}", path.display()))
     }
 
     /// Opens the directory of the temporary files from which snapshots are served.

@@ -80,3 +80,19 @@ fn follower_behind_the_retention_of_its_peers_installs_a_snapshot() {
     assert_node_agrees(&devnet, "f0", &signed);
     assert!(get_first_height(&devnet, "f0") > get_first_height(&devnet, "p0"));
 }
+
+#[test]
+fn corrupt_state_is_rebuilt_from_the_block_log() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 200");
+    let signed = devnet.open_packs("f0", 10);
+    devnet.run_verb("kill f0");
+    let data_directory = devnet.load_config("f0").data_directory;
+    std::fs::write(data_directory.join("state/fjall/keyspaces/0/current"), "").unwrap();
+    devnet.run_verb("start f0");
+    assert_node_agrees(&devnet, "f0", &signed);
+    assert!(
+        devnet
+            .read_file("net/nodes/f0/node.log")
+            .contains("rebuilding the state")
+    );
+}

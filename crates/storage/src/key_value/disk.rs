@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     fs,
+    io::ErrorKind,
     ops::Bound,
     path::Path,
     time::Duration,
@@ -115,7 +116,15 @@ fn open_keyspace(database: &Database, column: Column) -> fjall::Result<Keyspace>
 fn convert_error(error: fjall::Error) -> LocalFault {
     match error {
         fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => {
-            LocalFault::Storage(format!("state store: {error}"))
+            let message = format!("state store: {error}");
+            // fjall reports a missing or truncated file of its own as an I/O error.
+            match error.kind() {
+                ErrorKind::NotFound
+                | ErrorKind::UnexpectedEof
+                | ErrorKind::InvalidData
+                | ErrorKind::InvalidInput => LocalFault::Corruption(message),
+                _ => LocalFault::Storage(message),
+            }
         }
         fjall::Error::Locked => {
             LocalFault::Storage("another process has the state store open".to_owned())
