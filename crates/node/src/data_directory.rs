@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use meterchain_storage::{DiskFileSystem, FjallStore, HistoryConfig, HistoryStore, StateStore};
-use meterchain_types::Hash;
+use meterchain_types::{Hash, LocalFault};
 
 use crate::NodeConfig;
 
