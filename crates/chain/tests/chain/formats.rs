@@ -240,3 +240,41 @@ fn system_action_arguments_are_stable() {
         );
     }
 }
+
+/// The receipts include the fuel at each trap, and must not depend on the build profile, the
+/// engine's version or the backtrace settings.
+#[test]
+fn receipts_of_every_trap_are_stable() {
+    let mut genesis = create_fixed_genesis();
+    let code = wat::parse_str(include_str!("traps.wat")).unwrap();
+    for name in ('a'..='i').map(|letter| parse_name(&letter.to_string())) {
+        genesis.accounts.push(GenesisAccount {
+            name,
+            ..genesis.accounts[0].clone()
+        });
+        genesis.contracts.push(GenesisContract {
+            name,
+            code: code.clone(),
+            rows: Vec::new(),
+        });
+    }
+    let mut chain = TestChain::new(&genesis);
+    let cases = [
+        ("unreachable", "", Some(ErrorCode::Unreachable)),
+        ("load", "", Some(ErrorCode::MemoryOutOfBounds)),
+        ("divide", "", Some(ErrorCode::InvalidArithmetic)),
+        ("truncate", "", Some(ErrorCode::InvalidArithmetic)),
+        ("call_null", "", Some(ErrorCode::InvalidIndirectCall)),
+        ("recurse", "", Some(ErrorCode::StackOverflow)),
+        ("forward", "ba", Some(ErrorCode::ReentrantCall)),
+        ("forward", "bcdefghi", Some(ErrorCode::CallDepthExceeded)),
+        ("return_nan", "", None),
+    ];
+    let receipts = cases.map(|(action, args, expected)| {
+        let transaction = chain.create_transaction("player0", "a", action, args.into());
+        let receipt = chain.run_transaction(transaction);
+        assert_eq!(receipt.error_code, expected, "{action}");
+        receipt
+    });
+    assert_encoding("trap_receipts", &receipts);
+}

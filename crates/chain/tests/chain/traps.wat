@@ -1,0 +1,23 @@
+;; One action for each way in which an engine or a build could differ from another.
+(module
+  (import "meterchain" "set_return_value" (func $set_return_value (param i32 i32)))
+  (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
+  (import "meterchain" "call_contract" (func $call_contract (param i32 i32 i32 i32 i32 i32) (result i32)))
+  (memory 1)
+  (table 1 funcref)
+  (data (i32.const 0) "forward")
+  (func (export "unreachable") (unreachable))
+  (func (export "load") (drop (i32.load (i32.const 65535))))
+  (func (export "divide") (drop (i32.div_u (i32.const 1) (i32.load (i32.const 64)))))
+  (func (export "truncate") (drop (i32.trunc_f32_s (f32.const nan))))
+  (func (export "call_null") (call_indirect (i32.const 0)))
+  (func $recurse (export "recurse") (call $recurse))
+  (func (export "return_nan")
+    (f32.store (i32.const 16) (f32.div (f32.load (i32.const 64)) (f32.load (i32.const 64))))
+    (f32.store (i32.const 20) (f32.min (f32.const -nan:0x1234) (f32.load (i32.const 64))))
+    (call $set_return_value (i32.const 16) (i32.const 8)))
+  ;; Calls the contract that the first byte of the arguments names, with the other bytes.
+  (func (export "forward") (local $length i32)
+    (local.set $length (call $read_args (i32.const 16) (i32.const 16)))
+    (drop (call $call_contract (i32.const 16) (i32.const 1) (i32.const 0) (i32.const 7)
+      (i32.const 17) (i32.sub (local.get $length) (i32.const 1))))))
