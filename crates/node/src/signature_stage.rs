@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, watch};
 use crate::forwarding::Inbox;
 use crate::ledger::Progress;
 use crate::stream::StreamEvent;
+use crate::wire::Round;
 
 /// Consecutive final blocks from a peer, each with the result of its signature checks.
 pub(crate) type VerifiedRange = Vec<(FinalBlock, Result<VerifiedEntries, BlockError>)>;
@@ -50,6 +51,9 @@ impl SignatureStage {
         event: StreamEvent<Arc<Vec<BlockEntry>>>,
     ) -> Option<StreamEvent<VerifiedEntries>> {
         Some(match event {
+            StreamEvent::Entries { position, .. } if self.is_skipped(position.round()) => {
+                return None;
+            }
             StreamEvent::Entries {
                 position,
                 offset,
@@ -61,6 +65,10 @@ impl SignatureStage {
             },
             StreamEvent::Sealed(block) => StreamEvent::Sealed(block),
         })
+    }
+
+    fn is_skipped(&self, round: Round) -> bool {
+        self.progress.borrow().skipped_rounds.contains(&round)
     }
 
     fn verify_range(&self, blocks: Vec<FinalBlock>) -> VerifiedRange {

@@ -72,8 +72,8 @@ impl Fetcher {
 }
 
 impl Ledger {
-    /// Keeps one fetch for each block that a query, a certificate or this node's turn waits for.
-    pub(super) fn update_fetches(&mut self) {
+    /// Returns the blocks that a query, a certificate or this node's turn waits for.
+    pub(super) fn list_awaited_blocks(&self) -> impl Iterator<Item = (Hash, Round)> {
         let queried = self
             .queries
             .iter()
@@ -91,9 +91,13 @@ impl Ledger {
                 },
             )
         });
-        let missing: BTreeMap<Hash, Round> = queried
-            .chain(certified)
-            .chain(parent)
+        queried.chain(certified).chain(parent)
+    }
+
+    /// Keeps one fetch for each awaited block that is missing, or for its missing ancestor.
+    pub(super) fn update_fetches(&mut self) {
+        let missing: BTreeMap<Hash, Round> = self
+            .list_awaited_blocks()
             .filter_map(|(block_id, round)| self.tree.find_missing(block_id, round))
             .collect();
         self.fetcher

@@ -243,8 +243,15 @@ impl Ledger {
         }
         let is_same_branch = [self.head_id, head.header.parent_id].contains(&previous_head_id);
         progress.branch_generation = previous.branch_generation + u64::from(!is_same_branch);
-        self.streams
-            .retain(|round, _| progress.is_round_relevant(*round));
+        progress.skipped_rounds = self
+            .nullified_rounds
+            .difference(&self.notarized_rounds)
+            .copied()
+            .filter(|round| progress.is_round_relevant(*round))
+            .collect();
+        self.streams.retain(|round, _| {
+            progress.is_round_relevant(*round) && !progress.skipped_rounds.contains(round)
+        });
         // Otherwise the tree gains a block and its state in each view while nothing becomes final.
         self.tree.remove_leaves(|round| {
             !progress.is_round_relevant(round)

@@ -1,5 +1,6 @@
 //! What the ledger tells the tasks around it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meterchain_chain::{ChainState, RecentHistory};
@@ -29,6 +30,8 @@ pub(crate) struct Progress {
     pub branch_generation: u64,
     /// Whether several certificates wait for their blocks to be replayed.
     pub is_far_behind: bool,
+    /// The relevant rounds that were nullified without a notarization. Their streams are dropped.
+    pub skipped_rounds: BTreeSet<Round>,
 }
 
 impl Progress {
@@ -47,6 +50,7 @@ impl Progress {
             has_spare_fuel: head.header.fuel_bucket >= head.epoch.parameters.fuel_per_slot,
             branch_generation: 0,
             is_far_behind: false,
+            skipped_rounds: BTreeSet::new(),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Replays streamed entries on arrival and gives each sealed block its verdict.
 
 use meterchain_chain::{BlockError, BlockReplayer, Chain, ChainState, VerifiedEntries};
-use meterchain_types::{Block, LocalFault};
+use meterchain_types::{Block, LocalFault, SignedHeader};
 use tracing::warn;
 
 use super::Ledger;
@@ -76,9 +76,21 @@ impl Ledger {
         }
     }
 
+    /// Returns whether consensus skipped the block's view and nothing waits for its verdict. On an
+    /// overloaded node, replaying such a block would make the next view time out too.
+    fn is_deferred(&self, header: &SignedHeader) -> bool {
+        let round = Round::of_header(header);
+        self.nullified_rounds.contains(&round)
+            && !self.notarized_rounds.contains(&round)
+            && self
+                .list_awaited_blocks()
+                .all(|(block_id, _)| block_id != header.id())
+    }
+
     /// Gives a verdict to one block whose parent is valid. Returns false if there is none.
     pub(super) fn replay_sealed_block(&mut self) -> Result<bool, LocalFault> {
-        let Some((block, parent)) = self.tree.find_replayable() else {
+        let Some((block, parent)) = self.tree.find_replayable(|header| self.is_deferred(header))
+        else {
             return Ok(false);
         };
         let streamed = self.sealed_streams.remove(&block.id()).map(|mut stream| {

@@ -100,11 +100,22 @@ impl BlockTree {
         });
     }
 
-    /// Returns a pending block whose parent is valid, with the parent's state.
-    pub fn find_replayable(&self) -> Option<(Block, ChainState)> {
+    /// Returns a pending block whose parent is valid, with the parent's state. A block that
+    /// `is_deferred` is returned only once it has a child.
+    pub fn find_replayable(
+        &self,
+        is_deferred: impl Fn(&SignedHeader) -> bool,
+    ) -> Option<(Block, ChainState)> {
         self.nodes
             .values()
             .filter(|node| matches!(node.verdict, Verdict::Pending))
+            .filter(|node| {
+                !is_deferred(&node.block.header)
+                    || self
+                        .nodes
+                        .values()
+                        .any(|child| child.block.header.parent_id == node.block.id())
+            })
             .find_map(|node| {
                 Some((
                     node.block.clone(),
@@ -210,11 +221,20 @@ mod tests {
     }
 
     #[test]
+    fn deferred_block_is_replayed_once_it_has_a_child() {
+        let (mut tree, [(first, _), (second, _), _]) = (create_tree([]), build_branch(0));
+        tree.insert(first.clone(), false);
+        assert!(tree.find_replayable(|_| true).is_none());
+        tree.insert(second, false);
+        assert_eq!(tree.find_replayable(|_| true).unwrap().0, first);
+    }
+
+    #[test]
     fn blocks_in_reverse_order_become_replayable_with_the_first() {
         let (mut tree, [(first, _), (second, _), (third, _)]) = (create_tree([]), build_branch(0));
         let (tip_id, tip_round) = (third.id(), Round::of_header(&third.header));
         for block in [&third, &second, &first] {
-            assert!(tree.find_replayable().is_none());
+            assert!(tree.find_replayable(|_| false).is_none());
             assert_eq!(
                 tree.find_missing(tip_id, tip_round),
                 Some((block.id(), Round::of_header(&block.header)))
@@ -222,7 +242,7 @@ mod tests {
             tree.insert(block.clone(), false);
         }
         assert_eq!(tree.find_missing(tip_id, tip_round), None);
-        assert_eq!(tree.find_replayable().unwrap().0, first);
+        assert_eq!(tree.find_replayable(|_| false).unwrap().0, first);
     }
 
     #[test]
