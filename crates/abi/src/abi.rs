@@ -194,17 +194,6 @@ impl Abi {
         Ok((table.encode_key(key)?, encoded_value))
     }
 
-    /// Decodes the key and the value of a row of `table`.
-    pub fn decode_row(
-        &self,
-        table: &str,
-        key: &[u8],
-        value: &[u8],
-    ) -> Result<(Value, Value), AbiError> {
-        let table = self.get_table(table)?;
-        Ok((table.decode_key(key)?, table.decode_value(value)?))
-    }
-
     /// Writes the arguments of `action` as a JSON object.
     pub fn write_args(
         &self,
@@ -241,11 +230,6 @@ impl Abi {
     /// Decodes the arguments of `action`.
     pub fn decode_args(&self, action: &str, args: &[u8]) -> Result<Value, AbiError> {
         collect_json(|output| self.write_args(action, args, output))
-    }
-
-    /// Decodes the return value of `action`.
-    pub fn decode_return_value(&self, action: &str, value: &[u8]) -> Result<Value, AbiError> {
-        collect_json(|output| self.write_return_value(action, value, output))
     }
 
     /// Decodes the data of the event `name`.

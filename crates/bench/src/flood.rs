@@ -72,6 +72,11 @@ pub(crate) struct FloodReport {
     pub responses: BTreeMap<FloodKind, BTreeMap<String, u64>>,
 }
 
+fn create_account_action(kind: FloodKind, name: Name, key: &SecretKey) -> SystemAction {
+    SystemAction::CreateAccount { name, keys: vec![AccountKey::full(key.public_key())], threshold: 1,
+        allowance_us: match kind { FloodKind::OverAllowance => 0, _ => u32::MAX.into() }, used_us: 0 }
+}
+
 struct FloodSender {
     key: SecretKey,
     template: Transaction,
@@ -121,18 +126,7 @@ impl FloodGenerator {
                 };
                 let key = derive_devnet_key(name.as_str());
                 if kind != FloodKind::BadSignature {
-                    let allowance_us = if kind == FloodKind::OverAllowance {
-                        0
-                    } else {
-                        u64::from(u32::MAX)
-                    };
-                    let action = SystemAction::CreateAccount {
-                        name,
-                        keys: vec![AccountKey::full(key.public_key())],
-                        threshold: 1,
-                        allowance_us,
-                        used_us: 0,
-                    };
+                    let action = create_account_action(kind, name, &key);
                     setup.extend([
                         create_body(
                             Name::OPERATOR,

@@ -83,19 +83,7 @@ pub async fn run_bench(
         )),
         None => None,
     };
-    let first_height = match client.select_node().await {
-        Ok(status) => {
-            generator
-                .estimate_cpu_limits(client)
-                .await
-                .unwrap_or_else(|error| warn!("cannot simulate the workload: {error:#}"));
-            status.final_height
-        }
-        Err(error) => {
-            warn!("{error}; transactions are lost unless a node answers before they expire");
-            0
-        }
-    };
+    let first_height = calibrate_generator(&mut generator, client).await;
 
     let start = Instant::now() + START_DELAY;
     let first_expiry_slot =
@@ -188,6 +176,23 @@ pub async fn run_bench(
         series: recorder.compute_series(),
         chain,
     })
+}
+
+/// Estimates the workload's CPU limits. Returns the final height, or 0 if no node answers.
+async fn calibrate_generator(generator: &mut Generator, client: &Client) -> u64 {
+match client.select_node().await {
+        Ok(status) => {
+            generator
+                .estimate_cpu_limits(client)
+                .await
+                .unwrap_or_else(|error| warn!("cannot simulate the workload: {error:#}"));
+            status.final_height
+        }
+        Err(error) => {
+            warn!("{error}; transactions are lost unless a node answers before they expire");
+            0
+        }
+    }
 }
 
 async fn log_progress(submitter: &Submitter) -> std::convert::Infallible {

@@ -27,13 +27,6 @@ pub struct Chain {
 #[derive(Clone, Debug)]
 pub struct VerifiedEntries(Arc<Vec<BlockEntry>>);
 
-impl VerifiedEntries {
-    /// Returns the entries.
-    pub fn into_entries(self) -> Arc<Vec<BlockEntry>> {
-        self.0
-    }
-}
-
 impl Deref for VerifiedEntries {
     type Target = [BlockEntry];
 

@@ -58,12 +58,12 @@ impl DemoOptions {
             ..CreationOptions::default()
         };
         let mut devnet = creation.create_devnet(directory.path(), None)?;
-        let result = run_until_interrupted(self.play_traffic(&mut devnet, rate, output)).await;
+        let result = run_until_interrupted(self.run_workload(&mut devnet, rate, output)).await;
         devnet.stop_all()?;
         result.map(drop)
     }
 
-    async fn play_traffic(
+    async fn run_workload(
         &self,
         devnet: &mut Devnet,
         rate: f64,

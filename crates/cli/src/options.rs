@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use meterchain_abi::Abi;
-use meterchain_client::{AccountInfo, Client, NodeClient};
+use meterchain_client::{AccountInfo, Client, NodeClient, NodeStatus};
 use meterchain_crypto::{SecretKey, derive_devnet_key};
 use meterchain_devnet::{ARCADE_CODE, Devnet};
 use meterchain_node::read_key_file;
@@ -50,10 +50,7 @@ impl NetworkOptions {
     pub async fn connect(&self) -> anyhow::Result<Network> {
         let network = self.open()?;
         network
-            .client
-            .select_node()
-            .await
-            .context("no node answers")?;
+            .select_node().await?;
         Ok(network)
     }
 }
@@ -71,6 +68,9 @@ impl Network {
             devnet: Some(devnet),
         })
     }
+
+    /// Directs later requests to the most advanced node, and returns its status.
+pub async fn select_node(&self) -> anyhow::Result<NodeStatus> { self.client.select_node().await.context("no node answers") }
 
     /// Returns the path given with `--genesis`, or else the devnet's genesis file.
     pub fn find_genesis_path(&self, option: Option<PathBuf>) -> anyhow::Result<PathBuf> {

@@ -2,11 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, bail};
-use meterchain_client::{
-    Client, DEFAULT_LIFETIME_SLOTS, ReceiptSummary, Simulation, TransactionResult,
-    TransactionStatus, encode_transaction,
-};
+use anyhow::bail;
+use meterchain_client::{Client, DEFAULT_LIFETIME_SLOTS, Simulation, encode_transaction};
 use meterchain_types::{
     Authorization, Name, PublicKey, Signature, SignedTransaction, SystemAction, Transaction,
     Version,
@@ -17,6 +14,7 @@ use serde_json::{Value, json};
 
 use crate::options::{KeyOptions, Network, NetworkOptions};
 use crate::output::Output;
+use crate::receipt::{describe_error, submit_transaction};
 use crate::time::parse_time_as_slot;
 use crate::tx::PreparedTransaction;
 
@@ -145,74 +143,3 @@ impl SubmitOptions {
     }
 }
 
-/// Sends `transaction`, prints the result, and fails unless it executes.
-pub async fn submit_transaction(
-    client: &Client,
-    transaction: SignedTransaction,
-    output: Output,
-) -> anyhow::Result<()> {
-    let id = transaction.id();
-    let undecided_message = || {
-        format!(
-            "the status of the transaction is unknown; run `meterchain tx get {id}` before sending a replacement"
-        )
-    };
-    let result: TransactionResult = client
-        .submit_until_final(&[transaction])
-        .await
-        .with_context(undecided_message)?
-        .remove(0);
-    output.print_result(
-        &result,
-        format_args!("transaction {id}\n{}", describe_result(&result)?),
-    )?;
-    match (result.status, result.error, result.receipt) {
-        (_, Some(error), _) => bail!("the transaction was refused: {error}"),
-        (_, _, Some(receipt)) => describe_error(&receipt)
-            .map_or(Ok(()), |error| bail!("the transaction ended with {error}")),
-        (TransactionStatus::Expired, ..) => bail!("the transaction expired without effect"),
-        _ => bail!(undecided_message()),
-    }
-}
-
-fn describe_result(result: &TransactionResult) -> anyhow::Result<String> {
-    result
-        .receipt
-        .as_ref()
-        .map_or_else(|| Ok(result.status.to_string()), describe_receipt)
-}
-
-/// Returns a receipt's outcome, bill, return value and events as lines of text.
-pub fn describe_receipt(receipt: &Value) -> anyhow::Result<String> {
-    let ReceiptSummary { height, cpu_us, .. } = ReceiptSummary::deserialize(receipt)?;
-    let mut lines = vec![format!(
-        "{} at height {height}; bill {cpu_us} us, charged {} us",
-        receipt["outcome"].as_str().unwrap_or_default(),
-        receipt["charged_us"]
-    )];
-    lines.extend(
-        receipt
-            .get("return_value")
-            .filter(|value| !value.is_null())
-            .map(|value| format!("returned {value}")),
-    );
-    lines.extend(
-        receipt["events"]
-            .as_array()
-            .into_iter()
-            .flatten()
-            .map(|event| format!("event {event}")),
-    );
-    Ok(lines.join("\n"))
-}
-
-/// Returns a receipt's error code, with the contract's own error if it aborted.
-pub fn describe_error(receipt: &Value) -> Option<String> {
-    let code = receipt["error_code"].as_str()?;
-    Some(
-        receipt
-            .get("error_details")
-            .filter(|details| !details.is_null())
-            .map_or(code.to_owned(), |details| format!("{code} {details}")),
-    )
-}

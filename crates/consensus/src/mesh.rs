@@ -1,41 +1,33 @@
 //! Authenticated, encrypted connections between all producers of the current epoch.
 
 mod epoch_channel;
+mod network_config;
 
-use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use commonware_consensus::simplex::scheme::ed25519;
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_cryptography::{ChaCha20Poly1305, Signer};
+use commonware_cryptography::Signer;
 use commonware_p2p::authenticated::lookup;
 use commonware_p2p::{
-    Address, AddressableManager, AddressableTrackedPeers, Ingress, Receiver as _, Recipients,
+    Address, AddressableManager, AddressableTrackedPeers, Receiver as _, Recipients,
     Sender as _,
 };
 use commonware_runtime::{Handle, IoBuf, IoBufs, Quota};
-use commonware_stream::cups::{self, Cups};
-use commonware_stream::sake::{self, Sake};
 use commonware_utils::ordered::{Map, Set};
-use commonware_utils::{Hostname, NZU32, NZUsize};
+use commonware_utils::NZU32;
 use meterchain_crypto::get_vote_namespace;
 use meterchain_types::{EpochConfig, Name};
 use tokio::sync::Mutex;
 
 pub use self::epoch_channel::{EngineChannel, EpochReceiver, EpochSender};
+pub use self::network_config::MAX_MESSAGE_BYTES;
+pub(crate) use self::network_config::parse_addresses;
+use self::network_config::{UNKNOWN_SOCKET, create_network_config};
 use crate::scheme::{decode_array, get_private_key};
 use crate::{ConsensusConfig, ConsensusError, ConsensusStatus, RuntimeContext};
-
-/// The largest message that [`MeshSender::send`] accepts.
-pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
-/// The largest producer set. Each channel's mailbox holds this many bursts.
-const MAX_PEERS: usize = 128;
-/// Stands in where the network requires an address that it neither dials nor checks.
-const UNKNOWN_SOCKET: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
 /// The application's channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -202,41 +194,7 @@ pub struct StartedMesh {
 /// Starts listening. No peer is admitted before [`Mesh::join_producer_set`].
 pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> StartedMesh {
     let status = ConsensusStatus::new(config);
-    // A wrong clock must not prevent connections. Both sides contribute ephemeral keys, so a
-    // replayed handshake fails whatever its timestamp is.
-    let clock_tolerance = Duration::from_hours(100 * 365 * 24);
-    let sake = Sake {
-        signer: get_private_key(&config.keys),
-        synchrony_bound: clock_tolerance,
-        max_handshake_age: clock_tolerance,
-        version: sake::Version::V1,
-    };
-    let network_config = lookup::Config {
-        handshake: Cups::<_, ChaCha20Poly1305>::new(sake, cups::Version::V1),
-        namespace: [b"meterchain/mesh/v1".as_slice(), &config.chain_id.0].concat(),
-        listen: config.listen_address,
-        allow_private_ips: true,
-        allow_dns: true,
-        // Keys authenticate peers. Source addresses change with NAT and with replaced machines.
-        bypass_ip_check: true,
-        max_message_size: MAX_MESSAGE_BYTES as u32,
-        max_peers_per_set: NZUsize!(MAX_PEERS),
-        mailbox_size: NZUsize!(512),
-        send_batch_size: NZUsize!(16),
-        handshake_timeout: Duration::from_secs(3),
-        dial_timeout: Duration::from_secs(3),
-        peer_connection_cooldown: Duration::from_millis(200),
-        max_concurrent_handshakes: NZU32!(512),
-        // All producers of a devnet share one address.
-        allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(512)),
-        allowed_handshake_rate_per_subnet: Quota::per_second(NZU32!(1_024)),
-        ping_frequency: Duration::from_secs(2),
-        dial_frequency: Duration::from_millis(20),
-        tracked_peer_sets: NZUsize!(1),
-        // Blocking only replaces the connection. A long exclusion would turn one double vote by a
-        // restored producer into a lasting fault.
-        block_duration: Duration::from_millis(200),
-    };
+    let network_config = create_network_config(config);
     let (mut network, oracle) = lookup::Network::new(context.child("network"), network_config);
     let mut register_channel = |index: u64, quota: Quota, is_priority: bool| {
         let (sender, receiver) = network.register(index, quota);
@@ -294,32 +252,3 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
     }
 }
 
-/// Parses each `host:port`. Host names are resolved again at every dial.
-pub(crate) fn parse_addresses(
-    addresses: &BTreeMap<Name, String>,
-) -> Result<BTreeMap<Name, Address>, ConsensusError> {
-    let parse_address = |text: &str| {
-        if let Ok(socket) = text.parse() {
-            return Some(Address::Symmetric(socket));
-        }
-        let (host, port) = text.rsplit_once(':')?;
-        let ingress = Ingress::Dns {
-            host: Hostname::new(host).ok()?,
-            port: port.parse().ok()?,
-        };
-        Some(Address::Asymmetric {
-            ingress,
-            egress: UNKNOWN_SOCKET,
-        })
-    };
-    addresses
-        .iter()
-        .map(|(&name, address)| match parse_address(address) {
-            Some(parsed) => Ok((name, parsed)),
-            None => Err(ConsensusError::InvalidAddress {
-                name,
-                address: address.clone(),
-            }),
-        })
-        .collect()
-}

@@ -98,7 +98,7 @@ impl Devnet {
                 directory.display()
             );
         }
-        let nodes = place_nodes(&directory, roles, topology.placement.as_ref())?;
+        let nodes = assign_addresses(&directory, roles, topology.placement.as_ref())?;
         let devnet = Self {
             directory,
             manifest: Manifest {
@@ -197,7 +197,7 @@ fn list_roles(topology: &Topology) -> Vec<(String, Role)> {
         .collect()
 }
 
-fn place_nodes(
+fn assign_addresses(
     directory: &Path,
     roles: Vec<(String, Role)>,
     placement: Option<&Placement>,

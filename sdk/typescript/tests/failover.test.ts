@@ -112,13 +112,13 @@ test("a read skips a node that is behind a receipt", async () => {
   );
   await injectFault("partition");
   await devnet.runCommand(
-    `account create newcomer --allowance-us 1 --public-key ${player.keys[0]?.publicKey ?? ""}`,
+    `account create new_player --allowance-us 1 --public-key ${player.keys[0]?.publicKey ?? ""}`,
   );
   await client.sendAction(player, transfer);
   unreachableUrl = devnet.getUrl(1);
   expect(await countTransfers()).toBe(1);
   staleRequestCount = 0;
-  expect((await client.getAccount("newcomer")).cpu.allowance_us).toBe(1n);
+  expect((await client.getAccount("new_player")).cpu.allowance_us).toBe(1n);
 });
 
 test("an outcome is unknown during a partition, and expired after it", async () => {

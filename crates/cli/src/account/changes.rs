@@ -100,141 +100,75 @@ pub struct RemovedKey {
 
 impl ChangeCommand {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let (submit, sender, action) = match self {
-            Self::Create(Change {
-                name,
-                details,
-                submit,
-            }) => {
-                let (keys, threshold) =
-                    details.keys.resolve_keys(name, is_devnet(&submit).await?)?;
-                (
-                    submit,
-                    Name::OPERATOR,
-                    SystemAction::CreateAccount {
-                        name,
-                        keys,
-                        threshold,
-                        allowance_us: details.allowance_us,
-                        used_us: 0,
-                    },
-                )
-            }
-            Self::SetAllowance(Change {
-                name,
-                details,
-                submit,
-            }) => {
-                anyhow::ensure!(name != Name::OPERATOR, "the operator's allowance is fixed");
-                (
-                    submit,
-                    Name::OPERATOR,
-                    SystemAction::SetAllowance {
-                        account: name,
-                        allowance_us: details.allowance_us,
-                    },
-                )
-            }
-            Self::SetQuota(Change {
-                name,
-                details,
-                submit,
-            }) => (
-                submit,
-                Name::OPERATOR,
-                SystemAction::SetQuota {
-                    account: name,
-                    storage_quota_bytes: details.quota_bytes,
-                },
-            ),
-            Self::AllowDeploy(Change {
-                name,
-                details,
-                submit,
-            }) => (
-                submit,
-                Name::OPERATOR,
-                SystemAction::SetDeployPermission {
-                    account: name,
-                    can_deploy: !details.revoke,
-                },
-            ),
-            Self::AddSessionKey(Change {
-                name,
-                details:
-                    SessionKey {
-                        public_key,
-                        contract,
-                        expiry_slot,
-                    },
-                submit,
-            }) => {
-                anyhow::ensure!(
-                    contract != Name::SYSTEM,
-                    "a session key cannot call the system contract"
-                );
-                let key = AccountKey::full(resolve_key(
-                    name,
-                    Some(public_key),
-                    is_devnet(&submit).await?,
-                )?);
-                (
-                    submit,
-                    name,
-                    SystemAction::AddKey {
-                        key: AccountKey {
-                            scope: KeyScope::Session {
-                                contract,
-                                expiry_slot,
-                            },
-                            ..key
-                        },
-                    },
-                )
-            }
-            Self::RemoveKey(Change {
-                name,
-                details,
-                submit,
-            }) => (
-                submit,
-                name,
-                SystemAction::RemoveKey {
-                    public_key: details.public_key,
-                },
-            ),
-            Self::RotateKeys(change) => return change.replace_keys(change.name, output).await,
-            Self::Recover(change) => return change.replace_keys(Name::OPERATOR, output).await,
+        let (submit, sender, action) = match &self {
+            Self::Create(change) => (&change.submit, Name::OPERATOR, change.to_action().await?),
+            Self::SetAllowance(change) => (&change.submit, Name::OPERATOR, change.to_action()?),
+            Self::SetQuota(change) => (&change.submit, Name::OPERATOR, change.to_action()),
+            Self::AllowDeploy(change) => (&change.submit, Name::OPERATOR, change.to_action()),
+            Self::AddSessionKey(change) => (&change.submit, change.name, change.to_action().await?),
+            Self::RemoveKey(change) => (&change.submit, change.name, change.to_action()),
+            Self::RotateKeys(change) => (&change.submit, change.name, change.to_action().await?),
+            Self::Recover(change) => (&change.submit, Name::OPERATOR, change.to_action().await?),
         };
-        submit
-            .execute_call(Call::system(sender, &action), output)
-            .await
+        submit.execute_call(Call::system(sender, &action), output).await
+    }
+}
+
+impl<T: clap::Args> Change<T> {
+    async fn is_devnet(&self) -> anyhow::Result<bool> {
+        self.submit.network.open()?.is_devnet().await
+    }
+}
+
+impl Change<Creation> {
+    async fn to_action(&self) -> anyhow::Result<SystemAction> {
+        let is_devnet = self.is_devnet().await?;
+        let (keys, threshold) = self.details.keys.resolve_keys(self.name, is_devnet)?;
+        Ok(SystemAction::CreateAccount { name: self.name, keys, threshold, allowance_us: self.details.allowance_us, used_us: 0 })
+    }
+}
+
+impl Change<Allowance> {
+    fn to_action(&self) -> anyhow::Result<SystemAction> {
+        anyhow::ensure!(self.name != Name::OPERATOR, "the operator's allowance is fixed");
+        Ok(SystemAction::SetAllowance { account: self.name, allowance_us: self.details.allowance_us })
+    }
+}
+
+impl Change<Quota> {
+    fn to_action(&self) -> SystemAction {
+        SystemAction::SetQuota { account: self.name, storage_quota_bytes: self.details.quota_bytes }
+    }
+}
+
+impl Change<DeployPermission> {
+    fn to_action(&self) -> SystemAction {
+        SystemAction::SetDeployPermission { account: self.name, can_deploy: !self.details.revoke }
+    }
+}
+
+impl Change<SessionKey> {
+    async fn to_action(&self) -> anyhow::Result<SystemAction> {
+        let SessionKey { public_key, contract, expiry_slot } = self.details;
+        anyhow::ensure!(contract != Name::SYSTEM, "a session key cannot call the system contract");
+        let public_key = resolve_key(self.name, Some(public_key), self.is_devnet().await?)?;
+        let key = AccountKey { scope: KeyScope::Session { contract, expiry_slot }, ..AccountKey::full(public_key) };
+        Ok(SystemAction::AddKey { key })
+    }
+}
+
+impl Change<RemovedKey> {
+    fn to_action(&self) -> SystemAction {
+        SystemAction::RemoveKey { public_key: self.details.public_key }
     }
 }
 
 impl Change<KeyList> {
-    async fn replace_keys(&self, sender: Name, output: Output) -> anyhow::Result<()> {
-        let (keys, threshold) = self
-            .details
-            .resolve_keys(self.name, is_devnet(&self.submit).await?)?;
-        self.submit
-            .execute_call(
-                Call::system(
-                    sender,
-                    &SystemAction::SetKeys {
-                        account: self.name,
-                        keys,
-                        threshold,
-                    },
-                ),
-                output,
-            )
-            .await
+    async fn to_action(&self) -> anyhow::Result<SystemAction> {
+        let is_devnet = self.is_devnet().await?;
+        let (keys, threshold) = self.details.resolve_keys(self.name, is_devnet)?;
+        Ok(SystemAction::SetKeys { account: self.name, keys, threshold })
     }
-}
-
-async fn is_devnet(submit: &SubmitOptions) -> anyhow::Result<bool> {
-    submit.network.open()?.is_devnet().await
 }
 
 impl KeyList {

@@ -66,12 +66,8 @@ impl BlocksCommand {
 impl ExportOptions {
     async fn export_blocks(self, output: Output) -> anyhow::Result<()> {
         let file = OutputFile::create(&self.output)?;
-        let client = self.network.open()?.client;
-        let final_height = client
-            .select_node()
-            .await
-            .context("no node answers")?
-            .final_height;
+        let network = self.network.open()?;
+let final_height = network.select_node().await?.final_height;
         let (from_height, to_height) = (self.from_height, self.to_height.unwrap_or(final_height));
         ensure!(
             (from_height..=final_height).contains(&to_height),
@@ -79,7 +75,7 @@ impl ExportOptions {
         );
 
         let mut writer = FrameWriter::new(file.open_handle()?, FrameFormat::Blocks)?;
-        let mut blocks = pin!(download_blocks(&client, from_height..=to_height));
+        let mut blocks = pin!(download_blocks(&network.client, from_height..=to_height));
         let (mut parent_id, mut reported_at) = (None, Instant::now());
         let to_height = loop {
             let final_block = blocks.next().await.context("the download ended early")??;

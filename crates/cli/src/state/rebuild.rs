@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use meterchain_chain::{Chain, ChainState};
 use meterchain_storage::snapshot::SnapshotExport;
 use meterchain_types::Block;
@@ -33,10 +33,7 @@ impl RebuildOptions {
         let (file, height) = (OutputFile::create(&self.output)?, self.height);
         let network = self.network.open()?;
         let final_height = network
-            .client
-            .select_node()
-            .await
-            .context("no node answers")?
+            .select_node().await?
             .final_height;
         ensure!(
             height < final_height,

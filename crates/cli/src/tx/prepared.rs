@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use crate::files::{create_new_file, read_json_file};
 use crate::options::Network;
 use crate::output::Output;
-use crate::submit::submit_transaction;
+use crate::receipt::submit_transaction;
 use crate::time::format_slot_time;
 
 /// The longest lifetime, less a margin for the nodes' final slot lagging behind the clock.

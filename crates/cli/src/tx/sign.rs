@@ -7,7 +7,7 @@ use anyhow::{Context, bail};
 use meterchain_abi::Abi;
 use meterchain_client::{DEFAULT_LIFETIME_SLOTS, encode_transaction};
 use meterchain_types::{
-    Name, SignedTransaction, SystemAction, Transaction, TransactionId, Version, decimal,
+    Name, SignedTransaction, SystemAction, Transaction, TransactionId, decimal,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use super::json_lines::{LineReader, LineWriter};
 use crate::options::{KeyOptions, Network, NetworkOptions};
 use crate::output::Output;
+use crate::submit::Call;
 
 const BATCH_LINE_COUNT: usize = 4_096;
 const MIN_SIGNATURES_PER_TASK: usize = 64;
@@ -121,16 +122,8 @@ impl RequestEncoder {
             || self.network.client.get_current_slot() + DEFAULT_LIFETIME_SLOTS,
             |slot| slot.0,
         );
-        Ok(Transaction {
-            version: Version,
-            sender,
-            contract,
-            action,
-            args,
-            max_cpu_us: max_cpu_us.0,
-            expiry_slot,
-            salt: rand::random(),
-        })
+        let call = Call { sender, contract, action, args };
+Ok(call.to_transaction(max_cpu_us.0, expiry_slot))
     }
 
     async fn encode_args(

@@ -78,10 +78,7 @@ pub async fn verify_chain(
     let genesis = load_genesis(genesis_path)?;
     let chain_id = genesis.compute_chain_id();
     let final_height = network
-        .client
-        .select_node()
-        .await
-        .context("no node answers")?
+        .select_node().await?
         .final_height;
     let served_chain_id = network.client.get_chain().await?.chain_id;
     ensure!(

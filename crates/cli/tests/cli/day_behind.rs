@@ -29,7 +29,7 @@ fn sync_generated_day(block_count: u64) {
     };
     set_offset(&workspace, "f0", DAY_MS);
     set_offset(&workspace, "f1", -DAY_MS);
-    let devnet = TestDevnet::adopt_workspace(workspace);
+    let devnet = TestDevnet::from_workspace(workspace);
     devnet.run_verb("start p0 f0 f1 f2");
 
     let mut jumps_ms = [DAY_MS, -2 * DAY_MS, 400 * DAY_MS, 1_234, -DAY_MS / 2]

@@ -218,7 +218,7 @@ impl TestDevnet {
     }
 
     /// Takes over the stopped devnet in `workspace`.
-    pub fn adopt_workspace(workspace: Workspace) -> Self {
+    pub fn from_workspace(workspace: Workspace) -> Self {
         Self(workspace)
     }
 

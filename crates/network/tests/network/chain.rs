@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use meterchain_crypto::{
-    ProducerKeys, derive_devnet_key, get_quorum, sign_certificate, sign_transaction,
+    ProducerKeys, derive_devnet_key, create_certificate, sign_transaction,
 };
 use meterchain_types::{
-    Block, BlockEntry, BlockHeader, BodyCommitments, Certificate, EpochConfig, FinalBlock, Hash,
+    Block, BlockEntry, BlockHeader, BodyCommitments, EpochConfig, FinalBlock, Hash,
     MAX_BLOCK_BYTES, Name, PROTOCOL_VERSION, Parameters, Producer, Receipt, SeedProof,
     SignedHeader, SignedTransaction, Transaction, Version,
 };
@@ -107,31 +107,13 @@ impl TestChain {
         let message = header.compute_signing_message(&CHAIN_ID);
         let header =
             SignedHeader::new(header, self.keys[leader_index].signing_key().sign(&message));
-        let certificate = is_certified.then(|| self.create_certificate(&header));
+        let certificate = is_certified.then(|| create_certificate(&CHAIN_ID, &header, &self.keys));
         self.blocks.push(FinalBlock {
             block: Block::new(header, entries),
             certificate,
         });
         if let Some(next) = next {
             (self.epoch, self.keys) = next;
-        }
-    }
-
-    fn create_certificate(&self, header: &SignedHeader) -> Certificate {
-        let unsigned = Certificate {
-            version: Version,
-            epoch: header.epoch,
-            view: header.view,
-            parent_view: header.parent_view,
-            block_id: header.id(),
-            signatures: Vec::new(),
-        };
-        let signers = (0..).zip(&self.keys).take(get_quorum(SIGNER_COUNT));
-        let signatures =
-            signers.map(|(index, keys)| (index, sign_certificate(&CHAIN_ID, &unsigned, keys)));
-        Certificate {
-            signatures: signatures.collect(),
-            ..unsigned
         }
     }
 }

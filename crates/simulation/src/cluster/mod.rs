@@ -332,7 +332,7 @@ impl<'a> Cluster<'a> {
     /// Every surviving node must become ready, finalize new blocks and empty its pool exactly.
     async fn check_recovery(&mut self) {
         let required_height = self.checker.lock().get_head().header.height + RECOVERY_BLOCK_COUNT;
-        let survivor_count =
+        let running_count =
             self.scenario.list_honest_machines().len() - self.scenario.permanent_failures.len();
         for elapsed_ms in (0..RECOVERY_TIMEOUT_MS).step_by(TICK_MS as usize) {
             self.context.sleep(Duration::from_millis(TICK_MS)).await;
@@ -343,7 +343,7 @@ impl<'a> Cluster<'a> {
                     && process.mempool.get_status() == MempoolStatus::default()
             });
             let has_recovered =
-                recovered_processes.count() == survivor_count && self.unsent.is_empty();
+                recovered_processes.count() == running_count && self.unsent.is_empty();
             self.supervise_nodes();
             if has_recovered {
                 let bound_seconds = [5, 10, 20, 40, 90]

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::Serialize;
 use serde_json::Value;
 
-use crate::submit::{describe_error, describe_receipt};
+use crate::receipt::{describe_error, describe_receipt};
 
 #[derive(Serialize)]
 pub struct Report {

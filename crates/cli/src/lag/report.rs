@@ -1,42 +1,16 @@
-//! `meterchain lag`: measures how long after its first finality each node applies each block.
+//! Turns the times at which nodes report blocks into lag percentiles.
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::pin::pin;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use anyhow::{Context, ensure};
-use futures::StreamExt;
 use meterchain_bench::Percentiles;
-use meterchain_client::{HeaderSummary, NodeClient};
+use meterchain_client::HeaderSummary;
 use serde::Serialize;
-use tokio::sync::mpsc;
-use tokio::task::JoinSet;
-use tokio::time::timeout_at;
 
-use crate::options::{Network, NetworkOptions, parse_seconds};
-use crate::output::{Output, format_table};
+use crate::output::format_table;
 
-/// The blocks that pass while the subscriptions are opened.
-const WARM_UP_BLOCK_COUNT: u64 = 6;
-const RECONNECT_DELAY: Duration = Duration::from_millis(250);
 const MAX_LISTED_NODES: usize = 20;
-
-#[derive(clap::Args)]
-pub struct LagOptions {
-    #[command(flatten)]
-    network: NetworkOptions,
-    /// The number of consecutive blocks to observe
-    #[arg(long, value_name = "COUNT", default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=172_800))]
-    blocks: u64,
-    /// How long to wait for the slowest nodes after the last block, or for any new block
-    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_seconds)]
-    timeout: Duration,
-    /// Nodes to leave out of the overall percentiles: names, URLs, `producers` or `followers`.
-    /// They still mark first finality, and their roots are compared
-    #[arg(long, value_name = "NODE", num_args = 1.., value_delimiter = ',')]
-    exclude: Vec<String>,
-}
 
 #[derive(Serialize)]
 struct NodeReport {
@@ -48,124 +22,42 @@ struct NodeReport {
 }
 
 #[derive(Serialize)]
-struct Report {
+pub struct Report {
     from_height: u64,
     to_height: u64,
     compared_count: usize,
     missing_count: usize,
-    state_roots_match: bool,
+    pub state_roots_match: bool,
     lag_ms: Percentiles,
     nodes: Vec<NodeReport>,
 }
 
-#[derive(Default)]
-struct NodeSamples {
+pub struct NodeSamples {
     name: String,
     is_excluded: bool,
     lags_us: Vec<u32>,
     divergent_height: Option<u64>,
 }
 
+impl NodeSamples {
+pub fn new(name: String, is_excluded: bool) -> Self { Self { name, is_excluded, lags_us: Vec::new(), divergent_height: None } }
+}
+
 /// The first report of each block, and each node's delays behind those reports. All times are
 /// this process's, so the nodes' clocks do not matter.
-struct Observations {
+pub struct Observations {
     first_reports: BTreeMap<u64, (Instant, HeaderSummary)>,
     nodes: Vec<NodeSamples>,
 }
 
-impl LagOptions {
-    pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let network = self.network.open()?;
-        let nodes = self.list_nodes(&network)?;
-        let status = network
-            .client
-            .select_node()
-            .await
-            .context("no node answers")?;
-        let from_height = status.final_height + WARM_UP_BLOCK_COUNT;
-        let to_height = from_height + self.blocks - 1;
-
-        let (sender, mut receiver) = mpsc::unbounded_channel();
-        let mut subscriptions = JoinSet::new();
-        for (index, node) in network.client.nodes().iter().enumerate() {
-            let sender = sender.clone();
-            let report = move |header| drop(sender.send((index, Instant::now(), header)));
-            subscriptions.spawn(follow_node(node.clone(), from_height, to_height, report));
-        }
-        drop(sender);
-        let mut observations = Observations {
-            first_reports: BTreeMap::new(),
-            nodes,
-        };
-        let mut deadline = Instant::now() + self.timeout;
-        while let Ok(Some((index, time, header))) =
-            timeout_at(deadline.into(), receiver.recv()).await
-        {
-            if !observations.first_reports.contains_key(&header.height) {
-                deadline = time + self.timeout;
-            }
-            observations.record_header(index, time, header);
-        }
-        let block_count = observations.first_reports.len();
-        let report = observations.create_report(from_height, to_height);
-        output.print_result(&report, &report)?;
-        ensure!(
-            report.state_roots_match,
-            "the nodes report different blocks or state roots"
-        );
-        ensure!(
-            block_count as u64 == self.blocks,
-            "only {block_count} of {} blocks became final",
-            self.blocks
-        );
-        Ok(())
-    }
-
-    fn list_nodes(&self, network: &Network) -> anyhow::Result<Vec<NodeSamples>> {
-        let excluded = if self.exclude.is_empty() {
-            Vec::new()
-        } else {
-            network.resolve_nodes(&self.exclude)?
-        };
-        let mut nodes = Vec::new();
-        for node in network.client.nodes() {
-            let mut entries = network.devnet.iter().flat_map(|devnet| devnet.nodes());
-            let entry = entries.find(|entry| entry.api_url == node.url());
-            let name = entry.map_or(node.url(), |entry| &entry.name).to_owned();
-            let is_excluded = excluded.iter().any(|other| other.url() == node.url());
-            nodes.push(NodeSamples {
-                name,
-                is_excluded,
-                ..NodeSamples::default()
-            });
-        }
-        Ok(nodes)
-    }
-}
-
-/// Calls `report` once per height, in order. After a failure it resumes at the next height.
-async fn follow_node(
-    node: NodeClient,
-    mut next_height: u64,
-    to_height: u64,
-    report: impl Fn(HeaderSummary),
-) {
-    while next_height <= to_height {
-        if let Ok(headers) = node.stream_headers(next_height..=to_height).await {
-            let mut headers = pin!(headers);
-            while let Some(Ok(header)) = headers.next().await
-                && header.height == next_height
-            {
-                next_height += 1;
-                report(header);
-            }
-        }
-        tokio::time::sleep(RECONNECT_DELAY).await;
-    }
-}
-
 impl Observations {
-    fn record_header(&mut self, node_index: usize, time: Instant, header: HeaderSummary) {
+pub fn new(nodes: Vec<NodeSamples>) -> Self { Self { first_reports: BTreeMap::new(), nodes } }
+
+pub fn has_block(&self, height: u64) -> bool { self.first_reports.contains_key(&height) }
+
+pub fn count_blocks(&self) -> usize { self.first_reports.len() }
+
+    pub fn record_header(&mut self, node_index: usize, time: Instant, header: HeaderSummary) {
         let (first_time, first_header) = self
             .first_reports
             .entry(header.height)
@@ -179,8 +71,8 @@ impl Observations {
         }
     }
 
-    fn create_report(self, from_height: u64, to_height: u64) -> Report {
-        let block_count = self.first_reports.len();
+    pub fn create_report(self, from_height: u64, to_height: u64) -> Report {
+        let block_count = self.count_blocks();
         let included = self.nodes.iter().filter(|node| !node.is_excluded);
         let lags_us = included
             .clone()
@@ -257,20 +149,16 @@ impl fmt::Display for Report {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use meterchain_types::Hash;
 
     use super::*;
 
     /// Each report is a node index, a height, a time in milliseconds and the byte of a state root.
     fn create_report(reports: &[(usize, u64, u64, u8)], excluded_index: usize) -> Report {
-        let nodes = (0..3).map(|index| NodeSamples {
-            is_excluded: index == excluded_index,
-            ..NodeSamples::default()
-        });
-        let mut observations = Observations {
-            first_reports: BTreeMap::new(),
-            nodes: nodes.collect(),
-        };
+        let nodes = (0..3).map(|index| NodeSamples::new(String::new(), index == excluded_index));
+let mut observations = Observations::new(nodes.collect());
         let start = Instant::now();
         for &(index, height, time_ms, root) in reports {
             let header = HeaderSummary {

@@ -1,0 +1,171 @@
+//! Finds the columns in a header, and parses records by them.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, bail, ensure};
+use csv::StringRecord;
+use meterchain_types::{Name, PublicKey};
+use strum::IntoEnumIterator;
+
+use super::quantity::parse_quantity;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display, strum::EnumIter)]
+#[strum(serialize_all = "snake_case")]
+pub enum Column {
+    Name,
+    AllowanceUs,
+    Balance,
+    UsedUs,
+    PublicKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AccountRow {
+    pub line: u64,
+    pub name: Name,
+    pub allowance_us: u64,
+    pub used_us: u64,
+    pub balance: u64,
+    pub public_key: Option<PublicKey>,
+}
+
+/// Matches `Allowance (µs)`, `ALLOWANCE_US` and the like.
+pub fn find_column(title: &str) -> Option<Column> {
+    Column::iter().find(|column| normalize_title(&column.to_string()) == normalize_title(title))
+}
+
+fn normalize_title(title: &str) -> String {
+    title
+        .to_lowercase()
+        .replace(['µ', 'μ'], "u")
+        .chars()
+        .filter(|character| character.is_alphanumeric())
+        .collect()
+}
+
+pub struct Layout {
+    indexes: BTreeMap<Column, usize>,
+    required: Vec<Column>,
+    titled_cell_count: usize,
+    /// Those of `,` and `.` that some number has twice, so that they cannot be decimal marks.
+    group_marks: Vec<char>,
+}
+
+impl Layout {
+    pub fn new(header: &StringRecord, required: &[Column]) -> anyhow::Result<Self> {
+        let mut layout = Self {
+            indexes: BTreeMap::new(),
+            required: [&[Column::Name, Column::AllowanceUs], required].concat(),
+            titled_cell_count: 0,
+            group_marks: Vec::new(),
+        };
+        for (index, title) in header
+            .iter()
+            .enumerate()
+            .filter(|(_, title)| !title.is_empty())
+        {
+            layout.titled_cell_count = index + 1;
+            match find_column(title) {
+                Some(column) => ensure!(
+                    layout.indexes.insert(column, index).is_none(),
+                    "the header has the column {column} twice"
+                ),
+                // Ignoring a misspelling of this optional column would reset every account's usage.
+                None if ["used", "usage"]
+                    .iter()
+                    .any(|word| normalize_title(title).contains(word))
+                    && !header
+                        .iter()
+                        .any(|title| find_column(title) == Some(Column::UsedUs)) =>
+                {
+                    bail!(
+                        "unknown column {title:?}; rename it to used_us if it holds CPU usage in microseconds, or remove it"
+                    )
+                }
+                None => tracing::warn!("ignoring the column {title:?}"),
+            }
+        }
+        for column in &layout.required {
+            ensure!(
+                layout.indexes.contains_key(column),
+                "the header has no column {column}"
+            );
+        }
+        Ok(layout)
+    }
+
+    pub fn detect_group_marks(&mut self, records: &[(u64, StringRecord)]) {
+        let indexes = [Column::AllowanceUs, Column::Balance, Column::UsedUs]
+            .map(|column| self.indexes.get(&column));
+        let cells = records
+            .iter()
+            .flat_map(|(_, record)| indexes.into_iter().filter_map(|index| record.get(*index?)));
+        let is_group_mark = |mark: &char| {
+            cells
+                .clone()
+                .any(|cell| cell.matches(*mark).count() >= 2 && parse_quantity(cell, &[]).is_ok())
+        };
+        self.group_marks = [',', '.'].into_iter().filter(is_group_mark).collect();
+    }
+
+    pub fn parse_row(&self, line: u64, record: &StringRecord) -> anyhow::Result<AccountRow> {
+        ensure!(
+            record
+                .iter()
+                .skip(self.titled_cell_count)
+                .all(str::is_empty),
+            "{} cells, but the header has {}; quote a value that contains the separator",
+            record.len(),
+            self.titled_cell_count
+        );
+        let name = self
+            .parse_cell(record, Column::Name, |text| {
+                Ok(text.to_ascii_lowercase().parse()?)
+            })?
+            .context("name is empty")?;
+        let parse_columns = || {
+            let read_quantity = |column| {
+                self.parse_cell(record, column, |text| {
+                    parse_quantity(text, &self.group_marks)
+                })
+                .map(Option::unwrap_or_default)
+            };
+            anyhow::Ok(AccountRow {
+                line,
+                name,
+                allowance_us: read_quantity(Column::AllowanceUs)?,
+                used_us: read_quantity(Column::UsedUs)?,
+                balance: read_quantity(Column::Balance)?,
+                public_key: self.parse_cell(record, Column::PublicKey, |text| {
+                    text.parse()
+                        .ok()
+                        .with_context(|| format!("expected 64 hex digits, got {text:?}"))
+                })?,
+            })
+        };
+        parse_columns().with_context(|| format!("account {name}"))
+    }
+
+    fn parse_cell<T>(
+        &self,
+        record: &StringRecord,
+        column: Column,
+        parse: impl Fn(&str) -> anyhow::Result<T>,
+    ) -> anyhow::Result<Option<T>> {
+        // Quotes remain where a space precedes them, and an apostrophe marks a spreadsheet cell as text.
+        let text = self
+            .indexes
+            .get(&column)
+            .and_then(|index| record.get(*index))
+            .map(|text| text.trim_matches(['"', '\'']))
+            .filter(|text| !text.is_empty());
+        ensure!(
+            text.is_some() || !self.required.contains(&column),
+            "column {column} is empty"
+        );
+        text.map(parse)
+            .transpose()
+            .with_context(|| format!("column {column}"))
+    }
+}
+

@@ -1,0 +1,93 @@
+//! The limits, timeouts and peer addresses of the mesh's connections.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use commonware_cryptography::ChaCha20Poly1305;
+use commonware_cryptography::ed25519::PrivateKey;
+use commonware_p2p::authenticated::lookup;
+use commonware_p2p::{Address, Ingress};
+use commonware_runtime::Quota;
+use commonware_stream::cups::{self, Cups};
+use commonware_stream::sake::{self, Sake};
+use commonware_utils::{Hostname, NZU32, NZUsize};
+use meterchain_types::Name;
+
+use crate::scheme::get_private_key;
+use crate::{ConsensusConfig, ConsensusError};
+
+/// The largest message that [`MeshSender::send`](super::MeshSender::send) accepts.
+pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
+/// The largest producer set. Each channel's mailbox holds this many bursts.
+const MAX_PEERS: usize = 128;
+/// Stands in where the network requires an address that it neither dials nor checks.
+pub(super) const UNKNOWN_SOCKET: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+
+pub(super) fn create_network_config(config: &ConsensusConfig) -> lookup::Config<Cups<Sake<PrivateKey>, ChaCha20Poly1305>> {
+    // A wrong clock must not prevent connections. Both sides contribute ephemeral keys, so a
+    // replayed handshake fails whatever its timestamp is.
+    let clock_tolerance = Duration::from_hours(100 * 365 * 24);
+    let sake = Sake {
+        signer: get_private_key(&config.keys),
+        synchrony_bound: clock_tolerance,
+        max_handshake_age: clock_tolerance,
+        version: sake::Version::V1,
+    };
+    lookup::Config {
+        handshake: Cups::<_, ChaCha20Poly1305>::new(sake, cups::Version::V1),
+        namespace: [b"meterchain/mesh/v1".as_slice(), &config.chain_id.0].concat(),
+        listen: config.listen_address,
+        allow_private_ips: true,
+        allow_dns: true,
+        // Keys authenticate peers. Source addresses change with NAT and with replaced machines.
+        bypass_ip_check: true,
+        max_message_size: MAX_MESSAGE_BYTES as u32,
+        max_peers_per_set: NZUsize!(MAX_PEERS),
+        mailbox_size: NZUsize!(512),
+        send_batch_size: NZUsize!(16),
+        handshake_timeout: Duration::from_secs(3),
+        dial_timeout: Duration::from_secs(3),
+        peer_connection_cooldown: Duration::from_millis(200),
+        max_concurrent_handshakes: NZU32!(512),
+        // All producers of a devnet share one address.
+        allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(512)),
+        allowed_handshake_rate_per_subnet: Quota::per_second(NZU32!(1_024)),
+        ping_frequency: Duration::from_secs(2),
+        dial_frequency: Duration::from_millis(20),
+        tracked_peer_sets: NZUsize!(1),
+        // Blocking only replaces the connection. A long exclusion would turn one double vote by a
+        // restored producer into a lasting fault.
+        block_duration: Duration::from_millis(200),
+    }
+}
+
+/// Parses each `host:port`. Host names are resolved again at every dial.
+pub(crate) fn parse_addresses(
+    addresses: &BTreeMap<Name, String>,
+) -> Result<BTreeMap<Name, Address>, ConsensusError> {
+    let parse_address = |text: &str| {
+        if let Ok(socket) = text.parse() {
+            return Some(Address::Symmetric(socket));
+        }
+        let (host, port) = text.rsplit_once(':')?;
+        let ingress = Ingress::Dns {
+            host: Hostname::new(host).ok()?,
+            port: port.parse().ok()?,
+        };
+        Some(Address::Asymmetric {
+            ingress,
+            egress: UNKNOWN_SOCKET,
+        })
+    };
+    addresses
+        .iter()
+        .map(|(&name, address)| match parse_address(address) {
+            Some(parsed) => Ok((name, parsed)),
+            None => Err(ConsensusError::InvalidAddress {
+                name,
+                address: address.clone(),
+            }),
+        })
+        .collect()
+}
