@@ -24,7 +24,7 @@ use meterchain_types::get_block_time_us;
 use parking_lot::Mutex;
 use tracing_subscriber::filter::Targets;
 
-pub use byzantine::{Lie, VotingStyle};
+pub use byzantine::{Attack, VotingStyle};
 pub use scenario::{DiskFault, Fault, Scenario, ScheduledFault};
 
 /// How often each fault and rare path occurred.

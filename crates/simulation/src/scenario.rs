@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::machine::{MESH_PORT, Machine};
-use crate::{Lie, VotingStyle};
+use crate::{Attack, VotingStyle};
 
 pub(crate) const PLAYER_COUNT: usize = 8;
 /// Any number of clocks can be this wrong. At most `f` producers' clocks are off by more.
@@ -93,7 +93,7 @@ pub struct Scenario {
     /// How each Byzantine producer votes. They never recover.
     pub byzantine_styles: Vec<VotingStyle>,
     /// What Byzantine leaders propose, in rotation.
-    pub lies: Vec<Lie>,
+    pub attacks: Vec<Attack>,
     /// Whether a further machine has producer keys, and alternates with the last producer.
     pub has_standby: bool,
     /// The number of nodes without producer keys. The first one uses snapshots.
@@ -121,7 +121,7 @@ impl Scenario {
             seed,
             producer_count,
             byzantine_styles: Vec::new(),
-            lies: Lie::list_all(),
+            attacks: Attack::list_all(),
             has_standby: false,
             follower_count: 0,
             permanent_failures: BTreeMap::new(),
@@ -160,14 +160,14 @@ impl Scenario {
             byzantine_styles: (0..byzantine_count)
                 .map(|_| *styles.choose(rng).unwrap())
                 .collect(),
-            lies: Lie::list_all()
+            attacks: Attack::list_all()
                 .sample(rng, 3)
                 .copied()
                 .chain([
-                    Lie::TwoBlocks,
-                    Lie::MalformedHeader,
-                    Lie::WithheldBlock,
-                    Lie::MismatchedChunks,
+                    Attack::TwoBlocks,
+                    Attack::MalformedHeader,
+                    Attack::WithheldBlock,
+                    Attack::MismatchedChunks,
                 ])
                 .collect(),
             backlog_count: if seed % 40 == 39 { 400 } else { 0 },
@@ -177,7 +177,7 @@ impl Scenario {
             network_latency_ms: *[1, 5, 20, 80].choose(rng).unwrap(),
             ..Self::new(seed, producer_count, duration_ms)
         };
-        scenario.lies.rotate_left(seed as usize % 7);
+        scenario.attacks.rotate_left(seed as usize % 7);
         let spare_fault_count = fault_bound - byzantine_count;
         let honest_producers = byzantine_count..scenario.list_key_holders().end;
         if rng.random_ratio(1, 3) {

@@ -10,7 +10,7 @@ use meterchain_vm::fuel::{CHECKPOINT_INTERVAL, compute_transaction_fuel};
 
 use crate::{parse_name, rebuild_block, sign_block};
 
-/// A way in which a producer can lie.
+/// A rule violation that a Byzantine producer can put in a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
 pub enum Forgery {
     /// An empty block in its parent's slot.

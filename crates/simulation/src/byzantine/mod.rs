@@ -26,7 +26,7 @@ use meterchain_types::{Block, EpochConfig, Hash, decode};
 use parking_lot::Mutex;
 use rand::RngExt;
 
-pub use self::proposal::Lie;
+pub use self::proposal::Attack;
 use self::proposal::Turn;
 use self::voting::EchoVoter;
 pub use self::voting::VotingStyle;
@@ -41,9 +41,9 @@ pub(crate) struct ByzantineProducer {
     config: ConsensusConfig,
     style: VotingStyle,
     accomplice_keys: Vec<meterchain_types::PublicKey>,
-    lies: Vec<Lie>,
-    /// The number of lies that all Byzantine producers have told.
-    lie_count: Arc<AtomicUsize>,
+    attacks: Vec<Attack>,
+    /// The number of attacks that all Byzantine producers have run.
+    attack_count: Arc<AtomicUsize>,
     /// What this producer sends when a peer requests a block id.
     served_blocks: Mutex<BTreeMap<Hash, Block>>,
 }
@@ -53,7 +53,7 @@ impl ByzantineProducer {
         machine: Arc<Machine>,
         scenario: &Scenario,
         checker: SharedChecker,
-        lie_count: Arc<AtomicUsize>,
+        attack_count: Arc<AtomicUsize>,
     ) -> Self {
         let config = ConsensusConfig {
             chain_id: checker.lock().chain.id(),
@@ -75,8 +75,8 @@ impl ByzantineProducer {
             config,
             style,
             accomplice_keys,
-            lies: scenario.lies.clone(),
-            lie_count,
+            attacks: scenario.attacks.clone(),
+            attack_count,
             served_blocks: Mutex::default(),
         }
     }
@@ -131,7 +131,7 @@ impl ByzantineProducer {
                     if view > current_view && epoch.get_leader(view).unwrap().name.as_str() == self.machine.name {
                         let turn = Turn { producer: self.clone(), epoch: epoch.clone(), view, scheme: scheme.clone(), votes: vote_sender.clone(), blocks: started.sender.clone() };
                         let awaits_parent = !matches!(certificate, Certificate::Nullification(_));
-                        context.child("turn").spawn(move |context| turn.propose_lie(context, awaits_parent));
+                        context.child("turn").spawn(move |context| turn.run_attack(context, awaits_parent));
                     }
                     current_view = current_view.max(view);
                 }

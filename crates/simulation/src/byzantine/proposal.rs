@@ -35,7 +35,7 @@ const PARENT_POLL_COUNT: usize = 30;
 
 /// One turn of a Byzantine leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lie {
+pub enum Attack {
     /// A signed block that breaks a rule.
     Forged(Forgery),
     /// A valid block that is dated a day ahead, which would refill every allowance.
@@ -54,8 +54,8 @@ pub enum Lie {
     DamagedMessages,
 }
 
-impl Lie {
-    /// Returns every lie.
+impl Attack {
+    /// Returns every attack.
     pub fn list_all() -> Vec<Self> {
         let others = [
             Self::DatedAhead,
@@ -86,7 +86,7 @@ pub(super) struct Turn {
 
 impl Turn {
     /// Always extends the last final block, which abandons any notarized block above it.
-    pub async fn propose_lie(mut self, mut context: ProcessContext, awaits_parent: bool) {
+    pub async fn run_attack(mut self, mut context: ProcessContext, awaits_parent: bool) {
         let producer = self.producer.clone();
         for _ in 0..PARENT_POLL_COUNT {
             if awaits_parent
@@ -99,28 +99,32 @@ impl Turn {
         if parent.epoch.epoch != self.epoch.epoch || parent.get_next_parent_view() >= self.view {
             return;
         }
-        let lie = producer.lies[producer.lie_count.load(Ordering::Relaxed) % producer.lies.len()];
+        let attack = producer.attacks
+            [producer.attack_count.load(Ordering::Relaxed) % producer.attacks.len()];
         let now_us = producer.machine.get_true_time_us();
         let slot = parent.header.slot.max(get_slot(now_us)) + 1;
-        let claimed_slot = if lie == Lie::DatedAhead {
+        let claimed_slot = if attack == Attack::DatedAhead {
             slot + 172_800
         } else {
             slot
         };
         let [block, other_block] =
             [(); 2].map(|()| self.build_block(&parent, claimed_slot, context.random()));
-        let Some(block) = self.alter_block(&parent, block, lie) else {
+        let Some(block) = self.alter_block(&parent, block, attack) else {
             return;
         };
-        producer.lie_count.fetch_add(1, Ordering::Relaxed);
-        producer.checker.lock().add_count(format!("lie.{lie:?}"), 1);
-        tracing::info!(view = self.view, block_id = %block.id(), "{lie:?}");
+        producer.attack_count.fetch_add(1, Ordering::Relaxed);
+        producer
+            .checker
+            .lock()
+            .add_count(format!("attack.{attack:?}"), 1);
+        tracing::info!(view = self.view, block_id = %block.id(), "{attack:?}");
 
         let mismatched_block = Block {
             header: block.header.clone(),
             entries: other_block.entries.clone(),
         };
-        let served_block = if lie == Lie::WithheldBlock {
+        let served_block = if attack == Attack::WithheldBlock {
             &mismatched_block
         } else {
             &block
@@ -135,16 +139,16 @@ impl Turn {
             ))
             .await;
         for peer_index in 0..self.epoch.producers.len() {
-            let sent_block = match lie {
-                Lie::TwoBlocks if context.random() => &other_block,
-                Lie::MismatchedChunks => &mismatched_block,
+            let sent_block = match attack {
+                Attack::TwoBlocks if context.random() => &other_block,
+                Attack::MismatchedChunks => &mismatched_block,
                 _ => &block,
             };
-            if lie != Lie::WithheldBlock || context.random() {
+            if attack != Attack::WithheldBlock || context.random() {
                 self.stream_block(peer_index, sent_block);
             }
             self.send_proposal(peer_index, sent_block, parent.get_next_parent_view());
-            if lie == Lie::DamagedMessages {
+            if attack == Attack::DamagedMessages {
                 self.send_damaged_messages(peer_index, &block, &mut context);
             }
         }
@@ -179,8 +183,8 @@ impl Turn {
         builder.seal().unwrap().0
     }
 
-    /// Returns the block to propose for `lie`, and tells the checker which verdict it must get.
-    fn alter_block(&self, parent: &ChainState, block: Block, lie: Lie) -> Option<Block> {
+    /// Returns the block to propose for `attack`, and tells the checker which verdict it must get.
+    fn alter_block(&self, parent: &ChainState, block: Block, attack: Attack) -> Option<Block> {
         let ByzantineProducer {
             checker,
             config,
@@ -188,16 +192,16 @@ impl Turn {
             ..
         } = &*self.producer;
         let mut checker = checker.lock();
-        let altered = match lie {
-            Lie::Forged(forgery) => {
+        let altered = match attack {
+            Attack::Forged(forgery) => {
                 forge_block(&checker.chain, parent, &block, &config.keys, forgery)?
             }
-            Lie::MalformedHeader => {
+            Attack::MalformedHeader => {
                 let mut header = block.header.header().clone();
                 damage_header(&mut header, parent, &mut *machine.rng.lock());
                 sign_block(&checker.chain, header, block.entries.to_vec(), &config.keys)
             }
-            Lie::RepeatedBlock => {
+            Attack::RepeatedBlock => {
                 return Some(Block {
                     header: parent.header.clone(),
                     ..block
@@ -205,8 +209,8 @@ impl Turn {
             }
             _ => return Some(block),
         };
-        match (lie, checker.chain.apply_block(parent, &altered)) {
-            (Lie::Forged(forgery), _) => checker.record_forgery(altered.id(), forgery.rule()),
+        match (attack, checker.chain.apply_block(parent, &altered)) {
+            (Attack::Forged(forgery), _) => checker.record_forgery(altered.id(), forgery.rule()),
             (_, Err(BlockError::Invalid(error))) => {
                 checker.record_forgery(altered.id(), error.rule())
             }

@@ -14,7 +14,7 @@ use commonware_cryptography::sha256::Digest;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VotingStyle {
     /// It agrees with every peer: it notarizes and finalizes whatever that peer notarizes, and
-    /// nullifies whatever that peer nullifies. It stores no block, and it lies in gate polls.
+    /// nullifies whatever that peer nullifies. It stores no block, and it answers gate polls falsely.
     Echo,
     /// It echoes half of the messages, so that peers assemble different certificates.
     SelectiveEcho,

@@ -113,13 +113,13 @@ impl<'a> Cluster<'a> {
             submissions: SubmissionLog::default(),
             unsent: Vec::new(),
         };
-        let lie_count = Arc::default();
+        let attack_count = Arc::default();
         for index in 0..scenario.byzantine_styles.len() {
             let producer = ByzantineProducer::new(
                 cluster.machines[index].clone(),
                 scenario,
                 cluster.checker.clone(),
-                Arc::clone(&lie_count),
+                Arc::clone(&attack_count),
             );
             cluster
                 .create_process_context(index)

@@ -1,9 +1,9 @@
 //! The quick set of generated seeds, and scenarios with a fixed schedule. Every run checks the
 //! promises by itself, so these tests assert that the intended paths were reached.
 
+mod byzantine_producers;
 mod faults;
 mod generated;
-mod lying_producers;
 
 use meterchain_simulation::{Report, Scenario, run_scenario};
 

@@ -1,13 +1,13 @@
-use meterchain_simulation::{Fault, Lie, Scenario, VotingStyle};
+use meterchain_simulation::{Attack, Fault, Scenario, VotingStyle};
 use meterchain_testkit::Forgery;
 use rayon::prelude::*;
 
 use crate::{assert_reached, run_checked};
 
-fn create_scenario(lie: Lie, duration_ms: u64) -> Scenario {
+fn create_scenario(attack: Attack, duration_ms: u64) -> Scenario {
     Scenario {
         byzantine_styles: vec![VotingStyle::Echo],
-        lies: vec![lie],
+        attacks: vec![attack],
         ..Scenario::new(1, 4, duration_ms)
     }
 }
@@ -16,8 +16,8 @@ fn create_scenario(lie: Lie, duration_ms: u64) -> Scenario {
 #[test]
 fn all_honest_producers_reject_each_forgery_under_its_rule() {
     Forgery::ALL.par_iter().for_each(|&forgery| {
-        let report = run_checked(&create_scenario(Lie::Forged(forgery), 4_000));
-        assert_reached(&report, &format!("lie.{:?}", Lie::Forged(forgery)), 1);
+        let report = run_checked(&create_scenario(Attack::Forged(forgery), 4_000));
+        assert_reached(&report, &format!("attack.{:?}", Attack::Forged(forgery)), 1);
         // A header in another producer's name fails authentication, so it never reaches replay.
         if forgery != Forgery::WrongProducer {
             assert_reached(&report, &format!("rejected_block.{}", forgery.rule()), 3);
@@ -28,8 +28,8 @@ fn all_honest_producers_reject_each_forgery_under_its_rule() {
 
 #[test]
 fn block_dated_a_day_ahead_gets_no_verdict_and_is_abandoned() {
-    let report = run_checked(&create_scenario(Lie::DatedAhead, 6_000));
-    assert_reached(&report, "lie.DatedAhead", 2);
+    let report = run_checked(&create_scenario(Attack::DatedAhead, 6_000));
+    assert_reached(&report, "attack.DatedAhead", 2);
     assert_reached(&report, "fork_switch.depth_1", 3);
 }
 
@@ -37,9 +37,9 @@ fn block_dated_a_day_ahead_gets_no_verdict_and_is_abandoned() {
 fn at_most_one_of_two_blocks_for_a_view_becomes_final() {
     let report = run_checked(&Scenario {
         follower_count: 2,
-        ..create_scenario(Lie::TwoBlocks, 20_000)
+        ..create_scenario(Attack::TwoBlocks, 20_000)
     });
-    assert_reached(&report, "lie.TwoBlocks", 8);
+    assert_reached(&report, "attack.TwoBlocks", 8);
     assert_reached(&report, "fork_switch.depth_1", 3);
 }
 
@@ -49,7 +49,7 @@ fn at_most_one_of_two_blocks_for_a_view_becomes_final() {
 fn byzantine_leader_abandons_a_notarized_branch() {
     let mut scenario = Scenario {
         byzantine_styles: vec![VotingStyle::LateEcho; 2],
-        lies: vec![Lie::MismatchedChunks],
+        attacks: vec![Attack::MismatchedChunks],
         ..Scenario::new(1, 7, 30_000)
     };
     scenario.add_fault(2_000, 26_000, [6], Fault::Pause);
@@ -62,17 +62,17 @@ fn byzantine_leader_abandons_a_notarized_branch() {
 #[test]
 fn malformed_headers_and_messages_stop_no_node() {
     [
-        Lie::MalformedHeader,
-        Lie::RepeatedBlock,
-        Lie::DamagedMessages,
+        Attack::MalformedHeader,
+        Attack::RepeatedBlock,
+        Attack::DamagedMessages,
     ]
     .into_par_iter()
-    .for_each(|lie| {
+    .for_each(|attack| {
         let report = run_checked(&Scenario {
             follower_count: 1,
-            ..create_scenario(lie, 100_000)
+            ..create_scenario(attack, 100_000)
         });
-        assert_reached(&report, &format!("lie.{lie:?}"), 20);
+        assert_reached(&report, &format!("attack.{attack:?}"), 20);
     });
 }
 
@@ -89,7 +89,7 @@ fn backlog_drains_although_byzantine_producers_relay_and_include_nothing() {
 
 #[test]
 fn false_poll_replies_do_not_stall_a_new_epoch() {
-    let mut scenario = create_scenario(Lie::TwoBlocks, 16_000);
+    let mut scenario = create_scenario(Attack::TwoBlocks, 16_000);
     for start_ms in [2_000, 7_000, 12_000] {
         scenario.add_fault(start_ms, 1, [], Fault::EpochChange);
     }
@@ -100,10 +100,10 @@ fn false_poll_replies_do_not_stall_a_new_epoch() {
 
 #[test]
 fn valid_block_is_fetched_when_its_chunks_differ_or_are_withheld() {
-    for lie in [Lie::MismatchedChunks, Lie::WithheldBlock] {
+    for attack in [Attack::MismatchedChunks, Attack::WithheldBlock] {
         let report = run_checked(&Scenario {
             follower_count: 2,
-            ..create_scenario(lie, 10_000)
+            ..create_scenario(attack, 10_000)
         });
         assert_reached(&report, "node.block_requests", 2);
     }
@@ -121,8 +121,8 @@ fn finality_continues_with_6_byzantine_producers_of_21() {
         byzantine_styles,
         ..Scenario::new(1, 21, 60_000)
     });
-    for lie in Lie::list_all() {
-        assert_reached(&report, &format!("lie.{lie:?}"), 1);
+    for attack in Attack::list_all() {
+        assert_reached(&report, &format!("attack.{attack:?}"), 1);
     }
     assert_reached(&report, "chain.final_blocks", 60);
 }
