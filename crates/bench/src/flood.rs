@@ -73,8 +73,16 @@ pub(crate) struct FloodReport {
 }
 
 fn create_account_action(kind: FloodKind, name: Name, key: &SecretKey) -> SystemAction {
-    SystemAction::CreateAccount { name, keys: vec![AccountKey::full(key.public_key())], threshold: 1,
-        allowance_us: match kind { FloodKind::OverAllowance => 0, _ => u32::MAX.into() }, used_us: 0 }
+    SystemAction::CreateAccount {
+        name,
+        keys: vec![AccountKey::full(key.public_key())],
+        threshold: 1,
+        allowance_us: match kind {
+            FloodKind::OverAllowance => 0,
+            _ => u32::MAX.into(),
+        },
+        used_us: 0,
+    }
 }
 
 struct FloodSender {

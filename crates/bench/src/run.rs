@@ -180,7 +180,7 @@ pub async fn run_bench(
 
 /// Estimates the workload's CPU limits. Returns the final height, or 0 if no node answers.
 async fn calibrate_generator(generator: &mut Generator, client: &Client) -> u64 {
-match client.select_node().await {
+    match client.select_node().await {
         Ok(status) => {
             generator
                 .estimate_cpu_limits(client)

@@ -49,8 +49,7 @@ impl NetworkOptions {
     /// Resolves the options and selects the most advanced node.
     pub async fn connect(&self) -> anyhow::Result<Network> {
         let network = self.open()?;
-        network
-            .select_node().await?;
+        network.select_node().await?;
         Ok(network)
     }
 }
@@ -70,7 +69,9 @@ impl Network {
     }
 
     /// Directs later requests to the most advanced node, and returns its status.
-pub async fn select_node(&self) -> anyhow::Result<NodeStatus> { self.client.select_node().await.context("no node answers") }
+    pub async fn select_node(&self) -> anyhow::Result<NodeStatus> {
+        self.client.select_node().await.context("no node answers")
+    }
 
     /// Returns the path given with `--genesis`, or else the devnet's genesis file.
     pub fn find_genesis_path(&self, option: Option<PathBuf>) -> anyhow::Result<PathBuf> {

@@ -142,4 +142,3 @@ impl SubmitOptions {
         submit_transaction(client, transaction, output).await
     }
 }
-

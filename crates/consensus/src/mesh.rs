@@ -8,16 +8,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use commonware_consensus::simplex::scheme::ed25519;
-use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::Signer;
+use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::authenticated::lookup;
 use commonware_p2p::{
-    Address, AddressableManager, AddressableTrackedPeers, Receiver as _, Recipients,
-    Sender as _,
+    Address, AddressableManager, AddressableTrackedPeers, Receiver as _, Recipients, Sender as _,
 };
 use commonware_runtime::{Handle, IoBuf, IoBufs, Quota};
-use commonware_utils::ordered::{Map, Set};
 use commonware_utils::NZU32;
+use commonware_utils::ordered::{Map, Set};
 use meterchain_crypto::get_vote_namespace;
 use meterchain_types::{EpochConfig, Name};
 use tokio::sync::Mutex;
@@ -251,4 +250,3 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
         transactions: transaction_receiver,
     }
 }
-

@@ -13,8 +13,8 @@ use tracing::debug;
 
 use crate::ledger::{LedgerMailbox, LedgerMessage};
 use crate::metrics::NodeMetrics;
-use crate::node::NodeListener;
 use crate::recovery::restore_checkpoint;
+use crate::resources::NodeListener;
 
 pub(crate) enum Commit {
     /// A valid block that this node may vote to finalize once it is on disk.

@@ -19,8 +19,9 @@ use crate::config::NodeConfig;
 use crate::data_directory::DataDirectory;
 use crate::fault_controls::FaultInjector;
 use crate::files::{load_genesis, read_key_file};
-use crate::node::{Node, NodeListener, NodeResources};
+use crate::node::Node;
 use crate::preflight::check_config;
+use crate::resources::{NodeListener, NodeResources};
 
 const MAX_DEFAULT_WORKER_THREADS: usize = 16;
 const FAULT_CONTROLS_POLL_INTERVAL: Duration = Duration::from_millis(50);

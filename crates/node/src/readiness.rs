@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tracing::info;
 
 use crate::ledger::Progress;
-use crate::node::NodeListener;
+use crate::resources::NodeListener;
 use crate::wire::Round;
 
 /// A node lags when a peer has this many more final blocks.

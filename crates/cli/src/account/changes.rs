@@ -110,7 +110,9 @@ impl ChangeCommand {
             Self::RotateKeys(change) => (&change.submit, change.name, change.to_action().await?),
             Self::Recover(change) => (&change.submit, Name::OPERATOR, change.to_action().await?),
         };
-        submit.execute_call(Call::system(sender, &action), output).await
+        submit
+            .execute_call(Call::system(sender, &action), output)
+            .await
     }
 }
 
@@ -124,42 +126,75 @@ impl Change<Creation> {
     async fn to_action(&self) -> anyhow::Result<SystemAction> {
         let is_devnet = self.is_devnet().await?;
         let (keys, threshold) = self.details.keys.resolve_keys(self.name, is_devnet)?;
-        Ok(SystemAction::CreateAccount { name: self.name, keys, threshold, allowance_us: self.details.allowance_us, used_us: 0 })
+        Ok(SystemAction::CreateAccount {
+            name: self.name,
+            keys,
+            threshold,
+            allowance_us: self.details.allowance_us,
+            used_us: 0,
+        })
     }
 }
 
 impl Change<Allowance> {
     fn to_action(&self) -> anyhow::Result<SystemAction> {
-        anyhow::ensure!(self.name != Name::OPERATOR, "the operator's allowance is fixed");
-        Ok(SystemAction::SetAllowance { account: self.name, allowance_us: self.details.allowance_us })
+        anyhow::ensure!(
+            self.name != Name::OPERATOR,
+            "the operator's allowance is fixed"
+        );
+        Ok(SystemAction::SetAllowance {
+            account: self.name,
+            allowance_us: self.details.allowance_us,
+        })
     }
 }
 
 impl Change<Quota> {
     fn to_action(&self) -> SystemAction {
-        SystemAction::SetQuota { account: self.name, storage_quota_bytes: self.details.quota_bytes }
+        SystemAction::SetQuota {
+            account: self.name,
+            storage_quota_bytes: self.details.quota_bytes,
+        }
     }
 }
 
 impl Change<DeployPermission> {
     fn to_action(&self) -> SystemAction {
-        SystemAction::SetDeployPermission { account: self.name, can_deploy: !self.details.revoke }
+        SystemAction::SetDeployPermission {
+            account: self.name,
+            can_deploy: !self.details.revoke,
+        }
     }
 }
 
 impl Change<SessionKey> {
     async fn to_action(&self) -> anyhow::Result<SystemAction> {
-        let SessionKey { public_key, contract, expiry_slot } = self.details;
-        anyhow::ensure!(contract != Name::SYSTEM, "a session key cannot call the system contract");
+        let SessionKey {
+            public_key,
+            contract,
+            expiry_slot,
+        } = self.details;
+        anyhow::ensure!(
+            contract != Name::SYSTEM,
+            "a session key cannot call the system contract"
+        );
         let public_key = resolve_key(self.name, Some(public_key), self.is_devnet().await?)?;
-        let key = AccountKey { scope: KeyScope::Session { contract, expiry_slot }, ..AccountKey::full(public_key) };
+        let key = AccountKey {
+            scope: KeyScope::Session {
+                contract,
+                expiry_slot,
+            },
+            ..AccountKey::full(public_key)
+        };
         Ok(SystemAction::AddKey { key })
     }
 }
 
 impl Change<RemovedKey> {
     fn to_action(&self) -> SystemAction {
-        SystemAction::RemoveKey { public_key: self.details.public_key }
+        SystemAction::RemoveKey {
+            public_key: self.details.public_key,
+        }
     }
 }
 
@@ -167,7 +202,11 @@ impl Change<KeyList> {
     async fn to_action(&self) -> anyhow::Result<SystemAction> {
         let is_devnet = self.is_devnet().await?;
         let (keys, threshold) = self.details.resolve_keys(self.name, is_devnet)?;
-        Ok(SystemAction::SetKeys { account: self.name, keys, threshold })
+        Ok(SystemAction::SetKeys {
+            account: self.name,
+            keys,
+            threshold,
+        })
     }
 }
 

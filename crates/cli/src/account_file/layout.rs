@@ -168,4 +168,3 @@ impl Layout {
             .with_context(|| format!("column {column}"))
     }
 }
-

@@ -181,4 +181,3 @@ fn read_records(text: &str, delimiter: u8) -> impl Iterator<Item = (u64, StringR
             (line, record)
         })
 }
-

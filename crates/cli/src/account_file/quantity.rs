@@ -44,4 +44,3 @@ pub fn parse_quantity(text: &str, group_marks: &[char]) -> anyhow::Result<u64> {
         .ok()
         .with_context(|| format!("{text} exceeds the maximum {}", u64::MAX))
 }
-

@@ -1,100 +1,99 @@
 //! Account lists as people save them, and the errors for ambiguous ones.
 
+use super::*;
 
-    use super::*;
-
-    #[test]
-    fn saved_variants_equal_the_clean_file() {
-        for text in [
-            "name,allowance_us,balance\nann,1500000,7\nbob,20,0\n",
-            "name,allowance_us,balance\nann,1500000,7\nbob,20,0\nTotal,1500020,7",
-            "Players, March\r\n\r\nBalance;Name;Allowance (µs);Email;\r\n7,00;Ann;1.500.000;a@b;\r\n;;;;\r\n0;BOB;20;;\r\n",
-            "sep=\t\rNAME\tALLOWANCE_US\tBALANCE\tused_us\r ann \t1 500 000\t7.0\t\rbob\t20\t0",
-            "name, allowance_us, balance\n\"ann\",\"1,500,000\", \"7\"\nname, allowance_us, balance\nbob,+20,0",
-        ] {
-            let file = AccountFile::parse(text, &[Column::Balance]).unwrap();
-            let rows: Vec<_> = file
-                .rows
-                .iter()
-                .map(|row| {
-                    (
-                        row.name.as_str(),
-                        row.allowance_us,
-                        row.balance,
-                        row.used_us,
-                    )
-                })
-                .collect();
-            assert_eq!(
-                rows,
-                [("ann", 1_500_000, 7, 0), ("bob", 20, 0, 0)],
-                "{text:?}: {:?}",
-                file.errors
-            );
-            assert!(file.errors.is_empty());
-        }
-    }
-
-    #[test]
-    fn a_longer_number_shows_that_a_mark_groups_digits() {
-        let file = AccountFile::parse(
-            "name;allowance_us\nann;12.345\nbob;1.500.000\neve;12,345",
-            &[],
-        )
-        .unwrap();
-        assert_eq!(
-            file.rows
-                .iter()
-                .map(|row| row.allowance_us)
-                .collect::<Vec<_>>(),
-            [12_345, 1_500_000]
-        );
-        assert_eq!(file.errors[0].line, 4);
-    }
-
-    #[test]
-    fn row_errors_name_the_line_and_the_cause() {
-        for line_end in ["\n", "\r\n", "\r"] {
-            for (row, expected) in [
-                ("ANN,1,1", "duplicate name ann, first on line 2"),
-                ("bob,1.500,1", "ambiguous"),
-                ("bob,1.07E+11,1", "scientific notation"),
-                ("bob,18446744073709551616,1", "exceeds the maximum"),
-                ("bob,-5,1", "non-negative"),
-                ("bob,1.5,1", "whole number"),
-                ("bob,\"1,500.250\",1", "whole number"),
-                ("bob,1,500,1", "4 cells"),
-                ("bob,,1", "allowance_us is empty"),
-                ("bob,1", "balance is empty"),
-                ("b ob,1,1", "invalid name"),
-                ("Total,5,1", "row of sums"),
-            ] {
-                let file = AccountFile::parse(
-                    &["name,allowance_us,balance", "ann,1,1", "", row].join(line_end),
-                    &[Column::Balance],
+#[test]
+fn saved_variants_equal_the_clean_file() {
+    for text in [
+        "name,allowance_us,balance\nann,1500000,7\nbob,20,0\n",
+        "name,allowance_us,balance\nann,1500000,7\nbob,20,0\nTotal,1500020,7",
+        "Players, March\r\n\r\nBalance;Name;Allowance (µs);Email;\r\n7,00;Ann;1.500.000;a@b;\r\n;;;;\r\n0;BOB;20;;\r\n",
+        "sep=\t\rNAME\tALLOWANCE_US\tBALANCE\tused_us\r ann \t1 500 000\t7.0\t\rbob\t20\t0",
+        "name, allowance_us, balance\n\"ann\",\"1,500,000\", \"7\"\nname, allowance_us, balance\nbob,+20,0",
+    ] {
+        let file = AccountFile::parse(text, &[Column::Balance]).unwrap();
+        let rows: Vec<_> = file
+            .rows
+            .iter()
+            .map(|row| {
+                (
+                    row.name.as_str(),
+                    row.allowance_us,
+                    row.balance,
+                    row.used_us,
                 )
-                .unwrap();
-                let [error] = &file.errors[..] else {
-                    panic!("{row}: {file:?}")
-                };
-                assert!(
-                    error.line == 4 && error.message.contains(expected),
-                    "{row}: {error}"
-                );
-            }
-        }
+            })
+            .collect();
+        assert_eq!(
+            rows,
+            [("ann", 1_500_000, 7, 0), ("bob", 20, 0, 0)],
+            "{text:?}: {:?}",
+            file.errors
+        );
+        assert!(file.errors.is_empty());
     }
+}
 
-    #[test]
-    fn header_errors_name_the_column() {
-        for (text, expected) in [
-            ("ann,1,1", "no header row"),
-            ("name,balance\nann,1", "no column allowance_us"),
-            ("name,allowance_us,Name\nann,1,bob", "name twice"),
-            ("name,allowance_us,used_ms\nann,1,1", "used_ms"),
-            ("name,allowance_us\n", "no account"),
+#[test]
+fn a_longer_number_shows_that_a_mark_groups_digits() {
+    let file = AccountFile::parse(
+        "name;allowance_us\nann;12.345\nbob;1.500.000\neve;12,345",
+        &[],
+    )
+    .unwrap();
+    assert_eq!(
+        file.rows
+            .iter()
+            .map(|row| row.allowance_us)
+            .collect::<Vec<_>>(),
+        [12_345, 1_500_000]
+    );
+    assert_eq!(file.errors[0].line, 4);
+}
+
+#[test]
+fn row_errors_name_the_line_and_the_cause() {
+    for line_end in ["\n", "\r\n", "\r"] {
+        for (row, expected) in [
+            ("ANN,1,1", "duplicate name ann, first on line 2"),
+            ("bob,1.500,1", "ambiguous"),
+            ("bob,1.07E+11,1", "scientific notation"),
+            ("bob,18446744073709551616,1", "exceeds the maximum"),
+            ("bob,-5,1", "non-negative"),
+            ("bob,1.5,1", "whole number"),
+            ("bob,\"1,500.250\",1", "whole number"),
+            ("bob,1,500,1", "4 cells"),
+            ("bob,,1", "allowance_us is empty"),
+            ("bob,1", "balance is empty"),
+            ("b ob,1,1", "invalid name"),
+            ("Total,5,1", "row of sums"),
         ] {
-            let error = AccountFile::parse(text, &[]).unwrap_err().to_string();
-            assert!(error.contains(expected), "{text}: {error}");
+            let file = AccountFile::parse(
+                &["name,allowance_us,balance", "ann,1,1", "", row].join(line_end),
+                &[Column::Balance],
+            )
+            .unwrap();
+            let [error] = &file.errors[..] else {
+                panic!("{row}: {file:?}")
+            };
+            assert!(
+                error.line == 4 && error.message.contains(expected),
+                "{row}: {error}"
+            );
         }
     }
+}
+
+#[test]
+fn header_errors_name_the_column() {
+    for (text, expected) in [
+        ("ann,1,1", "no header row"),
+        ("name,balance\nann,1", "no column allowance_us"),
+        ("name,allowance_us,Name\nann,1,bob", "name twice"),
+        ("name,allowance_us,used_ms\nann,1,1", "used_ms"),
+        ("name,allowance_us\n", "no account"),
+    ] {
+        let error = AccountFile::parse(text, &[]).unwrap_err().to_string();
+        assert!(error.contains(expected), "{text}: {error}");
+    }
+}

@@ -67,7 +67,7 @@ impl ExportOptions {
     async fn export_blocks(self, output: Output) -> anyhow::Result<()> {
         let file = OutputFile::create(&self.output)?;
         let network = self.network.open()?;
-let final_height = network.select_node().await?.final_height;
+        let final_height = network.select_node().await?.final_height;
         let (from_height, to_height) = (self.from_height, self.to_height.unwrap_or(final_height));
         ensure!(
             (from_height..=final_height).contains(&to_height),

@@ -61,8 +61,8 @@ impl SnapshotSource {
     /// Has the most advanced node of `network` take a snapshot of its latest final state.
     pub async fn request_latest(network: &NetworkOptions) -> anyhow::Result<Self> {
         let network = network.open()?;
-let status = network.select_node().await?;
-Self::request(network.client.get_selected_node(), status.final_height).await
+        let status = network.select_node().await?;
+        Self::request(network.client.get_selected_node(), status.final_height).await
     }
 
     fn new(manifest: &[u8], location: Location) -> anyhow::Result<Self> {

@@ -114,4 +114,3 @@ async fn follow_node(
         tokio::time::sleep(RECONNECT_DELAY).await;
     }
 }
-

@@ -40,7 +40,14 @@ pub struct NodeSamples {
 }
 
 impl NodeSamples {
-pub fn new(name: String, is_excluded: bool) -> Self { Self { name, is_excluded, lags_us: Vec::new(), divergent_height: None } }
+    pub fn new(name: String, is_excluded: bool) -> Self {
+        Self {
+            name,
+            is_excluded,
+            lags_us: Vec::new(),
+            divergent_height: None,
+        }
+    }
 }
 
 /// The first report of each block, and each node's delays behind those reports. All times are
@@ -51,11 +58,20 @@ pub struct Observations {
 }
 
 impl Observations {
-pub fn new(nodes: Vec<NodeSamples>) -> Self { Self { first_reports: BTreeMap::new(), nodes } }
+    pub fn new(nodes: Vec<NodeSamples>) -> Self {
+        Self {
+            first_reports: BTreeMap::new(),
+            nodes,
+        }
+    }
 
-pub fn has_block(&self, height: u64) -> bool { self.first_reports.contains_key(&height) }
+    pub fn has_block(&self, height: u64) -> bool {
+        self.first_reports.contains_key(&height)
+    }
 
-pub fn count_blocks(&self) -> usize { self.first_reports.len() }
+    pub fn count_blocks(&self) -> usize {
+        self.first_reports.len()
+    }
 
     pub fn record_header(&mut self, node_index: usize, time: Instant, header: HeaderSummary) {
         let (first_time, first_header) = self
@@ -158,7 +174,7 @@ mod tests {
     /// Each report is a node index, a height, a time in milliseconds and the byte of a state root.
     fn create_report(reports: &[(usize, u64, u64, u8)], excluded_index: usize) -> Report {
         let nodes = (0..3).map(|index| NodeSamples::new(String::new(), index == excluded_index));
-let mut observations = Observations::new(nodes.collect());
+        let mut observations = Observations::new(nodes.collect());
         let start = Instant::now();
         for &(index, height, time_ms, root) in reports {
             let header = HeaderSummary {

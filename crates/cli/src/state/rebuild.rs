@@ -32,9 +32,7 @@ impl RebuildOptions {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let (file, height) = (OutputFile::create(&self.output)?, self.height);
         let network = self.network.open()?;
-        let final_height = network
-            .select_node().await?
-            .final_height;
+        let final_height = network.select_node().await?.final_height;
         ensure!(
             height < final_height,
             "--height {height} is not below the final height {final_height}; `snapshot export` saves the latest state"

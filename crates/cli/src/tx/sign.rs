@@ -122,8 +122,13 @@ impl RequestEncoder {
             || self.network.client.get_current_slot() + DEFAULT_LIFETIME_SLOTS,
             |slot| slot.0,
         );
-        let call = Call { sender, contract, action, args };
-Ok(call.to_transaction(max_cpu_us.0, expiry_slot))
+        let call = Call {
+            sender,
+            contract,
+            action,
+            args,
+        };
+        Ok(call.to_transaction(max_cpu_us.0, expiry_slot))
     }
 
     async fn encode_args(

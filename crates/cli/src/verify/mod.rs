@@ -77,9 +77,7 @@ pub async fn verify_chain(
 ) -> anyhow::Result<Report> {
     let genesis = load_genesis(genesis_path)?;
     let chain_id = genesis.compute_chain_id();
-    let final_height = network
-        .select_node().await?
-        .final_height;
+    let final_height = network.select_node().await?.final_height;
     let served_chain_id = network.client.get_chain().await?.chain_id;
     ensure!(
         served_chain_id == chain_id,

@@ -22,9 +22,12 @@ pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
 /// The largest producer set. Each channel's mailbox holds this many bursts.
 const MAX_PEERS: usize = 128;
 /// Stands in where the network requires an address that it neither dials nor checks.
-pub(super) const UNKNOWN_SOCKET: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+pub(super) const UNKNOWN_SOCKET: SocketAddr =
+    SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
-pub(super) fn create_network_config(config: &ConsensusConfig) -> lookup::Config<Cups<Sake<PrivateKey>, ChaCha20Poly1305>> {
+pub(super) fn create_network_config(
+    config: &ConsensusConfig,
+) -> lookup::Config<Cups<Sake<PrivateKey>, ChaCha20Poly1305>> {
     // A wrong clock must not prevent connections. Both sides contribute ephemeral keys, so a
     // replayed handshake fails whatever its timestamp is.
     let clock_tolerance = Duration::from_hours(100 * 365 * 24);

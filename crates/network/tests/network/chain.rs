@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use meterchain_crypto::{
-    ProducerKeys, derive_devnet_key, create_certificate, sign_transaction,
-};
+use meterchain_crypto::{ProducerKeys, create_certificate, derive_devnet_key, sign_transaction};
 use meterchain_types::{
     Block, BlockEntry, BlockHeader, BodyCommitments, EpochConfig, FinalBlock, Hash,
     MAX_BLOCK_BYTES, Name, PROTOCOL_VERSION, Parameters, Producer, Receipt, SeedProof,

@@ -1,0 +1,48 @@
+//! What a process or a simulation supplies to a node.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use meterchain_chain::ChainState;
+use meterchain_crypto::ProducerKeys;
+use meterchain_platform::{Clocks, PeerFilter, WorkerPool};
+use meterchain_storage::{FileSystem, HistoryStore, StateStore};
+use meterchain_types::{FinalBlock, PublicKey};
+
+/// Receives what a node may tell its clients.
+pub trait NodeListener: Send + Sync {
+    /// Takes each final block, in order, once it and a certificate that covers it are on disk.
+    fn publish_final(&self, block: &FinalBlock, state: &ChainState);
+
+    /// Takes `true` once the node has caught up, and `false` if it stops applying blocks.
+    fn set_ready(&self, is_ready: bool);
+
+    /// Takes `true` when the node falls several final blocks behind, and `false` when it recovers.
+    fn set_lagging(&self, _is_lagging: bool) {}
+}
+
+/// What a node gets from its machine. A simulation supplies its own of each.
+pub struct NodeResources {
+    /// The keys that `NodeConfig::producer` refers to.
+    pub producer_keys: Option<ProducerKeys>,
+    /// The block log.
+    pub history: HistoryStore,
+    /// The state checkpoints.
+    pub state_store: StateStore,
+    /// A directory for the snapshots that the node serves. The node deletes its contents.
+    pub snapshot_files: Arc<dyn FileSystem>,
+    /// The wall and CPU clocks.
+    pub clocks: Clocks,
+    /// The threads for signatures, execution and hashing.
+    pub workers: WorkerPool,
+    /// The peers that the node may exchange messages with.
+    pub peer_filter: Arc<dyn PeerFilter>,
+    /// Where [`Evidence`](crate::Evidence) is saved. With `None`, a divergence stops the node.
+    pub evidence_directory: Option<PathBuf>,
+}
+
+impl NodeResources {
+    pub(crate) fn get_producer_key(&self) -> Option<PublicKey> {
+        Some(self.producer_keys.as_ref()?.signing_key().public_key())
+    }
+}

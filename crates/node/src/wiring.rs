@@ -1,0 +1,360 @@
+//! Starts each of the node's tasks. A method returns the channels that later tasks take.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use bytes::Bytes;
+use futures::future::{self, FutureExt};
+use meterchain_chain::{Chain, ChainState, VerifiedEntries};
+use meterchain_consensus::{ConsensusConfig, EpochStart, MeshReceiver, RuntimeContext};
+use meterchain_mempool::{Admission, Mempool};
+use meterchain_network::{LocalStatus, Network, NetworkConfig};
+use meterchain_storage::snapshot::TrustAnchor;
+use meterchain_types::{BlockEntry, FinalBlock, LocalFault};
+use tokio::sync::{mpsc, watch};
+use tracing::error;
+
+use crate::committer::{Commit, Committer};
+use crate::forwarding::{Forwarder, Inbox};
+use crate::ledger::{Ledger, LedgerInputs, LedgerMailbox, LedgerServices, LedgerStop, Progress};
+use crate::maintenance::{run_checkpoints, run_compiler};
+use crate::metrics::{NodeMetrics, StatusSampler};
+use crate::peers::Mesh;
+use crate::readiness::{StatusPublisher, create_local_status, find_epoch_start};
+use crate::recovery::RecoveredChain;
+use crate::relay_host::RelayHost;
+use crate::resources::{NodeListener, NodeResources};
+use crate::signature_stage::{SignatureStage, VerifiedRange};
+use crate::snapshots::{SnapshotImporter, SnapshotRequests, SnapshotServer, SnapshotWriter};
+use crate::stream::{StreamEvent, StreamReceiver};
+use crate::task_set::TaskSet;
+use crate::wire::Round;
+
+/// The chunks that wait before each stage: several blocks' worth.
+const STREAM_QUEUE_LENGTH: usize = 256;
+/// How far replay may run ahead of the disk.
+const COMMIT_QUEUE_LENGTH: usize = 4;
+/// Lets peers and waiting clients receive the last block of the old protocol version.
+const UPGRADE_EXIT_DELAY: Duration = Duration::from_secs(10);
+
+type StreamEvents<Entries> = mpsc::Receiver<StreamEvent<Entries>>;
+
+/// The values that one task publishes and others watch.
+pub(crate) struct StatusChannels {
+    final_state: watch::Sender<ChainState>,
+    progress: watch::Sender<Progress>,
+    local_status: watch::Sender<LocalStatus>,
+    epochs: watch::Sender<EpochStart>,
+    network_round: watch::Sender<Option<Round>>,
+    has_diverged: watch::Sender<bool>,
+}
+
+impl StatusChannels {
+    pub fn new(state: &ChainState, resources: &NodeResources) -> Result<Self, LocalFault> {
+        let local_status = create_local_status(state, resources.get_producer_key());
+        Ok(Self {
+            final_state: watch::Sender::new(state.clone()),
+            progress: watch::Sender::new(Progress::new(state, state)),
+            local_status: watch::Sender::new(local_status),
+            epochs: watch::Sender::new(find_epoch_start(state, &resources.history)?),
+            network_round: watch::Sender::new(None),
+            has_diverged: watch::Sender::new(false),
+        })
+    }
+}
+
+/// The relay network and, on a node with producer keys, the mesh.
+pub(crate) struct Connections {
+    pub network: Network,
+    pub mesh: Option<Mesh>,
+}
+
+/// What the relay network delivers.
+pub(crate) struct RelayInputs {
+    /// The block stream of a parent that is a producer.
+    pub messages: mpsc::Receiver<Bytes>,
+    pub ranges: mpsc::Receiver<Vec<FinalBlock>>,
+}
+
+/// The handles that several tasks share, and the tasks started so far.
+pub(crate) struct Wiring<'a, E> {
+    pub context: &'a E,
+    pub tasks: TaskSet<'a, E>,
+    pub status: StatusChannels,
+    pub chain: Chain,
+    pub mempool: Mempool,
+    pub admission: Admission,
+    pub metrics: Arc<NodeMetrics>,
+    pub snapshots: SnapshotServer,
+    pub resources: NodeResources,
+    pub listener: Arc<dyn NodeListener>,
+    pub mailbox: LedgerMailbox,
+}
+
+impl<E: RuntimeContext> Wiring<'_, E> {
+    pub fn start_snapshot_writer(&mut self, requests: SnapshotRequests, min_free_bytes: u64) {
+        let writer = SnapshotWriter {
+            server: self.snapshots.clone(),
+            chain_id: self.chain.id(),
+            history: self.resources.history.clone(),
+            files: self.resources.snapshot_files.clone(),
+            min_free_bytes,
+            final_state: self.status.final_state.subscribe(),
+        };
+        let task = writer.run(self.context.child("clock"), requests);
+        self.tasks.spawn_shared("snapshot_writer", task.map(Ok));
+    }
+
+    pub async fn start_network(
+        &mut self,
+        config: NetworkConfig,
+        trust_anchor: TrustAnchor,
+    ) -> anyhow::Result<(Network, RelayInputs)> {
+        let (stream_messages, messages) = mpsc::channel(STREAM_QUEUE_LENGTH);
+        let (range_sender, ranges) = mpsc::channel(1);
+        let host = RelayHost {
+            snapshots: self.snapshots.clone(),
+            importer: SnapshotImporter::new(
+                self.context.child("snapshot_import"),
+                trust_anchor,
+                self.resources.state_store.clone(),
+                self.mailbox.clone(),
+            ),
+            admission: self.admission.clone(),
+            ranges: range_sender,
+            stream_messages,
+        };
+        let network = meterchain_network::start(
+            self.context.child("network"),
+            config,
+            self.resources.history.clone(),
+            host,
+            self.status.local_status.subscribe(),
+        )
+        .await?;
+        let task = self.metrics.relay.clone().track_status(network.subscribe());
+        self.tasks.spawn_shared("relay_metrics", task.map(Ok));
+        Ok((network, RelayInputs { messages, ranges }))
+    }
+
+    /// Returns the mesh, and its receivers of block messages and of forwarded transactions.
+    pub fn start_consensus(
+        &mut self,
+        config: ConsensusConfig,
+    ) -> (Mesh, (MeshReceiver, MeshReceiver)) {
+        let keys = config.keys.clone();
+        let consensus = meterchain_consensus::start(
+            self.context.child("consensus"),
+            config,
+            self.mailbox.clone(),
+            self.status.epochs.subscribe(),
+        );
+        let mesh = Mesh {
+            keys,
+            sender: consensus.sender,
+            status: consensus.status,
+        };
+        self.tasks.spawn_shared("consensus_failure", async {
+            Err(consensus.failure.await?.into())
+        });
+        (mesh, (consensus.blocks, consensus.transactions))
+    }
+
+    pub fn start_status_sampler(&mut self, connections: &Connections) {
+        let sampler = StatusSampler {
+            mempool: self.mempool.clone(),
+            history: self.resources.history.clone(),
+            consensus: connections.mesh.as_ref().map(|mesh| mesh.status.clone()),
+            local_status: self.status.local_status.subscribe(),
+            network_status: connections.network.subscribe(),
+            has_diverged: self.status.has_diverged.subscribe(),
+        };
+        let task = sampler.start(self.context.child("clock"), &self.metrics);
+        self.tasks.spawn_shared("status_metrics", task.map(Ok));
+    }
+
+    pub fn start_stream(
+        &mut self,
+        connections: &Connections,
+        mesh_messages: Option<MeshReceiver>,
+        parent_messages: mpsc::Receiver<Bytes>,
+    ) -> StreamEvents<Arc<Vec<BlockEntry>>> {
+        let (event_sender, events) = mpsc::channel(STREAM_QUEUE_LENGTH);
+        let receiver = StreamReceiver::new(
+            self.chain.id(),
+            self.status.progress.subscribe(),
+            connections.mesh.clone(),
+            connections.network.clone(),
+            self.mailbox.clone(),
+            event_sender,
+        );
+        let task = receiver.run(mesh_messages, parent_messages);
+        self.tasks.spawn_shared("stream", task.map(Ok));
+        events
+    }
+
+    pub fn start_forwarder(
+        &mut self,
+        connections: &Connections,
+        mesh_messages: Option<MeshReceiver>,
+    ) -> Inbox {
+        let inbox = Inbox::new(connections.mesh.clone(), self.chain.verifier().clone());
+        let forwarder = Forwarder::new(
+            self.mempool.clone(),
+            connections.mesh.clone(),
+            connections.network.clone(),
+            inbox.clone(),
+        );
+        let progress = self.status.progress.subscribe();
+        let task = forwarder.run(self.context.child("clock"), progress, mesh_messages);
+        self.tasks.spawn_shared("forwarder", task.map(Ok));
+        inbox
+    }
+
+    pub fn start_signature_stage(
+        &mut self,
+        inbox: Inbox,
+        stream_input: StreamEvents<Arc<Vec<BlockEntry>>>,
+        range_input: mpsc::Receiver<Vec<FinalBlock>>,
+    ) -> (StreamEvents<VerifiedEntries>, mpsc::Receiver<VerifiedRange>) {
+        let (stream_output, events) = mpsc::channel(STREAM_QUEUE_LENGTH);
+        let (range_output, ranges) = mpsc::channel(1);
+        let stage = SignatureStage {
+            chain: self.chain.clone(),
+            mempool: self.mempool.clone(),
+            inbox,
+            progress: self.status.progress.subscribe(),
+            stream_input,
+            stream_output,
+            range_input,
+            range_output,
+        };
+        let task = stage.run().map(|_| Ok(()));
+        self.tasks.spawn_dedicated("signatures", task);
+        (events, ranges)
+    }
+
+    pub fn start_status_publisher(&mut self, network: &Network) {
+        let mut publisher = StatusPublisher {
+            producer_key: self.resources.get_producer_key(),
+            history: self.resources.history.clone(),
+            listener: self.listener.clone(),
+            final_state: self.status.final_state.subscribe(),
+            progress: self.status.progress.subscribe(),
+            network_round: self.status.network_round.subscribe(),
+            network_status: network.subscribe(),
+            has_diverged: self.status.has_diverged.subscribe(),
+            local_status: self.status.local_status.clone(),
+            epochs: self.status.epochs.clone(),
+        };
+        let clock = self.context.child("clock");
+        self.tasks.spawn_shared("status", async move {
+            let result = publisher.run().await;
+            if matches!(result, Err(LocalFault::UpgradeRequired { .. })) {
+                clock.sleep(UPGRADE_EXIT_DELAY).await;
+            }
+            Ok(result?)
+        });
+    }
+
+    pub fn start_maintenance(&mut self) {
+        let checkpoints = run_checkpoints(
+            self.context.child("clock"),
+            self.resources.state_store.clone(),
+            self.resources.history.clone(),
+            self.status.final_state.subscribe(),
+        );
+        self.tasks
+            .spawn_dedicated("checkpoints", async { Ok(checkpoints.await?) });
+        let compiler = run_compiler(self.chain.clone(), self.status.final_state.subscribe());
+        self.tasks
+            .spawn_dedicated("compiler", async { Ok(compiler.await?) });
+    }
+
+    pub fn start_committer(&mut self) -> mpsc::Sender<Commit> {
+        let (commit_sender, commits) = mpsc::channel(COMMIT_QUEUE_LENGTH);
+        let committer = Committer {
+            history: self.resources.history.clone(),
+            state_store: self.resources.state_store.clone(),
+            mempool: self.mempool.clone(),
+            ledger: self.mailbox.clone(),
+            listener: self.listener.clone(),
+            metrics: self.metrics.clone(),
+            wall_clock: self.resources.clocks.wall.clone(),
+            final_state: self.status.final_state.clone(),
+        };
+        self.tasks
+            .spawn_dedicated("committer", async { Ok(committer.run(commits).await?) });
+        commit_sender
+    }
+
+    pub fn start_ledger(
+        &mut self,
+        recovered: RecoveredChain,
+        connections: Connections,
+        inbox: Inbox,
+        inputs: LedgerInputs,
+        committer: mpsc::Sender<Commit>,
+    ) {
+        let services = LedgerServices {
+            chain_id: self.chain.id(),
+            chain: self.chain.clone(),
+            clocks: self.resources.clocks.clone(),
+            mempool: self.mempool.clone(),
+            inbox,
+            mesh: connections.mesh,
+            network: connections.network,
+            metrics: self.metrics.clone(),
+            committer,
+            progress: self.status.progress.clone(),
+            network_round: self.status.network_round.clone(),
+        };
+        let task = run_ledger(
+            Ledger::new(self.context.child("clock"), services, recovered),
+            self.chain.clone(),
+            inputs,
+            self.resources.evidence_directory.clone(),
+            self.status.has_diverged.clone(),
+        );
+        self.tasks.spawn_dedicated("ledger", task);
+    }
+
+    /// Drops the shared handles, so that a channel closes with the task that sends on it, and
+    /// waits for the first error.
+    pub fn join_tasks(self) -> impl Future<Output = anyhow::Result<()>> {
+        let (tasks, epochs) = (self.tasks, self.status.epochs);
+        async move {
+            // Stays open, so that the publisher's error is reported and not this channel's closing.
+            let _epochs = epochs;
+            tasks.join_all().await
+        }
+    }
+}
+
+/// After a divergence the process stays up, unready, so that its state can be compared with a peer's.
+async fn run_ledger(
+    ledger: Ledger,
+    chain: Chain,
+    inputs: LedgerInputs,
+    evidence_directory: Option<PathBuf>,
+    has_diverged: watch::Sender<bool>,
+) -> anyhow::Result<()> {
+    let divergence = match ledger.run(inputs).await {
+        Err(LedgerStop::Fault(fault)) => return Err(fault.into()),
+        Err(LedgerStop::Diverged(divergence)) => divergence,
+    };
+    has_diverged.send_replace(true);
+    let cause = anyhow!(
+        "replay disagrees with certified block {}: {}",
+        divergence.block.block.header.height,
+        divergence.reason
+    );
+    let Some(directory) = evidence_directory else {
+        return Err(cause);
+    };
+    error!("{cause}; this node applies no more blocks");
+    error!(path = %divergence.save_evidence(&chain, &directory)?.display(), "saved the evidence");
+    future::pending().await
+}
