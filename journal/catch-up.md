@@ -2,7 +2,7 @@
 
 ## Problem
 
-A node that is a day behind needs 172,800 blocks from peers that may be slow, silent or lying.
+A node that is a day behind needs 172,800 blocks from peers that may be slow, silent or Byzantine.
 Other chains' nodes have stalled for hours after one interrupted range, and the backfill of our
 version of the consensus library has known stalls too.
 

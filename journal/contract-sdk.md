@@ -2,7 +2,7 @@
 
 ## Problem
 
-The studio has no internet, so a scaffolded project cannot fetch a crate. It still needs typed actions, a generated ABI
+A studio may have no internet, so a scaffolded project cannot fetch a crate. It still needs typed actions, a generated ABI
 and tests on the real engine. A call pays for each memory page, so a contract should fit in one.
 
 ## Decisions

@@ -18,6 +18,12 @@ The price is 1,600 lines of our own curve code in the validity path. It is compa
 at the limb bounds, with curve25519-dalek, and with ed25519-zebra on the 196 small-order cases of
 ZIP-215, mixed-order points, every flipped bit and random batches. It has had no outside audit.
 
+Equal verdicts prove less than they seem to: a combination that wrongly fails is repaired by the
+individual checks, the cofactor hides small-order errors, and predictable weights pass every honest
+batch. So unit tests also check the combination, the bisection, the weights and exact coordinates.
+They caught each of eight planted faults, among them weights that ignore s, 64-bit weights and a
+subtraction bias that is one bit too small.
+
 ## Results
 
 CPU µs per transaction from `measure_signatures`: median (range) of three alternating runs on a Zen 5
