@@ -18,6 +18,7 @@ mod logging;
 mod options;
 mod output;
 mod parameters;
+mod prepared_transaction;
 mod receipt;
 mod replay;
 mod runtime;

@@ -14,9 +14,9 @@ use serde_json::{Value, json};
 
 use crate::options::{KeyOptions, Network, NetworkOptions};
 use crate::output::Output;
+use crate::prepared_transaction::PreparedTransaction;
 use crate::receipt::{describe_error, submit_transaction};
 use crate::time::parse_time_as_slot;
-use crate::tx::PreparedTransaction;
 
 /// An action with encoded arguments.
 pub struct Call {

@@ -12,7 +12,6 @@ use meterchain_platform::Clocks;
 use meterchain_types::{Version, decode, encode};
 use tokio::sync::{OwnedMutexGuard, mpsc};
 
-use crate::gate::poll::PollInput;
 use crate::gate::state::SharedGate;
 use crate::mesh::{ChannelSender, MeshReceiver};
 use crate::status::HEARTBEAT_MS;
@@ -56,6 +55,14 @@ pub struct PollReply {
     pub notarize_view: u64,
     /// The highest view that the sender has entered.
     pub current_view: u64,
+}
+
+/// What the control channel passes to the gate's poller.
+pub(crate) enum PollInput {
+    Reply(PollReply),
+    /// The peer sent a request of its own, so it can now answer one. Asking it at once keeps the
+    /// first producer that enters an epoch from being the last to vote in it.
+    PeerStarted,
 }
 
 /// Sends the control messages of one epoch.

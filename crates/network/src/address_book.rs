@@ -25,7 +25,7 @@ struct Entry {
     is_seed: bool,
     /// The result of the last direct contact, if there was one.
     is_reachable: Option<bool>,
-    /// The address is a last resort until this tick.
+    /// The address has the lowest priority until this tick.
     suspended_until: u64,
 }
 
@@ -91,7 +91,7 @@ impl AddressBook {
         }
     }
 
-    /// Stops sharing `address`, and makes it a last resort for `tick_count` ticks.
+    /// Stops sharing `address`, and gives it the lowest priority for `tick_count` ticks.
     pub(crate) fn suspend_address(&mut self, address: &str, tick_count: u64) {
         if let Some(entry) = self.entries.get_mut(address) {
             entry.is_reachable = Some(false);

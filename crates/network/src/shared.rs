@@ -142,7 +142,7 @@ impl Shared {
         });
     }
 
-    /// Makes `address` a last resort for a time that depends on `error`.
+    /// Gives `address` the lowest priority for a time that depends on `error`.
     pub(crate) fn record_failure(&self, address: &str, error: &PeerError) {
         let mut addresses = self.addresses.lock();
         match error {

@@ -45,7 +45,7 @@ impl FaultInjector {
         })
     }
 
-    pub fn reload(&self) -> anyhow::Result<()> {
+    pub fn reload_controls(&self) -> anyhow::Result<()> {
         let controls = FaultControls::load(&self.path)?;
         *self.controls.write() = controls;
         Ok(())

@@ -152,7 +152,7 @@ fn open_resources(
 async fn poll_fault_controls(injector: Arc<FaultInjector>) {
     loop {
         tokio::time::sleep(FAULT_CONTROLS_POLL_INTERVAL).await;
-        if let Err(error) = injector.reload() {
+        if let Err(error) = injector.reload_controls() {
             warn!("{error:#}");
         }
     }

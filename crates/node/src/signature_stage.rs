@@ -37,7 +37,7 @@ impl SignatureStage {
                         self.stream_output.send(event).await.ok()?;
                     }
                 }
-                progress = self.inbox.wait_for_backlog(&self.progress) => self.inbox.prefetch(&progress),
+                progress = self.inbox.wait_for_backlog(&self.progress) => self.inbox.prefetch_transactions(&progress),
                 blocks = self.range_input.recv() => {
                     self.range_output.send(self.verify_range(blocks?)).await.ok()?;
                 }

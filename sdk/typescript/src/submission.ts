@@ -1,4 +1,4 @@
-/** Sends signed transactions until their fate is certain. Resending the same bytes cannot execute them twice. */
+/** Sends signed transactions until their outcome is known. Resending the same bytes cannot execute them twice. */
 
 import { ApiError, MeterchainError, UnknownOutcomeError } from "./errors.js";
 import type { Receipt, SignedTransaction, TransactionResult } from "./models.js";

@@ -1,7 +1,6 @@
 //! `meterchain tx`: signing, sending and inspecting transactions.
 
 mod json_lines;
-mod prepared;
 mod replay;
 mod send;
 mod sign;
@@ -13,9 +12,9 @@ use meterchain_node::read_key_file;
 use meterchain_types::TransactionId;
 use serde_json::Value;
 
-pub use self::prepared::PreparedTransaction;
 use crate::options::NetworkOptions;
 use crate::output::{Output, print_json};
+use crate::prepared_transaction::PreparedTransaction;
 
 #[derive(clap::Subcommand)]
 pub enum TxCommand {

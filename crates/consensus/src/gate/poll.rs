@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 use super::journal::store_observed_view;
 use super::rules::{PollResult, VoteKind, VoteLimits, may_release_nullify};
 use super::state::get_rank;
-use crate::control::{Body, ControlSender, PollReply};
+use crate::control::{Body, ControlSender, PollInput, PollReply};
 use crate::scheme::{GatedScheme, ViewCertificate};
 use crate::{ConsensusError, RuntimeContext};
 
@@ -29,13 +29,6 @@ pub(crate) const BOOT_GRACE_PERIOD: Duration = Duration::from_secs(1);
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time in one view after which the unproven claims of up to `f` peers are ignored.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(20);
-
-pub(crate) enum PollInput {
-    Reply(PollReply),
-    /// The peer sent a request of its own, so it can now answer one. Asking it at once keeps the
-    /// first producer that enters an epoch from being the last to vote in it.
-    PeerStarted,
-}
 
 pub(crate) struct Poller<E> {
     pub context: E,

@@ -111,7 +111,7 @@ impl Inbox {
     }
 
     /// Verifies one batch on the calling thread, while the builder executes the previous one.
-    pub fn prefetch(&self, progress: &Progress) {
+    pub fn prefetch_transactions(&self, progress: &Progress) {
         let transactions =
             self.verify_batch(progress.open_round, PREFETCH_TRANSACTION_COUNT, |id| {
                 progress.head_history.contains(id)

@@ -17,7 +17,7 @@ pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const INITIAL_DELAY_TICKS: u32 = 3;
 /// Ticks without a part before the next peer is asked.
 const RETRY_TICKS: u32 = 6;
-/// Ticks after which a trickle of chunks or parts no longer postpones the next request.
+/// Ticks after which arriving chunks or parts no longer postpone the next request.
 const MAX_POSTPONEMENT_TICKS: u32 = 12;
 const PART_BYTES: usize = 1 << 20;
 
@@ -39,7 +39,7 @@ struct Fetch {
 }
 
 impl Fetch {
-    fn postpone(&mut self, tick_count: u32) {
+    fn postpone_request(&mut self, tick_count: u32) {
         self.due_ticks =
             (self.elapsed_ticks + tick_count).clamp(self.due_ticks, MAX_POSTPONEMENT_TICKS);
     }
@@ -55,7 +55,7 @@ impl Fetcher {
         self.fetches
             .values_mut()
             .filter(|fetch| fetch.round == round)
-            .for_each(|fetch| fetch.postpone(INITIAL_DELAY_TICKS));
+            .for_each(|fetch| fetch.postpone_request(INITIAL_DELAY_TICKS));
     }
 
     /// Returns the encoded block if `part` completes a download from `peer`.
@@ -66,7 +66,7 @@ impl Fetcher {
             return None;
         }
         download.extend(part.bytes);
-        fetch.postpone(RETRY_TICKS);
+        fetch.postpone_request(RETRY_TICKS);
         part.is_last.then(|| fetch.downloads.remove(&peer))?
     }
 }

@@ -76,7 +76,7 @@ impl LedgerMailbox {
     }
 
     /// Queues a message that a peer caused, or drops it if the queue is full.
-    pub fn offer(&self, message: LedgerMessage) {
+    pub fn try_send(&self, message: LedgerMessage) {
         let _ = self.peer.try_send(message);
     }
 

@@ -1,6 +1,6 @@
 //! The task that owns all speculative state.
 //!
-//! Each input only records a fact. [`Ledger::advance`] then does whatever the facts allow, so the
+//! Each input only records a fact. [`Ledger::run_ready_work`] then does whatever the facts allow, so the
 //! order in which blocks, votes and certificates arrive does not matter.
 
 mod build;
@@ -130,7 +130,7 @@ impl Ledger {
 
     pub async fn run(mut self, mut inputs: LedgerInputs) -> Result<Infallible, LedgerStop> {
         loop {
-            self.advance().await?;
+            self.run_ready_work().await?;
             tokio::select! {
                 biased;
                 Some(message) = inputs.messages.recv() => self.handle_message(message).await?,
@@ -195,7 +195,7 @@ impl Ledger {
     }
 
     /// Votes and finalizes after each replayed block, before starting on the next.
-    async fn advance(&mut self) -> Result<(), LedgerStop> {
+    async fn run_ready_work(&mut self) -> Result<(), LedgerStop> {
         loop {
             self.apply_certificates()?;
             // The wall clock can jump, so a long wait is divided into ticks.
@@ -226,7 +226,7 @@ impl Ledger {
         let (final_state, head) = (
             self.tree.final_state(),
             self.tree.get_head(|round| {
-                // A leader can stream a valid block before its view; that block must not attract transactions.
+                // A leader can stream a valid block before its view; that block must not redirect forwarding.
                 round <= self.entered_round && !self.nullified_rounds.contains(&round)
             }),
         );

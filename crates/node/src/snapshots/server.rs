@@ -54,7 +54,7 @@ struct Lease {
 }
 
 impl Lease {
-    fn renew(&mut self) -> Arc<Snapshot> {
+    fn renew_lease(&mut self) -> Arc<Snapshot> {
         self.idle_tick_count = 0;
         self.snapshot.clone()
     }
@@ -120,7 +120,7 @@ impl SnapshotServer {
             .leases_by_height
             .lock()
             .get_mut(&height)
-            .map(Lease::renew);
+            .map(Lease::renew_lease);
         let frame_index = index as usize + 1;
         let snapshot = (snapshot.filter(|snapshot| frame_index < snapshot.frames.frame_count()))
             .with_context(|| {
@@ -249,7 +249,7 @@ impl SnapshotWriter {
                     >= final_height
             }),
         };
-        lease.map(Lease::renew)
+        lease.map(Lease::renew_lease)
     }
 
     async fn wait_for_height(&mut self, min_height: u64) -> anyhow::Result<ChainState> {

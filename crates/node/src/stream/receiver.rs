@@ -99,12 +99,12 @@ impl StreamReceiver {
             (Ok(BlockMessage::Request { block_id }), Some(peer)) => {
                 return self
                     .ledger
-                    .offer(LedgerMessage::BlockRequested { peer, block_id });
+                    .try_send(LedgerMessage::BlockRequested { peer, block_id });
             }
             (Ok(BlockMessage::Part(part)), Some(peer)) => {
                 return self
                     .ledger
-                    .offer(LedgerMessage::PartReceived { peer, part });
+                    .try_send(LedgerMessage::PartReceived { peer, part });
             }
             (Err(_), None) => return self.network.reject_parent("its block stream is malformed"),
             (result, _) => {
@@ -148,7 +148,7 @@ impl StreamReceiver {
             return None;
         }
         let digest = chunk.compute_digest(&self.chain_id);
-        self.authenticate(chunk.position, &digest, &chunk.signature)?
+        self.get_authenticated_assembly(chunk.position, &digest, &chunk.signature)?
             .add_chunk(digest, chunk);
         Some(round)
     }
@@ -163,7 +163,7 @@ impl StreamReceiver {
             return None;
         }
         let message = header.compute_signing_message(&self.chain_id);
-        self.authenticate(
+        self.get_authenticated_assembly(
             StreamPosition::of_header(&header),
             &message,
             header.signature(),
@@ -173,7 +173,7 @@ impl StreamReceiver {
     }
 
     /// Returns the assembly at `position` if the ledger can use it and its leader signed `message`.
-    fn authenticate(
+    fn get_authenticated_assembly(
         &mut self,
         position: StreamPosition,
         message: &Hash,
@@ -198,7 +198,7 @@ impl StreamReceiver {
             return debug!(%error, "dropped a certificate from the relay parent");
         }
         self.ledger
-            .offer(LedgerMessage::CertificateRelayed(certificate.clone()));
+            .try_send(LedgerMessage::CertificateRelayed(certificate.clone()));
         let block = self
             .assemblies
             .values()

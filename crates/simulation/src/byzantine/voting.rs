@@ -19,7 +19,7 @@ pub enum VotingStyle {
     /// It echoes half of the messages, so that peers assemble different certificates.
     SelectiveEcho,
     /// It notarizes only after the peer has voted to nullify, and nullifies a moment later.
-    /// When the quorum depends on it, notarized blocks pile up without becoming final.
+    /// When the quorum depends on it, notarized blocks accumulate without becoming final.
     LateEcho,
     /// It signs only its own proposals.
     Silent,

@@ -189,7 +189,7 @@ impl SegmentLog {
     }
 
     /// Continues in a new segment. Candidates are copied, so each segment is self-contained.
-    pub fn rotate(&mut self, file_system: &dyn FileSystem) -> Result<()> {
+    pub fn rotate_segment(&mut self, file_system: &dyn FileSystem) -> Result<()> {
         let mut next = Self::create(
             file_system,
             self.number + 1,

@@ -196,7 +196,7 @@ impl HistoryStore {
                 .split_segments()
                 .0
                 .extend(log, Vec::new());
-            log.rotate(&*self.0.file_system)?;
+            log.rotate_segment(&*self.0.file_system)?;
             let segment = Segment::from_log(&self.0.file_system, log, Vec::new());
             Arc::make_mut(&mut self.0.catalog.lock()).push_segment(segment)
         })
