@@ -1,6 +1,7 @@
 //! The interface between states and the store that keeps their pages.
 
 use std::{
+    collections::BTreeMap,
     ops::Bound,
     sync::{Arc, OnceLock},
 };
@@ -14,6 +15,9 @@ use crate::{Path, State, Summary, eviction::evict_pages, node::Node, overlay::Ov
 pub trait CheckpointReader: Send + Sync {
     /// Reads the page stored for `path`.
     fn read_page(&self, path: &Path) -> Result<Option<Bytes>, LocalFault>;
+
+    /// Reads the pages of `path` and of all paths below it.
+    fn read_subtree_pages(&self, path: &Path) -> Result<BTreeMap<Path, Bytes>, LocalFault>;
 
     /// Returns the first `limit` keys of `range`, in ascending order.
     fn scan_keys(

@@ -1,5 +1,7 @@
 //! Splits a state into subtrees that can be transferred, verified and compared separately.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use meterchain_types::LocalFault;
@@ -79,7 +81,17 @@ impl State {
         let node =
             node.ok_or_else(|| LocalFault::Storage(format!("{subtree:?} is not in {self:?}")))?;
         let mut records = Vec::with_capacity(subtree.summary.byte_count);
-        append_records(&node, &self.overlay, &mut records)?;
+        // One range read costs much less than a point read for each page.
+        let base = self.overlay.base.as_ref();
+        let pages = base
+            .map(|base| base.reader.read_subtree_pages(&subtree.path))
+            .transpose()?;
+        append_records(
+            &node,
+            &self.overlay,
+            &pages.unwrap_or_default(),
+            &mut records,
+        )?;
         Ok(records.into())
     }
 
@@ -92,17 +104,27 @@ impl State {
     }
 }
 
+/// Pages that are neither resident nor current in `stored_pages` are read one by one.
 pub(crate) fn append_records(
     node: &Node,
     overlay: &Overlay,
+    stored_pages: &BTreeMap<Path, Bytes>,
     records: &mut Vec<u8>,
 ) -> Result<(), LocalFault> {
     match node {
         Node::Bucket(bucket) => records.extend_from_slice(bucket.get_contents().1),
         Node::Branch(branch) => {
-            for nibble in 0..16 {
-                if let Some(child) = branch.peek_child(nibble, overlay)? {
-                    append_records(&child, overlay, records)?;
+            let resident = branch.resident.read().clone();
+            for ((nibble, summary), child) in (0..16).zip(&branch.summaries).zip(resident) {
+                let path = branch.path.join(nibble);
+                let child = match child
+                    .or_else(|| Node::decode(stored_pages.get(&path)?.clone(), path, summary))
+                {
+                    None => overlay.read_node(path, summary)?,
+                    child => child,
+                };
+                if let Some(child) = child {
+                    append_records(&child, overlay, stored_pages, records)?;
                 }
             }
         }

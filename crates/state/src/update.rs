@@ -1,6 +1,6 @@
 //! Applies a write set to the tree by copying the pages that change.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use meterchain_platform::WorkerPool;
@@ -189,7 +189,12 @@ impl Updater<'_> {
             .removed_pages
             .extend(children.map(|(nibble, _)| path.join(nibble)));
         let mut records = Vec::new();
-        append_records(&Node::Branch(branch), self.overlay, &mut records)?;
+        append_records(
+            &Node::Branch(branch),
+            self.overlay,
+            &BTreeMap::new(),
+            &mut records,
+        )?;
         let leaves = LeafList::decode(records, path).expect("the children hold sorted records");
         Ok(leaves.into_node(path, self.overlay.version))
     }

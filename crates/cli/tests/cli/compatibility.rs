@@ -23,6 +23,11 @@ fn extract_archive() -> Workspace {
 fn resume_chain(workspace: Workspace) -> TestDevnet {
     let expected: Value = serde_json::from_str(&workspace.read_file("status.json")).unwrap();
     let devnet = TestDevnet::start_in(workspace, "");
+    assert!(
+        !devnet
+            .read_file("net/nodes/p0/node.log")
+            .contains("rebuilding the state")
+    );
     let block = devnet.get_json("p0", &format!("/v1/blocks/{}", expected["final_height"]));
     assert_eq!(block["id"], expected["final_block_id"]);
     assert_eq!(block["state_root"], expected["state_root"]);

@@ -21,6 +21,14 @@ impl CheckpointReader for Disk {
         Ok(self.pages.get(path).cloned())
     }
 
+    fn read_subtree_pages(&self, path: &Path) -> Result<BTreeMap<Path, Bytes>, LocalFault> {
+        let pages = self
+            .pages
+            .range(path..)
+            .take_while(|(other, _)| path.contains(other));
+        Ok(pages.map(|(path, page)| (*path, page.clone())).collect())
+    }
+
     fn scan_keys(
         &self,
         range: (Bound<&[u8]>, Bound<&[u8]>),
@@ -130,7 +138,7 @@ proptest! {
                 Operation::Restart => store.restart(),
             }
         }
-        for state in held {
+        for state in held { for subtree in state.state.list_subtrees(20_000).unwrap() { prop_assert!(subtree.verify_records(&state.state.read_records(&subtree).unwrap()).is_ok()); }
             state.assert_matches_model(&probe_keys);
             state.assert_scan_matches(b"", None, usize::MAX);
         }

@@ -207,18 +207,21 @@ impl KeyValueView for FjallView {
         Ok(value.map(|value| Bytes::copy_from_slice(&value)))
     }
 
-    fn scan_keys(
+    fn scan(
         &self,
         column: Column,
         range: (Bound<&[u8]>, Bound<&[u8]>),
         limit: usize,
-    ) -> Result<Vec<Bytes>, LocalFault> {
+    ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
         let Some(keyspace) = self.keyspaces.get(&column) else {
             return Ok(Vec::new());
         };
         let entries = self.snapshot.range::<&[u8], _>(keyspace, range);
         (entries.take(limit))
-            .map(|entry| Ok(Bytes::copy_from_slice(&entry.key().map_err(convert_error)?)))
+            .map(|entry| {
+                let (key, value) = entry.into_inner().map_err(convert_error)?;
+                Ok((Bytes::copy_from_slice(&key), Bytes::copy_from_slice(&value)))
+            })
             .collect()
     }
 }

@@ -93,17 +93,20 @@ impl KeyValueView for Contents {
             .and_then(|entries| entries.get(key).cloned()))
     }
 
-    fn scan_keys(
+    fn scan(
         &self,
         column: Column,
         range: (Bound<&[u8]>, Bound<&[u8]>),
         limit: usize,
-    ) -> Result<Vec<Bytes>, LocalFault> {
+    ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
         let entries = self
             .0
             .get(&column)
             .into_iter()
             .flat_map(|entries| entries.range::<[u8], _>(range));
-        Ok(entries.take(limit).map(|(key, _)| key.clone()).collect())
+        Ok(entries
+            .take(limit)
+            .map(|(key, value)| (key.clone(), value.clone()))
+            .collect())
     }
 }

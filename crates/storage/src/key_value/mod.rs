@@ -61,11 +61,22 @@ pub trait KeyValueView: Send + Sync {
     /// Returns the value of `key`.
     fn get(&self, column: Column, key: &[u8]) -> Result<Option<Bytes>, LocalFault>;
 
+    /// Returns the first `limit` entries of `range`, in ascending order.
+    fn scan(
+        &self,
+        column: Column,
+        range: (Bound<&[u8]>, Bound<&[u8]>),
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Bytes)>, LocalFault>;
+
     /// Returns the first `limit` keys of `range`, in ascending order.
     fn scan_keys(
         &self,
         column: Column,
         range: (Bound<&[u8]>, Bound<&[u8]>),
         limit: usize,
-    ) -> Result<Vec<Bytes>, LocalFault>;
+    ) -> Result<Vec<Bytes>, LocalFault> {
+        let entries = self.scan(column, range, limit)?;
+        Ok(entries.into_iter().map(|(key, _)| key).collect())
+    }
 }

@@ -1,6 +1,6 @@
 //! How a state is laid out in the key-value store.
 
-use std::ops::Bound;
+use std::{collections::BTreeMap, ops::Bound};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -140,6 +140,21 @@ impl CheckpointReader for BankReader {
     fn read_page(&self, path: &Path) -> Result<Option<Bytes>, LocalFault> {
         self.view
             .get(Column::Pages(self.bank), &encode_page_key(path))
+    }
+
+    fn read_subtree_pages(&self, path: &Path) -> Result<BTreeMap<Path, Bytes>, LocalFault> {
+        // `g` sorts after every hexadecimal digit.
+        let (start, end) = (encode_page_key(path), format!("{path}g"));
+        let range = (Bound::Included(&start[..]), Bound::Excluded(end.as_bytes()));
+        let parse_entry =
+            |(key, page): (Bytes, Bytes)| match String::from_utf8_lossy(&key).parse::<Path>() {
+                Ok(path) => Ok((path, page)),
+                Err(error) => Err(LocalFault::Corruption(format!("state store: {error}"))),
+            };
+        let entries = self
+            .view
+            .scan(Column::Pages(self.bank), range, usize::MAX)?;
+        entries.into_iter().map(parse_entry).collect()
     }
 
     fn scan_keys(
