@@ -1,8 +1,8 @@
 //! The latest final block and the state after it.
 
-use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
+use ahash::HashMap;
 use meterchain_chain::ChainState;
 use meterchain_types::{Block, BlockEntry, TransactionId};
 

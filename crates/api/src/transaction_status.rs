@@ -15,6 +15,9 @@ use crate::api::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::final_head::{FinalEntry, IndexedBlock};
 
+/// A waiting request may share this many of the latest final blocks instead of copying entries.
+const SHARED_BLOCK_COUNT: u64 = 3;
+
 pub enum Status {
     /// Neither final nor in this node's mempool, and still within its lifetime.
     Unknown,
@@ -105,8 +108,11 @@ impl StatusTracker {
             .any(|result| result.status.is_undecided())
         {
             // One slow transaction must not keep the blocks of the others in memory.
+            let final_height = self.context.get_head().chain_state.header.height;
             for result in &mut self.results {
-                if let Status::Final(entry) = &mut result.status {
+                if let Status::Final(entry) = &mut result.status
+                    && entry.height + SHARED_BLOCK_COUNT <= final_height
+                {
                     entry.release_block();
                 }
             }

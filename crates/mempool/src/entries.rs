@@ -1,7 +1,8 @@
 //! The pooled transactions, their pending bills and the capacity limits.
 
-use std::collections::{BTreeMap, HashMap, hash_map};
+use std::collections::{BTreeMap, hash_map};
 
+use ahash::HashMap;
 use meterchain_types::{Name, Refusal, SignedTransaction, TransactionId};
 use serde::{Deserialize, Serialize};
 
@@ -55,11 +56,18 @@ impl MempoolStatus {
     }
 }
 
+/// A transaction with copies of the fields that selection reads, so that a scan follows no pointers.
+pub(crate) struct Entry {
+    pub id: TransactionId,
+    pub sender: Name,
+    pub transaction: SignedTransaction,
+}
+
 /// Transactions by id and by order of arrival. The totals change only together with an entry.
 #[derive(Default)]
 pub(crate) struct Entries {
     by_id: HashMap<TransactionId, u64>,
-    by_sequence: BTreeMap<u64, SignedTransaction>,
+    by_sequence: BTreeMap<u64, Entry>,
     next_sequence: u64,
     totals: MempoolStatus,
     sender_totals: HashMap<Name, MempoolStatus>,
@@ -70,7 +78,7 @@ impl Entries {
         self.totals
     }
 
-    pub fn by_sequence(&self) -> &BTreeMap<u64, SignedTransaction> {
+    pub fn by_sequence(&self) -> &BTreeMap<u64, Entry> {
         &self.by_sequence
     }
 
@@ -79,7 +87,7 @@ impl Entries {
     }
 
     pub fn get(&self, id: &TransactionId) -> Option<&SignedTransaction> {
-        self.by_sequence.get(self.by_id.get(id)?)
+        Some(&self.by_sequence.get(self.by_id.get(id)?)?.transaction)
     }
 
     /// Checks that `transaction` fits the pool, its sender's share and, if given, `available_us`.
@@ -123,14 +131,23 @@ impl Entries {
                 .entry(transaction.sender)
                 .or_default()
                 .add_transaction(&transaction);
-            self.by_sequence.insert(self.next_sequence, transaction);
+            let entry = Entry {
+                id: transaction.id(),
+                sender: transaction.sender,
+                transaction,
+            };
+            self.by_sequence.insert(self.next_sequence, entry);
             self.next_sequence += 1;
         }
     }
 
     /// Removes the entry with the id `id`, if there is one, and releases its pending bill.
     pub fn remove(&mut self, id: &TransactionId) {
-        let Some(transaction) = self
+        let Some(Entry {
+            sender,
+            transaction,
+            ..
+        }) = self
             .by_id
             .remove(id)
             .and_then(|sequence| self.by_sequence.remove(&sequence))
@@ -138,8 +155,7 @@ impl Entries {
             return;
         };
         self.totals.subtract_transaction(&transaction);
-        if let hash_map::Entry::Occupied(mut sender) = self.sender_totals.entry(transaction.sender)
-        {
+        if let hash_map::Entry::Occupied(mut sender) = self.sender_totals.entry(sender) {
             sender.get_mut().subtract_transaction(&transaction);
             if sender.get().pending_count == 0 {
                 sender.remove();
@@ -147,10 +163,8 @@ impl Entries {
         }
     }
 
-    pub fn remove_matching(&mut self, predicate: impl Fn(&TransactionId) -> bool) {
-        let ids: Vec<TransactionId> = self.by_id.keys().copied().filter(predicate).collect();
-        for id in &ids {
-            self.remove(id);
-        }
+    /// Returns the ids that match `predicate`, in an unspecified order.
+    pub fn find_ids(&self, predicate: impl Fn(&TransactionId) -> bool) -> Vec<TransactionId> {
+        self.by_id.keys().copied().filter(predicate).collect()
     }
 }

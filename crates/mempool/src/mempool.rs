@@ -5,12 +5,15 @@ use std::sync::Arc;
 use meterchain_chain::ChainState;
 use meterchain_crypto::TransactionVerifier;
 use meterchain_types::{Block, Refusal, SignedTransaction, TransactionId};
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
 use crate::entries::Entries;
 use crate::throttle::Throttle;
 use crate::{Cursor, MempoolConfig, MempoolStatus};
+
+/// Finalization releases the lock after this many removals, so that a leader can keep selecting.
+const REMOVALS_PER_LOCK: usize = 512;
 
 /// Who submitted a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,16 +80,20 @@ impl Mempool {
         if height_step == 0 {
             return;
         }
-        for entry in block.entries.iter() {
-            pool.entries.remove(&entry.transaction.id());
-        }
-        pool.entries.remove_matching(|id| {
-            id.expiry_slot() < block.header.slot || (height_step > 1 && state.history.contains(id))
-        });
+        // The state is replaced first, so it refuses every id that leaves the pool below.
         pool.throttle.apply_final(block, &state.epoch);
         let previous_state = std::mem::replace(&mut pool.final_state, state.clone());
-        // Freeing a state can take milliseconds, so the lock is released first.
         drop(pool);
+        let mut ids = self.pool.read().entries.find_ids(|id| {
+            id.expiry_slot() < block.header.slot || (height_step > 1 && state.history.contains(id))
+        });
+        ids.extend(block.entries.iter().map(|entry| entry.transaction.id()));
+        for ids in ids.chunks(REMOVALS_PER_LOCK) {
+            let mut pool = self.pool.write();
+            ids.iter().for_each(|id| pool.entries.remove(id));
+            RwLockWriteGuard::unlock_fair(pool);
+        }
+        // Freeing a state can take milliseconds, so it is done last and without the lock.
         drop(previous_state);
     }
 
@@ -129,6 +136,7 @@ impl Mempool {
         batch: &[(&SignedTransaction, Origin)],
         verifier: &TransactionVerifier,
     ) -> Vec<AdmissionResult> {
+        SignedTransaction::prefetch_all(batch.iter().map(|(transaction, _)| *transaction));
         let (state, mut checks): (_, Vec<Check>) = {
             let pool = self.pool.read();
             (

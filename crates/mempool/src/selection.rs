@@ -1,11 +1,11 @@
 //! The order in which pending transactions are offered to a block or to a leader.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap};
+use std::collections::{BTreeMap, VecDeque};
 
+use ahash::HashMap;
 use meterchain_types::{Name, SignedTransaction, TransactionId};
 
-use crate::entries::Entries;
+use crate::entries::{Entries, Entry};
 use crate::throttle::Throttle;
 
 /// The number of transactions that a sender contributes to each round-robin pass.
@@ -16,8 +16,8 @@ const QUANTUM: usize = 4;
 pub struct Cursor {
     next_sequence: u64,
     sender_counts: HashMap<Name, usize>,
-    /// The pass and sequence number of the visited entries that are not in the first pass.
-    deferred: BinaryHeap<Reverse<(usize, u64)>>,
+    /// The sequence numbers of the visited entries that are not in the first pass, by pass.
+    deferred: BTreeMap<usize, VecDeque<u64>>,
     throttled_fuel: u64,
 }
 
@@ -32,44 +32,52 @@ impl Cursor {
         let mut selected = Vec::new();
         let mut unvisited = entries.by_sequence().range(self.next_sequence..);
         while selected.len() < limit
-            && let Some((sequence, transaction)) = unvisited.next()
+            && let Some((sequence, entry)) = unvisited.next()
         {
             self.next_sequence = sequence + 1;
-            if skip(&transaction.id()) {
+            if skip(&entry.id) {
                 continue;
             }
-            match self.assign_pass(transaction, throttle) {
-                Some(0) => selected.push(transaction.clone()),
-                Some(pass) => self.deferred.push(Reverse((pass, *sequence))),
+            match self.assign_pass(entry, throttle) {
+                Some(0) => selected.push(&entry.transaction),
+                Some(pass) => self.deferred.entry(pass).or_default().push_back(*sequence),
                 None => {}
             }
         }
         while selected.len() < limit
-            && let Some(Reverse((_, sequence))) = self.deferred.pop()
+            && let Some(sequence) = self.pop_deferred()
         {
             selected.extend(
                 entries
                     .by_sequence()
                     .get(&sequence)
-                    .filter(|transaction| !skip(&transaction.id()))
-                    .cloned(),
+                    .filter(|entry| !skip(&entry.id))
+                    .map(|entry| &entry.transaction),
             );
         }
-        selected
+        SignedTransaction::prefetch_all(selected.iter().copied());
+        selected.into_iter().cloned().collect()
     }
 
-    /// Returns the pass of `transaction`, or `None` if it must wait for a later cursor.
-    fn assign_pass(
-        &mut self,
-        transaction: &SignedTransaction,
-        throttle: &Throttle,
-    ) -> Option<usize> {
-        if let Some(fuel) = throttle.get_throttled_fuel(transaction) {
+    fn pop_deferred(&mut self) -> Option<u64> {
+        let mut pass = self.deferred.first_entry()?;
+        let sequence = pass.get_mut().pop_front();
+        if pass.get().is_empty() {
+            pass.remove();
+        }
+        sequence
+    }
+
+    /// Returns the pass of `entry`, or `None` if it must wait for a later cursor.
+    fn assign_pass(&mut self, entry: &Entry, throttle: &Throttle) -> Option<usize> {
+        if throttle.has_record(&entry.sender)
+            && let Some(fuel) = throttle.get_throttled_fuel(&entry.transaction)
+        {
             let has_budget = self.throttled_fuel < throttle.get_selection_fuel();
             self.throttled_fuel = self.throttled_fuel.saturating_add(fuel);
             return has_budget.then_some(usize::MAX);
         }
-        let count = self.sender_counts.entry(transaction.sender).or_default();
+        let count = self.sender_counts.entry(entry.sender).or_default();
         let pass = *count / QUANTUM;
         *count += 1;
         Some(pass)

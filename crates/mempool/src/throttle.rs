@@ -3,8 +3,7 @@
 //! The only evidence is receipts in final blocks. Those transactions were authorized, so a forged
 //! sender name has no effect, and a restarted node learns from the rejections at other nodes.
 
-use std::collections::HashMap;
-
+use ahash::HashMap;
 use meterchain_types::{Block, EpochConfig, Name, Outcome, Refusal, Transaction};
 
 /// The number of rejections from which a sender is throttled.
@@ -54,7 +53,7 @@ impl Throttle {
     pub fn new(epoch: &EpochConfig) -> Self {
         let refill_fuel = compute_refill_fuel(epoch);
         Self {
-            records: HashMap::new(),
+            records: HashMap::default(),
             refill_fuel,
             available_fuel: BURST_SLOTS * i128::from(refill_fuel),
         }
@@ -91,6 +90,10 @@ impl Throttle {
         self.records.retain(|_, record| {
             slot.saturating_sub(record.last_rejection_slot) < RECORD_LIFETIME_SLOTS
         });
+    }
+
+    pub fn has_record(&self, sender: &Name) -> bool {
+        self.records.contains_key(sender)
     }
 
     /// Returns the fuel estimate for `transaction` if it is throttled.

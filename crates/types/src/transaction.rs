@@ -1,10 +1,12 @@
 //! Transactions, their ids and their authorizations.
 
+use std::hint::black_box;
 use std::io::{self, Read, Write};
 use std::ops::Deref;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 
 use crate::byte_array::define_byte_array;
 use crate::encoding::create_decode_error;
@@ -14,6 +16,9 @@ use crate::{Hash, Name, PublicKey, Signature, Version, encode, get_encoded_lengt
 pub const MAX_TRANSACTION_BYTES: usize = 576 * 1024;
 /// The maximum number of signatures on one transaction.
 pub const MAX_AUTHORIZATIONS: usize = 16;
+/// An encoding of up to this size, which covers a usual game action, needs no allocation of its own.
+const INLINE_ENCODING_BYTES: usize = 200;
+const CACHE_LINE_BYTES: usize = 64;
 
 define_byte_array!(
     /// The big-endian `expiry_slot` (8 bytes), then the first 24 bytes of the transaction's digest.
@@ -97,8 +102,8 @@ struct SignedParts {
     id: TransactionId,
     digest: Hash,
     body: Transaction,
-    authorizations: Vec<Authorization>,
-    encoded: Vec<u8>,
+    authorizations: SmallVec<[Authorization; 1]>,
+    encoded: SmallVec<[u8; INLINE_ENCODING_BYTES]>,
 }
 
 impl SignedTransaction {
@@ -111,9 +116,28 @@ impl SignedTransaction {
             id,
             digest,
             body,
-            authorizations,
-            encoded,
+            authorizations: SmallVec::from_slice(&authorizations),
+            encoded: encoded.into(),
         }))
+    }
+
+    /// Reads `transactions` into the CPU cache. The misses of this loop overlap, whereas those of
+    /// hashing or cloning one transaction after another do not (`journal/leader-throughput.md`).
+    pub fn prefetch_all<'a>(transactions: impl IntoIterator<Item = &'a Self>) {
+        for Self(parts) in transactions {
+            let body = &parts.body;
+            black_box((Arc::strong_count(parts), parts.id.0[0], parts.digest.0[0]));
+            black_box((body.sender, body.action, body.args.first().copied()));
+            black_box(parts.authorizations.first().copied());
+            for byte in parts
+                .encoded
+                .iter()
+                .take(INLINE_ENCODING_BYTES)
+                .step_by(CACHE_LINE_BYTES)
+            {
+                black_box(*byte);
+            }
+        }
     }
 
     /// Returns the id.
