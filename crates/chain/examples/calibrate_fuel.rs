@@ -115,7 +115,7 @@ fn build_workload_blocks() -> Result<(Parameters, Vec<BlockEntry>), Box<dyn Erro
             slot,
         };
         let mut builder = BlockBuilder::new(&chain, &head, context, &keys, Clocks::system())?;
-        entries.extend(builder.execute(&transactions)?);
+        entries.extend_from_slice(builder.execute(&transactions)?);
         head = builder.seal()?.1;
     }
     Ok((genesis.parameters, entries))

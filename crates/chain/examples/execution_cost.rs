@@ -86,7 +86,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let mut builder = chain.start_block();
         let mut chunks = Vec::new();
         for batch in transactions.chunks(CHUNK_LENGTH) {
-            let entries = build.measure(|| builder.execute(batch))?;
+            let entries = build.measure(|| builder.execute(batch))?.to_vec();
             assert_eq!(
                 entries
                     .iter()

@@ -13,7 +13,7 @@ use meterchain_vm::limits::{
 };
 
 use crate::execution::{TransactionOutput, complete_transaction};
-use crate::open_block::OpenBlock;
+use crate::open_block::{OpenBlock, prefetch_transactions};
 use crate::speculation::{Batch, MIN_HEAVY_FUEL, Speculation};
 use crate::{BlockError, Chain, ChainState};
 
@@ -99,7 +99,7 @@ impl BlockBuilder {
             seed_proof,
             recorder_config,
             heavy_actions: HeavyActions::default(),
-            entries: Vec::new(),
+            entries: Vec::with_capacity(parent.history.latest_id_count),
             is_full: false,
         })
     }
@@ -120,17 +120,17 @@ impl BlockBuilder {
     pub fn execute(
         &mut self,
         transactions: &[SignedTransaction],
-    ) -> Result<Vec<BlockEntry>, LocalFault> {
+    ) -> Result<&[BlockEntry], LocalFault> {
         Ok(self.execute_until(transactions, || false)?.0)
     }
 
     /// Like [`Self::execute`], but also stops after a transaction if `should_stop` returns true.
-    /// Returns the new entries and the transactions that it has not reached.
+    /// Returns the new entries and, unless the block is full, the transactions that it has not reached.
     pub fn execute_until<'a>(
         &mut self,
         transactions: &'a [SignedTransaction],
         mut should_stop: impl FnMut() -> bool,
-    ) -> Result<(Vec<BlockEntry>, &'a [SignedTransaction]), LocalFault> {
+    ) -> Result<(&[BlockEntry], &'a [SignedTransaction]), LocalFault> {
         let first_index = self.entries.len();
         let mut remaining: &[_] = &[];
         let batch = RecordedBatch {
@@ -140,10 +140,14 @@ impl BlockBuilder {
         };
         let mut speculation = Speculation::start(&self.block.shared, &batch);
         for (index, transaction) in transactions.iter().enumerate() {
-            if self.is_full || (index > 0 && should_stop()) {
+            if self.is_full {
+                break;
+            }
+            if index > 0 && should_stop() {
                 remaining = &transactions[index..];
                 break;
             }
+            prefetch_transactions(&batch, index);
             let sender = match self.block.check_transaction(transaction) {
                 Ok(sender) => sender,
                 Err(BlockError::Invalid(_)) => continue,
@@ -163,7 +167,7 @@ impl BlockBuilder {
             )?;
             self.append_output(transaction, output);
         }
-        Ok((self.entries[first_index..].to_vec(), remaining))
+        Ok((&self.entries[first_index..], remaining))
     }
 
     /// Appends the transaction if it fits. Leaving it out cancels its draws, so the decision uses

@@ -2,20 +2,34 @@
 
 use std::sync::Arc;
 
+use ahash::RandomState;
 use indexmap::IndexSet;
 use meterchain_metering::{TimeRange, compute_seed_input};
 use meterchain_state::{State, WriteSet};
+use meterchain_types::state_key::{CONTRACT_PREFIX, with_name_key};
 use meterchain_types::{
-    Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, LocalFault, PROTOCOL_VERSION,
-    Producer, SeedProof, Signature, SignedHeader, SignedTransaction, TransactionId,
-    get_encoded_length,
+    Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, LocalFault, Name,
+    PROTOCOL_VERSION, Producer, SeedProof, Signature, SignedHeader, SignedTransaction,
+    TransactionId, get_encoded_length,
 };
 
 use crate::authorization::check_transaction;
 use crate::block_state::BlockState;
 use crate::error::find_differing_field;
 use crate::execution::Environment;
+use crate::speculation::Batch;
 use crate::{BlockError, Chain, ChainState, InvalidBlock, records};
+
+/// The number of transactions that are read into the CPU cache together.
+const PREFETCH_LENGTH: usize = 64;
+
+/// Prefetches the transactions from `index` on, if `index` starts a group.
+pub(crate) fn prefetch_transactions(batch: &impl Batch, index: usize) {
+    if index.is_multiple_of(PREFETCH_LENGTH) {
+        let indexes = (index..batch.len()).take(PREFETCH_LENGTH);
+        SignedTransaction::prefetch_all(indexes.map(|index| batch.get_transaction(index)));
+    }
+}
 
 /// The fuel and the bytes that a block can still use.
 #[derive(Clone, Copy)]
@@ -125,7 +139,9 @@ pub(crate) struct OpenBlock {
     pub leader: Producer,
     pub time_range: TimeRange,
     pub budget: Budget,
-    ids: IndexSet<TransactionId>,
+    ids: IndexSet<TransactionId, RandomState>,
+    /// The contract of the latest entry. Its record is cached in the block state.
+    latest_contract: Name,
     hasher: BodyHasher,
     /// The Merkle tree after the first `folded_entry_count` entries.
     folded_state: State,
@@ -181,18 +197,20 @@ impl OpenBlock {
         let leader = parent.epoch.get_leader(context.view).ok_or_else(|| {
             LocalFault::Corruption(format!("epoch {} has no producer", context.epoch))
         })?;
+        let expected_entry_count = parent.history.latest_id_count;
         Ok(Self {
             shared: Arc::new(SharedBlock {
                 chain: chain.clone(),
                 parent: parent.clone(),
                 context,
-                state: BlockState::new(parent.state.clone()),
+                state: BlockState::new(parent.state.clone(), expected_entry_count),
                 height,
             }),
             leader: leader.clone(),
             time_range,
             budget: Budget::new(parent, slot),
-            ids: IndexSet::new(),
+            ids: IndexSet::with_capacity_and_hasher(expected_entry_count, RandomState::new()),
+            latest_contract: Name::SYSTEM,
             hasher: BodyHasher::default(),
             folded_state: parent.state.clone(),
             folded_entry_count: 0,
@@ -229,16 +247,20 @@ impl OpenBlock {
         self.ids.insert(entry.transaction.id());
         self.hasher.update(entry);
         self.shared.state.add_writes(writes, self.ids.len());
+        if entry.transaction.contract != self.latest_contract {
+            self.latest_contract = entry.transaction.contract;
+            with_name_key(CONTRACT_PREFIX, &self.latest_contract, |key| {
+                self.shared.state.cache_value(key)
+            });
+        }
     }
 
     pub fn compute_root(&mut self) -> Result<(), LocalFault> {
-        let writes = self
-            .shared
-            .state
-            .collect_writes_after(self.folded_entry_count);
-        self.folded_state = self
-            .folded_state
-            .apply(writes, &self.shared.chain.workers)?;
+        self.folded_state = self.shared.state.apply_writes_after(
+            self.folded_entry_count,
+            &self.folded_state,
+            &self.shared.chain.workers,
+        )?;
         self.folded_entry_count = self.ids.len();
         Ok(())
     }

@@ -13,7 +13,7 @@ use crate::error::find_differing_field;
 use crate::execution::{
     ActionOutput, Environment, ExecutionError, check_allowance, complete_transaction,
 };
-use crate::open_block::OpenBlock;
+use crate::open_block::{OpenBlock, prefetch_transactions};
 use crate::speculation::{Batch, Speculation};
 use crate::{BlockError, Chain, ChainState, InvalidBlock, VerifiedEntries};
 
@@ -86,7 +86,7 @@ impl BlockReplayer {
 
     /// Returns what the entries so far have written.
     pub fn get_writes(&self) -> WriteSet {
-        self.block.shared.state.collect_writes_after(0)
+        self.block.shared.state.collect_writes()
     }
 
     /// Replays the block's next `entries`.
@@ -98,6 +98,7 @@ impl BlockReplayer {
         };
         let mut speculation = Speculation::start(&self.block.shared, &batch);
         for (index, entry) in entries.iter().enumerate() {
+            prefetch_transactions(&batch, index);
             let action = speculation
                 .as_mut()
                 .and_then(|speculation| speculation.take_action(index));

@@ -148,7 +148,7 @@ impl LeafList {
                 record.write(&mut merged.records);
             }
             if was_present != update.value.is_some() {
-                key_changes.push((update.key.clone(), !was_present));
+                key_changes.push((Bytes::copy_from_slice(update.key), !was_present));
                 has_removal |= was_present;
             }
         }

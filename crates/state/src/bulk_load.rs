@@ -4,8 +4,12 @@ use meterchain_platform::WorkerPool;
 use meterchain_types::LocalFault;
 
 use crate::{
-    Changes, Path, Subtree, Summary, WriteSet, branch::split_by_nibble, bucket::LeafList,
-    build_upper_pages, checkpoint::collect_pages, update::sort_updates,
+    Changes, Path, Subtree, Summary, WriteSet,
+    branch::split_by_nibble,
+    bucket::LeafList,
+    build_upper_pages,
+    checkpoint::collect_pages,
+    update::{borrow_writes, sort_updates},
 };
 
 const MAX_SUBTREE_ENTRIES: usize = 1 << 14;
@@ -17,7 +21,7 @@ pub fn build_pages(
     workers: &WorkerPool,
     mut store_subtree: impl FnMut(Changes) -> Result<(), LocalFault>,
 ) -> Result<(Summary, Changes), LocalFault> {
-    let mut updates = sort_updates(writes, workers)?;
+    let mut updates = sort_updates(borrow_writes(writes), workers)?;
     updates.retain(|update| update.value.is_some());
     let mut subtrees = Vec::new();
     let mut stack = vec![(Path::ROOT, &updates[..])];

@@ -7,7 +7,12 @@ use meterchain_platform::WorkerPool;
 use meterchain_types::{Hash, LocalFault};
 
 use crate::{
-    Summary, hashing::get_nibble, node::Node, overlay::Overlay, scan::scan_keys, update::Updater,
+    Summary,
+    hashing::get_nibble,
+    node::Node,
+    overlay::Overlay,
+    scan::scan_keys,
+    update::{Updater, borrow_writes},
 };
 
 /// New values by key. `None` removes the key.
@@ -63,13 +68,22 @@ impl State {
 
     /// Returns the state that results from `writes`.
     pub fn apply(&self, writes: WriteSet, workers: &WorkerPool) -> Result<Self, LocalFault> {
+        self.apply_entries(borrow_writes(&writes), workers)
+    }
+
+    /// [`Self::apply`] for `writes` in any order. Their keys must be distinct.
+    pub fn apply_entries<'a>(
+        &self,
+        writes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+        workers: &WorkerPool,
+    ) -> Result<Self, LocalFault> {
         let mut overlay = self.overlay.rebase();
         overlay.version = overlay.version.saturating_add(1);
         let updater = Updater {
             overlay: &overlay,
             workers,
         };
-        let (root_node, effects) = updater.apply(self.root_node.as_ref(), &writes)?;
+        let (root_node, effects) = updater.apply(self.root_node.as_ref(), writes)?;
         overlay.record_effects(Summary::from_node(root_node.as_ref()).hash, effects);
         Ok(Self::new(root_node, overlay))
     }

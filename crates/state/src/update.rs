@@ -23,8 +23,8 @@ const KEYS_PER_TASK: usize = 4096;
 
 pub(crate) struct Update<'a> {
     pub key_hash: Hash,
-    pub key: &'a Bytes,
-    pub value: Option<&'a Bytes>,
+    pub key: &'a [u8],
+    pub value: Option<&'a [u8]>,
 }
 
 impl Update<'_> {
@@ -41,28 +41,35 @@ impl Update<'_> {
     }
 }
 
+/// A key and its new value. `None` removes the key.
+type Write<'a> = (&'a [u8], Option<&'a [u8]>);
+
+pub(crate) fn borrow_writes(writes: &WriteSet) -> impl Iterator<Item = Write<'_>> {
+    writes
+        .iter()
+        .map(|(key, value)| (&key[..], value.as_deref()))
+}
+
 /// Checks the sizes of `writes`, and returns them in the order of their key hashes.
 pub(crate) fn sort_updates<'a>(
-    writes: &'a WriteSet,
+    writes: impl IntoIterator<Item = Write<'a>>,
     workers: &WorkerPool,
 ) -> Result<Vec<Update<'a>>, LocalFault> {
+    let mut updates = Vec::new();
     for (key, value) in writes {
-        let (key_bytes, value_bytes) = (key.len(), value.as_ref().map_or(0, Bytes::len));
+        let (key_bytes, value_bytes) = (key.len(), value.map_or(0, <[u8]>::len));
         if key_bytes > MAX_KEY_BYTES || value_bytes > MAX_VALUE_BYTES {
             return Err(LocalFault::Storage(format!(
                 "state entry has a {key_bytes}-byte key and a {value_bytes}-byte value; \
                      the limits are {MAX_KEY_BYTES} and {MAX_VALUE_BYTES}"
             )));
         }
-    }
-    let mut updates: Vec<_> = writes
-        .iter()
-        .map(|(key, value)| Update {
+        updates.push(Update {
             key_hash: Hash::ZERO,
             key,
-            value: value.as_ref(),
-        })
-        .collect();
+            value,
+        });
+    }
     workers.map(updates.chunks_mut(KEYS_PER_TASK), |updates| {
         for update in &mut *updates {
             update.key_hash = Hash::of_bytes(update.key);
@@ -89,10 +96,10 @@ pub(crate) struct Updater<'a> {
 }
 
 impl Updater<'_> {
-    pub fn apply(
+    pub fn apply<'a>(
         &self,
         root: Option<&Node>,
-        writes: &WriteSet,
+        writes: impl IntoIterator<Item = Write<'a>>,
     ) -> Result<(Option<Node>, Effects), LocalFault> {
         let updates = sort_updates(writes, self.workers)?;
         let mut effects = Effects::default();

@@ -33,7 +33,7 @@ impl IdSet {
 
     /// Adds `ids`, and removes the ids that expire before `slot`.
     pub fn advance(&mut self, slot: u64, mut ids: Vec<TransactionId>) {
-        ids.sort_unstable();
+        ids.sort_unstable_by_key(to_sort_key);
         for group in ids.chunk_by(|left, right| left.expiry_slot() == right.expiry_slot()) {
             self.insert_run(group[0].expiry_slot(), group.to_vec());
         }
@@ -57,7 +57,7 @@ impl IdSet {
             ids.extend_from_slice(&run.ids);
         }
         // The stable sort detects the sorted runs and only merges them.
-        ids.sort();
+        ids.sort_by_key(to_sort_key);
         runs.push(Arc::new(Run::new(ids)));
         self.runs_by_expiry_slot.insert_mut(expiry_slot, runs);
     }
@@ -87,6 +87,15 @@ impl Run {
         let (index, mask) = locate_filter_bits(id, self.filter.len());
         self.filter[index] & mask == mask && self.ids.binary_search(id).is_ok()
     }
+}
+
+/// Returns integers that sort like `id`, and compare without a call to `memcmp`.
+fn to_sort_key(id: &TransactionId) -> (u128, u128) {
+    let (halves, _) = id.0.as_chunks();
+    (
+        u128::from_be_bytes(halves[0]),
+        u128::from_be_bytes(halves[1]),
+    )
 }
 
 /// Returns a word index and a bit mask. An id ends in a digest, so it needs no further hashing.

@@ -15,6 +15,8 @@ use self::seeds::SeedHistory;
 pub struct RecentHistory {
     ids: IdSet,
     seeds: SeedHistory,
+    /// The number of ids in the latest block, or 0 after a restore. It only sizes buffers.
+    pub(crate) latest_id_count: usize,
 }
 
 impl RecentHistory {
@@ -42,6 +44,7 @@ impl RecentHistory {
         let mut history = Self {
             ids: IdSet::default(),
             seeds: SeedHistory::new(first_height, &seeds),
+            latest_id_count: 0,
         };
         history.ids.advance(
             header.slot,
@@ -68,6 +71,7 @@ impl RecentHistory {
 
     /// Adds the next block, which has `slot` and `seed` and holds the transactions `ids`.
     pub fn push_block(&mut self, slot: u64, seed: Hash, ids: Vec<TransactionId>) {
+        self.latest_id_count = ids.len();
         self.ids.advance(slot, ids);
         self.seeds.push(seed);
     }

@@ -104,7 +104,8 @@ fn transaction_that_fits_in_no_block_does_not_close_the_block() {
     let mut builder = chain.start_block();
     let entries = builder
         .execute(&[oversized, chain.sign_roll("player1")])
-        .unwrap();
+        .unwrap()
+        .to_vec();
     assert_eq!(
         (
             entries.last().unwrap().transaction.sender.as_str(),

@@ -207,7 +207,7 @@ fn run_blocks(
             .chunks(build_length)
             .flat_map(|chunk| {
                 builder.compute_root().unwrap();
-                builder.execute(chunk).unwrap()
+                builder.execute(chunk).unwrap().to_vec()
             })
             .collect();
         let (block, built) = builder.seal().unwrap();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use meterchain_chain::{BlockBuilder, ChainState};
 use meterchain_consensus::{Channel, ViewContext};
 use meterchain_mempool::Cursor;
-use meterchain_types::{Block, BlockContext, BlockEntry, LocalFault, Name, SignedTransaction};
+use meterchain_types::{Block, BlockContext, LocalFault, Name, SignedTransaction};
 
 use super::LedgerServices;
 use super::pacing::{StepPacer, execute_slice};
@@ -119,8 +119,12 @@ impl Build {
                 &*services.clocks.wall,
                 self.seal_time_us,
             )?;
-            for entries in split_by_size(&entries, CHUNK_BYTES) {
-                self.send_chunk(services, entries);
+            let key = self.mesh.keys.signing_key();
+            let chunks: Vec<_> = split_by_size(entries, CHUNK_BYTES)
+                .map(|entries| self.signer.sign_chunk(entries, key))
+                .collect();
+            for chunk in chunks {
+                self.send_chunk(services, chunk);
             }
         }
         Ok(())
@@ -130,7 +134,8 @@ impl Build {
     pub fn seal(mut self, services: &LedgerServices) -> Result<(Block, ChainState), LocalFault> {
         if self.signer.chunk_count() > 0 {
             // An empty chunk tells the voters to compute the state root while the leader does.
-            self.send_chunk(services, &[]);
+            let chunk = self.signer.sign_chunk(&[], self.mesh.keys.signing_key());
+            self.send_chunk(services, chunk);
         }
         let (block, state) = self.builder.seal()?;
         let seal = BlockMessage::Seal {
@@ -142,10 +147,7 @@ impl Build {
         Ok((block, state))
     }
 
-    fn send_chunk(&mut self, services: &LedgerServices, entries: &[BlockEntry]) {
-        let chunk = self
-            .signer
-            .sign_chunk(entries, self.mesh.keys.signing_key());
+    fn send_chunk(&self, services: &LedgerServices, chunk: Chunk) {
         let relays = self.select_relays(&chunk);
         if relays.is_empty() {
             publish_message(

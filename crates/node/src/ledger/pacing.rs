@@ -48,20 +48,16 @@ impl StepPacer {
 }
 
 /// Executes and removes the first of `transactions`. It empties them if the block must end.
-pub(super) fn execute_slice(
-    builder: &mut BlockBuilder,
+pub(super) fn execute_slice<'a>(
+    builder: &'a mut BlockBuilder,
     transactions: &mut &[SignedTransaction],
     clock: &dyn WallClock,
     seal_time_us: u64,
-) -> Result<Vec<BlockEntry>, LocalFault> {
+) -> Result<&'a [BlockEntry], LocalFault> {
     let end_us = clock.now_us().saturating_add(MAX_SLICE_TIME_US);
     let (entries, remaining) = builder.execute_until(transactions, || clock.now_us() >= end_us)?;
     let is_overdue = clock.now_us().saturating_sub(seal_time_us) >= MAX_SEAL_DELAY_US;
-    *transactions = if builder.is_full() || is_overdue {
-        &[]
-    } else {
-        remaining
-    };
+    *transactions = if is_overdue { &[] } else { remaining };
     Ok(entries)
 }
 
