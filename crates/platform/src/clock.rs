@@ -5,6 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::cpu_meter::CpuMeter;
+
 /// The time of day. It may be wrong and may jump in either direction.
 pub trait WallClock: Send + Sync {
     /// Returns microseconds since the Unix epoch.
@@ -31,7 +33,7 @@ impl Clocks {
     pub fn system() -> Self {
         Self {
             wall: Arc::new(SystemClock),
-            cpu: Arc::new(SystemClock),
+            cpu: Arc::new(CpuMeter),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The machine-dependent services that the node injects, so that a simulation can replace them.
 
 mod clock;
+mod cpu_meter;
 mod peer_filter;
 mod worker_pool;
 
