@@ -41,6 +41,11 @@ impl TransactionVerifier {
         }
     }
 
+    /// Returns how many threads a large input occupies.
+    pub fn thread_count(&self) -> usize {
+        self.workers.thread_count()
+    }
+
     /// Returns for each transaction whether it has at least one signature and all of its
     /// signatures pass [`verify_signature`](crate::verify_signature).
     pub fn verify(&self, transactions: &[&SignedTransaction]) -> Vec<bool> {

@@ -161,11 +161,10 @@ impl Worker {
             } else {
                 Duration::ZERO
             };
-            let start_us = self.clocks.wall.now_us();
-            self.answer_requests(requests);
+            let busy_us = self.answer_requests(requests);
             let pause = self
                 .budget
-                .charge_interval(start_us, self.clocks.wall.now_us())
+                .charge_work(busy_us, self.clocks.wall.now_us())
                 .max(min_pause);
             if !pause.is_zero() {
                 clock.sleep(pause).await;
@@ -195,7 +194,11 @@ impl Worker {
         requests
     }
 
-    fn answer_requests(&self, requests: Vec<Request>) {
+    /// Returns the time to charge. Signature checks can occupy every worker and count in full. The
+    /// rest occupies one thread, so on more than two cores it counts in proportion.
+    fn answer_requests(&self, requests: Vec<Request>) -> u64 {
+        let wall_clock = &self.clocks.wall;
+        let (start_us, mut signature_us) = (wall_clock.now_us(), 0);
         let batch: Vec<_> = requests
             .iter()
             .flat_map(|request| {
@@ -205,7 +208,13 @@ impl Worker {
                     .map(|transaction| (transaction, request.origin))
             })
             .collect();
-        let mut results = self.mempool.admit(&batch, &self.verifier).into_iter();
+        let results = self.mempool.admit_with(&batch, |transactions| {
+            let start_us = wall_clock.now_us();
+            let verdicts = self.verifier.verify(transactions);
+            signature_us = wall_clock.now_us().saturating_sub(start_us);
+            verdicts
+        });
+        let mut results = results.into_iter();
         for request in requests {
             drop(request.queue_space);
             // The caller may have disconnected; its transactions stay admitted.
@@ -213,5 +222,10 @@ impl Worker {
                 .reply
                 .send(results.by_ref().take(request.transactions.len()).collect());
         }
+        let serial_us = wall_clock
+            .now_us()
+            .saturating_sub(start_us)
+            .saturating_sub(signature_us);
+        signature_us.saturating_add(serial_us / (self.verifier.thread_count() as u64 / 2).max(1))
     }
 }

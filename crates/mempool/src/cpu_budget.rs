@@ -23,13 +23,13 @@ impl CpuBudget {
         }
     }
 
-    /// Records work from `start_us` to `end_us` and returns the pause that must follow it.
-    pub fn charge_interval(&mut self, start_us: u64, end_us: u64) -> Duration {
+    /// Records `busy_us` of work that ended at `end_us`, and returns the pause that must follow it.
+    pub fn charge_work(&mut self, busy_us: u64, end_us: u64) -> Duration {
         let drained_us = end_us
             .saturating_sub(self.updated_at_us)
             .saturating_mul(self.busy_percent)
             / 100;
-        let charge_us = end_us.saturating_sub(start_us).min(MAX_CHARGE_US);
+        let charge_us = busy_us.min(MAX_CHARGE_US);
         self.level_us = (self.level_us + charge_us)
             .saturating_sub(drained_us)
             .min(BURST_US + MAX_CHARGE_US);
@@ -48,7 +48,7 @@ mod tests {
             let mut budget = CpuBudget::new(busy_percent);
             let mut now_us = 0;
             for _ in 0..10_000 {
-                now_us += 5_000 + budget.charge_interval(now_us, now_us + 5_000).as_micros() as u64;
+                now_us += 5_000 + budget.charge_work(5_000, now_us + 5_000).as_micros() as u64;
             }
             assert_eq!(50_000_000 * 100 / now_us, u64::from(busy_percent));
         }
@@ -57,7 +57,7 @@ mod tests {
     #[test]
     fn clock_steps_cause_no_pause() {
         let mut budget = CpuBudget::new(50);
-        assert_eq!(budget.charge_interval(0, u64::MAX), Duration::ZERO);
-        assert_eq!(budget.charge_interval(u64::MAX, 0), Duration::ZERO);
+        assert_eq!(budget.charge_work(u64::MAX, u64::MAX), Duration::ZERO);
+        assert_eq!(budget.charge_work(0, 0), Duration::ZERO);
     }
 }

@@ -136,6 +136,14 @@ impl Mempool {
         batch: &[(&SignedTransaction, Origin)],
         verifier: &TransactionVerifier,
     ) -> Vec<AdmissionResult> {
+        self.admit_with(batch, |transactions| verifier.verify(transactions))
+    }
+
+    pub(crate) fn admit_with(
+        &self,
+        batch: &[(&SignedTransaction, Origin)],
+        verify_signatures: impl FnOnce(&[&SignedTransaction]) -> Vec<bool>,
+    ) -> Vec<AdmissionResult> {
         SignedTransaction::prefetch_all(batch.iter().map(|(transaction, _)| *transaction));
         let (state, mut checks): (_, Vec<Check>) = {
             let pool = self.pool.read();
@@ -158,7 +166,7 @@ impl Mempool {
                     .inspect(|_| unverified.push(transaction))
             });
         }
-        let mut verdicts = verifier.verify(&unverified).into_iter();
+        let mut verdicts = verify_signatures(&unverified).into_iter();
         refine_checks(&mut checks, batch, |_, _, available_us| {
             match verdicts.next() {
                 Some(true) => Ok(available_us),
