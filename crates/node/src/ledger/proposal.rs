@@ -72,6 +72,7 @@ impl Ledger {
                 .max(get_slot(self.services.clocks.wall.now_us()))
                 + 1;
             let build_time = self.get_time_until_slot(slot).min(MAX_BUILD_TIME);
+            debug!(view = proposal.view.view, ?build_time, "started a block");
             proposal.deadline = self.timers.start(build_time);
             proposal.next_step = self.timers.start(Duration::ZERO);
             proposal.build = Some(Build::start(
