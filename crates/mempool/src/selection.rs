@@ -35,10 +35,7 @@ impl Cursor {
             && let Some((sequence, entry)) = unvisited.next()
         {
             self.next_sequence = sequence + 1;
-            if skip(&entry.id) {
-                continue;
-            }
-            match self.assign_pass(entry, throttle) {
+            match self.assign_pass(entry, throttle, &skip) {
                 Some(0) => selected.push(&entry.transaction),
                 Some(pass) => self.deferred.entry(pass).or_default().push_back(*sequence),
                 None => {}
@@ -68,17 +65,29 @@ impl Cursor {
         sequence
     }
 
-    /// Returns the pass of `entry`, or `None` if it must wait for a later cursor.
-    fn assign_pass(&mut self, entry: &Entry, throttle: &Throttle) -> Option<usize> {
+    /// Returns the pass of `entry`, or `None` if it is skipped or must wait for a later cursor.
+    fn assign_pass(
+        &mut self,
+        entry: &Entry,
+        throttle: &Throttle,
+        skip: impl Fn(&TransactionId) -> bool,
+    ) -> Option<usize> {
         if throttle.has_record(&entry.sender)
             && let Some(fuel) = throttle.get_throttled_fuel(&entry.transaction)
         {
+            if skip(&entry.id) {
+                return None;
+            }
             let has_budget = self.throttled_fuel < throttle.get_selection_fuel();
             self.throttled_fuel = self.throttled_fuel.saturating_add(fuel);
             return has_budget.then_some(usize::MAX);
         }
         let count = self.sender_counts.entry(entry.sender).or_default();
         let pass = *count / QUANTUM;
+        // A later pass consults `skip` when its turn comes, which under a backlog it seldom does.
+        if pass == 0 && skip(&entry.id) {
+            return None;
+        }
         *count += 1;
         Some(pass)
     }

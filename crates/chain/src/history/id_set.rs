@@ -85,7 +85,11 @@ impl Run {
 
     fn contains(&self, id: &TransactionId) -> bool {
         let (index, mask) = locate_filter_bits(id, self.filter.len());
-        self.filter[index] & mask == mask && self.ids.binary_search(id).is_ok()
+        self.filter[index] & mask == mask
+            && self
+                .ids
+                .binary_search_by_key(&to_sort_key(id), to_sort_key)
+                .is_ok()
     }
 }
 
