@@ -118,18 +118,9 @@ impl Layout {
             record.len(),
             self.titled_cell_count
         );
-        let name = self
-            .parse_cell(record, Column::Name, |text| {
-                Ok(text.to_ascii_lowercase().parse()?)
-            })?
-            .context("name is empty")?;
+        let name = self.parse_name_cell(record)?;
         let parse_columns = || {
-            let read_quantity = |column| {
-                self.parse_cell(record, column, |text| {
-                    parse_quantity(text, &self.group_marks)
-                })
-                .map(Option::unwrap_or_default)
-            };
+            let read_quantity = |column| self.parse_quantity_cell(record, column);
             anyhow::Ok(AccountRow {
                 line,
                 name,
@@ -144,6 +135,29 @@ impl Layout {
             })
         };
         parse_columns().with_context(|| format!("account {name}"))
+    }
+
+    pub fn has_total_label(&self, record: &StringRecord) -> bool {
+        self.parse_name_cell(record)
+            .is_ok_and(|name| matches!(name.as_str(), "total" | "totals" | "sum"))
+    }
+
+    pub fn parse_quantity_cell(
+        &self,
+        record: &StringRecord,
+        column: Column,
+    ) -> anyhow::Result<u64> {
+        self.parse_cell(record, column, |text| {
+            parse_quantity(text, &self.group_marks)
+        })
+        .map(Option::unwrap_or_default)
+    }
+
+    fn parse_name_cell(&self, record: &StringRecord) -> anyhow::Result<Name> {
+        self.parse_cell(record, Column::Name, |text| {
+            Ok(text.to_ascii_lowercase().parse()?)
+        })?
+        .context("name is empty")
     }
 
     fn parse_cell<T>(

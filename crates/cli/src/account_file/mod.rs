@@ -94,9 +94,10 @@ impl AccountFile {
                         .collect::<String>()
                 )
             })?;
-        let records: Vec<_> = records.filter(|(_, record)| *record != header).collect();
+        let mut records: Vec<_> = records.filter(|(_, record)| *record != header).collect();
         let mut layout = Layout::new(&header, required)?;
         layout.detect_group_marks(&records);
+        let total_record = records.pop_if(|(_, record)| layout.has_total_label(record));
         let (mut file, mut lines_by_name) = (Self::default(), BTreeMap::new());
         for (line, record) in records {
             let row = layout.parse_row(line, &record).and_then(|row| {
@@ -120,36 +121,28 @@ impl AccountFile {
             !file.rows.is_empty() || !file.errors.is_empty(),
             "no account follows the header row"
         );
-        file.remove_total_row();
+        if let Some((line, record)) = total_record {
+            let total_us = layout.parse_quantity_cell(&record, Column::AllowanceUs);
+            file.check_total_row(line, total_us.ok());
+        }
         Ok(file)
     }
 
     /// A spreadsheet's closing row of sums would otherwise become the account with the largest allowance.
-    fn remove_total_row(&mut self) {
-        let Some(last) = self
-            .rows
-            .pop_if(|row| matches!(row.name.as_str(), "total" | "totals" | "sum"))
-        else {
-            return;
-        };
+    fn check_total_row(&mut self, line: u64, total_us: Option<u64>) {
         let sum_us: u128 = self
             .rows
             .iter()
             .map(|row| u128::from(row.allowance_us))
             .sum();
-        if self.rows.len() > 1 && sum_us == u128::from(last.allowance_us) {
-            tracing::warn!(
-                "ignoring line {}, which is the sum of the rows above it",
-                last.line
-            );
+        if self.rows.len() > 1 && total_us.map(u128::from) == Some(sum_us) {
+            tracing::warn!("ignoring line {line}, which is the sum of the rows above it");
         } else {
-            let message = format!(
-                "{} looks like a row of sums; remove it, or move it up if it is an account",
-                last.name
-            );
             self.errors.push(RowError {
-                line: last.line,
-                message,
+                line,
+                message:
+                    "this looks like a row of sums; remove it, or move it up if it is an account"
+                        .to_owned(),
             });
         }
     }

@@ -35,6 +35,14 @@ fn saved_variants_equal_the_clean_file() {
 }
 
 #[test]
+fn a_row_of_sums_needs_no_public_key() {
+    let key = meterchain_crypto::derive_devnet_key("ann").public_key();
+    let text = format!("name,allowance_us,public_key\nann,1,{key}\nbob,2,{key}\nTotal,3,\n");
+    let file = AccountFile::parse(&text, &[Column::PublicKey]).unwrap();
+    assert_eq!((file.rows.len(), file.errors.len()), (2, 0), "{file:?}");
+}
+
+#[test]
 fn a_longer_number_shows_that_a_mark_groups_digits() {
     let file = AccountFile::parse(
         "name;allowance_us\nann;12.345\nbob;1.500.000\neve;12,345",
