@@ -219,6 +219,8 @@ fn list_notes(
         notes.extend(
             others
                 .iter()
+                // A producer whose key was replaced is in genesis with its former key.
+                .filter(|listed| listed.name.as_str() != config.name)
                 .filter(|listed| !producer.peers.contains_key(&listed.name))
                 .map(|listed| {
                     format!(

@@ -132,6 +132,18 @@ fn a_network_starts_from_public_parts_and_obeys_two_of_three_operator_keys() {
 }
 
 #[test]
+fn a_producer_with_a_replaced_key_needs_no_address_for_itself() {
+    let workspace = Workspace::new();
+    create_genesis(&workspace);
+    workspace.run_json("key generate new.key");
+    let result = workspace.run_json("config init --output node.toml --name alpha --genesis genesis.json --key-file new.key --address 127.0.0.1 --peer beta=127.0.0.2");
+    assert_eq!(
+        result["notes"],
+        json!(["the key is not in genesis; the node votes only in epochs that include it"])
+    );
+}
+
+#[test]
 fn unsafe_installations_are_refused() {
     let workspace = Workspace::new();
     let operator_key = create_genesis(&workspace);
