@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use meterchain_chain::ChainState;
 use meterchain_mempool::Mempool;
+use meterchain_network::LocalStatus;
 use meterchain_platform::WallClock;
 use meterchain_storage::snapshot::StagedSnapshot;
 use meterchain_storage::{HistoryStore, StateStore};
@@ -37,6 +38,7 @@ pub(crate) struct Committer {
     pub metrics: Arc<NodeMetrics>,
     pub wall_clock: Arc<dyn WallClock>,
     pub final_state: watch::Sender<ChainState>,
+    pub local_status: watch::Receiver<LocalStatus>,
 }
 
 impl Committer {
@@ -78,8 +80,10 @@ impl Committer {
         self.listener.publish_final(final_block, &state);
         self.mempool.apply_final(block, &state);
         self.state_store.finalize(&block.header, &state.state);
-        // The slots that a snapshot skips were not missed.
-        if self.final_state.borrow().header.id() == block.header.parent_id {
+        // A new node's catch-up would report the whole history as present traffic, latency and
+        // missed slots. The slots that a snapshot skips were not missed.
+        let is_ready = self.local_status.borrow().is_ready;
+        if is_ready && self.final_state.borrow().header.id() == block.header.parent_id {
             self.metrics.blocks.record_final_block(
                 block,
                 &self.final_state.borrow(),

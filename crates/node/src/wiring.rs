@@ -284,6 +284,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             metrics: self.metrics.clone(),
             wall_clock: self.resources.clocks.wall.clone(),
             final_state: self.status.final_state.clone(),
+            local_status: self.status.local_status.subscribe(),
         };
         self.tasks
             .spawn_dedicated("committer", async { Ok(committer.run(commits).await?) });

@@ -6,10 +6,10 @@ use std::process::Command;
 use meterchain_client::NodeClient;
 use serde_json::json;
 
-use crate::support::{RUNTIME, TestDevnet, create_request, wait_until};
+use crate::support::{RUNTIME, TestDevnet, create_request, is_ready, wait_until};
 
-fn read_metrics(devnet: &TestDevnet) -> String {
-    let node = NodeClient::new(&devnet.get_url("p0")).unwrap();
+fn read_metrics(devnet: &TestDevnet, node_name: &str) -> String {
+    let node = NodeClient::new(&devnet.get_url(node_name)).unwrap();
     String::from_utf8(
         RUNTIME
             .block_on(node.get_bytes("/metrics"))
@@ -41,11 +41,13 @@ fn metrics_match_the_receipts_and_pass_promtool() {
     ];
     for expected in expected_lines {
         wait_until(&expected, || {
-            read_metrics(&devnet).lines().any(|line| line == expected)
+            read_metrics(&devnet, "p0")
+                .lines()
+                .any(|line| line == expected)
         });
     }
 
-    let metrics = read_metrics(&devnet);
+    let metrics = read_metrics(&devnet, "p0");
     let queries = concat!(
         include_str!("../../../../monitoring/alerts.yml"),
         include_str!("../../../../monitoring/dashboard.json")
@@ -70,4 +72,22 @@ fn metrics_match_the_receipts_and_pass_promtool() {
         .output()
         .expect("scripts/test installs promtool");
     assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn a_catch_up_does_not_count_as_present_traffic() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 10");
+    devnet.open_packs("p0", 5);
+    devnet.wait_for_height("p0", devnet.get_height("p0") + 2);
+    devnet.wipe_node("f0");
+    devnet.run_verb("start f0");
+    wait_until("f0 is ready", || is_ready(&devnet.get_url("f0")));
+
+    devnet.open_packs("f0", 2);
+    let expected = r#"meterchain_final_transactions_total{outcome="executed",producer="p0"} 2"#;
+    wait_until(expected, || {
+        read_metrics(&devnet, "f0")
+            .lines()
+            .any(|line| line == expected)
+    });
 }
