@@ -42,6 +42,9 @@ complexity has its own limit. After tuning, on a busier machine, those two took 
 ## Known underpricing
 
 - Compilation is not billed. Deployment needs the operator's permission.
+- Deployed code and the list of versions stay in the state and count against no quota. Each call decodes that list.
+- `get_next_key` skips the keys removed in the current block once. Keys removed in earlier blocks are skipped again by
+  each scan from a new position, until the store has compacted them.
 - Calls that rotate through more contracts than a thread keeps instances of pay for a reset but cost a new mapping:
   about 50 µs for each page that they fill.
 - Row prices were fitted to state in memory. A read from disk takes longer and is clamped at the ceiling.

@@ -164,7 +164,8 @@ impl Ledger {
         let (Some(mesh), Some(node)) = (&self.services.mesh, self.tree.get_node(&block_id)) else {
             return;
         };
-        if matches!(node.verdict, Verdict::Pending) || !self.fetcher.served_peers.insert(peer) {
+        let has_checked_body = node.is_durable || !matches!(node.verdict, Verdict::Pending);
+        if !has_checked_body || !self.fetcher.served_peers.insert(peer) {
             return;
         }
         let encoded = encode(&node.block);

@@ -1,11 +1,11 @@
 //! Replays streamed entries on arrival and gives each sealed block its verdict.
 
 use meterchain_chain::{BlockError, BlockReplayer, Chain, ChainState, VerifiedEntries};
-use meterchain_types::{Block, LocalFault, SignedHeader};
+use meterchain_types::{Block, LocalFault};
 use tracing::warn;
 
 use super::Ledger;
-use super::tree::Verdict;
+use super::tree::{TreeNode, Verdict};
 use crate::committer::Commit;
 use crate::stream::StreamEvent;
 use crate::wire::{Round, StreamPosition};
@@ -76,21 +76,21 @@ impl Ledger {
         }
     }
 
-    /// Returns whether consensus skipped the block's view and nothing waits for its verdict. On an
-    /// overloaded node, replaying such a block would make the next view time out too.
-    fn is_deferred(&self, header: &SignedHeader) -> bool {
-        let round = Round::of_header(header);
-        self.nullified_rounds.contains(&round)
-            && !self.notarized_rounds.contains(&round)
+    /// Returns whether nothing waits for the verdict on a block of a skipped view, or on one that
+    /// was loaded from disk. Replaying such blocks could make the current view time out.
+    fn is_deferred(&self, node: &TreeNode) -> bool {
+        let round = Round::of_header(&node.block.header);
+        let is_skipped =
+            self.nullified_rounds.contains(&round) && !self.notarized_rounds.contains(&round);
+        (is_skipped || node.is_durable)
             && self
                 .list_awaited_blocks()
-                .all(|(block_id, _)| block_id != header.id())
+                .all(|(block_id, _)| block_id != node.block.id())
     }
 
     /// Gives a verdict to one block whose parent is valid. Returns false if there is none.
     pub(super) fn replay_sealed_block(&mut self) -> Result<bool, LocalFault> {
-        let Some((block, parent)) = self.tree.find_replayable(|header| self.is_deferred(header))
-        else {
+        let Some((block, parent)) = self.tree.find_replayable(|node| self.is_deferred(node)) else {
             return Ok(false);
         };
         let streamed = self.sealed_streams.remove(&block.id()).map(|mut stream| {

@@ -104,13 +104,13 @@ impl BlockTree {
     /// `is_deferred` is returned only once it has a child.
     pub fn find_replayable(
         &self,
-        is_deferred: impl Fn(&SignedHeader) -> bool,
+        is_deferred: impl Fn(&TreeNode) -> bool,
     ) -> Option<(Block, ChainState)> {
         self.nodes
             .values()
             .filter(|node| matches!(node.verdict, Verdict::Pending))
             .filter(|node| {
-                !is_deferred(&node.block.header)
+                !is_deferred(node)
                     || self
                         .nodes
                         .values()
