@@ -47,3 +47,7 @@ transaction there.
   Every signing key must now belong to the sender and be distinct.
 - **The block id excludes the header signature**, but R1 checks it. A node must check that signature before it attaches a
   verdict to an id, or one peer could make a good block look invalid.
+- **Compilation could outlast the deployment delay.** Four producers, throttled to half a core on a busy machine, got a 506 KiB module
+  of float conversions and a call to it at its activation. They missed 11, 4 and 14 slots in three runs. With the leader deferring
+  calls to code that it is still compiling, they missed 0, 1 and 0. A nested call, or a leader that compiles much faster than a
+  quorum, can still delay a block.

@@ -15,7 +15,10 @@ use meterchain_vm::limits::{
 use crate::execution::{TransactionOutput, complete_transaction};
 use crate::open_block::{OpenBlock, prefetch_transactions};
 use crate::speculation::{Batch, MIN_HEAVY_FUEL, Speculation};
-use crate::{BlockError, Chain, ChainState};
+use crate::{BlockError, Chain, ChainState, records};
+
+/// How long after its activation a contract's calls can be deferred.
+const MAX_DEFERRAL_SLOTS: u64 = 60;
 
 /// An upper bound on an encoded receipt. The added constants cover names, tags and lengths.
 const MAX_RECEIPT_BYTES: usize = MAX_EVENTS * (MAX_EVENT_DATA_BYTES + 70)
@@ -68,6 +71,7 @@ pub struct BlockBuilder {
     heavy_actions: HeavyActions,
     entries: Vec<BlockEntry>,
     is_full: bool,
+    deferred_contracts: Vec<Name>,
 }
 
 impl BlockBuilder {
@@ -101,7 +105,23 @@ impl BlockBuilder {
             heavy_actions: HeavyActions::default(),
             entries: Vec::with_capacity(parent.history.latest_id_count),
             is_full: false,
+            deferred_contracts: Vec::new(),
         })
+    }
+
+    /// Leaves out calls to newly active contracts that [`Chain::prepare_contracts`] has not yet
+    /// compiled, so that they wait for a later block instead of delaying this one.
+    pub fn defer_uncompiled_contracts(mut self) -> Result<Self, LocalFault> {
+        let (shared, slot) = (&self.block.shared, self.block.shared.context.slot);
+        for (name, record) in records::list_contracts(&shared.parent.state)? {
+            if let Some(version) = record.get_active_version(slot)
+                && slot.abs_diff(version.activation_slot) < MAX_DEFERRAL_SLOTS
+                && !shared.chain.engine.is_prepared(&version.code_hash)
+            {
+                self.deferred_contracts.push(name);
+            }
+        }
+        Ok(self)
     }
 
     /// Returns whether this block or its branch holds the transaction `id`.
@@ -138,7 +158,8 @@ impl BlockBuilder {
             config: self.recorder_config.clone(),
             heavy_actions: self.heavy_actions.clone(),
         };
-        let mut speculation = Speculation::start(&self.block.shared, &batch);
+        let mut speculation = Speculation::start(&self.block.shared, &batch)
+            .filter(|_| self.deferred_contracts.is_empty());
         for (index, transaction) in transactions.iter().enumerate() {
             if self.is_full {
                 break;
@@ -148,6 +169,9 @@ impl BlockBuilder {
                 break;
             }
             prefetch_transactions(&batch, index);
+            if self.deferred_contracts.contains(&transaction.contract) {
+                continue;
+            }
             let sender = match self.block.check_transaction(transaction) {
                 Ok(sender) => sender,
                 Err(BlockError::Invalid(_)) => continue,

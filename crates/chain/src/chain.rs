@@ -5,10 +5,7 @@ use std::sync::Arc;
 
 use meterchain_crypto::TransactionVerifier;
 use meterchain_platform::WorkerPool;
-use meterchain_state::StateReader;
-use meterchain_types::{
-    Block, BlockEntry, ContractRecord, Hash, LocalFault, Refusal, SignedTransaction, state_key,
-};
+use meterchain_types::{Block, BlockEntry, Hash, LocalFault, Refusal, SignedTransaction};
 use meterchain_vm::Engine;
 
 use crate::{BlockError, BlockReplayer, ChainState, InvalidBlock, records};
@@ -110,11 +107,7 @@ impl Chain {
     /// the compiler. It blocks, and is cheap once the code is cached.
     pub fn prepare_contracts(&self, head: &ChainState) -> Result<(), LocalFault> {
         let slot = head.header.slot;
-        for (key, value) in head
-            .state
-            .scan(&[state_key::CONTRACT_PREFIX], None, usize::MAX)?
-        {
-            let record: ContractRecord = records::decode_record(&key, &value)?;
+        for (_, record) in records::list_contracts(&head.state)? {
             for version in [record.get_active_version(slot), record.versions.last()]
                 .into_iter()
                 .flatten()

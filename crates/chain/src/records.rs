@@ -24,6 +24,15 @@ pub fn read_contract(
     with_name_key(CONTRACT_PREFIX, name, |key| read_record(state, key))
 }
 
+/// Returns every contract's name and deployments.
+pub fn list_contracts(state: &impl StateReader) -> Result<Vec<(Name, ContractRecord)>, LocalFault> {
+    let entries = state.scan(&[CONTRACT_PREFIX], None, usize::MAX)?;
+    entries
+        .iter()
+        .map(|(key, value)| Ok((decode_record(key, &key[1..])?, decode_record(key, value)?)))
+        .collect()
+}
+
 /// Returns the configuration of a past, current or scheduled `epoch`.
 pub fn read_epoch(state: &impl StateReader, epoch: u64) -> Result<Option<EpochConfig>, LocalFault> {
     read_record(state, &state_key::epoch(epoch))

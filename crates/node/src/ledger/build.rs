@@ -63,7 +63,8 @@ impl Build {
                 context,
                 &mesh.keys,
                 services.clocks.clone(),
-            )?,
+            )?
+            .defer_uncompiled_contracts()?,
             signer: ChunkSigner::new(services.chain_id, position),
             cursor: Cursor::default(),
             pacer: StepPacer::new(),
