@@ -236,6 +236,11 @@ impl BlockBuilder {
         }
     }
 
+    /// Returns the number of writes since the last [`Self::compute_root`].
+    pub fn get_unhashed_write_count(&self) -> usize {
+        self.block.unhashed_write_count
+    }
+
     /// Folds the writes so far into the Merkle tree, so that [`Self::seal`] hashes only later ones.
     pub fn compute_root(&mut self) -> Result<(), LocalFault> {
         self.block.compute_root()

@@ -146,6 +146,7 @@ pub(crate) struct OpenBlock {
     /// The Merkle tree after the first `folded_entry_count` entries.
     folded_state: State,
     folded_entry_count: usize,
+    pub unhashed_write_count: usize,
 }
 
 impl OpenBlock {
@@ -214,6 +215,7 @@ impl OpenBlock {
             hasher: BodyHasher::default(),
             folded_state: parent.state.clone(),
             folded_entry_count: 0,
+            unhashed_write_count: 0,
         })
     }
 
@@ -246,6 +248,7 @@ impl OpenBlock {
     pub fn append_entry(&mut self, entry: &BlockEntry, writes: WriteSet) {
         self.ids.insert(entry.transaction.id());
         self.hasher.update(entry);
+        self.unhashed_write_count = self.unhashed_write_count.saturating_add(writes.len());
         self.shared.state.add_writes(writes, self.ids.len());
         if entry.transaction.contract != self.latest_contract {
             self.latest_contract = entry.transaction.contract;
@@ -262,6 +265,7 @@ impl OpenBlock {
             &self.shared.chain.workers,
         )?;
         self.folded_entry_count = self.ids.len();
+        self.unhashed_write_count = 0;
         Ok(())
     }
 

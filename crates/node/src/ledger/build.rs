@@ -9,6 +9,7 @@ use meterchain_types::{Block, BlockContext, LocalFault, Name, SignedTransaction}
 
 use super::LedgerServices;
 use super::pacing::{StepPacer, execute_slice};
+use super::root_budget::RootBudget;
 use crate::peers::Mesh;
 use crate::wire::{
     BlockMessage, Chunk, ChunkSigner, Round, StreamPosition, encode_message, split_by_size,
@@ -29,6 +30,7 @@ pub(super) struct Build {
     signer: ChunkSigner,
     cursor: Cursor,
     pacer: StepPacer,
+    root_budget: RootBudget,
     /// When the seal is due by the wall clock. It only paces and bounds the steps.
     seal_time_us: u64,
     mesh: Mesh,
@@ -68,6 +70,7 @@ impl Build {
             signer: ChunkSigner::new(services.chain_id, position),
             cursor: Cursor::default(),
             pacer: StepPacer::new(),
+            root_budget: RootBudget::new(),
             seal_time_us: services
                 .clocks
                 .wall
@@ -127,16 +130,33 @@ impl Build {
             for chunk in chunks {
                 self.send_chunk(services, chunk);
             }
+            self.limit_unhashed_writes(services)?;
         }
         Ok(())
+    }
+
+    fn limit_unhashed_writes(&mut self, services: &LedgerServices) -> Result<(), LocalFault> {
+        let write_count = self.builder.get_unhashed_write_count() as u64;
+        if self.root_budget.is_exceeded(write_count) {
+            self.announce_root(services);
+            let start_us = services.clocks.wall.now_us();
+            self.builder.compute_root()?;
+            let elapsed_us = services.clocks.wall.now_us().saturating_sub(start_us);
+            self.root_budget.record_hashing(write_count, elapsed_us);
+        }
+        Ok(())
+    }
+
+    /// Sends an empty chunk, which tells the voters to compute the state root while the leader does.
+    fn announce_root(&mut self, services: &LedgerServices) {
+        let chunk = self.signer.sign_chunk(&[], self.mesh.keys.signing_key());
+        self.send_chunk(services, chunk);
     }
 
     /// Ends the stream and returns the block.
     pub fn seal(mut self, services: &LedgerServices) -> Result<(Block, ChainState), LocalFault> {
         if self.signer.chunk_count() > 0 {
-            // An empty chunk tells the voters to compute the state root while the leader does.
-            let chunk = self.signer.sign_chunk(&[], self.mesh.keys.signing_key());
-            self.send_chunk(services, chunk);
+            self.announce_root(services);
         }
         let (block, state) = self.builder.seal()?;
         let seal = BlockMessage::Seal {

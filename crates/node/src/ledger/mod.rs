@@ -12,6 +12,7 @@ mod progress;
 mod proposal;
 mod query;
 mod replay;
+mod root_budget;
 mod snapshot;
 mod tree;
 
