@@ -5,6 +5,10 @@
 
 use std::process::Command;
 
+use meterchain_crypto::derive_devnet_key;
+use meterchain_node::wire::{BlockMessage, ChunkSigner, StreamPosition, encode_message};
+use meterchain_testkit::assert_golden;
+use meterchain_types::{BlockContext, Hash};
 use serde_json::Value;
 
 use crate::support::{TestDevnet, Workspace};
@@ -60,4 +64,26 @@ fn archived_backups_import() {
             ))
             .expect_success();
     }
+}
+
+#[test]
+fn signed_chunks_are_stable() {
+    let context = BlockContext {
+        epoch: 1,
+        view: 3,
+        parent_view: 2,
+        slot: 4,
+    };
+    let position = StreamPosition {
+        context,
+        height: 5,
+        parent_id: Hash([6; 32]),
+    };
+    let mut signer = ChunkSigner::new(Hash([7; 32]), position);
+    let messages = [(); 2].map(|()| {
+        encode_message(&BlockMessage::Chunk(
+            signer.sign_chunk(&[], &derive_devnet_key("p0")),
+        ))
+    });
+    assert_golden("signed_chunks", messages.concat());
 }
