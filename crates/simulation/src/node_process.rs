@@ -211,5 +211,6 @@ fn create_config(machine: &Machine, scenario: &Scenario) -> NodeConfig {
             peers: scenario.list_mesh_addresses(),
         });
     config.storage.snapshot_sync_min_height = scenario.uses_snapshots(machine.index).then_some(3);
+    config.storage.archive = !scenario.uses_snapshots(machine.index);
     config
 }

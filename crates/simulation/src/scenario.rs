@@ -96,7 +96,7 @@ pub struct Scenario {
     pub attacks: Vec<Attack>,
     /// Whether a further machine has producer keys, and alternates with the last producer.
     pub has_standby: bool,
-    /// The number of nodes without producer keys. The first one uses snapshots.
+    /// The number of nodes without producer keys. The first one uses snapshots, and the rest are archives.
     pub follower_count: usize,
     /// Machines that lose power at the given time in milliseconds and never restart.
     pub permanent_failures: BTreeMap<usize, u64>,
