@@ -41,6 +41,9 @@ After the last fault, 9,234 runs recovered within 5 s, 747 within 10 s, 18 withi
 ## What it found
 
 - A node restored from a snapshot in epoch 0 could not restart, because it looked up the genesis block.
+- A permanent halt, in one of 5,000 further seeds at `2fe8f7a` (13781). Only a producer that the next epoch removed had the
+  boundary's certificate, and the stalled producers probed only each other. They now probe seeds and followers too.
+  The one other failure in that batch was the checker's: it did not expect a pruning follower to install a snapshot.
 - Two delays at epoch changes, described in `rejoin-gate.md`.
 
 Random faults alone rarely give a deep fork: 7 of the first 3,000 seeds reached depth 2. A branch must be both notarized

@@ -21,6 +21,9 @@ const REDELIVERY_TICKS: u64 = 16;
 const ANNOUNCEMENT_TICKS: u64 = 8;
 /// After this time without a new block, probes start at once and back off exponentially.
 const STALL_TICKS: u32 = 2;
+/// After this time without a new block, a producer probes peers of any role in every tick. The only
+/// certificate of an epoch's last block can be with a producer that the next epoch has removed.
+const LONG_STALL_TICKS: u32 = 8;
 /// One in this many probes goes to a seed, so false addresses cannot isolate the node.
 const SEED_PROBE_RATIO: u32 = 64;
 /// One in this many probes of a node at depth 2 looks for a vacancy at a producer.
@@ -81,6 +84,7 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
             lateness_score = 0;
         }
         let is_due = lateness_score > 0
+            || (status.depth == Some(0) && stalled_ticks >= LONG_STALL_TICKS)
             || (status.depth == Some(0) && tick < ANNOUNCEMENT_TICKS)
             || (stalled_ticks >= STALL_TICKS && stalled_ticks.is_power_of_two())
             || shared.draw_one_in(PROBE_INTERVAL_TICKS);
@@ -131,14 +135,20 @@ fn is_keeping_up(shared: &Shared) -> bool {
 fn choose_probe_address(shared: &Shared, depth: usize, stalled_ticks: u32) -> Option<String> {
     let parent_address = shared.tree.lock().get_parent_address();
     let is_parent = |address: &str| parent_address.as_deref() == Some(address);
-    let is_long_stall = stalled_ticks >= 4 * STALL_TICKS && stalled_ticks.is_power_of_two();
+    let is_long_stall = stalled_ticks >= LONG_STALL_TICKS && stalled_ticks.is_power_of_two();
+    let is_stalled_producer = depth == 0 && stalled_ticks >= LONG_STALL_TICKS;
     let role = match depth {
+        0 if is_stalled_producer && shared.draw_one_in(2) => Role::Follower,
         0 | 1 => Role::Producer,
         2 if shared.draw_one_in(PRODUCER_PROBE_RATIO) => Role::Producer,
         _ if is_long_stall => Role::Producer,
         _ => Role::Follower,
     };
-    let prefers_seed = shared.draw_one_in(SEED_PROBE_RATIO);
+    let prefers_seed = shared.draw_one_in(if is_stalled_producer {
+        2
+    } else {
+        SEED_PROBE_RATIO
+    });
     let mut addresses = shared.addresses.lock();
     let seed = prefers_seed
         .then(|| addresses.choose_seed(is_parent))

@@ -1,4 +1,4 @@
-use meterchain_simulation::{DiskFault, Fault, Scenario};
+use meterchain_simulation::{Attack, DiskFault, Fault, Scenario, VotingStyle};
 use rayon::prelude::*;
 
 use crate::{assert_reached, run_checked};
@@ -173,6 +173,28 @@ fn next_leader_frozen_at_the_handover_costs_one_slot() {
         run_checked(&scenario).get_count("chain.missed_slots")
     };
     assert_eq!((0..4).map(count_missed_slots).max(), Some(1));
+}
+
+/// The silent producer makes every vote necessary. Machine 3 leaves the set at the boundary, and
+/// in some phases its finalize vote is lost, so it alone has the certificate.
+#[test]
+fn producers_fetch_the_boundary_certificate_from_a_removed_producer() {
+    let run_phase = |phase_index: u64| {
+        let mut scenario = Scenario {
+            byzantine_styles: vec![VotingStyle::Silent],
+            attacks: vec![Attack::MismatchedChunks],
+            has_standby: true,
+            ..Scenario::new(1, 4, 8_000)
+        };
+        scenario.add_fault(3_100, 1, [], Fault::EpochChange);
+        let start_ms = 3_500 + phase_index / 6 * 500 + phase_index % 6 * 2;
+        scenario.add_fault(start_ms, 5_000, [3], Fault::OneWayPartition);
+        run_checked(&scenario)
+    };
+    (0..30_u64)
+        .into_par_iter()
+        .map(run_phase)
+        .for_each(|report| assert_reached(&report, "chain.epoch_changes", 1));
 }
 
 #[test]
