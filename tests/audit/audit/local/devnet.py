@@ -38,6 +38,11 @@ def start_devnet(
         f"--accounts-file={accounts_path}",
         "--detach",
     )
+    # After losing its disk, every second follower installs a snapshot instead of replaying.
+    for index in range(1, follower_count, 2):
+        config_path = directory / "nodes" / f"f{index}" / "config.toml"
+        section = "[storage]\nsnapshot_sync_min_height = 10"
+        config_path.write_text(config_path.read_text().replace("[storage]", section))
 
 
 class Devnet:

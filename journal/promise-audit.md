@@ -1,0 +1,57 @@
+# The promise audit
+
+## Problem
+
+The simulation leaves out HTTP, fjall, threads and real disks, and its checks use the node's own types, so a
+mistake in a shared decoder or formula would cancel out. The audit had to judge real processes from the outside.
+It was written by a model that wrote none of the node, and its checker from `docs/` and the OpenAPI document.
+Only the `arcade` transfer rule came from source code.
+
+## Decisions
+
+| Question | Chosen | Alternative, and why not |
+|---|---|---|
+| Where the chain comes from | Raw blocks, decoded in Python | JSON blocks cannot be checked against block ids and commitments |
+| Who sends 4,000 a second | `bench`, beside 16 recorded clients | The Python recorder already takes half a core for 21 nodes. All of `bench`'s receipts are still checked in the chain |
+| How the checker learns of a restart | A refused connection proves that the next answer is from a later process | A fault log needs synchronized clocks, which some faults break |
+| What "stale" means | Below the node's own earlier answers, or below what any client knew to be final when the producer was last down | "Below the newest block" is false for any partitioned node, and is not promised |
+| Durability of one node | Even before it is ready, its height covers all that it confirmed | The final chain alone would hide a missing sync, because peers repair the loss |
+| Dropped transactions | Some clients never resend | A client that resends hides them |
+| A full disk without root | `RLIMIT_FSIZE` on the running process, which also tears a write | `min_free_bytes` stops the node before any write fails. A real full disk was tested on separate machines |
+
+Two controls show that the audit can fail. Unit tests break each promise in a valid record. And rolling back the
+disks of all nodes, which is beyond the fault bound, gave 79 violations of P1, 213 of P2, 147 of G2 and 168 of G5.
+
+## Runs
+
+| Where | Load | Faults | Result |
+|---|---|---|---|
+| One machine; 4, 7 and 21 producers; 9 runs over 7 seeds | 100 to 1,000 a second | Every kind once: 15, later 17 | Passed |
+| One machine, 4 producers | 1,000 a second, 1.05 million receipts | 80 | Passed |
+| One machine, 4 producers | 4,000 a second, up to 66,000 pending on one node | 6 | Passed |
+| One machine; `--faults corrupt_files --rounds 15`; seeds 4 and 5 | 100 a second | 45 damaged files each | Both failed; both pass after the fix below |
+| One machine; 4 and 7 producers | 100 a second | 12 restarts of all nodes with `f + 1` old or empty disks | Passed |
+| 21 two-core virtual machines | 4,000 a second for 310 s, 1.25 million receipts | Power loss on 1, on 7 and four times on all 21, once with disks at 200 IOPS; partitions of 6 and of 10; 6 pauses; 5 clock jumps; a full disk; 3 old or empty disks | Passed |
+
+Checking 1.25 million receipts takes 93 s on one core.
+
+## Findings
+
+**A truncated state file gave an unclear stop.** fjall reports some damage to its own files as an I/O error, so the
+node stopped at every start with `storage failure: Invalid argument`, which no runbook covers. A sweep over every kind
+of file, deleted, truncated or with a flipped bit, gave that kind of message in 19 of 164 cases, and no wrong answer.
+These errors now count as corruption, and the node rebuilds its state from the block log.
+
+**Losing a quorum costs more than losing everything.** We expected the restart of all nodes to be the slowest recovery. In
+six runs on a shared machine, every node had four new blocks 0.5 to 3.5 s after it, but 2.9 to 6.7 s after the restart of
+more than `f` and fewer than all producers. With `f` dead and one more wiped, the chain took 4.4 to 8.9 s (12 cases). The
+probable cause is the rejoin gate's wait before it releases a nullify vote; that was not confirmed.
+
+**A backlog drains slowly.** In the first run on separate machines, the outages
+followed each other faster than the default budget's spare 2,000 a second could drain them. The median latency was 15 s and
+the maximum 211 s. Nothing was lost, because the audit's transactions live 240 s. With the clients' default of 60 s, some would have expired.
+
+## Not covered
+
+The audit changes no epoch and deploys no contract, and the runs on separate machines had no followers. It sees a double
+vote only if a peer logs it. Byzantine producers exist only in the simulation.
