@@ -39,10 +39,21 @@ loops with 500 locals), against 58 ms for arcade. The second case is why a size 
 complexity has its own limit. After tuning, on a busier machine, those two took 3.6 and 3.1 s, and the process peaked at
 315 MiB.
 
+## Bounding deployments
+
+At first, code counted against no quota and a deployer could submit a 3.6 s compilation in every block. Options:
+
+- Fuel for compilation. At 9,000 fuel per µs, arcade's 58 ms are 520 million fuel, above the 400 million that the largest
+  transaction is guaranteed. A price at which the largest module still fits would cover about 1% of its cost.
+- A charge to the allowance outside the bill. Usage would no longer follow from the bills in receipts.
+- Chosen: a minimum interval between a contract's deployments, proportional to an estimate fitted to the two worst shapes.
+
+Modules now count against the storage quota. A full version list drops its oldest entry, because refusing would make a
+contract impossible to fix, and a call decodes only the end of the list.
+
 ## Known underpricing
 
-- Compilation is not billed. Deployment needs the operator's permission.
-- Deployed code and the list of versions stay in the state and count against no quota. Each call decodes that list.
+- Compilation is limited for each deployer, not for the chain. Deployment needs the operator's permission.
 - `get_next_key` skips the keys removed in the current block once. Keys removed in earlier blocks are skipped again by
   each scan from a new position, until the store has compacted them.
 - Calls that rotate through more contracts than a thread keeps instances of pay for a reset but cost a new mapping:

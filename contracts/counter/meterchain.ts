@@ -1,8 +1,10 @@
-// The host functions that this contract uses. AssemblyScript names the import module after this file.
+// Host functions; only those called are imported.
+// AssemblyScript names the import module after this file.
 
 export declare function read_args(output: usize, capacity: i32): i32;
 export declare function set_return_value(value: usize, value_len: i32): void;
 export declare function get_sender(output: usize, capacity: i32): i32;
+export declare function has_account(name: usize, name_len: i32): bool;
 export declare function get_time_us(): u64;
 export declare function get_cpu_us(): u64;
 export declare function reserve_fuel(fuel: u64): void;

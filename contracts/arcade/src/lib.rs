@@ -51,6 +51,7 @@ pub enum Error {
     PackTooLarge = 3,
     ChestAlreadyBought = 4,
     NoChest = 5,
+    UnknownPlayer = 6,
 }
 
 #[derive(Data, Default, Debug, PartialEq)]
@@ -128,11 +129,11 @@ pub fn roll() -> u32 {
     value
 }
 
-/// Moves `amount` coins from the sender to `to`.
+/// Moves `amount` coins from the sender to `to`, which needs a balance or an account.
 #[action]
 pub fn transfer(to: Name, amount: u64) -> Result<(), Error> {
     withdraw_coins(&get_direct_sender(), amount)?;
-    BALANCES.update(&to, |balance| *balance += amount);
+    BALANCES.update_or_else(&to, || create_first_row(&to), |balance| *balance += amount);
     Ok(())
 }
 
@@ -163,6 +164,9 @@ pub fn battle(opponent: Name, rounds: u32) -> Result<BattleResult, Error> {
     if rounds > MAX_ROUND_COUNT {
         return Err(Error::TooManyRounds);
     }
+    let mut opponent_row = PLAYERS
+        .get(&opponent)
+        .unwrap_or_else(|| create_first_row(&opponent));
     let start_time_us = get_time_us();
     let start_cpu_us = get_cpu_us();
     let mut generator =
@@ -176,12 +180,14 @@ pub fn battle(opponent: Name, rounds: u32) -> Result<BattleResult, Error> {
         player.win_count += u64::from(is_winner);
         player.loss_count += u64::from(!is_winner);
     };
+    // This row is written first, because the opponent can be the sender.
+    record_result(&mut opponent_row, !has_won);
+    PLAYERS.set(&opponent, &opponent_row);
     PLAYERS.update(&get_sender(), |player| {
         record_result(player, has_won);
         player.last_played_us = end_time_us;
         player.last_cpu_us = end_cpu_us;
     });
-    PLAYERS.update(&opponent, |player| record_result(player, !has_won));
     Ok(BattleResult {
         has_won,
         duration_us: end_time_us - start_time_us,
@@ -243,6 +249,14 @@ pub fn open_chest() -> Result<Item, Error> {
     };
     let serial_number = allocate_serial_numbers(&sender, 1).start;
     Ok(mint_item(sender, serial_number, rarity, &mut generator))
+}
+
+/// Returns the initial value of a row of `owner`, or aborts if that account does not exist.
+fn create_first_row<V: Default>(owner: &Name) -> V {
+    if !has_account(owner) {
+        abort(Error::UnknownPlayer);
+    }
+    V::default()
 }
 
 fn withdraw_coins(owner: &Name, amount: u64) -> Result<(), Error> {

@@ -35,6 +35,29 @@ fn transfer_conserves_coins() {
 }
 
 #[test]
+fn counterparty_without_a_row_needs_an_account() {
+    let (mut chain, carol) = (create_chain(10, 0), Name::new("carol"));
+    let receipt = chain.send_call(SENDER, transfer::call(carol, 4));
+    assert!(receipt.has_error(Error::UnknownPlayer));
+    let receipt = chain.send_call(SENDER, battle::call(carol, 1));
+    assert!(receipt.has_error(Error::UnknownPlayer));
+    assert_eq!(get_balances(&mut chain), [10, 0]);
+
+    chain.create_account("carol");
+    chain.send_call(SENDER, transfer::call(carol, 4)).unwrap();
+    chain.send_call(SENDER, battle::call(carol, 1)).unwrap();
+    assert_eq!(chain.get_row(&BALANCES, &carol), Some(4));
+}
+
+#[test]
+fn battle_against_the_sender_records_both_results() {
+    let mut chain = TestChain::new();
+    chain.send_call(SENDER, battle::call(ALICE, 1)).unwrap();
+    let player = chain.get_row(&PLAYERS, &ALICE).unwrap();
+    assert_eq!((player.win_count, player.loss_count), (1, 1));
+}
+
+#[test]
 fn overflowing_transfer_is_rejected_and_writes_nothing() {
     let mut chain = create_chain(10, u64::MAX - 1);
     chain.send_call(SENDER, transfer::call(BOB, 1)).unwrap();
@@ -119,6 +142,7 @@ fn raid_defeats_the_boss_at_its_health() {
 #[test]
 fn battle_is_even_and_updates_both_players() {
     let mut chain = TestChain::new();
+    chain.create_account(BOB.as_str());
     let has_won = |index: &u32| {
         chain
             .send_call(SENDER, battle::call(BOB, index % 50))
@@ -135,6 +159,7 @@ fn battle_is_even_and_updates_both_players() {
 #[test]
 fn longest_battle_fits_the_cpu_limit() {
     let mut chain = TestChain::new();
+    chain.create_account(BOB.as_str());
     chain
         .script_times_us([100, 130])
         .script_cpu_readings_us([5, 25]);

@@ -13,7 +13,7 @@ use meterchain_vm::limits::{MAX_ROW_KEY_BYTES, MAX_ROW_VALUE_BYTES};
 use meterchain_vm::{ValidationError, validate_module};
 
 use crate::execution::create_account;
-use crate::records::{compute_row_bytes, write_record};
+use crate::records::{compute_code_bytes, compute_row_bytes, write_record};
 use crate::{Chain, ChainState, InvalidKeys, RecentHistory, validate_keys};
 
 /// Why a genesis file cannot start a chain.
@@ -47,7 +47,7 @@ pub enum GenesisError {
     )]
     InvalidRow { name: Name, index: usize },
     #[error(
-        "the rows of genesis contract {name} use {usage_bytes} bytes, above its storage_quota_bytes {quota_bytes}"
+        "the code and rows of genesis contract {name} use {usage_bytes} bytes, above its storage_quota_bytes {quota_bytes}"
     )]
     QuotaExceeded {
         name: Name,
@@ -196,6 +196,7 @@ fn write_contract(
         state_key::contract(&name),
         &ContractRecord {
             version: Version,
+            latest_deployment_slot: 0,
             versions,
         },
     );
@@ -204,7 +205,7 @@ fn write_contract(
         Some(contract.code.clone().into()),
     );
 
-    let mut usage_bytes = 0;
+    let mut usage_bytes = compute_code_bytes(&contract.code).into();
     for (index, row) in contract.rows.iter().enumerate() {
         let is_new = writes
             .insert(

@@ -5,11 +5,14 @@ use bytes::Bytes;
 use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::state_key::{ACCOUNT_PREFIX, CONTRACT_PREFIX, with_name_key};
 use meterchain_types::{
-    Account, ContractRecord, EpochConfig, Hash, LocalFault, Name, decode, encode, state_key,
+    Account, ContractRecord, ContractVersion, EpochConfig, Hash, LocalFault, Name, decode, encode,
+    state_key,
 };
 
 /// What a row counts against the storage quota in addition to its key and value.
 pub const ROW_OVERHEAD_BYTES: u64 = 64;
+/// What a module counts in addition to its length, for its key and its version entry.
+const CODE_OVERHEAD_BYTES: u32 = 128;
 
 /// Returns the account `name`.
 pub fn read_account(state: &impl StateReader, name: &Name) -> Result<Option<Account>, LocalFault> {
@@ -22,6 +25,26 @@ pub fn read_contract(
     name: &Name,
 ) -> Result<Option<ContractRecord>, LocalFault> {
     with_name_key(CONTRACT_PREFIX, name, |key| read_record(state, key))
+}
+
+/// Returns the hash of the code that the contract `name` runs in `slot`. Only the end of the record
+/// is decoded, so that a call does not cost more with each upgrade.
+pub(crate) fn read_active_code_hash(
+    state: &impl StateReader,
+    name: &Name,
+    slot: u64,
+) -> Result<Option<Hash>, LocalFault> {
+    with_name_key(CONTRACT_PREFIX, name, |key| {
+        let record = state.get(key)?.unwrap_or_default();
+        // The fields before `versions` are shorter than one entry.
+        for entry in record.rchunks_exact(ContractVersion::ENCODED_BYTES) {
+            let version: ContractVersion = decode_record(key, entry)?;
+            if version.activation_slot <= slot {
+                return Ok(Some(version.code_hash));
+            }
+        }
+        Ok(None)
+    })
 }
 
 /// Returns every contract's name and deployments.
@@ -82,4 +105,11 @@ pub(crate) fn compute_row_bytes(key: &[u8], value: &[u8]) -> Option<u64> {
     u64::try_from(key.len().checked_add(value.len())?)
         .ok()?
         .checked_add(ROW_OVERHEAD_BYTES)
+}
+
+/// Returns what the module `code` counts against its contract's storage quota.
+pub fn compute_code_bytes(code: &[u8]) -> u32 {
+    u32::try_from(code.len())
+        .unwrap_or(u32::MAX)
+        .saturating_add(CODE_OVERHEAD_BYTES)
 }

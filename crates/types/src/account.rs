@@ -77,7 +77,7 @@ pub struct Account {
     pub version: Version<1>,
     /// The CPU allowance and usage.
     pub window: UsageWindow,
-    /// The limit on the size of the rows of the account's contract.
+    /// The limit on the size of the code and rows of the account's contract.
     pub storage_quota_bytes: u64,
     /// Whether the account may deploy a contract under its own name.
     pub can_deploy: bool,
@@ -96,16 +96,26 @@ pub struct ContractVersion {
     pub code_hash: Hash,
 }
 
+impl ContractVersion {
+    /// The length of the Borsh encoding.
+    pub const ENCODED_BYTES: usize = size_of::<u64>() + size_of::<Hash>();
+}
+
 /// The value under [`state_key::contract`](crate::state_key::contract).
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ContractRecord {
     /// The format version.
     pub version: Version<1>,
-    /// Every deployment, oldest first, so that old receipts decode with their own ABI.
+    /// The slot of the latest `deploy` action, or 0 if there was none.
+    pub latest_deployment_slot: u64,
+    /// The latest deployments, oldest first, so that old receipts decode with their own ABI.
     pub versions: Vec<ContractVersion>,
 }
 
 impl ContractRecord {
+    /// The maximum length of `versions`. A further deployment drops the oldest entry.
+    pub const MAX_VERSIONS: usize = 1_024;
+
     /// Returns the deployment that runs in `slot`.
     pub fn get_active_version(&self, slot: u64) -> Option<&ContractVersion> {
         self.versions

@@ -92,7 +92,7 @@ pub enum ErrorCode {
     EventLimitExceeded,
     /// The input log has too many entries, or a draw is too long.
     InputLimitExceeded,
-    /// The contract's rows exceed its storage quota.
+    /// The contract's code and rows exceed its storage quota.
     QuotaExceeded,
     /// No code is active under the contract's name.
     UnknownContract,
@@ -108,6 +108,8 @@ pub enum ErrorCode {
     UnknownAccount,
     /// The deployed module fails validation.
     InvalidModule,
+    /// The contract's previous deployment is too recent for this module's compile cost.
+    DeploymentTooSoon,
 }
 
 impl ErrorCode {

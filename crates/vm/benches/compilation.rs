@@ -5,7 +5,7 @@ mod common;
 use common::support::build_module;
 use common::{ARCADE, measure_us};
 use meterchain_types::Hash;
-use meterchain_vm::{Engine, validate_module};
+use meterchain_vm::{Engine, compute_deployment_interval, validate_module};
 
 /// Each statement is repeated with `#` replaced by a local's index.
 const SHAPES: [(&str, u32, &str); 11] = [
@@ -62,8 +62,9 @@ fn print_times(label: &str, code: &[u8]) {
         Engine::new().prepare(&Hash::of_bytes(code), code).unwrap()
     }) / 1e3;
     println!(
-        "{label:<18} {:>6} bytes, validate {validate_ms:>5.2} ms, compile {compile_ms:>5.0} ms",
-        code.len()
+        "{label:<18} {:>6} bytes, validate {validate_ms:>5.2} ms, compile {compile_ms:>5.0} ms, interval {} slots",
+        code.len(),
+        compute_deployment_interval(code).unwrap()
     );
 }
 

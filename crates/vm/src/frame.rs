@@ -21,6 +21,7 @@ struct LengthLimit(usize, ErrorCode);
 const ROW_KEY: LengthLimit = LengthLimit(MAX_ROW_KEY_BYTES, ErrorCode::RowLimitExceeded);
 const ROW_VALUE: LengthLimit = LengthLimit(MAX_ROW_VALUE_BYTES, ErrorCode::RowLimitExceeded);
 const DATA: LengthLimit = LengthLimit(MAX_DATA_BYTES, ErrorCode::DataLimitExceeded);
+const ACCOUNT_NAME: LengthLimit = LengthLimit(Name::MAX_LENGTH, ErrorCode::DataLimitExceeded);
 const EVENT_NAME: LengthLimit = LengthLimit(Name::MAX_LENGTH, ErrorCode::EventLimitExceeded);
 const EVENT_DATA: LengthLimit = LengthLimit(MAX_EVENT_DATA_BYTES, ErrorCode::EventLimitExceeded);
 const DRAW: LengthLimit = LengthLimit(MAX_DRAW_BYTES, ErrorCode::InputLimitExceeded);
@@ -170,6 +171,20 @@ impl Frame<'_, '_> {
         capacity: u32,
     ) -> Result<i32, Halt> {
         self.write_output(memory, output, capacity, self.contract.as_bytes())
+    }
+
+    pub fn has_account(
+        &mut self,
+        memory: GuestMemory<'_>,
+        name: u32,
+        name_len: u32,
+    ) -> Result<i32, Halt> {
+        let name = memory.read_bytes(name, name_len, ACCOUNT_NAME)?;
+        self.session.charge_fuel(fuel::READ_ACCOUNT)?;
+        match Name::from_bytes(name) {
+            Ok(name) => Ok(self.session.host.has_account(&name)?.into()),
+            Err(_) => Ok(0),
+        }
     }
 
     pub fn get_height(&mut self, _: GuestMemory<'_>) -> Result<u64, Halt> {

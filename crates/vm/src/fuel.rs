@@ -42,6 +42,8 @@ pub const GROW_MEMORY: Cost = Cost::new(400_000, 200_000);
 pub const HOST_CALL: u64 = 200;
 /// Copying between the host and contract memory, per byte.
 pub const COPY: Cost = Cost::new(0, 1);
+/// `has_account`.
+pub const READ_ACCOUNT: u64 = 6_500;
 /// `get_row`, per byte of key and value.
 pub const READ_ROW: Cost = Cost::new(6_000, 2);
 /// `set_row` and `remove_row`, per byte of key and value.

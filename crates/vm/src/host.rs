@@ -70,6 +70,9 @@ pub trait Host {
     /// Called with `true` before and `false` after loading and compiling, which are not billed.
     fn set_meter_paused(&mut self, is_paused: bool);
 
+    /// Returns whether the account `name` exists.
+    fn has_account(&mut self, name: &Name) -> Result<bool, LocalFault>;
+
     /// Returns the value of a row of `contract`.
     fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault>;
 

@@ -61,6 +61,7 @@ define_host_functions! {
     get_sender(output: u32, capacity: u32) -> i32;
     get_caller(output: u32, capacity: u32) -> i32;
     get_contract(output: u32, capacity: u32) -> i32;
+    has_account(name: u32, name_len: u32) -> i32;
     get_height() -> u64;
     get_slot() -> u64;
     get_time_us() -> u64;

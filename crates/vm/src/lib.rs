@@ -32,7 +32,7 @@ mod validate;
 
 pub use engine::Engine;
 pub use host::{Call, Execution, Halt, Host};
-pub use validate::{ValidationError, validate_module};
+pub use validate::{ValidationError, compute_deployment_interval, validate_module};
 
 /// Converts a failure of wasmtime or the operating system into a local fault.
 fn to_fault(error: impl std::fmt::Display) -> meterchain_types::LocalFault {

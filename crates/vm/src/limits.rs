@@ -31,6 +31,12 @@ pub const MAX_OPERAND_STACK_HEIGHT: usize = 256;
 /// Bounds compile time: the sum over all functions of
 /// `branches × (branches / 8 + locals + operand stack height)`.
 pub const MAX_COMPLEXITY: usize = 4_000_000;
+/// Estimated compile time for each byte of a function body. A unit of complexity adds 1 µs.
+pub const COMPILE_US_PER_BYTE: usize = 8;
+/// Estimated compile time of an empty function.
+pub const COMPILE_US_PER_FUNCTION: usize = 200;
+/// Estimated compile time that one contract's deployments may cause per slot: a tenth of a core.
+pub const COMPILE_US_PER_SLOT: usize = 50_000;
 
 /// Size of a WebAssembly page.
 pub const PAGE_BYTES: usize = 65_536;

@@ -76,6 +76,22 @@ pub fn validate_module(code: &[u8]) -> Result<(), ValidationError> {
     ValidModule::parse(code).map(drop)
 }
 
+/// Validates `code` and returns how many slots must separate its deployment from the contract's
+/// previous one. That limits the share of each node's compiler that one deployer can use.
+pub fn compute_deployment_interval(code: &[u8]) -> Result<u64, ValidationError> {
+    let module = ValidModule::parse(code)?;
+    let costs_us = module.functions.iter().map(|function| {
+        (function.body.as_bytes().len())
+            .saturating_mul(COMPILE_US_PER_BYTE)
+            .saturating_add(COMPILE_US_PER_FUNCTION)
+            .saturating_add(function.complexity)
+    });
+    let slot_count = costs_us
+        .fold(0, usize::saturating_add)
+        .div_ceil(COMPILE_US_PER_SLOT);
+    Ok(slot_count.max(1).try_into().unwrap_or(u64::MAX))
+}
+
 /// The contents of a module that passed validation.
 #[derive(Default)]
 pub(crate) struct ValidModule<'a> {

@@ -37,6 +37,14 @@ pub fn get_contract() -> Name {
         .unwrap_or_else(|| unreachable!())
 }
 
+/// Returns whether the account `name` exists. Accounts are never removed.
+#[inline]
+pub fn has_account(name: &Name) -> bool {
+    let name = name.as_str();
+    // SAFETY: the range is a live slice.
+    unsafe { host::has_account(name.as_ptr(), name.len()) != 0 }
+}
+
 /// Returns the height of the block that holds the transaction.
 #[inline]
 pub fn get_height() -> u64 {

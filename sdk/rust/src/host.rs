@@ -29,6 +29,7 @@ declare_imports! {
     unsafe fn get_sender(output: *mut u8, capacity: usize) -> isize;
     unsafe fn get_caller(output: *mut u8, capacity: usize) -> isize;
     unsafe fn get_contract(output: *mut u8, capacity: usize) -> isize;
+    unsafe fn has_account(name: *const u8, name_len: usize) -> u32;
     safe fn get_height() -> u64;
     safe fn get_slot() -> u64;
     safe fn get_time_us() -> u64;

@@ -50,7 +50,7 @@ pub mod testing;
 pub use call::Call;
 pub use context::{
     Event, get_caller, get_contract, get_cpu_us, get_direct_sender, get_height, get_sender,
-    get_slot, get_time_us,
+    get_slot, get_time_us, has_account,
 };
 pub use data::Data;
 pub use error::{ContractError, OrOverflow, SdkError, abort, abort_overflow};
@@ -73,6 +73,7 @@ pub mod prelude {
     pub use crate::{
         Call, ContractError, Data, Event, Generator, Name, OrOverflow, Random, RevealStatus,
         RevealTicket, SeededGenerator, Table, abort, action, get_caller, get_contract, get_cpu_us,
-        get_direct_sender, get_height, get_sender, get_slot, get_time_us, reserve_fuel, table,
+        get_direct_sender, get_height, get_sender, get_slot, get_time_us, has_account,
+        reserve_fuel, table,
     };
 }

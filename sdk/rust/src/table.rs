@@ -157,8 +157,19 @@ impl<K: Key, V: Data> Table<K, V> {
     where
         V: Default,
     {
+        self.update_or_else(key, V::default, modify)
+    }
+
+    /// Like [`update`](Self::update), with `create_value` called only if the row is absent.
+    #[inline]
+    pub fn update_or_else<R>(
+        &self,
+        key: &K,
+        create_value: impl FnOnce() -> V,
+        modify: impl FnOnce(&mut V) -> R,
+    ) -> R {
         let row_key = self.encode_row_key(key);
-        let mut value = read_value(&row_key).unwrap_or_default();
+        let mut value = read_value(&row_key).unwrap_or_else(create_value);
         let result = modify(&mut value);
         write_value(&row_key, &value);
         result

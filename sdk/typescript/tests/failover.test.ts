@@ -33,7 +33,7 @@ async function connectPlayer(name: string, options: ClientOptions = {}, urls = d
   return {
     client,
     player: await client.getDevnetSigner(name),
-    transfer: arcade.createAction("transfer", { to: "recipient", amount: 1 }),
+    transfer: arcade.createAction("transfer", { to: "arcade", amount: 1 }),
     countTransfers: async () => Number(INITIAL_BALANCE - ((await arcade.getRow("balances", [name])) ?? 0n)),
   };
 }

@@ -19,6 +19,7 @@ export function useTask(chain: ChainInfo) {
 function describeError(error: unknown, chain: ChainInfo): string {
   if (error instanceof MeterchainError && error.code === "insufficient_balance")
     return "You do not have enough coins.";
+  if (error instanceof MeterchainError && error.code === "unknown_player") return "No player has that name.";
   if (!(error instanceof ApiError) || error.code !== "allowance_exceeded") return formatError(error);
   const { retry_slot } = error.details;
   return typeof retry_slot === "number"

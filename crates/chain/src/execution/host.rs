@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use meterchain_metering::{CheckpointKind, InputSource};
 use meterchain_state::{StateReader, WriteSet};
-use meterchain_types::state_key::{ROW_PREFIX, with_name_key};
+use meterchain_types::state_key::{ACCOUNT_PREFIX, ROW_PREFIX, with_name_key};
 use meterchain_types::{ErrorCode, Hash, LocalFault, Name, state_key};
 use meterchain_vm::{Halt, Host};
 
@@ -80,9 +80,7 @@ impl<R: StateReader, S: InputSource> TransactionHost<'_, R, S> {
 
 impl<R: StateReader, S: InputSource> Host for TransactionHost<'_, R, S> {
     fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, LocalFault> {
-        let record = records::read_contract(self.state, contract)?;
-        Ok(record
-            .and_then(|record| Some(record.get_active_version(self.environment.slot)?.code_hash)))
+        records::read_active_code_hash(self.state, contract, self.environment.slot)
     }
 
     fn load_code(&mut self, _: &Name, code_hash: &Hash) -> Result<Bytes, LocalFault> {
@@ -91,6 +89,10 @@ impl<R: StateReader, S: InputSource> Host for TransactionHost<'_, R, S> {
 
     fn set_meter_paused(&mut self, is_paused: bool) {
         self.meter.source.set_meter_running(!is_paused);
+    }
+
+    fn has_account(&mut self, name: &Name) -> Result<bool, LocalFault> {
+        Ok(with_name_key(ACCOUNT_PREFIX, name, |key| self.state.get(key))?.is_some())
     }
 
     fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {

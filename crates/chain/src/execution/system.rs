@@ -5,14 +5,14 @@ use meterchain_metering::InputSource;
 use meterchain_metering::window::{WindowOverflow, add_charge};
 use meterchain_state::StateReader;
 use meterchain_types::{
-    Account, AccountKey, ContractVersion, EpochConfig, ErrorCode, Hash, KeyScope, LocalFault, Name,
-    SystemAction, Transaction, UsageWindow, Version, state_key,
+    Account, AccountKey, ContractRecord, ContractVersion, EpochConfig, ErrorCode, Hash, KeyScope,
+    LocalFault, Name, SystemAction, Transaction, UsageWindow, Version, state_key,
 };
 use meterchain_vm::fuel::{CHECKPOINT_INTERVAL, SYSTEM_ACTION, compute_deploy_fuel};
-use meterchain_vm::{Execution, Halt, Host, validate_module};
+use meterchain_vm::{Execution, Halt, Host, compute_deployment_interval};
 
 use super::host::TransactionHost;
-use crate::records::{read_account, read_contract, write_record};
+use crate::records::{compute_code_bytes, read_account, read_contract, write_record};
 use crate::validate_keys;
 
 /// Returns a new account whose carried-over usage `used_us` is charged at `slot`.
@@ -239,7 +239,8 @@ impl<R: StateReader, S: InputSource> SystemCall<'_, '_, R, S> {
             ErrorCode::Unauthorized,
         )?;
         self.charge_fuel(compute_deploy_fuel(code.len()))?;
-        validate_module(&code).map_err(|_| ErrorCode::InvalidModule)?;
+        let interval_slots =
+            compute_deployment_interval(&code).map_err(|_| ErrorCode::InvalidModule)?;
         let (slot, parameters) = (
             self.host.environment.slot,
             &self.host.environment.epoch.parameters,
@@ -249,9 +250,27 @@ impl<R: StateReader, S: InputSource> SystemCall<'_, '_, R, S> {
             .ok_or(ErrorCode::ArithmeticOverflow)?;
         let code_hash = Hash::of_bytes(&code);
         let mut record = read_contract(self.host.state, &self.sender)?.unwrap_or_default();
+        require_condition(
+            slot.saturating_sub(record.latest_deployment_slot) >= interval_slots,
+            ErrorCode::DeploymentTooSoon,
+        )?;
+        record.latest_deployment_slot = slot;
+        // A module is never removed: old receipts need its ABI, and contracts can share it.
+        if record
+            .versions
+            .iter()
+            .all(|version| version.code_hash != code_hash)
+        {
+            self.host
+                .storage_deltas
+                .insert(self.sender, compute_code_bytes(&code).into());
+        }
         record
             .versions
             .retain(|version| version.activation_slot <= slot);
+        if record.versions.len() >= ContractRecord::MAX_VERSIONS {
+            record.versions.remove(0);
+        }
         record.versions.push(ContractVersion {
             activation_slot,
             code_hash,

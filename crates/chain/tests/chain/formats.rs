@@ -172,6 +172,7 @@ fn error_code_indexes_are_stable() {
         AccountExists,
         UnknownAccount,
         InvalidModule,
+        DeploymentTooSoon,
     ];
     assert_encoding("error_codes", &codes);
 }

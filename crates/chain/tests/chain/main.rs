@@ -2,6 +2,7 @@
 
 mod billing;
 mod builder;
+mod deployment_limits;
 mod fair_draws;
 mod formats;
 mod genesis;

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use meterchain_chain::records::{ROW_OVERHEAD_BYTES, read_storage_usage};
+use meterchain_chain::records::{ROW_OVERHEAD_BYTES, compute_code_bytes, read_storage_usage};
 use meterchain_testkit::Step::{self, *};
-use meterchain_testkit::{TestChain, parse_name};
+use meterchain_testkit::{TestChain, compile_probe, parse_name};
 use meterchain_types::{ErrorCode, SystemAction};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -12,6 +12,10 @@ use proptest::prelude::*;
 use crate::support::*;
 
 const ROW_BYTES: u64 = ROW_OVERHEAD_BYTES + 1 + 8;
+
+fn get_code_bytes() -> u64 {
+    compute_code_bytes(&compile_probe()).into()
+}
 
 fn generate_row_step() -> impl Strategy<Value = Step> {
     (0..4_usize, 0..8_u8)
@@ -59,7 +63,7 @@ fn compare_with_model(blocks: Vec<Vec<Vec<Step>>>) {
         }
         assert_eq!(
             read_storage_usage(&chain.head.state, &parse_name("probe")),
-            Ok(rows.len() as u64 * ROW_BYTES)
+            Ok(get_code_bytes() + rows.len() as u64 * ROW_BYTES)
         );
     }
 }
@@ -112,12 +116,12 @@ fn quota_limits_growth_only() {
         (0, &[RemoveRow(1)], None),
         (0, &[SetRow(1)], Some(ErrorCode::QuotaExceeded)),
     ];
-    for (storage_quota_bytes, script, expected) in cases {
+    for (row_quota_bytes, script, expected) in cases {
         chain.run_system_action(
             "operator",
             &SystemAction::SetQuota {
                 account: parse_name("probe"),
-                storage_quota_bytes,
+                storage_quota_bytes: get_code_bytes() + row_quota_bytes,
             },
         );
         assert_eq!(chain.run_script(script).error_code, expected, "{script:?}");

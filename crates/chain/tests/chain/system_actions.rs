@@ -268,7 +268,7 @@ fn deployment_activates_after_the_delay_without_a_write() {
         "operator",
         &SetQuota {
             account: parse_name("player1"),
-            storage_quota_bytes: 1_000,
+            storage_quota_bytes: 1_000 + ARCADE_CODE.len() as u64,
         },
     );
     chain.run_system_action(

@@ -130,7 +130,7 @@ fn replay_shows_the_state_at_the_transaction_within_its_block() {
         create_request(
             "player0",
             "transfer",
-            json!({ "to": "carol", "amount": amount }),
+            json!({ "to": "operator", "amount": amount }),
         )
     };
     let signed = devnet.sign_requests(&[transfer(5), transfer(5), transfer(u64::MAX)]);
@@ -144,7 +144,7 @@ fn replay_shows_the_state_at_the_transaction_within_its_block() {
 
     let mut credits = [0, 1].map(|index| replay(&signed[index])["writes"][1].take());
     credits.sort_by_key(|write| write["before"].is_string());
-    let key = r#"arcade.balances "carol""#;
+    let key = r#"arcade.balances "operator""#;
     assert_eq!(
         credits,
         [
@@ -152,6 +152,15 @@ fn replay_shows_the_state_at_the_transaction_within_its_block() {
             json!({ "key": key, "before": "5", "after": "10" })
         ]
     );
+
+    // Only the transfer that creates the row looks the account up.
+    let count_lookups = |index: usize| {
+        replay(&signed[index])["host_calls"]
+            .to_string()
+            .matches("has_account")
+            .count()
+    };
+    assert_eq!(count_lookups(0) + count_lookups(1), 1);
 
     let failed = replay(&signed[2]);
     let list_fields = |list: &str, field: &str| {

@@ -72,6 +72,22 @@ fn caller_is_absent_only_at_the_top_level() {
 }
 
 #[test]
+fn account_lookup_is_priced_and_accepts_invalid_names() {
+    let find_account = |name_len| {
+        run_action(
+            r#"(data (i32.const 0) "alice!")"#,
+            &format_result("has_account", &[0, name_len]),
+        )
+    };
+    for (name_len, expected) in [(5, 1), (4, 0), (6, 0), (0, 0)] {
+        let execution = find_account(name_len);
+        assert_eq!(decode_integer(&execution), expected, "name_len {name_len}");
+        assert!(execution.fuel > meterchain_vm::fuel::READ_ACCOUNT);
+    }
+    assert_eq!(find_account(33).result, Err(ErrorCode::DataLimitExceeded));
+}
+
+#[test]
 fn short_buffer_receives_a_prefix_and_the_full_length() {
     let body = format_result("get_sender", &[0, 2]);
     assert_eq!(decode_integer(&run_action("", &body)), 5);

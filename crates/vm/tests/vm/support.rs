@@ -13,12 +13,13 @@ pub const CPU_EXCEEDED: ErrorCode = ErrorCode::CpuExceeded {
     checkpoint_index: 0,
 };
 
-const IMPORTS: [(&str, &str, &str); 21] = [
+const IMPORTS: [(&str, &str, &str); 22] = [
     ("read_args", "i32 i32", "i32"),
     ("set_return_value", "i32 i32", ""),
     ("get_sender", "i32 i32", "i32"),
     ("get_caller", "i32 i32", "i32"),
     ("get_contract", "i32 i32", "i32"),
+    ("has_account", "i32 i32", "i32"),
     ("get_height", "", "i64"),
     ("get_slot", "", "i64"),
     ("get_time_us", "", "i64"),
@@ -151,6 +152,10 @@ impl Host for TestHost {
     fn set_meter_paused(&mut self, is_paused: bool) {
         assert_ne!(self.is_meter_paused, is_paused);
         self.is_meter_paused = is_paused;
+    }
+
+    fn has_account(&mut self, name: &Name) -> Result<bool, LocalFault> {
+        Ok(["alice", "bob"].contains(&name.as_str()))
     }
 
     fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {

@@ -19,7 +19,7 @@ const HARNESS_FAILURE: &str = "`meterchain contract harness` has exited; its err
 
 /// An empty chain on which the project's contract is deployed under its package name.
 ///
-/// Every account exists, without a limit on allowance or storage. Transactions are metered as on
+/// Every sender exists, without a limit on allowance or storage. Transactions are metered as on
 /// the slowest permitted producer. Inputs that are not scripted are deterministic too.
 pub struct TestChain {
     harness: Child,
@@ -88,6 +88,11 @@ impl TestChain {
         if let Some::<String>(error) = self.send_request(RequestKind::Deploy, &deployment) {
             panic!("{} is not a valid contract: {error}", path.display());
         }
+    }
+
+    /// Creates the account `name`, which senders and contracts do not need.
+    pub fn create_account(&mut self, name: &str) {
+        self.send_request(RequestKind::CreateAccount, &Name::new(name))
     }
 
     /// Directs later transactions and row accesses to `contract`.

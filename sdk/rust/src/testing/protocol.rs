@@ -17,7 +17,7 @@ use super::{EmittedEvent, Outcome};
 use crate::{Data, Name};
 
 /// Changes whenever a message does.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// The environment variable with the path of the `meterchain` binary.
 pub const BINARY_VARIABLE: &str = "METERCHAIN_TEST_BINARY";
@@ -36,6 +36,8 @@ pub enum RequestKind {
     SetRow,
     /// [`Transaction`]; the response is an [`Execution`].
     Execute,
+    /// [`Name`]; the response is `()`.
+    CreateAccount,
 }
 
 #[derive(Data)]

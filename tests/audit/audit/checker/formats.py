@@ -14,7 +14,7 @@ ERROR_CODES = (
     "draw_without_reservation", "nested_draw", "call_after_draw", "seed_unavailable",
     "row_limit_exceeded", "data_limit_exceeded", "event_limit_exceeded", "input_limit_exceeded",
     "quota_exceeded", "unknown_contract", "unknown_action", "invalid_arguments",
-    "unauthorized", "account_exists", "unknown_account", "invalid_module",
+    "unauthorized", "account_exists", "unknown_account", "invalid_module", "deployment_too_soon",
 )  # fmt: skip
 PARAMETER_NAMES = (
     "min_fuel_per_us", "max_fuel_per_us", "min_transaction_cpu_us", "max_transaction_cpu_us",

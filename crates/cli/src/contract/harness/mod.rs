@@ -24,6 +24,9 @@ pub fn serve_requests() -> anyhow::Result<()> {
             ),
             RequestKind::GetRow => write_frame(output, &sandbox.get_row(read_frame(input)?)?),
             RequestKind::SetRow => write_frame(output, &sandbox.set_row(read_frame(input)?)?),
+            RequestKind::CreateAccount => {
+                write_frame(output, &sandbox.create_account(read_frame(input)?)?)
+            }
             RequestKind::Execute => {
                 write_frame(output, &sandbox.run_transaction(read_frame(input)?)?)
             }

@@ -64,6 +64,7 @@ impl Sandbox {
         self.abis.insert(contract, Abi::from_wasm(&code)?);
         let record = ContractRecord {
             version: Version,
+            latest_deployment_slot: 0,
             versions: vec![ContractVersion {
                 activation_slot: 0,
                 code_hash,
@@ -77,6 +78,11 @@ impl Sandbox {
             (state_key::contract(&contract), encode(&record)),
             (state_key::code(&code_hash), code),
         ])
+    }
+
+    pub fn create_account(&mut self, name: meterchain_sdk::Name) -> Result<()> {
+        let key = state_key::account(&name.as_str().parse()?);
+        self.write_values([(key, encode(&create_unlimited_account()))])
     }
 
     pub fn get_row(&self, row: protocol::Row) -> Result<Option<Vec<u8>>> {
@@ -100,6 +106,7 @@ impl Sandbox {
         &mut self,
         request: protocol::Transaction,
     ) -> Result<protocol::Execution> {
+        self.create_account(request.sender)?;
         self.extend_history(request.seed, request.height);
         self.transaction_count += 1;
         let slot = get_slot(request.time_us);

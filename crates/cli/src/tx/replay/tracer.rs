@@ -93,6 +93,12 @@ impl Host for TracingHost<'_> {
         self.host.set_meter_paused(is_paused);
     }
 
+    fn has_account(&mut self, name: &Name) -> Result<bool, LocalFault> {
+        let has_account = self.host.has_account(name)?;
+        self.record_call("has_account", format!("{name}: {has_account}"));
+        Ok(has_account)
+    }
+
     fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
         let value = self.host.get_row(contract, key)?;
         self.record_row("get_row", contract, key, value.as_deref());
