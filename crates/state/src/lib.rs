@@ -20,6 +20,7 @@ mod branch;
 mod bucket;
 mod bulk_load;
 mod checkpoint;
+mod empty_ranges;
 mod eviction;
 mod hashing;
 mod node;

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use meterchain_types::{Hash, LocalFault};
 use rpds::{ListSync, RedBlackTreeMapSync};
 
-use crate::{Path, Summary, checkpoint::Generation, node::Node, update::Effects};
+use crate::{
+    Path, Summary, checkpoint::Generation, empty_ranges::EmptyRanges, node::Node, update::Effects,
+};
 
 #[derive(Clone, Copy)]
 pub(crate) struct KeyChange {
@@ -22,6 +24,8 @@ pub(crate) struct Overlay {
     pub version: u64,
     /// Keys inserted or removed since `base`.
     pub key_changes: RedBlackTreeMapSync<Bytes, KeyChange>,
+    /// What scans of this state and its ancestors found empty.
+    pub empty_ranges: EmptyRanges,
     /// Pages removed since `base`, with the version that removed them. They may exist again.
     pub removed_pages: RedBlackTreeMapSync<Path, u64>,
     /// The version and root of each state from `base` up to this one.
@@ -43,6 +47,9 @@ impl Overlay {
         let version = self.version;
         effects.key_changes.sort_unstable();
         for (key, is_present) in effects.key_changes {
+            if is_present {
+                self.empty_ranges.record_insertion(&key);
+            }
             if is_present || self.base.is_some() {
                 self.key_changes.insert_mut(
                     key,
@@ -88,6 +95,7 @@ impl Overlay {
             key_changes: key_changes
                 .map(|(key, change)| (key.clone(), *change))
                 .collect(),
+            empty_ranges: self.empty_ranges.clone(),
             removed_pages: removed_pages
                 .map(|(path, version)| (*path, *version))
                 .collect(),

@@ -5,6 +5,7 @@ use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use bytes::Bytes;
 use meterchain_types::LocalFault;
 
+use crate::empty_ranges::get_successor;
 use crate::overlay::Overlay;
 
 const MAX_BATCH_KEYS: usize = 4096;
@@ -21,6 +22,19 @@ pub(crate) fn scan_keys(
         _ => Included(prefix),
     };
     let end = get_prefix_end(prefix);
+    // Contracts scan one key at a time.
+    if let (1, Excluded(end)) = (limit, &end) {
+        let start = match start {
+            Excluded(after) => get_successor(after),
+            _ => Bytes::copy_from_slice(prefix),
+        };
+        let key = overlay.empty_ranges.find_first_key(
+            start,
+            &Bytes::copy_from_slice(end),
+            |start, end| find_first_key(overlay, start, end),
+        )?;
+        return Ok(Vec::from_iter(key));
+    }
     let end = end.as_ref().map(Vec::as_slice);
     let mut changes = overlay
         .key_changes
@@ -60,6 +74,34 @@ pub(crate) fn scan_keys(
         .map(|(key, _)| key.clone());
     keys.extend(inserted_keys.take(limit.saturating_sub(keys.len())));
     Ok(keys)
+}
+
+/// Returns the first key in `start..end`, without visiting any removed key above it.
+fn find_first_key(
+    overlay: &Overlay,
+    start: &[u8],
+    end: &[u8],
+) -> Result<Option<Bytes>, LocalFault> {
+    let find_stored_key = |range| match &overlay.base {
+        Some(base) => Ok(base.reader.scan_keys(range, 1)?.pop()),
+        None => Ok(None),
+    };
+    let mut cursor = Included(start);
+    for (key, change) in overlay
+        .key_changes
+        .range::<[u8], _>((cursor, Excluded(end)))
+    {
+        if key != start
+            && let Some(stored_key) = find_stored_key((cursor, Excluded(&key[..])))?
+        {
+            return Ok(Some(stored_key));
+        }
+        if change.is_present {
+            return Ok(Some(key.clone()));
+        }
+        cursor = Excluded(key);
+    }
+    find_stored_key((cursor, Excluded(end)))
 }
 
 /// Returns the upper bound of the keys that start with `prefix`.

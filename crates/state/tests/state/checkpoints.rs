@@ -1,6 +1,10 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Bound,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
 };
 
 use bytes::Bytes;
@@ -217,5 +221,86 @@ fn checkpoint_refuses_a_state_from_another_branch() {
                 .to_string()
                 .contains("does not descend")
         );
+    }
+}
+
+/// Counts the `tombstones` that its scans skip, as a store does before compaction.
+struct UncompactedDisk {
+    disk: Disk,
+    tombstones: BTreeSet<Bytes>,
+    skip_count: Arc<AtomicUsize>,
+}
+
+impl CheckpointReader for UncompactedDisk {
+    fn read_page(&self, path: &Path) -> Result<Option<Bytes>, LocalFault> {
+        self.disk.read_page(path)
+    }
+
+    fn read_subtree_pages(&self, path: &Path) -> Result<BTreeMap<Path, Bytes>, LocalFault> {
+        self.disk.read_subtree_pages(path)
+    }
+
+    fn scan_keys(
+        &self,
+        range: (Bound<&[u8]>, Bound<&[u8]>),
+        limit: usize,
+    ) -> Result<Vec<Bytes>, LocalFault> {
+        let keys = self.disk.scan_keys(range, limit)?;
+        let skipped = self
+            .tombstones
+            .range::<[u8], _>(range)
+            .take_while(|tombstone| keys.get(limit - 1).is_none_or(|last| *tombstone < last));
+        self.skip_count
+            .fetch_add(skipped.count(), Ordering::Relaxed);
+        Ok(keys)
+    }
+}
+
+#[test]
+fn scans_across_blocks_skip_each_removed_key_once() {
+    let create_key = |index: usize| Bytes::from(format!("row{index:03}"));
+    let store = Store::create(&[(create_key(999), Some(Bytes::new()))].into());
+    let skip_count = Arc::default();
+    let reader = UncompactedDisk {
+        disk: store.disk.clone(),
+        tombstones: (1..=200).map(create_key).collect(),
+        skip_count: Arc::clone(&skip_count),
+    };
+    let summary = store.chain[0].state.get_summary();
+    let mut head = store.chain[0].clone();
+    head.state = Checkpoint::open(Box::new(reader), &summary).unwrap().1;
+    for index in (0..200).rev().chain(0..200) {
+        let entries = head.state.scan(b"row", Some(&create_key(index)), 1);
+        assert_eq!(entries.unwrap()[0].0, create_key(999));
+        head = head.apply(&WriteSet::new());
+    }
+    assert_eq!(skip_count.load(Ordering::Relaxed), 200);
+}
+
+/// Returns keys from a small set in which many keys are the successor of another.
+fn generate_dense_key() -> impl Strategy<Value = Bytes> {
+    vec(0..2_u8, 1..5).prop_map(Bytes::from)
+}
+
+proptest! {
+    #![proptest_config(create_proptest_config())]
+
+    #[test]
+    fn single_key_scans_equal_a_model(steps in vec((generate_dense_key(), any::<bool>(), generate_dense_key(), 0..8_u8), 200)) {
+        let mut store = Store::create(&WriteSet::new());
+        for (key, is_present, after, choice) in steps {
+            let parent = store.chain.last().unwrap().clone();
+            let child = parent.apply(&[(key, is_present.then(Bytes::new))].into());
+            let (prefix, after) = (&after[..after.len().div_ceil(2)], (choice > 1).then_some(&after[..]));
+            for modelled in [&parent, &child] {
+                let expected = modelled.entries.keys().find(|key| key.starts_with(prefix) && Some(&key[..]) > after);
+                let actual = modelled.state.scan(prefix, after, 1).unwrap();
+                prop_assert_eq!(actual.first().map(|(key, _)| key), expected);
+            }
+            store.chain.push(child);
+            if choice == 7 {
+                store.write_checkpoint(store.chain.len() - 1);
+            }
+        }
     }
 }
