@@ -1,12 +1,13 @@
 //! Rebuilds the final state at startup from the last checkpoint and the block log.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meterchain_chain::{BlockError, BlockReplayer, Chain, ChainState, RecentHistory};
 use meterchain_state::State;
 use meterchain_storage::snapshot::resume_installation;
 use meterchain_storage::{HistoryStore, StateStore};
-use meterchain_types::{Block, FinalBlock, Genesis, LocalFault, SignedHeader};
+use meterchain_types::{FinalBlock, Genesis, Hash, LocalFault, SignedHeader};
 use tracing::info;
 
 use crate::ledger::FINAL_HEADER_COUNT;
@@ -19,7 +20,7 @@ pub(crate) struct RecoveredChain {
     /// The latest final headers, oldest first.
     pub final_headers: Vec<Arc<SignedHeader>>,
     /// The stored blocks above the final height.
-    pub candidates: Vec<Block>,
+    pub candidate_ids: BTreeSet<Hash>,
 }
 
 pub(crate) fn recover_chain(
@@ -37,7 +38,7 @@ pub(crate) fn recover_chain(
     Ok(RecoveredChain {
         state,
         final_headers,
-        candidates: history.load_candidates()?,
+        candidate_ids: history.list_candidate_ids()?,
     })
 }
 

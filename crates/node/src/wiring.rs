@@ -300,6 +300,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
         committer: mpsc::Sender<Commit>,
     ) {
         let services = LedgerServices {
+            history: self.resources.history.clone(),
             chain_id: self.chain.id(),
             chain: self.chain.clone(),
             clocks: self.resources.clocks.clone(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meterchain_consensus::Channel;
 use meterchain_crypto::verify_signature;
-use meterchain_types::{Block, Hash, MAX_BLOCK_BYTES, Name, decode, encode};
+use meterchain_types::{Block, Hash, LocalFault, MAX_BLOCK_BYTES, Name, decode, encode};
 use tracing::debug;
 
 use super::Ledger;
@@ -94,12 +94,35 @@ impl Ledger {
         queried.chain(certified).chain(parent)
     }
 
-    /// Keeps one fetch for each awaited block that is missing, or for its missing ancestor.
-    pub(super) fn update_fetches(&mut self) {
-        let missing: BTreeMap<Hash, Round> = self
-            .list_awaited_blocks()
+    /// Returns each awaited block that is not in the tree, or its missing ancestor.
+    fn list_missing_blocks(&self) -> impl Iterator<Item = (Hash, Round)> {
+        self.list_awaited_blocks()
             .filter_map(|(block_id, round)| self.tree.find_missing(block_id, round))
-            .collect();
+    }
+
+    /// Loads one missing block from this node's disk. Returns false if none is stored.
+    pub(super) fn load_awaited_candidate(&mut self) -> Result<bool, LocalFault> {
+        let stored_id = self.list_awaited_blocks().find_map(|(block_id, _)| {
+            let oldest = self.tree.walk_ancestry(&block_id).last();
+            let missing_id = oldest.map_or(block_id, |node| node.block.header.parent_id);
+            self.stored_candidate_ids.get(&missing_id).copied()
+        });
+        let Some(block_id) = stored_id else {
+            return Ok(false);
+        };
+        if let Some(block) = self.services.history.read_candidate(&block_id)? {
+            self.tree.insert(block, true);
+        }
+        if self.tree.get_node(&block_id).is_none() {
+            // The block is final or can no longer become final.
+            self.stored_candidate_ids.remove(&block_id);
+        }
+        Ok(true)
+    }
+
+    /// Keeps one fetch for each missing block.
+    pub(super) fn update_fetches(&mut self) {
+        let missing: BTreeMap<Hash, Round> = self.list_missing_blocks().collect();
         self.fetcher
             .fetches
             .retain(|block_id, _| missing.contains_key(block_id));
@@ -160,15 +183,29 @@ impl Ledger {
         }
     }
 
-    pub(super) fn serve_block(&mut self, peer: Name, block_id: Hash) {
-        let (Some(mesh), Some(node)) = (&self.services.mesh, self.tree.get_node(&block_id)) else {
-            return;
-        };
-        let has_checked_body = node.is_durable || !matches!(node.verdict, Verdict::Pending);
-        if !has_checked_body || !self.fetcher.served_peers.insert(peer) {
-            return;
+    /// Returns the block `block_id` if this node has checked its body.
+    fn find_checked_block(&self, block_id: &Hash) -> Result<Option<Block>, LocalFault> {
+        match self.tree.get_node(block_id) {
+            Some(node) if node.is_durable || !matches!(node.verdict, Verdict::Pending) => {
+                Ok(Some(node.block.clone()))
+            }
+            _ if self.stored_candidate_ids.contains(block_id) => {
+                self.services.history.read_candidate(block_id)
+            }
+            _ => Ok(None),
         }
-        let encoded = encode(&node.block);
+    }
+
+    pub(super) fn serve_block(&mut self, peer: Name, block_id: Hash) -> Result<(), LocalFault> {
+        if self.fetcher.served_peers.contains(&peer) {
+            return Ok(());
+        }
+        let (Some(mesh), Some(block)) = (&self.services.mesh, self.find_checked_block(&block_id)?)
+        else {
+            return Ok(());
+        };
+        self.fetcher.served_peers.insert(peer);
+        let encoded = encode(&block);
         for (index, bytes) in encoded.chunks(PART_BYTES).enumerate() {
             let offset = index * PART_BYTES;
             let part = BlockPart {
@@ -179,6 +216,7 @@ impl Ledger {
             };
             mesh.send_message(Channel::Blocks, &[peer], &BlockMessage::Part(part));
         }
+        Ok(())
     }
 
     pub(super) fn receive_part(&mut self, peer: Name, part: BlockPart) {

@@ -26,6 +26,7 @@ use meterchain_consensus::Event;
 use meterchain_mempool::Mempool;
 use meterchain_network::Network;
 use meterchain_platform::Clocks;
+use meterchain_storage::HistoryStore;
 use meterchain_types::{Certificate, Hash, LocalFault};
 use tokio::sync::{mpsc, watch};
 
@@ -64,6 +65,7 @@ pub(crate) struct LedgerServices {
     pub chain_id: Hash,
     pub chain: Chain,
     pub clocks: Clocks,
+    pub history: HistoryStore,
     pub mempool: Mempool,
     pub inbox: Inbox,
     pub mesh: Option<Mesh>,
@@ -85,6 +87,8 @@ pub(crate) struct Ledger {
     services: LedgerServices,
     timers: TimerSource,
     tree: BlockTree,
+    /// The candidates stored before this start. Each stays on disk until it is needed.
+    stored_candidate_ids: BTreeSet<Hash>,
     streams: BTreeMap<Round, StreamReplay>,
     /// Complete streams of pending blocks in `tree`, by block id.
     sealed_streams: BTreeMap<Hash, StreamReplay>,
@@ -105,14 +109,12 @@ pub(crate) struct Ledger {
 impl Ledger {
     pub fn new(clock: impl Clock, services: LedgerServices, recovered: RecoveredChain) -> Self {
         let head_id = recovered.state.header.id();
-        let mut tree = BlockTree::new(recovered.state, recovered.final_headers);
-        for block in recovered.candidates {
-            tree.insert(block, true);
-        }
+        let tree = BlockTree::new(recovered.state, recovered.final_headers);
         Self {
             services,
             tree,
             head_id,
+            stored_candidate_ids: recovered.candidate_ids,
             timers: TimerSource::new(clock),
             streams: BTreeMap::new(),
             sealed_streams: BTreeMap::new(),
@@ -155,7 +157,7 @@ impl Ledger {
                 }
             }
             LedgerMessage::CertificateRelayed(certificate) => self.add_certificate(certificate),
-            LedgerMessage::BlockRequested { peer, block_id } => self.serve_block(peer, block_id),
+            LedgerMessage::BlockRequested { peer, block_id } => self.serve_block(peer, block_id)?,
             LedgerMessage::PartReceived { peer, part } => self.receive_part(peer, part),
             LedgerMessage::SnapshotStaged { snapshot, reply } => {
                 self.install_snapshot(snapshot).await;
@@ -208,7 +210,7 @@ impl Ledger {
                 // A committer that has stopped reports its own fault, which ends this task.
                 let _ = self.services.committer.send(commit).await;
             }
-            if !self.replay_sealed_block()? {
+            if !self.replay_sealed_block()? && !self.load_awaited_candidate()? {
                 break;
             }
         }

@@ -1,6 +1,6 @@
 //! One segment of the block log: appending to it, and scanning it after a restart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterchain_types::{
@@ -11,6 +11,9 @@ use super::block_index::BlockIndex;
 use super::error::{HistoryError, Result};
 use super::record::{RecordFile, RecordKind, RecordLocation};
 use crate::file_system::FileSystem;
+
+/// How many candidates keep their transaction index in memory. A stall adds one in each view.
+const INDEXED_CANDIDATE_COUNT: usize = 16;
 
 pub(super) fn get_log_name(segment_number: u64) -> String {
     format!("{segment_number:010}.log")
@@ -34,7 +37,9 @@ pub(super) struct LogHeader {
 struct PendingBlock {
     kind: RecordKind,
     height: u64,
-    index: BlockIndex,
+    location: RecordLocation,
+    /// `None` for an old candidate, whose index is rebuilt if it becomes final.
+    index: Option<BlockIndex>,
     boundary_header: Option<SignedHeader>,
 }
 
@@ -53,6 +58,8 @@ pub(super) struct SegmentLog {
     final_id: Hash,
     file: RecordFile,
     pending_blocks: BTreeMap<Hash, PendingBlock>,
+    /// The ids of the latest candidates, oldest first.
+    indexed_candidates: VecDeque<Hash>,
 }
 
 impl SegmentLog {
@@ -87,6 +94,7 @@ impl SegmentLog {
             header,
             file,
             pending_blocks: BTreeMap::new(),
+            indexed_candidates: VecDeque::new(),
         };
         let mut blocks = Vec::new();
         loop {
@@ -145,11 +153,25 @@ impl SegmentLog {
     pub fn read_candidates(&self) -> Result<Vec<Block>> {
         let mut blocks = Vec::<Block>::new();
         for pending in self.pending_blocks.values() {
-            let location = pending.index.row.block;
-            blocks.push(self.file.read_value(location, 0..location.payload_length)?);
+            blocks.push(self.read_block(pending.location)?);
         }
         blocks.sort_by_key(|block| (block.header.height, block.header.view));
         Ok(blocks)
+    }
+
+    pub fn list_candidate_ids(&self) -> BTreeSet<Hash> {
+        self.pending_blocks.keys().copied().collect()
+    }
+
+    pub fn read_candidate(&self, block_id: &Hash) -> Result<Option<Block>> {
+        let pending = self.pending_blocks.get(block_id);
+        pending
+            .map(|pending| self.read_block(pending.location))
+            .transpose()
+    }
+
+    fn read_block(&self, location: RecordLocation) -> Result<Block> {
+        self.file.read_value(location, 0..location.payload_length)
     }
 
     /// Checks that `blocks` extend the final chain and that a certificate covers them.
@@ -197,8 +219,8 @@ impl SegmentLog {
             self.final_id,
         )?;
         for (id, mut pending) in std::mem::take(&mut self.pending_blocks) {
-            let payload = self.file.read_payload(pending.index.row.block)?;
-            pending.index.row.block = next.append_record(pending.kind, &payload)?;
+            let payload = self.file.read_payload(pending.location)?;
+            pending.location = next.append_record(pending.kind, &payload)?;
             next.pending_blocks.insert(id, pending);
         }
         if !next.pending_blocks.is_empty() {
@@ -234,7 +256,8 @@ impl SegmentLog {
         let pending = PendingBlock {
             kind,
             height: block.header.height,
-            index: BlockIndex::new(block, location),
+            location,
+            index: Some(BlockIndex::new(block, location)),
             boundary_header: block
                 .header
                 .next_epoch
@@ -242,6 +265,15 @@ impl SegmentLog {
                 .then(|| SignedHeader::clone(&block.header)),
         };
         self.pending_blocks.insert(block.id(), pending);
+        if kind == RecordKind::Candidate {
+            self.indexed_candidates.push_back(block.id());
+        }
+        if self.indexed_candidates.len() > INDEXED_CANDIDATE_COUNT
+            && let Some(oldest_id) = self.indexed_candidates.pop_front()
+            && let Some(oldest) = self.pending_blocks.get_mut(&oldest_id)
+        {
+            oldest.index = None;
+        }
     }
 
     fn apply_finalization(
@@ -256,25 +288,25 @@ impl SegmentLog {
                 .pending_blocks
                 .remove(&id)
                 .filter(|block| block.height == self.next_height);
-            let Some(PendingBlock {
-                mut index,
-                boundary_header,
-                ..
-            }) = pending
-            else {
+            let Some(pending) = pending else {
                 let reason = format!(
                     "no block record has id {id} and height {}",
                     self.next_height
                 );
                 return Err(self.file.report_corruption(location.offset, reason));
             };
+            let mut index = match pending.index {
+                Some(index) => index,
+                None => BlockIndex::new(&self.read_block(pending.location)?, pending.location),
+            };
+            index.row.block = pending.location;
             index.row.finalization = location;
             index.row.certificate_start = offset + size_of::<Hash>() as u32;
             offset = index.row.certificate_start + get_encoded_length(&certificate) as u32;
             index.row.certificate_end = offset;
             blocks.push(FinalizedBlock {
                 index,
-                boundary: boundary_header.zip(certificate).map(Box::new),
+                boundary: pending.boundary_header.zip(certificate).map(Box::new),
             });
             self.next_height += 1;
             self.final_id = id;

@@ -15,9 +15,10 @@ mod record;
 mod retention;
 mod segment;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use meterchain_types::{Block, FinalBlock, LocalFault};
+use meterchain_types::{Block, FinalBlock, Hash, LocalFault};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use serde::{Deserialize, Serialize};
 
@@ -110,7 +111,17 @@ impl HistoryStore {
             .modify_log(|log| log.append_candidate(block))?)
     }
 
-    /// Returns the stored candidates above the final height, parents before children.
+    /// Returns the ids of the stored candidates above the final height.
+    pub fn list_candidate_ids(&self) -> Result<BTreeSet<Hash>, LocalFault> {
+        Ok(self.lock_writer()?.log.list_candidate_ids())
+    }
+
+    /// Returns the candidate `block_id` if it is above the final height. It can wait for a sync.
+    pub fn read_candidate(&self, block_id: &Hash) -> Result<Option<Block>, LocalFault> {
+        Ok(self.lock_writer()?.log.read_candidate(block_id)?)
+    }
+
+    /// Returns all stored candidates, parents before children. Their total size has no bound.
     pub fn load_candidates(&self) -> Result<Vec<Block>, LocalFault> {
         Ok(self.lock_writer()?.log.read_candidates()?)
     }

@@ -85,6 +85,27 @@ fn candidates_are_invisible_until_final_and_are_written_once() {
 }
 
 #[test]
+fn oldest_candidate_of_a_long_stall_is_read_and_finalized_after_a_restart() {
+    let chain = create_chain(40);
+    let (file_system, store) = create_store(&chain[..2], &create_config());
+    for candidate in &chain[2..] {
+        store.store_candidate(&candidate.block).unwrap();
+    }
+    store.maintain(0).unwrap();
+    drop(store);
+
+    let store =
+        meterchain_storage::HistoryStore::open(std::sync::Arc::new(file_system), create_config())
+            .unwrap();
+    let oldest = &chain[2].block;
+    assert_eq!(store.list_candidate_ids().unwrap().len(), chain.len() - 2);
+    assert_eq!(store.read_candidate(&oldest.id()), Ok(Some(oldest.clone())));
+    store.append_final(&chain[2..]).unwrap();
+    assert_eq!(store.read_candidate(&oldest.id()), Ok(None));
+    compare_with_chain(&store, &chain).unwrap();
+}
+
+#[test]
 fn blocks_that_do_not_extend_the_final_chain_are_refused() {
     let chain = create_chain(5);
     let (_, store) = create_store(&chain[..3], &create_config());
