@@ -40,3 +40,10 @@ operation, then again during recovery, and lose random unsynced sectors and dire
   them the format version.
 - The first fix made every read check the file header. The writer overwrites the active segment's
   header, so concurrent reads reported false corruption. Only immutable headers are checked now.
+
+## Candidates after a stall
+
+A stall stores a candidate in each view, and a restart loaded them all. Keeping only the latest ones is unsafe, because an
+old one can be the notarized parent of the next block. The node now keeps their ids and reads a block when consensus or a
+peer asks for it. The log keeps the transaction indexes of the latest 16 and rebuilds an older one at finalization. Disk use
+and the restart's scan of the active segment still grow with the length of the stall.

@@ -51,11 +51,26 @@ At first, code counted against no quota and a deployer could submit a 3.6 s comp
 Modules now count against the storage quota. A full version list drops its oldest entry, because refusing would make a
 contract impossible to fix, and a call decodes only the end of the list.
 
+## Scans over removed rows
+
+`get_next_key` costs 30,000 fuel, about 3 µs, but visited every key removed since the last compaction. One block's fuel
+removes about 50,000 rows or pays for 19,000 scans. `cargo run -p meterchain-storage --example scan_cost` scans over 50,000
+removed keys (one run, development profile, busy machine):
+
+| Removed keys | Each scan before | First scan after | Later scans after |
+|---|---|---|---|
+| Not yet checkpointed | 29 ms | 56 ms | 4.3 µs |
+| Checkpointed | 15 ms | 13 ms | 2.2 µs |
+
+By extrapolation, one valid block could take over four minutes to replay. A price per skipped key is impossible, because
+checkpoints and compaction differ between nodes. Each state now caches the ranges that scans found empty, and a child
+inherits them, split at its inserted keys. A cache for each block would have repeated the first scan in every block.
+
 ## Known underpricing
 
 - Compilation is limited for each deployer, not for the chain. Deployment needs the operator's permission.
-- `get_next_key` skips the keys removed in the current block once. Keys removed in earlier blocks are skipped again by
-  each scan from a new position, until the store has compacted them.
+- One scan can skip all uncompacted removed keys of a contract. That repeats after a restart, or after 65,536 distinct
+  ranges have cleared the cache.
 - Calls that rotate through more contracts than a thread keeps instances of pay for a reset but cost a new mapping:
   about 50 µs for each page that they fill.
 - Row prices were fitted to state in memory. A read from disk takes longer and is clamped at the ceiling.

@@ -251,6 +251,7 @@ fn receipts_of_every_trap_are_stable() {
     for name in ('a'..='i').map(|letter| parse_name(&letter.to_string())) {
         genesis.accounts.push(GenesisAccount {
             name,
+            storage_quota_bytes: 1_000,
             ..genesis.accounts[0].clone()
         });
         genesis.contracts.push(GenesisContract {

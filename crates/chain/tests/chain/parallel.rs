@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::thread::{self, ThreadId};
 
 use meterchain_chain::Chain;
+use meterchain_chain::records::compute_code_bytes;
 use meterchain_platform::{CpuClock, WorkerPool};
 use meterchain_testkit::Step::*;
-use meterchain_testkit::{Forgery, Mix, TestChain, Workload, forge_block};
+use meterchain_testkit::{Forgery, Mix, TestChain, Workload, compile_probe, forge_block};
 use meterchain_types::{Block, SignedTransaction};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -45,13 +46,14 @@ fn sign_contending_scripts(chain: &TestChain, rng: &mut ChaCha8Rng) -> Vec<Signe
 
 #[test]
 fn parallel_builder_and_replayer_equal_the_serial_ones() {
+    let code_bytes = compute_code_bytes(&compile_probe());
     let mut serial = TestChain::with_genesis(|genesis| {
         genesis.accounts[0].allowance_us = 8_000;
         genesis
             .accounts
             .iter_mut()
             .filter(|account| account.name.as_str() == "probe")
-            .for_each(|probe| probe.storage_quota_bytes = 1_200);
+            .for_each(|probe| probe.storage_quota_bytes = u64::from(code_bytes) + 1_200);
     });
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     for _ in 0..40 {
