@@ -47,6 +47,7 @@ At first, code counted against no quota and a deployer could submit a 3.6 s comp
   transaction is guaranteed. A price at which the largest module still fits would cover about 1% of its cost.
 - A charge to the allowance outside the bill. Usage would no longer follow from the bills in receipts.
 - Chosen: a minimum interval between a contract's deployments, proportional to an estimate fitted to the two worst shapes.
+  Arcade waits 5 slots and the 11 expensive shapes 74 to 90. In one run, compilation took at most 6.8% of the interval.
 
 Modules now count against the storage quota. A full version list drops its oldest entry, because refusing would make a
 contract impossible to fix, and a call decodes only the end of the list.
