@@ -44,6 +44,7 @@ After the last fault, 9,234 runs recovered within 5 s, 747 within 10 s, 18 withi
 - A permanent halt, in one of 5,000 further seeds at `2fe8f7a` (13781). Only a producer that the next epoch removed had the
   boundary's certificate, and the stalled producers probed only each other. They now probe seeds and followers too.
   The one other failure in that batch was the checker's: it did not expect a pruning follower to install a snapshot.
+  Seeds 15,001 to 17,500 passed with both fixes, at `5242ca6`.
 - Two delays at epoch changes, described in `rejoin-gate.md`.
 
 Random faults alone rarely give a deep fork: 7 of the first 3,000 seeds reached depth 2. A branch must be both notarized
