@@ -195,7 +195,7 @@ impl Worker {
     }
 
     /// Returns the time to charge. Signature checks can occupy every worker and count in full. The
-    /// rest occupies one thread, so on more than two cores it counts in proportion.
+    /// rest occupies one thread, so it is divided by the number of workers.
     fn answer_requests(&self, requests: Vec<Request>) -> u64 {
         let wall_clock = &self.clocks.wall;
         let (start_us, mut signature_us) = (wall_clock.now_us(), 0);
@@ -226,6 +226,6 @@ impl Worker {
             .now_us()
             .saturating_sub(start_us)
             .saturating_sub(signature_us);
-        signature_us.saturating_add(serial_us / (self.verifier.thread_count() as u64 / 2).max(1))
+        signature_us.saturating_add(serial_us / self.verifier.thread_count() as u64)
     }
 }
