@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ahash::RandomState;
 use indexmap::IndexSet;
 use meterchain_metering::{TimeRange, compute_seed_input};
-use meterchain_state::{State, WriteSet};
+use meterchain_state::{State, StateReader, WriteSet};
 use meterchain_types::state_key::{CONTRACT_PREFIX, with_name_key};
 use meterchain_types::{
     Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, LocalFault, Name,
@@ -115,9 +115,10 @@ impl SharedBlock {
     /// Checks R2, except for signatures and duplicates, and returns the sender's account.
     pub fn check_transaction(
         &self,
+        state: &impl StateReader,
         transaction: &SignedTransaction,
     ) -> Result<Account, BlockError> {
-        let sender = records::read_account(&self.state, &transaction.sender)?;
+        let sender = records::read_account(state, &transaction.sender)?;
         check_transaction(
             transaction,
             sender,
@@ -242,7 +243,8 @@ impl OpenBlock {
         if self.contains(&id) {
             return Err(InvalidBlock::DuplicateTransaction { id }.into());
         }
-        self.shared.check_transaction(transaction)
+        self.shared
+            .check_transaction(&self.shared.state, transaction)
     }
 
     pub fn append_entry(&mut self, entry: &BlockEntry, writes: WriteSet) {

@@ -27,11 +27,12 @@ pub(crate) const MIN_HEAVY_FUEL: u64 = 300_000;
 /// A batch runs in parallel if its heavy actions use this much fuel, which is about 2 ms.
 const MIN_PARALLEL_FUEL: u64 = 25_000_000;
 /// In a long batch, a worker is added for this many transactions that wait for one.
-const BACKLOG_PER_WORKER: usize = 8;
+const BACKLOG_PER_WORKER: usize = 4;
 /// How far workers run ahead of the calling thread. A longer distance causes more conflicts.
 const MAX_LOOKAHEAD: usize = 32;
-/// How often an idle worker polls for a task before it returns to the pool.
-const IDLE_POLL_COUNT: u64 = 200;
+/// How often an idle worker polls for a task before it returns to the pool. It outlasts a heavy
+/// action, because waking a worker costs the calling thread a system call.
+const IDLE_POLL_COUNT: u64 = 5_000;
 /// The fuel that executes in about the time of one poll.
 const FUEL_PER_POLL: u64 = 200;
 /// Speculation ends for a batch once conflicts outnumber successes by this much.
@@ -143,11 +144,12 @@ impl<B: Batch> Schedule<B> {
                 .then_some(position.saturating_add(1))
         };
         while let Some(position) = poll_briefly(IDLE_POLL_COUNT, || {
-            self.queue_position
-                .fetch_update(Relaxed, Relaxed, advance)
-                .ok()
-        }) {
-            let (_, index) = self.queue[position];
+            match self.queue_position.fetch_update(Relaxed, Relaxed, advance) {
+                Err(position) if position < self.queue.len() => None,
+                Ok(position) | Err(position) => Some(position),
+            }
+        }) && let Some(&(_, index)) = self.queue.get(position)
+        {
             let mut task = self.tasks[index].lock();
             if matches!(*task, Task::Unclaimed) {
                 *task = Task::Running;
@@ -165,17 +167,16 @@ impl<B: Batch> Schedule<B> {
             self.batch.get_transaction(index),
             self.block.get_environment(),
         );
-        check_allowance(
-            &self.block.check_transaction(transaction).ok()?,
-            transaction,
-            environment.slot,
-        )
-        .ok()?;
+
         let reader = TrackingReader {
             state: &self.block.state,
             reads: RefCell::default(),
             has_scanned: Cell::new(false),
         };
+        let sender = self.block.check_transaction(&reader, transaction).ok()?;
+        check_allowance(&sender, transaction, environment.slot).ok()?;
+        // The calling thread repeats these checks, so the result does not depend on their reads.
+        reader.reads.borrow_mut().clear();
         let action = run_action(
             &environment,
             &reader,
