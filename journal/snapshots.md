@@ -30,8 +30,18 @@ Single runs on a busy machine, with 12 million entries unless stated.
 | Memory peaked at 2.0 GiB while building and checkpointing a genesis of 1M accounts | A large genesis takes the import path |
 | A pause after each snapshot limited their CPU use. Two nodes with unequal pauses never met at one height, and `state diff` failed after 7 minutes | A budget that refuses instead of delaying |
 | A snapshot was reused for 120 blocks after its height, so one that took over a minute to write was never served (found by reading) | The age counts from its completion |
-| With 1M accounts and no items, `state diff` took 23–27 s at a load of 128 on 32 cores: the export made a point read for each of the many small pages | One range read per part |
+| With 1M accounts and no items, `state diff` took 23–27 s at a load of 128 on 32 cores: the export made a point read for each of the many small pages | One range read per part. It then took 2.9–3.2 s, but at a load under 20, so the gain by itself is unknown |
 | A restored node answered `refused` to a duplicate that its duplicate set proves final | It answers `final`, without the receipt |
+
+## Result
+
+`scripts/measure-large-state --runs 3`, with four producers and a follower on two cores each of one idle
+machine: the empty follower served after 32.4, 30.9 and 35.4 s, and peaked at 1,179 MiB.
+
+The producers peaked at 2,484–2,830 MiB, against 1,076 MiB once restarted. They had minted 35,000 rows a
+second, and changed pages cannot be evicted before a checkpoint. A checkpoint now also follows 50,000 new
+entries. In one two-minute pair at that rate the peak fell from 2,358 to 1,618 MiB. The newer build, which had
+other changes too, executed 82,069 of the 84,000 packs; the cause of that shortfall is not known.
 
 Not solved: while a snapshot is being written, the node keeps its later checkpoints in memory. That
 grows with the size of the state, and has not been measured beyond 12 million entries.

@@ -13,8 +13,10 @@ use tokio::sync::watch;
 /// The pause between checkpoints, which bounds what a restart replays. It is random, so that a
 /// quorum of producers never checkpoints at the same moment.
 const CHECKPOINT_INTERVAL: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(12);
-/// Changed pages cannot be evicted, so a node that catches up checkpoints sooner.
+/// Changed pages cannot be evicted, so catching up or a burst of new rows brings
+/// a checkpoint forward.
 const MAX_BLOCKS_PER_CHECKPOINT: u64 = 32;
+const MAX_ENTRY_COUNT_CHANGE: usize = 50_000;
 const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) async fn run_checkpoints(
@@ -26,10 +28,16 @@ pub(crate) async fn run_checkpoints(
     while final_state.changed().await.is_ok() {
         let interval = context.random_range(CHECKPOINT_INTERVAL);
         let due_height = final_state.borrow().header.height + MAX_BLOCKS_PER_CHECKPOINT;
+        let count_entries = |state: &ChainState| state.state.get_summary().entry_count;
+        let initial_entry_count = count_entries(&final_state.borrow());
+        let is_due = |state: &ChainState| {
+            state.header.height >= due_height
+                || count_entries(state).abs_diff(initial_entry_count) >= MAX_ENTRY_COUNT_CHANGE
+        };
         context.sleep(MIN_CHECKPOINT_INTERVAL).await;
         tokio::select! {
             biased;
-            _ = final_state.wait_for(|state| state.header.height >= due_height) => {}
+            _ = final_state.wait_for(is_due) => {}
             () = context.sleep(interval - MIN_CHECKPOINT_INTERVAL) => {}
         }
         final_state.mark_unchanged();
