@@ -1,7 +1,7 @@
 /** Sends signed transactions until their outcome is known. Resending the same bytes cannot execute them twice. */
 
 import { ApiError, MeterchainError, UnknownOutcomeError } from "./errors.js";
-import type { Receipt, SignedTransaction, TransactionResult } from "./models.js";
+import type { ErrorBody, Receipt, SignedTransaction, TransactionResult } from "./models.js";
 import { isNodeSpecific, type Transport } from "./transport.js";
 
 /** How long one node gets to finalize a transaction before the next one receives it too. */
@@ -11,6 +11,9 @@ const MAX_WAIT_MS = 4_000;
 
 /** The transactions whose outcome an earlier call has left unknown. */
 const undecidedTransactions = new WeakSet<SignedTransaction>();
+
+/** A node that started from a snapshot knows that an earlier transaction is final, but lacks its receipt. */
+type SubmissionResult = TransactionResult | { status: "final"; error: ErrorBody };
 
 interface Submission {
   transaction: SignedTransaction;
@@ -61,9 +64,9 @@ async function submitToNode(
   submissions: Submission[],
   waitMs: number,
 ): Promise<void> {
-  let results: TransactionResult[] | undefined;
+  let results: SubmissionResult[] | undefined;
   try {
-    ({ results } = await transport.requestJson<{ results?: TransactionResult[] }>(node, {
+    ({ results } = await transport.requestJson<{ results?: SubmissionResult[] }>(node, {
       path: "v1/transactions",
       query: { wait: "final", timeout_ms: waitMs },
       body: { transactions: submissions.map((submission) => submission.transaction.transaction) },
@@ -76,14 +79,14 @@ async function submitToNode(
   }
   for (const [index, submission] of submissions.entries()) {
     const result = results?.[index];
-    if (result?.status === "final") {
+    if (result && "error" in result) {
+      recordError(submission, new ApiError(result.error));
+    } else if (result?.status === "final") {
       transport.requireHeight(result.receipt.height);
       submission.result = result.receipt;
     } else if (result?.status === "expired") {
       const message = `transaction ${result.id} expired without being executed`;
       submission.result = new MeterchainError("expired", message, { cause: submission.lastError });
-    } else if (result?.status === "refused") {
-      recordError(submission, new ApiError(result.error));
     } else {
       submission.mayBePending = true;
     }

@@ -163,3 +163,24 @@ test("errors name an unreachable node and an invalid URL", async () => {
   for (const url of ["", "/v1", "file:///game.html"])
     expect(() => new Client(url)).toThrow("expected a node URL");
 });
+
+test("a receipt that one node's history lacks comes from another node", async () => {
+  const error = {
+    code: "history_unavailable",
+    message: "before the snapshot",
+    retryable: false,
+    details: {},
+  };
+  const responses = [Response.json({ results: [{ status: "final", error }] })];
+  const { client, player, transfer, countTransfers } = await connectPlayer("player9");
+  const transaction = await client.signAction(player, transfer);
+  const receipt = await client.submitTransaction(transaction);
+  const transferCount = await countTransfers();
+
+  const retryingClient = new Client(devnet.urls, {
+    fetch: async (url, init) => (isSubmission(url) ? responses.pop() : undefined) ?? (await fetch(url, init)),
+  });
+  expect(await retryingClient.submitTransaction(transaction)).toEqual(receipt);
+  expect(responses).toEqual([]);
+  expect(await countTransfers()).toBe(transferCount);
+});
