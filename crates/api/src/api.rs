@@ -1,189 +1,46 @@
-//! The state that all requests share, and the node's handle to it.
+//! The node's handle to the API.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use meterchain_chain::{Chain, ChainState};
-use meterchain_mempool::{Admission, Mempool};
-use meterchain_platform::Clocks;
-use meterchain_storage::HistoryStore;
-use meterchain_types::{FinalBlock, Refusal};
+use meterchain_chain::ChainState;
+use meterchain_types::FinalBlock;
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, broadcast, watch};
 
-use crate::abi_cache::AbiCache;
-use crate::blocking_pool::BlockingPool;
-use crate::client_limits::ClientLimits;
-use crate::error::ApiResult;
-use crate::final_head::{FinalHead, IndexedBlock};
-use crate::lookup_limiter::LookupLimiter;
-use crate::{ApiConfig, SnapshotQuery};
-
-const READ_QUEUE_LENGTH: usize = 4_096;
-const SIMULATION_QUEUE_LENGTH: usize = 256;
-/// Lets a client resend a whole burst of 100,000 transactions.
-const MAX_WAITING_RESUBMISSIONS: usize = 250_000;
-/// A waiting request that falls further behind searches the history instead.
-const BLOCK_CHANNEL_LENGTH: usize = 16;
-
-type SnapshotFuture = futures::future::BoxFuture<'static, Result<bytes::Bytes, String>>;
-
-/// The parts of the node that the API uses.
-pub struct Services {
-    /// Runs simulations.
-    pub chain: Chain,
-    /// Holds the final blocks and their indexes.
-    pub history: HistoryStore,
-    /// Holds the pending transactions.
-    pub mempool: Mempool,
-    /// Admits submitted transactions.
-    pub admission: Admission,
-    /// The clocks of simulations.
-    pub clocks: Clocks,
-    /// Returns a snapshot manifest or part, or the reason why it is unavailable.
-    pub read_snapshot: Arc<dyn Fn(SnapshotQuery) -> SnapshotFuture + Send + Sync>,
-    /// Returns the body of `/metrics`.
-    pub render_metrics: Arc<dyn Fn() -> String + Send + Sync>,
-    /// Takes the error code of each refused transaction.
-    pub record_refusal: Arc<dyn Fn(&str) + Send + Sync>,
-    /// Whether the genesis allows publicly derivable keys.
-    pub is_devnet: bool,
-}
+use crate::config::ApiConfig;
+use crate::context::Context;
+use crate::services::Services;
 
 /// The HTTP interface of one node. Clones share it.
 #[derive(Clone)]
 pub struct Api(Arc<Context>);
 
-pub(crate) struct Context {
-    pub config: ApiConfig,
-    pub services: Services,
-    pub head: watch::Sender<Arc<FinalHead>>,
-    pub final_blocks: broadcast::Sender<Arc<IndexedBlock>>,
-    pub abis: AbiCache,
-    pub reads: BlockingPool,
-    pub simulations: BlockingPool,
-    pub resubmissions: LookupLimiter,
-    pub client_limits: Arc<ClientLimits>,
-    pub stream_slots: Arc<Semaphore>,
-    pub body_bytes: Arc<Semaphore>,
-    is_ready: AtomicBool,
-    is_lagging: watch::Sender<bool>,
-}
-
 impl Api {
     /// Creates an API that answers from `chain_state` and is not ready.
     pub fn new(config: ApiConfig, services: Services, chain_state: ChainState) -> Self {
-        Self(Arc::new(Context {
-            head: watch::Sender::new(Arc::new(FinalHead {
-                chain_state,
-                block: None,
-            })),
-            final_blocks: broadcast::Sender::new(BLOCK_CHANNEL_LENGTH),
-            abis: AbiCache::default(),
-            reads: BlockingPool::new("read", config.read_threads, READ_QUEUE_LENGTH),
-            simulations: BlockingPool::new(
-                "simulation",
-                config.simulation_threads,
-                SIMULATION_QUEUE_LENGTH,
-            ),
-            resubmissions: LookupLimiter::new(MAX_WAITING_RESUBMISSIONS, config.read_threads + 1),
-            client_limits: Arc::new(ClientLimits::new(&config)),
-            stream_slots: Arc::new(Semaphore::new(config.max_streams as usize)),
-            body_bytes: Arc::new(Semaphore::new(config.max_buffered_bytes as usize)),
-            is_ready: AtomicBool::new(false),
-            is_lagging: watch::Sender::new(false),
-            config,
-            services,
-        }))
+        Self(Arc::new(Context::new(config, services, chain_state)))
     }
 
     /// Makes `block` and the state after it visible. The block must already be in the history.
     /// The cost does not depend on the size of the block.
     pub fn publish_final(&self, block: &FinalBlock, chain_state: &ChainState) {
-        let block = Arc::new(IndexedBlock::new(block.block.clone()));
-        // A request subscribes and then reads the head, so this order lets it miss no block.
-        self.0.head.send_replace(Arc::new(FinalHead {
-            chain_state: chain_state.clone(),
-            block: Some(block.clone()),
-        }));
-        // Sending fails only when no request is waiting.
-        self.0.final_blocks.send(block).ok();
+        self.0.publish_final(block, chain_state);
     }
 
     /// Sets whether the node has caught up and may answer from its state.
     pub fn set_ready(&self, is_ready: bool) {
-        self.0.is_ready.store(is_ready, Ordering::Release);
+        self.0.set_ready(is_ready);
     }
 
     /// While `is_lagging`, a request that waits for finality gets `not_ready`, so that its client
     /// moves to a node that keeps up with the network.
     pub fn set_lagging(&self, is_lagging: bool) {
-        self.0.is_lagging.send_replace(is_lagging);
+        self.0.set_lagging(is_lagging);
     }
 
     /// Serves HTTP/1.1 and cleartext HTTP/2 until the future is dropped. Fails only if the
     /// configuration is invalid.
     pub async fn serve(self, listener: TcpListener) -> io::Result<()> {
         crate::server::serve_connections(self.0, listener).await
-    }
-}
-
-impl Context {
-    pub fn is_ready(&self) -> bool {
-        self.is_ready.load(Ordering::Acquire)
-    }
-
-    /// Runs `wait`, but fails with `not_ready` if it has to wait while the node lags.
-    pub async fn wait_unless_lagging(
-        &self,
-        wait: impl Future<Output = ApiResult<()>>,
-    ) -> ApiResult<()> {
-        let mut lag = self.is_lagging.subscribe();
-        tokio::select! {
-            biased;
-            result = wait => result,
-            _ = lag.wait_for(|is_lagging| *is_lagging) => Err(Refusal::NotReady {}.into()),
-        }
-    }
-
-    pub fn get_head(&self) -> Arc<FinalHead> {
-        self.head.borrow().clone()
-    }
-
-    /// Returns once the head is at `height` or above.
-    pub async fn wait_for_height(&self, height: u64) {
-        // `self` owns the sender, so the channel cannot close.
-        self.head
-            .subscribe()
-            .wait_for(|head| head.chain_state.header.height >= height)
-            .await
-            .ok();
-    }
-
-    /// Returns the head, or `not_ready` if it may be stale.
-    pub fn get_ready_head(&self) -> ApiResult<Arc<FinalHead>> {
-        if !self.is_ready() {
-            return Err(Refusal::NotReady {}.into());
-        }
-        Ok(self.get_head())
-    }
-
-    /// Runs `read` on a read thread with the latest final state of a ready node.
-    pub async fn read_state<T: Send + 'static>(
-        self: &Arc<Self>,
-        read: impl FnOnce(&Self, &ChainState) -> ApiResult<T> + Send + 'static,
-    ) -> ApiResult<T> {
-        self.run_read(|context| read(context, &context.get_ready_head()?.chain_state))
-            .await
-    }
-
-    /// Runs `read` on a read thread.
-    pub async fn run_read<T: Send + 'static>(
-        self: &Arc<Self>,
-        read: impl FnOnce(&Self) -> ApiResult<T> + Send + 'static,
-    ) -> ApiResult<T> {
-        let context = self.clone();
-        self.reads.run_job(move || read(&context)).await
     }
 }

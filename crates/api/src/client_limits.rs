@@ -10,9 +10,8 @@ use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 
-use crate::ApiConfig;
+use crate::config::{ApiConfig, MAX_BATCH_SIZE};
 use crate::error::{ApiError, ApiResult};
-use crate::routes::MAX_BATCH_SIZE;
 
 pub struct ClientLimits {
     max_connections: u32,

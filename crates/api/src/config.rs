@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// The largest number of transactions in one request.
+pub(crate) const MAX_BATCH_SIZE: usize = 1_000;
+
 /// The `[api]` section of a node's configuration. A client is one IP address.
 #[derive(Clone, Debug, Serialize, Deserialize, documented::DocumentedFields)]
 #[serde(default, deny_unknown_fields)]

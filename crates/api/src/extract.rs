@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
-use crate::api::Context;
+use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);

@@ -21,8 +21,9 @@ use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 use tower::ServiceExt;
 
-use crate::api::Context;
 use crate::client_limits::ConnectionPermit;
+use crate::connection::Connection;
+use crate::context::Context;
 use crate::error::ApiError;
 use crate::extract::discard_body;
 use crate::routes::create_router;
@@ -35,12 +36,6 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_REFUSING_CONNECTIONS: usize = 64;
 const MAX_HTTP2_STREAMS: u32 = 1_024;
 const MAX_HTTP1_BUFFER_BYTES: usize = 64 << 10;
-
-/// Each request in progress holds a reference, which keeps the connection from being idle.
-pub struct Connection {
-    pub permit: ConnectionPermit,
-    was_active: AtomicBool,
-}
 
 pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> io::Result<()> {
     let router = create_router(context.clone())?;

@@ -11,7 +11,7 @@ use meterchain_types::{Refusal, TransactionId};
 use tokio::sync::broadcast;
 use tokio::time::{Instant, timeout_at};
 
-use crate::api::Context;
+use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::final_head::{FinalEntry, IndexedBlock};
 

@@ -3,7 +3,7 @@
 use meterchain_types::{Block, BlockEntry, LocalFault, Name, SignedHeader, get_block_time_us};
 
 use super::{JsonObject, ReceiptDetail, ReceiptWriter};
-use crate::api::Context;
+use crate::context::Context;
 
 /// Selects the transactions that match every field that is set.
 #[derive(Clone, Copy, Default)]

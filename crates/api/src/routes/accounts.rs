@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::proof::create_proof;
-use crate::api::Context;
+use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{ApiState, PageLimit, Path, Query};
 use crate::json::{JsonObject, JsonText, ReceiptDetail, ReceiptWriter};

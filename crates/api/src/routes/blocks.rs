@@ -7,7 +7,7 @@ use meterchain_types::{Block, LocalFault};
 use serde::Deserialize;
 use serde_json::json;
 
-use crate::api::Context;
+use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{ApiState, PageLimit, Path, Query};
 use crate::json::{

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use super::accounts::load_account;
 use super::proof::create_proof;
 use crate::abi_cache::find_active_code_hash;
-use crate::api::Context;
+use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{ApiState, PageLimit, Path, Query};
 

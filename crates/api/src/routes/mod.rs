@@ -20,9 +20,7 @@ use axum::http::{HeaderName, HeaderValue, Method, StatusCode, Uri, header};
 use axum::routing::{get, post};
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
-pub use self::snapshots::SnapshotQuery;
-pub use self::transactions::MAX_BATCH_SIZE;
-use crate::api::Context;
+use crate::context::Context;
 use crate::error::ApiError;
 
 const CORS_PREFLIGHT_LIFETIME: Duration = Duration::from_secs(3_600);

@@ -7,7 +7,7 @@ use meterchain_chain::records::read_epoch;
 use meterchain_types::{MAX_LIFETIME_SLOTS, PRECISION, SLOT_DURATION_US, WINDOW_SLOTS};
 use serde_json::{Value, json};
 
-use crate::api::Context;
+use crate::context::Context;
 use crate::error::ApiResult;
 use crate::extract::ApiState;
 

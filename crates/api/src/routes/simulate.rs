@@ -9,7 +9,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::transactions::decode_transaction;
-use crate::api::Context;
+use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{ApiState, RequestBody};
 use crate::json::{JsonObject, JsonText, ReceiptDetail, ReceiptWriter};

@@ -4,26 +4,10 @@ use axum::extract::State;
 use bytes::Bytes;
 use serde::Deserialize;
 
-use crate::api::Context;
+use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{ApiState, Path, Query};
-
-/// A request to [`Services::read_snapshot`](crate::Services::read_snapshot).
-#[derive(Clone, Copy, Debug)]
-pub enum SnapshotQuery {
-    /// The manifest of a snapshot, which the node takes if it has none that fits.
-    Manifest {
-        /// The lowest acceptable height. By default any recent snapshot fits.
-        min_height: Option<u64>,
-    },
-    /// A part of a snapshot whose manifest was requested recently.
-    Part {
-        /// The height of the snapshot.
-        height: u64,
-        /// The index of the part.
-        index: u32,
-    },
-}
+use crate::services::SnapshotQuery;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

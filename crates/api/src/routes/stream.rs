@@ -19,11 +19,11 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use super::blocks::load_block;
-use crate::api::Context;
+use crate::connection::Connection;
+use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{ApiState, Query};
 use crate::json::{ReceiptDetail, TransactionFilter, write_block};
-use crate::server::Connection;
 
 pub const LAST_EVENT_ID: &str = "last-event-id";
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);

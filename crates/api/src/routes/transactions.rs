@@ -14,14 +14,14 @@ use meterchain_types::{LocalFault, Refusal, SignedTransaction, TransactionId, de
 use serde::Deserialize;
 use tokio::time::Instant;
 
-use crate::api::Context;
+use crate::config::MAX_BATCH_SIZE;
+use crate::connection::Connection;
+use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{ApiState, Path, Query, RequestBody};
 use crate::json::{JsonObject, JsonText, ReceiptDetail, ReceiptWriter};
-use crate::server::Connection;
 use crate::transaction_status::{Status, StatusTracker, TransactionResult};
 
-pub const MAX_BATCH_SIZE: usize = 1_000;
 /// Exceeds the longest lifetime, so it elapses only while no block becomes final.
 const MAX_WAIT_MS: u64 = 330_000;
 

@@ -1,0 +1,49 @@
+//! What the node provides to the API.
+
+use std::sync::Arc;
+
+use meterchain_chain::Chain;
+use meterchain_mempool::{Admission, Mempool};
+use meterchain_platform::Clocks;
+use meterchain_storage::HistoryStore;
+
+type SnapshotFuture = futures::future::BoxFuture<'static, Result<bytes::Bytes, String>>;
+
+/// The parts of the node that the API uses.
+pub struct Services {
+    /// Runs simulations.
+    pub chain: Chain,
+    /// Holds the final blocks and their indexes.
+    pub history: HistoryStore,
+    /// Holds the pending transactions.
+    pub mempool: Mempool,
+    /// Admits submitted transactions.
+    pub admission: Admission,
+    /// The clocks of simulations.
+    pub clocks: Clocks,
+    /// Returns a snapshot manifest or part, or the reason why it is unavailable.
+    pub read_snapshot: Arc<dyn Fn(SnapshotQuery) -> SnapshotFuture + Send + Sync>,
+    /// Returns the body of `/metrics`.
+    pub render_metrics: Arc<dyn Fn() -> String + Send + Sync>,
+    /// Takes the error code of each refused transaction.
+    pub record_refusal: Arc<dyn Fn(&str) + Send + Sync>,
+    /// Whether the genesis allows publicly derivable keys.
+    pub is_devnet: bool,
+}
+
+/// A request to [`Services::read_snapshot`].
+#[derive(Clone, Copy, Debug)]
+pub enum SnapshotQuery {
+    /// The manifest of a snapshot, which the node takes if it has none that fits.
+    Manifest {
+        /// The lowest acceptable height. By default any recent snapshot fits.
+        min_height: Option<u64>,
+    },
+    /// A part of a snapshot whose manifest was requested recently.
+    Part {
+        /// The height of the snapshot.
+        height: u64,
+        /// The index of the part.
+        index: u32,
+    },
+}
