@@ -44,8 +44,8 @@ pub fn create_chain(chain_id: Hash) -> anyhow::Result<Chain> {
     ))
 }
 
-/// Runs `function` on a thread whose stack is large enough for contracts.
-pub fn run_on_contract_stack<T: Send>(
+/// Runs `function` on a thread with a stack of [`WorkerPool::STACK_BYTES`].
+pub fn run_on_worker_stack<T: Send>(
     function: impl FnOnce() -> anyhow::Result<T> + Send,
 ) -> anyhow::Result<T> {
     std::thread::scope(|scope| {

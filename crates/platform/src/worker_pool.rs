@@ -30,7 +30,8 @@ impl WorkerPool {
         Ok(Self(Some(Arc::new(pool))))
     }
 
-    /// The stack size of every thread that executes contracts.
+    /// The stack size of threads that execute transactions. It covers host code
+    /// outside contract calls; contracts and compilation run on a dedicated stack.
     pub const STACK_BYTES: usize = 16 << 20;
 
     /// Returns how many closures can run at once.

@@ -16,7 +16,7 @@ use serde_json::json;
 use super::files::{OutputFile, open_frames};
 use crate::options::NetworkOptions;
 use crate::output::Output;
-use crate::replay::{apply_final_block, create_chain, download_blocks, run_on_contract_stack};
+use crate::replay::{apply_final_block, create_chain, download_blocks, run_on_worker_stack};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// Imported blocks are synced once they reach this size.
@@ -57,7 +57,7 @@ impl BlocksCommand {
         match self {
             Self::Export(options) => options.export_blocks(output).await,
             Self::Import { config, files } => {
-                run_on_contract_stack(|| import_blocks(&NodeConfig::load(&config)?, &files, output))
+                run_on_worker_stack(|| import_blocks(&NodeConfig::load(&config)?, &files, output))
             }
         }
     }

@@ -13,7 +13,7 @@ use anyhow::Context;
 use crate::backup::SnapshotSource;
 use crate::options::NetworkOptions;
 use crate::output::Output;
-use crate::replay::run_on_contract_stack;
+use crate::replay::run_on_worker_stack;
 
 #[derive(clap::Subcommand)]
 pub enum StateCommand {
@@ -49,7 +49,7 @@ impl StateCommand {
             Self::Diff(options) => options.run(output).await,
             Self::Rebuild(options) => options.run(output).await,
             Self::Reproduce { directory } => {
-                run_on_contract_stack(|| reproduce::reproduce_divergence(&directory, output))
+                run_on_worker_stack(|| reproduce::reproduce_divergence(&directory, output))
             }
         }
     }
