@@ -32,7 +32,7 @@ run for this entry.
 Only the third was built; the other two fail a stated promise. Before the design, a 305 µs call on a shared core measured
 6,603 µs at p99 by the monotonic clock and 401 µs by the thread CPU clock, which settled the choice of clock. That clock costs
 745 ns a read, so the recorder skips it at interval checkpoints while `ceiling_us ≤ max_cpu_us`: no measurement could stop the
-transaction there.
+transaction there. Intervals of at most 10 µs [later moved](leader-throughput.md) to the monotonic clock.
 
 ## What the first design missed
 

@@ -56,14 +56,14 @@ and nullified to be abandoned, so one Byzantine voting style withholds its vote 
 |---|---|---|
 | No sync of final blocks | 19 | |
 | No sync of a block before the finalize vote | 0, then 4 | The power loss at every phase of a view |
-| F3: speculative blocks release pending bills | 45 | The scenario with 50,000 pending |
-| F3: a fork switch doubles pending bills | 36 | The same |
+| Speculative blocks release pending bills | 45 | The scenario with 50,000 pending |
+| A fork switch doubles pending bills | 36 | The same |
 | Open rejoin gate | 1 | The power loss at every phase of a view |
 | Ready before catching up | 15 | |
 
 The second one passed every test at first. Losing a final block that way needs every copy to vanish within a few
 milliseconds. The checker now tests the vote's own promise: after a restart, the block must be on the disk.
 
-The F3 scenario first sent one burst of 90,000 transactions. After a later change the burst drained sooner, and
+The fork switch scenario first sent one burst of 90,000 transactions. After a later change the burst drained sooner, and
 the assertion of eight fork switches with 50,000 pending failed. The client now keeps the backlog at 65,000, and the
 scenario also requires abandoned blocks that share transactions with their replacements.
