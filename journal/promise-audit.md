@@ -33,6 +33,7 @@ disks of all nodes, which is beyond the fault bound, gave 79 violations of P1, 2
 | One machine; 4 and 7 producers | 100 a second | 12 restarts of all nodes with `f + 1` old or empty disks | Passed |
 | 21 two-core virtual machines | 4,000 a second for 310 s, 1.25 million receipts | Power loss on 1, on 7 and four times on all 21, once with disks at 200 IOPS; partitions of 6 and of 10; 6 pauses; 5 clock jumps; a full disk; 3 old or empty disks | Passed |
 | The same, at commit `7de29bb` | 4,000 a second for 270 s, 1.09 million receipts | A replaced machine; power loss on all 21; 6 pauses; 5 clock jumps; a full disk; 3 old or empty disks | Passed |
+| The same, at commit `ae5ec18` | 4,000 a second for 246 s, 987,146 receipts | 6 pauses; 5 clock jumps; a full disk; 3 old or empty disks; power loss on 1, on 7 and on all 21; a partition of 10; a one-way partition of 6; all disks at 200 IOPS for 20 s | Passed |
 
 Checking 1.25 million receipts takes 93 s on one core.
 
@@ -51,6 +52,16 @@ probable cause is the rejoin gate's wait before it releases a nullify vote; that
 **A backlog drains slowly.** In the first run on separate machines, the outages
 followed each other faster than the default budget's spare 2,000 a second could drain them. The median latency was 15 s and
 the maximum 211 s. Nothing was lost, because the audit's transactions live 240 s. With the clients' default of 60 s, some would have expired.
+
+At `ae5ec18`, nothing became final for about 25 s during two consecutive 10 s partitions. The second muted only six
+producers, but two more had clocks a day behind, which probably left no quorum. Slow disks followed. All 982,827
+transactions of `bench` became final, with a median of 478 ms, a p99 of 45.7 s and a maximum of 53.9 s.
+
+**The clock jumps on separate machines did not last the intended 12 s.** The fault script timed its steps with
+bash's `SECONDS`, which follows the wall clock. So the two jumps a day forward were undone at once, and the two
+a day back never. Before the run at `ae5ec18`, two machines were two days behind, so the earlier runs were presumably
+affected too. That run began with corrected clocks, kept the script, and added a forward jump of a day for 10 s
+on two machines. Two other producers stayed a day behind from about 35 s to the end.
 
 ## Not covered
 
