@@ -32,7 +32,7 @@ disks of all nodes, which is beyond the fault bound, gave 79 violations of P1, 2
 | One machine; `--faults corrupt_files --rounds 15`; seeds 4 and 5 | 100 a second | 45 damaged files each | Both failed; both pass after the fix below |
 | One machine; 4 and 7 producers | 100 a second | 12 restarts of all nodes with `f + 1` old or empty disks | Passed |
 | 21 two-core virtual machines | 4,000 a second for 310 s, 1.25 million receipts | Power loss on 1, on 7 and four times on all 21, once with disks at 200 IOPS; partitions of 6 and of 10; 6 pauses; 5 clock jumps; a full disk; 3 old or empty disks | Passed |
-| The same, at commit `7de29bb` | 4,000 a second for 270 s, 1.09 million receipts | A replaced machine; power loss on all 21; 6 pauses; 5 clock jumps; a full disk; 3 old or empty disks | Passed |
+| The same, at commit `0d0d851` | 4,000 a second for 270 s, 1.09 million receipts | A replaced machine; power loss on all 21; 6 pauses; 5 clock jumps; a full disk; 3 old or empty disks | Passed |
 | The same, at commit `ae5ec18` | 4,000 a second for 246 s, 987,146 receipts | 6 pauses; 5 clock jumps; a full disk; 3 old or empty disks; power loss on 1, on 7 and on all 21; a partition of 10; a one-way partition of 6; all disks at 200 IOPS for 20 s | Passed |
 
 Checking 1.25 million receipts takes 93 s on one core.

@@ -78,7 +78,7 @@ impl Ledger {
                 matches!(node.verdict, Verdict::Valid(_)),
                 node.is_durable,
             ),
-            (None, Some(header)) => (header, true, true),
+            (None, Some(header)) => (header, true, self.is_stored_as_final(header)),
             (None, None) => return Answer::AwaitingData,
         };
         match &query.question {
@@ -101,6 +101,12 @@ impl Ledger {
             }
             _ => Answer::AwaitingData,
         }
+    }
+
+    /// The tree finalizes a block before the committer has synced it.
+    fn is_stored_as_final(&self, header: &SignedHeader) -> bool {
+        let stored_height = self.services.history.get_final_height();
+        stored_height.is_ok_and(|height| height >= Some(header.height))
     }
 
     /// Returns how far the block time of `slot` is ahead of this node's wall clock.
