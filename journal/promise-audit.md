@@ -34,6 +34,7 @@ disks of all nodes, which is beyond the fault bound, gave 79 violations of P1, 2
 | 21 two-core virtual machines | 4,000 a second for 310 s, 1.25 million receipts | Power loss on 1, on 7 and four times on all 21, once with disks at 200 IOPS; partitions of 6 and of 10; 6 pauses; 5 clock jumps; a full disk; 3 old or empty disks | Passed |
 | The same, at commit `0d0d851` | 4,000 a second for 270 s, 1.09 million receipts | A replaced machine; power loss on all 21; 6 pauses; 5 clock jumps; a full disk; 3 old or empty disks | Passed |
 | The same, at commit `ae5ec18` | 4,000 a second for 246 s, 987,146 receipts | 6 pauses; 5 clock jumps; a full disk; 3 old or empty disks; power loss on 1, on 7 and on all 21; a partition of 10; a one-way partition of 6; all disks at 200 IOPS for 20 s | Passed |
+| The same, at commit `e216098` | 4,000 a second for 239 s, 961,668 receipts | As at `ae5ec18`, with every clock jump lasting 12 s | Passed |
 
 Checking 1.25 million receipts takes 93 s on one core.
 
@@ -63,7 +64,13 @@ a day back never. Before the run at `ae5ec18`, two machines were two days behind
 affected too. That run began with corrected clocks, kept the script, and added a forward jump of a day for 10 s
 on two machines. Two other producers stayed a day behind from about 35 s to the end.
 
+The script now uses `/proc/uptime`, and at `e216098` all five jumps were undone after 12 s. In that run, finality
+stopped for the partition of 10 and resumed during the one-way partition, which supports the explanation of the 25 s
+stall above. All 957,123 transactions of `bench` became final, with a median of 452 ms, a p99 of 26.6 s and a maximum of 33.9 s.
+
 ## Not covered
 
 The audit changes no epoch and deploys no contract, and the runs on separate machines had no followers. It sees a double
 vote only if a peer logs it. Byzantine producers exist only in the simulation.
+It does not observe the order of votes and disk syncs: it passed at `ae5ec18`, which had the early finalize vote that
+the simulation found and `e216098` fixes.
