@@ -98,3 +98,22 @@ last chunk, the root and the handover, and the remaining time holds 19,000 trans
 optimistic executor left the leader half idle, yet gave the same 38,000 a second: on three machines whose
 hosts took away many of their cycles, it fell seconds behind, and serial execution did not.
 `leader-throughput.md` continues from there.
+
+## Three regions: unresolved
+
+With round trips of 80, 120 and 160 ms, the first run had a p99 of 940 ms and no block request. Its
+delay was added to connections that had already carried traffic. Every later run started the nodes under
+the delay, on other machines, and about half of the nodes requested 10 to 20% of the blocks.
+
+| Variant | p99 ms |
+|---|---|
+| `ae5ec18`, 120 s | 1,766; 1,509 |
+| The same with a 4 MiB initial receive buffer and no slow start after idle, 40 s | 2,252; 2,010; 1,840 |
+| Fetch after 400 ms instead of 150, on fresh machines, 40 s | 2,462 |
+| `b0b4fab`, 35 s | 2,322 |
+| `baseline`, on the fresh machines, 35 s | 22,853 |
+
+Neither guess helped, and the commits after `b0b4fab` are not the cause. The hosts were also more
+contended in the later runs: bills differed 2.5-fold. The cause is not established. The next step is to
+log each chunk's arrival against its seal. If relayed chunks are the late ones, a node should request
+single chunks, since a whole block on a long link delays every chunk behind it.

@@ -48,7 +48,7 @@ After the last fault, 9,234 runs recovered within 5 s, 747 within 10 s, 18 withi
 - A finalize vote for a block that was not on disk, in one of seeds 1 to 10,000 at `ae5ec18` (8212). The block arrived after
   its certificate, so the tree finalized it at once, and the node took final to mean stored. A quorum already had the block.
   The first fix added a message, which changed the schedule, so its pass proved nothing. The kept fix reads the block log's
-  height, and the seed follows the same path without the vote.
+  height, and the seed follows the same path without the vote. Seeds 1 to 10,000 all passed with it, at `e216098`.
 - Two delays at epoch changes, described in `rejoin-gate.md`.
 
 Random faults alone rarely give a deep fork: 7 of the first 3,000 seeds reached depth 2. A branch must be both notarized
