@@ -6,15 +6,19 @@ use meterchain_crypto::ProducerKeys;
 use meterchain_metering::{Recorder, RecorderConfig};
 use meterchain_platform::Clocks;
 use meterchain_types::{
-    Block, BlockContext, BlockEntry, LocalFault, Name, SeedProof, SignedTransaction, TransactionId,
+    Account, Block, BlockContext, BlockEntry, LocalFault, Name, SeedProof, SignedTransaction,
+    TransactionId,
 };
 use meterchain_vm::limits::{
     MAX_DATA_BYTES, MAX_DRAW_BYTES, MAX_EVENT_DATA_BYTES, MAX_EVENTS, MAX_INPUTS,
 };
 
-use crate::execution::{TransactionOutput, complete_transaction};
-use crate::open_block::{OpenBlock, prefetch_transactions};
-use crate::speculation::{Batch, MIN_HEAVY_FUEL, Speculation};
+use crate::batch::Batch;
+use crate::execution::{Environment, TransactionOutput, TransactionRun, run_transaction};
+use crate::executor::Executor;
+use crate::open_block::OpenBlock;
+use crate::speculation::MIN_HEAVY_FUEL;
+use crate::transaction_state::{PendingWrites, TransactionState};
 use crate::{BlockError, Chain, ChainState, records};
 
 /// How long after its activation a contract's calls can be deferred.
@@ -25,6 +29,9 @@ const MAX_RECEIPT_BYTES: usize = MAX_EVENTS * (MAX_EVENT_DATA_BYTES + 70)
     + MAX_INPUTS * (MAX_DRAW_BYTES + 5)
     + MAX_DATA_BYTES
     + 128;
+
+/// The estimate for an action that has had no heavy call in this block.
+const LIGHT_ACTION_FUEL: u64 = 60_000;
 
 /// The fuel of the latest heavy call in this block, by contract and action.
 type HeavyActions = rpds::RedBlackTreeMapSync<(Name, Name), u64>;
@@ -37,8 +44,6 @@ struct RecordedBatch {
 }
 
 impl Batch for RecordedBatch {
-    type Source<'a> = Recorder<'a>;
-
     fn len(&self) -> usize {
         self.transactions.len()
     }
@@ -52,12 +57,22 @@ impl Batch for RecordedBatch {
         self.heavy_actions
             .get(&(transaction.contract, transaction.action))
             .copied()
-            .unwrap_or(0)
+            .unwrap_or(LIGHT_ACTION_FUEL)
     }
 
-    fn create_source(&self, index: usize) -> Recorder<'_> {
+    fn run_with_source(
+        &self,
+        index: usize,
+        environment: &Environment<'_>,
+        state: &mut TransactionState<'_>,
+        sender: Account,
+    ) -> Result<TransactionRun, BlockError> {
         let transaction = &self.transactions[index];
-        Recorder::new(&self.config, transaction.id(), transaction.max_cpu_us)
+        let source = Recorder::new(&self.config, transaction.id(), transaction.max_cpu_us);
+        Ok(
+            run_transaction(environment, state, transaction, sender, source)
+                .map_err(LocalFault::from)?,
+        )
     }
 }
 
@@ -158,8 +173,12 @@ impl BlockBuilder {
             config: self.recorder_config.clone(),
             heavy_actions: self.heavy_actions.clone(),
         };
-        let mut speculation = Speculation::start(&self.block.shared, &batch)
-            .filter(|_| self.deferred_contracts.is_empty());
+        // A worker would compile a deferred contract.
+        let worker_count = match self.deferred_contracts[..] {
+            [] => self.block.shared.chain.speculation_worker_count,
+            _ => 0,
+        };
+        let mut executor = Executor::new(&self.block.shared, batch, worker_count);
         for (index, transaction) in transactions.iter().enumerate() {
             if self.is_full {
                 break;
@@ -168,35 +187,27 @@ impl BlockBuilder {
                 remaining = &transactions[index..];
                 break;
             }
-            prefetch_transactions(&batch, index);
-            if self.deferred_contracts.contains(&transaction.contract) {
+            if self.deferred_contracts.contains(&transaction.contract)
+                || self.block.check_duplicate(transaction.id()).is_err()
+            {
                 continue;
             }
-            let sender = match self.block.check_transaction(transaction) {
-                Ok(sender) => sender,
-                Err(BlockError::Invalid(_)) => continue,
+            match executor.execute_transaction(index) {
+                Ok(output) => self.append_output(transaction, output),
+                Err(BlockError::Invalid(_)) => {}
                 Err(BlockError::Fault(fault)) => return Err(fault),
-            };
-            let action = speculation
-                .as_mut()
-                .and_then(|speculation| speculation.take_action(index));
-            let shared = &self.block.shared;
-            let output = complete_transaction(
-                &shared.get_environment(),
-                &shared.state,
-                transaction,
-                sender,
-                batch.create_source(index),
-                action,
-            )?;
-            self.append_output(transaction, output);
+            }
         }
         Ok((&self.entries[first_index..], remaining))
     }
 
     /// Appends the transaction if it fits. Leaving it out cancels its draws, so the decision uses
     /// its reservation and the largest possible receipt, which do not depend on what was drawn.
-    fn append_output(&mut self, transaction: &SignedTransaction, output: TransactionOutput) {
+    fn append_output(
+        &mut self,
+        transaction: &SignedTransaction,
+        output: TransactionOutput<PendingWrites>,
+    ) {
         if output.receipt.fuel >= MIN_HEAVY_FUEL {
             self.heavy_actions.insert_mut(
                 (transaction.contract, transaction.action),

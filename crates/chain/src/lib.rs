@@ -14,12 +14,14 @@
 )]
 
 mod authorization;
+mod batch;
 mod block_state;
 mod builder;
 mod chain;
 mod chain_state;
 mod error;
 pub mod execution;
+mod executor;
 mod genesis;
 mod history;
 mod open_block;
@@ -28,6 +30,8 @@ mod replayer;
 mod scan_index;
 mod simulation;
 mod speculation;
+mod transaction_state;
+mod versioned_map;
 
 pub use authorization::{InvalidKeys, MAX_ACCOUNT_KEYS, validate_keys};
 pub use builder::BlockBuilder;

@@ -5,31 +5,23 @@ use std::sync::Arc;
 use ahash::RandomState;
 use indexmap::IndexSet;
 use meterchain_metering::{TimeRange, compute_seed_input};
-use meterchain_state::{State, StateReader, WriteSet};
-use meterchain_types::state_key::{CONTRACT_PREFIX, with_name_key};
+use meterchain_state::{State, StateReader};
 use meterchain_types::{
-    Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, LocalFault, Name,
-    PROTOCOL_VERSION, Producer, SeedProof, Signature, SignedHeader, SignedTransaction,
-    TransactionId, get_encoded_length,
+    Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, LocalFault, PROTOCOL_VERSION,
+    Producer, SeedProof, Signature, SignedHeader, SignedTransaction, TransactionId,
+    get_encoded_length,
 };
 
 use crate::authorization::check_transaction;
-use crate::block_state::BlockState;
+use crate::block_state::{BlockState, BlockWrites};
 use crate::error::find_differing_field;
 use crate::execution::Environment;
-use crate::speculation::Batch;
+use crate::transaction_state::PendingWrites;
+use crate::versioned_map::WriteVersion;
 use crate::{BlockError, Chain, ChainState, InvalidBlock, records};
 
-/// The number of transactions that are read into the CPU cache together.
-const PREFETCH_LENGTH: usize = 64;
-
-/// Prefetches the transactions from `index` on, if `index` starts a group.
-pub(crate) fn prefetch_transactions(batch: &impl Batch, index: usize) {
-    if index.is_multiple_of(PREFETCH_LENGTH) {
-        let indexes = (index..batch.len()).take(PREFETCH_LENGTH);
-        SignedTransaction::prefetch_all(indexes.map(|index| batch.get_transaction(index)));
-    }
-}
+/// The key table has at least this capacity, because a full block can follow an empty one.
+const MIN_EXPECTED_KEY_COUNT: usize = 2_048;
 
 /// The fuel and the bytes that a block can still use.
 #[derive(Clone, Copy)]
@@ -97,11 +89,18 @@ pub(crate) struct SharedBlock {
     pub chain: Chain,
     pub parent: ChainState,
     pub context: BlockContext,
-    pub state: BlockState,
+    pub writes: BlockWrites,
     height: u64,
 }
 
 impl SharedBlock {
+    pub fn get_state(&self) -> BlockState<'_> {
+        BlockState {
+            parent: &self.parent.state,
+            writes: &self.writes,
+        }
+    }
+
     pub fn get_environment(&self) -> Environment<'_> {
         Environment {
             runner: &self.chain.engine,
@@ -112,12 +111,16 @@ impl SharedBlock {
         }
     }
 
-    /// Checks R2, except for signatures and duplicates, and returns the sender's account.
+    /// Checks R2, except for signatures and duplicates within the block. Returns the sender's account.
     pub fn check_transaction(
         &self,
         state: &impl StateReader,
         transaction: &SignedTransaction,
     ) -> Result<Account, BlockError> {
+        let id = transaction.id();
+        if self.parent.history.contains(&id) {
+            return Err(InvalidBlock::DuplicateTransaction { id }.into());
+        }
         let sender = records::read_account(state, &transaction.sender)?;
         check_transaction(
             transaction,
@@ -127,7 +130,7 @@ impl SharedBlock {
         )
         .map_err(|refusal| {
             InvalidBlock::InvalidTransaction {
-                id: transaction.id(),
+                id,
                 refusal: refusal.into(),
             }
             .into()
@@ -141,12 +144,10 @@ pub(crate) struct OpenBlock {
     pub time_range: TimeRange,
     pub budget: Budget,
     ids: IndexSet<TransactionId, RandomState>,
-    /// The contract of the latest entry. Its record is cached in the block state.
-    latest_contract: Name,
     hasher: BodyHasher,
-    /// The Merkle tree after the first `folded_entry_count` entries.
+    /// The Merkle tree with the writes up to `folded_version`.
     folded_state: State,
-    folded_entry_count: usize,
+    folded_version: WriteVersion,
     pub unhashed_write_count: usize,
 }
 
@@ -205,17 +206,16 @@ impl OpenBlock {
                 chain: chain.clone(),
                 parent: parent.clone(),
                 context,
-                state: BlockState::new(parent.state.clone(), expected_entry_count),
+                writes: BlockWrites::new(expected_entry_count.max(MIN_EXPECTED_KEY_COUNT)),
                 height,
             }),
             leader: leader.clone(),
             time_range,
             budget: Budget::new(parent, slot),
             ids: IndexSet::with_capacity_and_hasher(expected_entry_count, RandomState::new()),
-            latest_contract: Name::SYSTEM,
             hasher: BodyHasher::default(),
             folded_state: parent.state.clone(),
-            folded_entry_count: 0,
+            folded_version: WriteVersion::default(),
             unhashed_write_count: 0,
         })
     }
@@ -234,39 +234,28 @@ impl OpenBlock {
         compute_seed_input(&chain.id, context, &parent.header.seed())
     }
 
-    /// Checks R2, except for the signatures, and returns the sender's account.
-    pub fn check_transaction(
-        &self,
-        transaction: &SignedTransaction,
-    ) -> Result<Account, BlockError> {
-        let id = transaction.id();
-        if self.contains(&id) {
-            return Err(InvalidBlock::DuplicateTransaction { id }.into());
+    /// The part of R2 that [`SharedBlock::check_transaction`] leaves to the committing thread.
+    pub fn check_duplicate(&self, id: TransactionId) -> Result<(), InvalidBlock> {
+        if self.ids.contains(&id) {
+            return Err(InvalidBlock::DuplicateTransaction { id });
         }
-        self.shared
-            .check_transaction(&self.shared.state, transaction)
+        Ok(())
     }
 
-    pub fn append_entry(&mut self, entry: &BlockEntry, writes: WriteSet) {
+    pub fn append_entry(&mut self, entry: &BlockEntry, writes: PendingWrites) {
+        self.unhashed_write_count = self.unhashed_write_count.saturating_add(writes.len());
+        writes.commit_to(&self.shared.writes.map);
         self.ids.insert(entry.transaction.id());
         self.hasher.update(entry);
-        self.unhashed_write_count = self.unhashed_write_count.saturating_add(writes.len());
-        self.shared.state.add_writes(writes, self.ids.len());
-        if entry.transaction.contract != self.latest_contract {
-            self.latest_contract = entry.transaction.contract;
-            with_name_key(CONTRACT_PREFIX, &self.latest_contract, |key| {
-                self.shared.state.cache_value(key)
-            });
-        }
     }
 
     pub fn compute_root(&mut self) -> Result<(), LocalFault> {
-        self.folded_state = self.shared.state.apply_writes_after(
-            self.folded_entry_count,
-            &self.folded_state,
+        let map = &self.shared.writes.map;
+        self.folded_state = self.folded_state.apply_entries(
+            map.iter_writes_after(self.folded_version),
             &self.shared.chain.workers,
         )?;
-        self.folded_entry_count = self.ids.len();
+        self.folded_version = map.get_latest_version();
         self.unhashed_write_count = 0;
         Ok(())
     }

@@ -9,12 +9,14 @@ use meterchain_types::{
     SignedTransaction, TransactionId,
 };
 
+use crate::batch::Batch;
 use crate::error::find_differing_field;
 use crate::execution::{
-    ActionOutput, Environment, ExecutionError, check_allowance, complete_transaction,
+    Environment, ExecutionError, TransactionRun, check_allowance, run_transaction,
 };
-use crate::open_block::{OpenBlock, prefetch_transactions};
-use crate::speculation::{Batch, Speculation};
+use crate::executor::Executor;
+use crate::open_block::OpenBlock;
+use crate::transaction_state::TransactionState;
 use crate::{BlockError, Chain, ChainState, InvalidBlock, VerifiedEntries};
 
 #[derive(Clone)]
@@ -25,8 +27,6 @@ struct ReplayedBatch {
 }
 
 impl Batch for ReplayedBatch {
-    type Source<'a> = Replayer<'a>;
-
     fn len(&self) -> usize {
         self.entries.len()
     }
@@ -39,13 +39,34 @@ impl Batch for ReplayedBatch {
         self.entries[index].receipt.fuel
     }
 
-    fn create_source(&self, index: usize) -> Replayer<'_> {
-        let BlockEntry {
+    fn run_with_source(
+        &self,
+        index: usize,
+        environment: &Environment<'_>,
+        state: &mut TransactionState<'_>,
+        sender: Account,
+    ) -> Result<TransactionRun, BlockError> {
+        let entry @ BlockEntry {
             transaction,
             receipt,
         } = &self.entries[index];
-        Replayer::new(self.band, self.time_range, transaction.max_cpu_us, receipt)
+        check_recorded_allowance(entry, &sender, environment.slot)
+            .map_err(|error| to_block_error(entry, error))?;
+        let source = Replayer::new(self.band, self.time_range, transaction.max_cpu_us, receipt);
+        run_transaction(environment, state, transaction, sender, source).map_err(
+            |error| match error {
+                ExecutionError::Input(error) => to_block_error(entry, error),
+                ExecutionError::Fault(fault) => fault.into(),
+            },
+        )
     }
+}
+
+fn to_block_error(entry: &BlockEntry, error: InvalidReceipt) -> BlockError {
+    BlockError::from(InvalidBlock::InvalidReceipt {
+        id: entry.transaction.id(),
+        error: error.into(),
+    })
 }
 
 /// Another producer's block in progress. It accepts the entries in chunks of any size, before
@@ -80,13 +101,13 @@ impl BlockReplayer {
     }
 
     /// Returns the state on which the next entry runs.
-    pub fn get_state(&self) -> &impl StateReader {
-        &self.block.shared.state
+    pub fn get_state(&self) -> impl StateReader {
+        self.block.shared.get_state()
     }
 
     /// Returns what the entries so far have written.
     pub fn get_writes(&self) -> WriteSet {
-        self.block.shared.state.collect_writes()
+        self.block.shared.writes.to_write_set()
     }
 
     /// Replays the block's next `entries`.
@@ -96,52 +117,17 @@ impl BlockReplayer {
             band: FuelBand::new(&self.block.shared.parent.epoch.parameters),
             time_range: self.block.time_range,
         };
-        let mut speculation = Speculation::start(&self.block.shared, &batch);
+        let worker_count = self.block.shared.chain.speculation_worker_count;
+        let mut executor = Executor::new(&self.block.shared, batch, worker_count);
         for (index, entry) in entries.iter().enumerate() {
-            prefetch_transactions(&batch, index);
-            let action = speculation
-                .as_mut()
-                .and_then(|speculation| speculation.take_action(index));
-            self.replay_entry(entry, batch.create_source(index), action)?;
+            self.block.check_duplicate(entry.transaction.id())?;
+            self.block.budget = self.block.budget.subtract_entry(entry)?;
+            let output = executor.execute_transaction(index)?;
+            check_result(&entry.receipt, &output.receipt)
+                .map_err(|error| to_block_error(entry, error))?;
+            self.block.append_entry(entry, output.writes);
         }
         self.chunks.push(entries.clone());
-        Ok(())
-    }
-
-    fn replay_entry(
-        &mut self,
-        entry: &BlockEntry,
-        source: Replayer<'_>,
-        action: Option<ActionOutput>,
-    ) -> Result<(), BlockError> {
-        let BlockEntry {
-            transaction,
-            receipt,
-        } = entry;
-        let to_block_error = |error: InvalidReceipt| {
-            BlockError::from(InvalidBlock::InvalidReceipt {
-                id: transaction.id(),
-                error: error.into(),
-            })
-        };
-        let sender = self.block.check_transaction(transaction)?;
-        self.block.budget = self.block.budget.subtract_entry(entry)?;
-        let environment = self.block.shared.get_environment();
-        check_recorded_allowance(entry, &sender, environment.slot).map_err(to_block_error)?;
-        let output = complete_transaction(
-            &environment,
-            &self.block.shared.state,
-            transaction,
-            sender,
-            source,
-            action,
-        )
-        .map_err(|error| match error {
-            ExecutionError::Input(error) => to_block_error(error),
-            ExecutionError::Fault(fault) => fault.into(),
-        })?;
-        check_result(receipt, &output.receipt).map_err(to_block_error)?;
-        self.block.append_entry(entry, output.writes);
         Ok(())
     }
 

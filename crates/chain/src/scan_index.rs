@@ -21,14 +21,6 @@ pub(crate) struct ScanIndex {
 }
 
 impl ScanIndex {
-    pub fn new<'a>(writes: impl IntoIterator<Item = (&'a Bytes, &'a Option<Bytes>)>) -> Self {
-        let mut index = Self::default();
-        for (key, value) in writes {
-            index.record_write(key, value.is_some());
-        }
-        index
-    }
-
     pub fn record_write(&mut self, key: &Bytes, is_present: bool) {
         if is_present {
             self.present_keys.insert(key.clone());
@@ -37,10 +29,30 @@ impl ScanIndex {
         }
     }
 
-    /// Returns the first key that exists after the writes, starts with `prefix` and exceeds `after`.
-    pub fn find_next_key(
+    /// Implements [`StateReader::scan`] for `merged`, which is `base` with the writes.
+    pub fn scan_rows(
         &mut self,
-        base: &impl StateReader,
+        base: &dyn StateReader,
+        merged: &dyn StateReader,
+        is_written: impl Fn(&[u8]) -> bool,
+        prefix: &[u8],
+        after: Option<&[u8]>,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
+        let (mut rows, mut cursor) = (Vec::new(), after.map(Bytes::copy_from_slice));
+        while rows.len() < limit
+            && let Some(key) = self.find_next_key(base, &is_written, prefix, cursor.as_deref())?
+        {
+            rows.extend(merged.get(&key)?.map(|value| (key.clone(), value)));
+            cursor = Some(key);
+        }
+        Ok(rows)
+    }
+
+    /// Returns the first key that exists after the writes, starts with `prefix` and exceeds `after`.
+    fn find_next_key(
+        &mut self,
+        base: &dyn StateReader,
         is_written: impl Fn(&[u8]) -> bool,
         prefix: &[u8],
         after: Option<&[u8]>,
@@ -60,7 +72,7 @@ impl ScanIndex {
 
     fn find_unwritten_key(
         &mut self,
-        base: &impl StateReader,
+        base: &dyn StateReader,
         is_written: impl Fn(&[u8]) -> bool,
         prefix: &[u8],
         after: &[u8],

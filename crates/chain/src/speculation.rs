@@ -1,191 +1,240 @@
 //! Optimistic parallel execution, with results identical to serial order.
 //!
-//! The calling thread always executes a batch in order. Meanwhile, idle workers run the actions
-//! of later transactions on the block's current state and note what they read. The calling thread
-//! takes such a result only if no transaction has since written any of those keys, and otherwise
-//! runs the action itself. Thread timing can therefore change the speed but never a verdict.
+//! The calling thread always commits a batch in order. Meanwhile, idle workers run later
+//! transactions on the block's current state and note what they read. The calling thread takes such
+//! a result only if no transaction has since written any of those keys, and otherwise runs the
+//! transaction itself. Thread timing can therefore change the speed but never a verdict.
+//!
+//! A light transaction is attempted once, shortly before its turn. A heavy one has priority, starts
+//! earlier, and is restarted by a worker when a commit invalidates it.
 //! `journal/parallel-execution.md` has the measurements.
 
-use std::cell::{Cell, RefCell};
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 
-use bytes::Bytes;
+use ahash::RandomState;
+use crossbeam_utils::CachePadded;
 use indexmap::IndexMap;
-use meterchain_metering::InputSource;
-use meterchain_state::StateReader;
-use meterchain_types::{LocalFault, SignedTransaction};
 use parking_lot::Mutex;
 
-use crate::block_state::BlockState;
-use crate::execution::{ActionOutput, check_allowance, run_action};
+use crate::batch::Batch;
+use crate::execution::TransactionRun;
 use crate::open_block::SharedBlock;
+use crate::transaction_state::{PendingWrites, ReadSet, TransactionState};
 
-/// A lighter action costs about as much to run as to hand to another core and back.
+/// A transaction that uses this much fuel, about 25 µs, is heavy.
 pub(crate) const MIN_HEAVY_FUEL: u64 = 300_000;
-/// A batch runs in parallel if its heavy actions use this much fuel, which is about 2 ms.
-const MIN_PARALLEL_FUEL: u64 = 25_000_000;
-/// In a long batch, a worker is added for this many transactions that wait for one.
-const BACKLOG_PER_WORKER: usize = 4;
-/// How far workers run ahead of the calling thread. A longer distance causes more conflicts.
-const MAX_LOOKAHEAD: usize = 32;
+/// A batch runs in parallel if it uses this much fuel, which is about 1 ms.
+const MIN_PARALLEL_FUEL: u64 = 12_000_000;
+/// How many transactions early a light one starts. A longer distance causes more conflicts.
+const LIGHT_LOOKAHEAD: usize = 24;
+/// How many of the next heavy transactions may start.
+const HEAVY_LOOKAHEAD: usize = 8;
+/// How many of them may restart. A later one would probably be invalidated again.
+const RESTART_LOOKAHEAD: usize = 4;
+/// Busy workers look for heavy tasks once in this many transactions.
+const HEAVY_SEARCH_INTERVAL: usize = 4;
 /// How often an idle worker polls for a task before it returns to the pool. It outlasts a heavy
 /// action, because waking a worker costs the calling thread a system call.
-const IDLE_POLL_COUNT: u64 = 5_000;
-/// The fuel that executes in about the time of one poll.
-const FUEL_PER_POLL: u64 = 200;
+const IDLE_POLL_COUNT: u32 = 5_000;
+/// A worker that reaches no checkpoint within this many polls has probably been descheduled.
+const HEARTBEAT_POLL_COUNT: u32 = 3_000;
 /// Speculation ends for a batch once conflicts outnumber successes by this much.
 const MAX_EXCESS_CONFLICTS: usize = 16;
 
-/// Consecutive transactions with their input sources.
-pub(crate) trait Batch: Clone + Send + Sync + 'static {
-    type Source<'a>: InputSource;
-
-    fn len(&self) -> usize;
-    fn get_transaction(&self, index: usize) -> &SignedTransaction;
-    fn estimate_fuel(&self, index: usize) -> u64;
-    fn create_source(&self, index: usize) -> Self::Source<'_>;
+/// A worker's run of one transaction.
+pub(crate) struct SpeculativeResult {
+    pub run: TransactionRun,
+    pub writes: PendingWrites,
+    reads: ReadSet,
 }
 
-enum Task {
+#[derive(Default)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "freeing another thread's box costs cache misses"
+)]
+enum TaskStatus {
+    #[default]
     Unclaimed,
-    Running,
-    Finished(Box<(ActionOutput, Vec<Read>)>),
-    /// Left to the calling thread.
+    Finished(SpeculativeResult),
+    /// The run failed after it had read a value that has since changed.
+    Invalidated,
+    /// The run scanned or failed. The calling thread meets an error again if it is real.
+    Unusable,
+    /// The calling thread has reached the task.
     Closed,
 }
 
-/// A key and the version that [`BlockState::read_versioned`] returned for it.
-type Read = (Box<[u8]>, usize);
-
-struct TrackingReader<'a> {
-    state: &'a BlockState,
-    reads: RefCell<Vec<Read>>,
-    /// A scan also depends on keys that do not exist yet, so its result is never taken.
-    has_scanned: Cell<bool>,
+#[derive(Default)]
+struct Task {
+    /// Locked during a run. No thread ever blocks on it.
+    status: Mutex<TaskStatus>,
+    heartbeat: AtomicU32,
 }
 
-impl StateReader for TrackingReader<'_> {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
-        let (value, version) = self.state.read_versioned(key)?;
-        self.reads.borrow_mut().push((key.into(), version));
-        Ok(value)
-    }
-
-    fn scan(
-        &self,
-        _: &[u8],
-        _: Option<&[u8]>,
-        _: usize,
-    ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
-        self.has_scanned.set(true);
-        Ok(Vec::new())
-    }
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct QueueEntry {
+    /// The `serial_index` from which the task may start.
+    start_index: usize,
+    index: usize,
 }
 
 /// What the calling thread shares with its workers. The counters only guide scheduling.
 struct Schedule<B> {
     block: Arc<SharedBlock>,
     batch: B,
-    tasks: Vec<Mutex<Task>>,
-    /// For each task, the `serial_index` from which it may start, and its own index; ascending.
-    queue: Vec<(usize, usize)>,
-    queue_position: AtomicUsize,
+    tasks: Vec<CachePadded<Task>>,
+    /// In ascending order of `start_index`.
+    light_queue: Vec<QueueEntry>,
+    light_queue_position: CachePadded<AtomicUsize>,
+    /// In ascending order of `index`.
+    heavy_queue: Vec<QueueEntry>,
+    /// The lowest `serial_index` at which `heavy_queue` can have a task to run.
+    heavy_search_index: CachePadded<AtomicUsize>,
     /// The index of the transaction that the calling thread has reached.
-    serial_index: AtomicUsize,
+    serial_index: CachePadded<AtomicUsize>,
     worker_count: AtomicUsize,
 }
 
 impl<B: Batch> Schedule<B> {
     fn new(block: Arc<SharedBlock>, batch: B) -> Self {
-        // A sender's transactions usually share rows, so each waits for the sender's previous one.
-        let mut next_index_by_sender = IndexMap::with_capacity(batch.len());
-        let mut queue: Vec<_> = (0..batch.len())
-            .map(|index| {
-                let after_previous = next_index_by_sender.insert(
-                    batch.get_transaction(index).sender.as_bytes(),
-                    index.saturating_add(1),
-                );
-                (
-                    after_previous
-                        .unwrap_or(0)
-                        .max(index.saturating_sub(MAX_LOOKAHEAD)),
-                    index,
-                )
-            })
-            .filter(|(start_index, index)| start_index < index)
-            .collect();
-        queue.sort_unstable();
-        let tasks = (0..batch.len())
-            .map(|_| Mutex::new(Task::Unclaimed))
-            .collect();
+        // A transaction reads its sender's account, so it waits for the sender's previous one.
+        let mut next_index_by_sender =
+            IndexMap::with_capacity_and_hasher(batch.len(), RandomState::new());
+        let (mut light_queue, mut heavy_queue) = (Vec::with_capacity(batch.len()), Vec::new());
+        for index in 0..batch.len() {
+            let sender = batch.get_transaction(index).sender.as_bytes();
+            let mut start_index = next_index_by_sender
+                .insert(sender, index.saturating_add(1))
+                .unwrap_or(0);
+            let queue = if batch.estimate_fuel(index) >= MIN_HEAVY_FUEL {
+                &mut heavy_queue
+            } else {
+                start_index = start_index.max(index.saturating_sub(LIGHT_LOOKAHEAD));
+                &mut light_queue
+            };
+            queue.extend((start_index < index).then_some(QueueEntry { start_index, index }));
+        }
+        light_queue.sort();
         Self {
+            tasks: (0..batch.len()).map(|_| CachePadded::default()).collect(),
             block,
             batch,
-            tasks,
-            queue,
-            queue_position: 0.into(),
-            serial_index: 0.into(),
+            light_queue,
+            light_queue_position: CachePadded::default(),
+            heavy_queue,
+            heavy_search_index: CachePadded::default(),
+            serial_index: CachePadded::default(),
             worker_count: 0.into(),
         }
     }
 
-    fn is_ready(&self, queue_position: usize) -> bool {
-        self.queue
-            .get(queue_position)
-            .is_some_and(|(start_index, _)| *start_index <= self.serial_index.load(Relaxed))
-    }
-
     /// Returns once no task is ready, which frees the thread for other work.
     fn run_worker(&self) {
-        let advance = |position: usize| {
-            self.is_ready(position)
-                .then_some(position.saturating_add(1))
+        let run_any_task = || {
+            self.run_heavy_task(HEAVY_SEARCH_INTERVAL)
+                || self.run_light_task()
+                || self.run_heavy_task(1)
         };
-        while let Some(position) = poll_briefly(IDLE_POLL_COUNT, || {
-            match self.queue_position.fetch_update(Relaxed, Relaxed, advance) {
-                Err(position) if position < self.queue.len() => None,
-                Ok(position) | Err(position) => Some(position),
-            }
-        }) && let Some(&(_, index)) = self.queue.get(position)
-        {
-            let mut task = self.tasks[index].lock();
-            if matches!(*task, Task::Unclaimed) {
-                *task = Task::Running;
-                drop(task);
-                let result = self.run_task(index);
-                *self.tasks[index].lock() = result.unwrap_or(Task::Closed);
-            }
-        }
+        while poll_briefly(IDLE_POLL_COUNT, || self.is_finished() || run_any_task())
+            && !self.is_finished()
+        {}
         self.worker_count.fetch_sub(1, Relaxed);
     }
 
-    /// Errors are dropped: the calling thread meets them again if they are real.
-    fn run_task(&self, index: usize) -> Option<Task> {
-        let (transaction, environment) = (
-            self.batch.get_transaction(index),
-            self.block.get_environment(),
-        );
+    fn is_finished(&self) -> bool {
+        self.serial_index.load(Relaxed) >= self.tasks.len()
+    }
 
-        let reader = TrackingReader {
-            state: &self.block.state,
-            reads: RefCell::default(),
-            has_scanned: Cell::new(false),
+    /// Returns whether it ran a task. It does not search again within `search_interval`
+    /// transactions of a search that found none.
+    fn run_heavy_task(&self, search_interval: usize) -> bool {
+        let serial_index = self.serial_index.load(Relaxed);
+        let search_index = self.heavy_search_index.load(Relaxed);
+        if self.heavy_queue.is_empty()
+            || search_index
+                .checked_next_multiple_of(search_interval)
+                .is_none_or(|due_index| serial_index < due_index)
+        {
+            return false;
+        }
+        let position = self
+            .heavy_queue
+            .partition_point(|entry| entry.index <= serial_index);
+        let mut entries = self.heavy_queue[position..]
+            .iter()
+            .take(HEAVY_LOOKAHEAD)
+            .enumerate();
+        let has_run = entries.any(|(distance, entry)| {
+            entry.start_index <= serial_index
+                && self.run_task(entry.index, distance < RESTART_LOOKAHEAD)
+        });
+        if !has_run {
+            self.heavy_search_index
+                .store(serial_index.saturating_add(1), Relaxed);
+        }
+        has_run
+    }
+
+    /// Returns whether it removed a task from the queue.
+    fn run_light_task(&self) -> bool {
+        let advance = |position: usize| {
+            (self.light_queue.get(position)?.start_index <= self.serial_index.load(Relaxed))
+                .then_some(position.saturating_add(1))
         };
-        let sender = self.block.check_transaction(&reader, transaction).ok()?;
-        check_allowance(&sender, transaction, environment.slot).ok()?;
-        // The calling thread repeats these checks, so the result does not depend on their reads.
-        reader.reads.borrow_mut().clear();
-        let action = run_action(
-            &environment,
-            &reader,
-            transaction,
-            self.batch.create_source(index),
-        )
-        .ok()?;
-        (!reader.has_scanned.get())
-            .then(|| Task::Finished(Box::new((action, reader.reads.into_inner()))))
+        self.light_queue_position
+            .fetch_update(Relaxed, Relaxed, advance)
+            .map(|position| self.run_task(self.light_queue[position].index, false))
+            .is_ok()
+    }
+
+    /// Returns false if the task needs no run or another thread holds it.
+    fn run_task(&self, index: usize, may_restart: bool) -> bool {
+        let (task, map) = (&self.tasks[index], &self.block.writes.map);
+        let Some(mut status) = task.status.try_lock() else {
+            return false;
+        };
+        let mut has_run = false;
+        while index > self.serial_index.load(Relaxed)
+            && match &*status {
+                TaskStatus::Unclaimed => true,
+                TaskStatus::Finished(result) => may_restart && !result.reads.is_current(map),
+                TaskStatus::Invalidated => may_restart,
+                TaskStatus::Unusable | TaskStatus::Closed => false,
+            }
+        {
+            let mut state = TransactionState::new(self.block.get_state(), Some(&task.heartbeat));
+            let run = self.batch.check_and_run(index, &self.block, &mut state);
+            *status = match (run, state.take_reads()) {
+                (Ok(run), Some(reads)) => TaskStatus::Finished(SpeculativeResult {
+                    run,
+                    writes: state.writes,
+                    reads,
+                }),
+                (Err(_), Some(reads)) if !reads.is_current(map) => TaskStatus::Invalidated,
+                _ => TaskStatus::Unusable,
+            };
+            has_run = true;
+        }
+        has_run
+    }
+
+    /// Waits for a running task for as long as its worker progresses, and runs light tasks meanwhile.
+    fn close_task(&self, index: usize) -> Option<TaskStatus> {
+        let task = &self.tasks[index];
+        loop {
+            if let Some(mut status) = task.status.try_lock() {
+                return Some(std::mem::replace(&mut *status, TaskStatus::Closed));
+            }
+            let heartbeat = task.heartbeat.load(Relaxed);
+            let has_progressed =
+                || !task.status.is_locked() || task.heartbeat.load(Relaxed) != heartbeat;
+            if !self.run_light_task() && !poll_briefly(HEARTBEAT_POLL_COUNT, has_progressed) {
+                return None;
+            }
+        }
     }
 }
 
@@ -197,13 +246,10 @@ pub(crate) struct Speculation<B> {
 }
 
 impl<B: Batch> Speculation<B> {
-    /// Returns `None` if the chain has no workers for speculation or `batch` has no work for them.
-    pub fn start(block: &Arc<SharedBlock>, batch: &B) -> Option<Self> {
-        let max_worker_count = block.chain.speculation_worker_count;
-        let heavy_fuel = (0..batch.len())
-            .map(|index| batch.estimate_fuel(index))
-            .filter(|fuel| *fuel >= MIN_HEAVY_FUEL);
-        (max_worker_count > 0 && heavy_fuel.fold(0, u64::saturating_add) >= MIN_PARALLEL_FUEL).then(
+    /// Returns `None` if `max_worker_count` is 0 or `batch` has too little work.
+    pub fn start(block: &Arc<SharedBlock>, batch: &B, max_worker_count: usize) -> Option<Self> {
+        let estimates = (0..batch.len()).map(|index| batch.estimate_fuel(index));
+        (max_worker_count > 0 && estimates.fold(0, u64::saturating_add) >= MIN_PARALLEL_FUEL).then(
             || Self {
                 schedule: Arc::new(Schedule::new(block.clone(), batch.clone())),
                 max_worker_count,
@@ -212,43 +258,33 @@ impl<B: Batch> Speculation<B> {
         )
     }
 
-    /// Returns the action output of transaction `index` on the block's current state, if a worker
-    /// has computed it. All earlier transactions must have been appended or skipped.
-    pub fn take_action(&mut self, index: usize) -> Option<ActionOutput> {
+    /// Returns the result of transaction `index` on the block's current state, if a worker has
+    /// computed it. All earlier transactions must have been appended or skipped.
+    pub fn take_result(&mut self, index: usize) -> Option<SpeculativeResult> {
         if self.conflict_budget == 0 {
+            self.stop_workers();
             return None;
         }
         self.schedule.serial_index.store(index, Relaxed);
         self.add_workers();
-        // A worker may have been descheduled, so wait no longer than running the action takes.
-        let task = poll_briefly(
-            self.schedule.batch.estimate_fuel(index).max(MIN_HEAVY_FUEL) / FUEL_PER_POLL,
-            || {
-                let mut task = self.schedule.tasks[index].try_lock()?;
-                (!matches!(*task, Task::Running))
-                    .then(|| std::mem::replace(&mut *task, Task::Closed))
-            },
-        );
-        let Task::Finished(result) = task? else {
-            return None;
-        };
-        let (action, reads) = *result;
-        let is_current = self.schedule.block.state.has_versions(&reads);
-        self.conflict_budget =
-            self.conflict_budget
-                .saturating_add_signed(if is_current { 1 } else { -1 });
-        is_current.then_some(action)
+        match self.schedule.close_task(index)? {
+            TaskStatus::Unclaimed | TaskStatus::Closed => None,
+            TaskStatus::Finished(result)
+                if result.reads.is_current(&self.schedule.block.writes.map) =>
+            {
+                self.conflict_budget = self.conflict_budget.saturating_add(1);
+                Some(result)
+            }
+            TaskStatus::Finished(_) | TaskStatus::Invalidated | TaskStatus::Unusable => {
+                self.conflict_budget = self.conflict_budget.saturating_sub(1);
+                None
+            }
+        }
     }
 
     fn add_workers(&self) {
         let schedule = &self.schedule;
-        let mut position = schedule.queue_position.load(Relaxed);
         for _ in schedule.worker_count.load(Relaxed)..self.max_worker_count {
-            position =
-                position.saturating_add((schedule.batch.len() / 16).clamp(1, BACKLOG_PER_WORKER));
-            if !schedule.is_ready(position) {
-                return;
-            }
             schedule.worker_count.fetch_add(1, Relaxed);
             let worker = Arc::clone(schedule);
             schedule
@@ -260,17 +296,26 @@ impl<B: Batch> Speculation<B> {
     }
 }
 
-impl<B> Drop for Speculation<B> {
-    fn drop(&mut self) {
-        self.schedule.queue_position.store(usize::MAX, Relaxed);
+impl<B> Speculation<B> {
+    fn stop_workers(&self) {
+        self.schedule
+            .serial_index
+            .store(self.schedule.tasks.len(), Relaxed);
     }
 }
 
-fn poll_briefly<T>(poll_count: u64, mut poll: impl FnMut() -> Option<T>) -> Option<T> {
-    (0..poll_count).find_map(|_| {
-        poll().or_else(|| {
+impl<B> Drop for Speculation<B> {
+    fn drop(&mut self) {
+        self.stop_workers();
+    }
+}
+
+/// Returns whether `condition` became true within `poll_count` calls.
+fn poll_briefly(poll_count: u32, mut condition: impl FnMut() -> bool) -> bool {
+    (0..poll_count).any(|_| {
+        condition() || {
             std::hint::spin_loop();
-            None
-        })
+            false
+        }
     })
 }

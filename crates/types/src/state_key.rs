@@ -1,6 +1,7 @@
 //! Constructors of state keys. The first byte selects the kind of record.
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use crate::{Hash, Name, encode};
 
@@ -41,9 +42,15 @@ pub fn code(code_hash: &Hash) -> Bytes {
 
 /// The key of the row that `contract` stores under `row_key`.
 pub fn row(contract: &Name, row_key: &[u8]) -> Bytes {
-    with_name_key(ROW_PREFIX, contract, |prefix| {
-        [prefix, row_key].concat().into()
-    })
+    with_row_key(contract, row_key, Bytes::copy_from_slice)
+}
+
+/// Calls `visit` with the key that [`row`] returns, without allocating for a usual `row_key`.
+pub fn with_row_key<T>(contract: &Name, row_key: &[u8], visit: impl FnOnce(&[u8]) -> T) -> T {
+    let mut key = SmallVec::<[u8; 128]>::new();
+    with_name_key(ROW_PREFIX, contract, |prefix| key.extend_from_slice(prefix));
+    key.extend_from_slice(row_key);
+    visit(&key)
 }
 
 /// The key of the total size of a contract's rows, a Borsh `u64`.

@@ -4,59 +4,34 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use meterchain_metering::{CheckpointKind, InputSource};
-use meterchain_state::{StateReader, WriteSet};
-use meterchain_types::state_key::{ACCOUNT_PREFIX, ROW_PREFIX, with_name_key};
+use meterchain_state::StateReader;
+use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key, with_row_key};
 use meterchain_types::{ErrorCode, Hash, LocalFault, Name, state_key};
 use meterchain_vm::{Halt, Host};
 
 use super::Environment;
 use super::meter::Meter;
 use crate::records;
-use crate::scan_index::ScanIndex;
+use crate::transaction_state::TransactionState;
 
-pub(super) struct TransactionHost<'a, R, S: InputSource> {
+pub(super) struct TransactionHost<'a, 'block, S: InputSource> {
     pub environment: &'a Environment<'a>,
-    pub state: &'a R,
+    pub state: &'a mut TransactionState<'block>,
     pub meter: Meter<S>,
-    pub writes: WriteSet,
-    pub storage_deltas: BTreeMap<Name, i64>,
-    /// The state key and the value of the latest row read, unless a write has followed. A contract
-    /// usually writes the row that it has just read, and this saves that write a lookup.
-    pub latest_read: Option<(Bytes, Option<Bytes>)>,
-    /// Built from `writes` by the first scan.
-    pub scan_index: Option<ScanIndex>,
+    pub storage_deltas: &'a mut BTreeMap<Name, i64>,
 }
 
-impl<R: StateReader, S: InputSource> TransactionHost<'_, R, S> {
-    /// Returns the row's state key and its value.
-    fn read_row(
-        &self,
-        contract: &Name,
-        row_key: &[u8],
-    ) -> Result<(Bytes, Option<Bytes>), LocalFault> {
-        let key = state_key::row(contract, row_key);
-        let value = match self.writes.get(&key) {
-            Some(value) => value.clone(),
-            None => self.state.get(&key)?,
-        };
-        Ok((key, value))
-    }
-
+impl<S: InputSource> TransactionHost<'_, '_, S> {
     fn write_row(
         &mut self,
         contract: &Name,
         row_key: &[u8],
         value: Option<&[u8]>,
     ) -> Result<(), Halt> {
-        let is_same_row = |(key, _): &(Bytes, _)| {
-            with_name_key(ROW_PREFIX, contract, |prefix| {
-                key.strip_prefix(prefix) == Some(row_key)
-            })
-        };
-        let (key, old_value) = match self.latest_read.take().filter(is_same_row) {
-            Some(row) => row,
-            None => self.read_row(contract, row_key)?,
-        };
+        // A failure below ends the transaction, which discards this write.
+        let old_value = with_row_key(contract, row_key, |key| {
+            self.state.replace_value(key, value)
+        })?;
         let compute_bytes = |value: Option<&[u8]>| {
             value
                 .map_or(Some(0), |value| records::compute_row_bytes(row_key, value))
@@ -70,15 +45,11 @@ impl<R: StateReader, S: InputSource> TransactionHost<'_, R, S> {
                 .and_then(|delta| total.checked_add(delta))
                 .ok_or(ErrorCode::ArithmeticOverflow)?;
         }
-        if let Some(index) = &mut self.scan_index {
-            index.record_write(&key, value.is_some());
-        }
-        self.writes.insert(key, value.map(Bytes::copy_from_slice));
         Ok(())
     }
 }
 
-impl<R: StateReader, S: InputSource> Host for TransactionHost<'_, R, S> {
+impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
     fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, LocalFault> {
         records::read_active_code_hash(self.state, contract, self.environment.slot)
     }
@@ -96,8 +67,7 @@ impl<R: StateReader, S: InputSource> Host for TransactionHost<'_, R, S> {
     }
 
     fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
-        let row = self.read_row(contract, key)?;
-        Ok(self.latest_read.insert(row).1.clone())
+        with_row_key(contract, key, |key| self.state.get(key))
     }
 
     fn set_row(&mut self, contract: &Name, key: &[u8], value: &[u8]) -> Result<(), Halt> {
@@ -115,16 +85,11 @@ impl<R: StateReader, S: InputSource> Host for TransactionHost<'_, R, S> {
         after: Option<&[u8]>,
     ) -> Result<Option<Bytes>, LocalFault> {
         let after = after.map(|after| state_key::row(contract, after));
-        let index = self
-            .scan_index
-            .get_or_insert_with(|| ScanIndex::new(&self.writes));
-        let key = index.find_next_key(
-            self.state,
-            |key| self.writes.contains_key(key),
-            &state_key::row(contract, prefix),
-            after.as_deref(),
-        )?;
-        Ok(key.map(|key| key.slice(state_key::row(contract, &[]).len()..)))
+        let row = self
+            .state
+            .scan(&state_key::row(contract, prefix), after.as_deref(), 1)?
+            .pop();
+        Ok(row.map(|(key, _)| key.slice(state_key::row(contract, &[]).len()..)))
     }
 
     fn get_block_seed(&mut self, height: u64) -> Option<Hash> {
@@ -132,6 +97,10 @@ impl<R: StateReader, S: InputSource> Host for TransactionHost<'_, R, S> {
     }
 
     fn check_meter(&mut self, fuel: u64) -> Result<(), Halt> {
+        if !self.state.report_progress() {
+            // The code only unwinds a speculative run whose result will be discarded.
+            return Err(ErrorCode::Unreachable.into());
+        }
         self.meter.run_checkpoint(CheckpointKind::Interval, fuel)?;
         Ok(())
     }

@@ -1,8 +1,8 @@
 //! The execution of one transaction, written once for every input source.
 //!
 //! It has two phases. *Running* the action yields uncommitted writes and a bill. *Settling*
-//! applies the storage quota, charges the sender and creates the receipt. Only settling touches
-//! the counters that many transactions share, so actions can run in parallel.
+//! applies the storage quota, charges the sender and creates the receipt. Many transactions share a
+//! contract's storage counter, so one that changes it is settled only at its turn in the block.
 
 mod host;
 mod meter;
@@ -23,9 +23,11 @@ use meterchain_vm::{Call, Engine, Execution, Host};
 
 use self::host::TransactionHost;
 use self::meter::Meter;
-use self::settlement::settle_transaction;
+use self::settlement::Settlement;
 pub(crate) use self::system::create_account;
 use crate::RecentHistory;
+use crate::block_state::{BlockState, BlockWrites};
+use crate::transaction_state::{PendingWrites, TransactionState};
 
 /// Runs contract calls. A tracer implements it by wrapping `host` and delegating to an [`Engine`].
 pub trait ContractRunner: Sync {
@@ -56,11 +58,11 @@ pub struct Environment<'a> {
 
 /// The result of one transaction. Nothing has been written yet.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct TransactionOutput {
+pub struct TransactionOutput<W = WriteSet> {
     /// The receipt.
     pub receipt: Receipt,
     /// The changes to state, the charge to the sender included.
-    pub writes: WriteSet,
+    pub writes: W,
     /// The highest total fuel that the top-level contract reserved.
     pub reserved_fuel: Option<u64>,
 }
@@ -82,12 +84,28 @@ impl From<ExecutionError<Infallible>> for LocalFault {
     }
 }
 
-/// The result of an action, before settlement.
-#[derive(Default)]
-pub(crate) struct ActionOutput {
-    pub unsettled: TransactionOutput,
-    /// The change in the bytes that count against each contract's quota.
-    storage_deltas: BTreeMap<Name, i64>,
+/// The result of [`run_transaction`], whose writes are in the [`TransactionState`].
+pub(crate) struct TransactionRun {
+    receipt: Receipt,
+    reserved_fuel: Option<u64>,
+    deferred_settlement: Option<Box<Settlement>>,
+}
+
+impl TransactionRun {
+    /// Completes the transaction. `state` holds its writes over those of all earlier transactions.
+    pub fn into_output(
+        mut self,
+        mut state: TransactionState<'_>,
+    ) -> Result<TransactionOutput<PendingWrites>, LocalFault> {
+        if let Some(settlement) = self.deferred_settlement {
+            settlement.apply_to(&mut state, &mut self.receipt)?;
+        }
+        Ok(TransactionOutput {
+            receipt: self.receipt,
+            writes: state.writes,
+            reserved_fuel: self.reserved_fuel,
+        })
+    }
 }
 
 /// Executes `transaction`, which has passed R2, on `state`. `sender` is its account in `state`.
@@ -98,20 +116,36 @@ pub fn execute_transaction<S: InputSource>(
     sender: Account,
     source: S,
 ) -> Result<TransactionOutput, ExecutionError<S::Error>> {
-    complete_transaction(environment, state, transaction, sender, source, None)
+    let writes = BlockWrites::new(0);
+    let mut state = TransactionState::new(
+        BlockState {
+            parent: state,
+            writes: &writes,
+        },
+        None,
+    );
+    let output = run_transaction(environment, &mut state, transaction, sender, source)?
+        .into_output(state)?;
+    output.writes.commit_to(&writes.map);
+    Ok(TransactionOutput {
+        receipt: output.receipt,
+        writes: writes.to_write_set(),
+        reserved_fuel: output.reserved_fuel,
+    })
 }
 
-/// [`execute_transaction`], given the `action` output if [`run_action`] has already computed it.
-pub(crate) fn complete_transaction<S: InputSource>(
+/// The part of [`execute_transaction`] that may run before the transaction's turn.
+pub(crate) fn run_transaction<S: InputSource>(
     environment: &Environment<'_>,
-    state: &impl StateReader,
+    state: &mut TransactionState<'_>,
     transaction: &SignedTransaction,
     sender: Account,
     source: S,
-    action: Option<ActionOutput>,
-) -> Result<TransactionOutput, ExecutionError<S::Error>> {
-    let action = match check_allowance(&sender, transaction, environment.slot) {
-        Ok(()) => action.map_or_else(|| run_action(environment, state, transaction, source), Ok)?,
+) -> Result<TransactionRun, ExecutionError<S::Error>> {
+    let mut storage_deltas = BTreeMap::new();
+    let (mut receipt, reserved_fuel) = match check_allowance(&sender, transaction, environment.slot)
+    {
+        Ok(()) => run_action(environment, state, &mut storage_deltas, transaction, source)?,
         Err(code) => {
             let receipt = Receipt {
                 error_code: Some(code),
@@ -119,22 +153,26 @@ pub(crate) fn complete_transaction<S: InputSource>(
                 inputs: source.into_inputs().map_err(ExecutionError::Input)?,
                 ..Receipt::default()
             };
-            ActionOutput {
-                unsettled: TransactionOutput {
-                    receipt,
-                    ..Default::default()
-                },
-                ..Default::default()
-            }
+            (receipt, None)
         }
     };
-    Ok(settle_transaction(
-        state,
-        environment.slot,
-        &transaction.sender,
+    let settlement = Settlement {
+        slot: environment.slot,
+        sender_name: transaction.sender,
         sender,
-        action,
-    )?)
+        storage_deltas,
+    };
+    let deferred_settlement = if settlement.storage_deltas.is_empty() {
+        settlement.apply_to(state, &mut receipt)?;
+        None
+    } else {
+        Some(Box::new(settlement))
+    };
+    Ok(TransactionRun {
+        receipt,
+        reserved_fuel,
+        deferred_settlement,
+    })
 }
 
 /// R9: "A transaction is `rejected: allowance_exceeded` exactly when `max_cpu_us` exceeds its
@@ -150,12 +188,14 @@ pub(crate) fn check_allowance(
     Ok(())
 }
 
-pub(crate) fn run_action<S: InputSource>(
+/// Returns the unsettled receipt and the reserved fuel.
+fn run_action<S: InputSource>(
     environment: &Environment<'_>,
-    state: &impl StateReader,
+    state: &mut TransactionState<'_>,
+    storage_deltas: &mut BTreeMap<Name, i64>,
     transaction: &SignedTransaction,
     source: S,
-) -> Result<ActionOutput, ExecutionError<S::Error>> {
+) -> Result<(Receipt, Option<u64>), ExecutionError<S::Error>> {
     let call = Call {
         sender: &transaction.sender,
         contract: &transaction.contract,
@@ -174,10 +214,7 @@ pub(crate) fn run_action<S: InputSource>(
         environment,
         state,
         meter,
-        writes: WriteSet::new(),
-        storage_deltas: BTreeMap::new(),
-        latest_read: None,
-        scan_index: None,
+        storage_deltas,
     };
     let execution = if transaction.contract == Name::SYSTEM {
         system::run_system_action(&mut host, transaction, call.initial_fuel)?
@@ -189,12 +226,5 @@ pub(crate) fn run_action<S: InputSource>(
         .meter
         .into_receipt(execution)
         .map_err(ExecutionError::Input)?;
-    Ok(ActionOutput {
-        unsettled: TransactionOutput {
-            receipt,
-            writes: host.writes,
-            reserved_fuel,
-        },
-        storage_deltas: host.storage_deltas,
-    })
+    Ok((receipt, reserved_fuel))
 }

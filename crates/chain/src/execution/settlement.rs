@@ -3,62 +3,71 @@
 use std::collections::BTreeMap;
 
 use meterchain_metering::window::add_charge;
-use meterchain_state::{StateReader, WriteSet};
-use meterchain_types::{Account, ErrorCode, LocalFault, Name, Outcome, state_key};
+use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key};
+use meterchain_types::{Account, ErrorCode, LocalFault, Name, Outcome, Receipt, state_key};
 use meterchain_vm::Halt;
 
-use super::{ActionOutput, TransactionOutput};
-use crate::records::{decode_record, read_account, read_storage_usage, write_record};
+use crate::records::{decode_record, read_account, read_storage_usage};
+use crate::transaction_state::TransactionState;
 
-pub(super) fn settle_transaction(
-    state: &impl StateReader,
-    slot: u64,
-    sender_name: &Name,
-    mut sender: Account,
-    action: ActionOutput,
-) -> Result<TransactionOutput, LocalFault> {
-    let mut output = action.unsettled;
-    output.receipt.scaled_usage = sender.window.scaled_usage;
-    let result = match output.receipt.error_code {
-        Some(code) => Err(code.into()),
-        None => apply_storage_deltas(state, &action.storage_deltas, &mut output.writes),
-    };
-    match result {
-        Ok(()) => {}
-        Err(Halt::Outcome(code)) => discard_effects(&mut output, code),
-        Err(Halt::Fault(fault)) => return Err(fault),
-    }
-    if output.receipt.outcome() == Outcome::Rejected {
-        return Ok(output);
-    }
-
-    let key = state_key::account(sender_name);
-    // A system action can have changed the sender's own account.
-    if let Some(Some(value)) = output.writes.get(&key) {
-        sender = decode_record(&key, value)?;
-    }
-    match add_charge(&sender.window, slot, output.receipt.cpu_us) {
-        Ok(window) => {
-            output.receipt.scaled_usage = window.scaled_usage;
-            write_record(&mut output.writes, key, &Account { window, ..sender });
-        }
-        Err(overflow) => discard_effects(&mut output, overflow.into()),
-    }
-    Ok(output)
+/// What settling a transaction needs besides its receipt and its state.
+pub(super) struct Settlement {
+    pub slot: u64,
+    pub sender_name: Name,
+    pub sender: Account,
+    /// The change in the bytes that count against each contract's quota.
+    pub storage_deltas: BTreeMap<Name, i64>,
 }
 
-fn discard_effects(output: &mut TransactionOutput, code: ErrorCode) {
-    output.receipt.error_code = Some(code);
-    output.receipt.return_value.clear();
-    output.receipt.events.clear();
-    output.writes.clear();
+impl Settlement {
+    pub fn apply_to(
+        self,
+        state: &mut TransactionState<'_>,
+        receipt: &mut Receipt,
+    ) -> Result<(), LocalFault> {
+        let mut sender = self.sender;
+        receipt.scaled_usage = sender.window.scaled_usage;
+        let result = match receipt.error_code {
+            Some(code) => Err(code.into()),
+            None => apply_storage_deltas(state, &self.storage_deltas),
+        };
+        match result {
+            Ok(()) => {}
+            Err(Halt::Outcome(code)) => discard_effects(state, receipt, code),
+            Err(Halt::Fault(fault)) => return Err(fault),
+        }
+        if receipt.outcome() == Outcome::Rejected {
+            return Ok(());
+        }
+
+        with_name_key(ACCOUNT_PREFIX, &self.sender_name, |key| {
+            // A system action can have changed the sender's own account.
+            if let Some(Some(value)) = state.find_write(key) {
+                sender = decode_record(key, value)?;
+            }
+            match add_charge(&sender.window, self.slot, receipt.cpu_us) {
+                Ok(window) => {
+                    receipt.scaled_usage = window.scaled_usage;
+                    state.write_record(key, &Account { window, ..sender })?;
+                }
+                Err(overflow) => discard_effects(state, receipt, overflow.into()),
+            }
+            Ok(())
+        })
+    }
+}
+
+fn discard_effects(state: &mut TransactionState<'_>, receipt: &mut Receipt, code: ErrorCode) {
+    receipt.error_code = Some(code);
+    receipt.return_value.clear();
+    receipt.events.clear();
+    state.discard_writes();
 }
 
 /// A contract that is over its quota can still run actions that do not increase its usage.
 fn apply_storage_deltas(
-    state: &impl StateReader,
+    state: &mut TransactionState<'_>,
     deltas: &BTreeMap<Name, i64>,
-    writes: &mut WriteSet,
 ) -> Result<(), Halt> {
     for (contract, &delta) in deltas.iter().filter(|(_, delta)| **delta != 0) {
         let usage_bytes = read_storage_usage(state, contract)?
@@ -70,7 +79,7 @@ fn apply_storage_deltas(
         {
             return Err(ErrorCode::QuotaExceeded.into());
         }
-        write_record(writes, state_key::storage_usage(contract), &usage_bytes);
+        state.write_record(&state_key::storage_usage(contract), &usage_bytes)?;
     }
     Ok(())
 }

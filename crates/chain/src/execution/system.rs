@@ -3,7 +3,6 @@
 use meterchain_crypto::has_valid_keys;
 use meterchain_metering::InputSource;
 use meterchain_metering::window::{WindowOverflow, add_charge};
-use meterchain_state::StateReader;
 use meterchain_types::{
     Account, AccountKey, ContractRecord, ContractVersion, EpochConfig, ErrorCode, Hash, KeyScope,
     LocalFault, Name, SystemAction, Transaction, UsageWindow, Version, state_key,
@@ -12,7 +11,7 @@ use meterchain_vm::fuel::{CHECKPOINT_INTERVAL, SYSTEM_ACTION, compute_deploy_fue
 use meterchain_vm::{Execution, Halt, Host, compute_deployment_interval};
 
 use super::host::TransactionHost;
-use crate::records::{compute_code_bytes, read_account, read_contract, write_record};
+use crate::records::{compute_code_bytes, read_account, read_contract};
 use crate::validate_keys;
 
 /// Returns a new account whose carried-over usage `used_us` is charged at `slot`.
@@ -41,8 +40,8 @@ pub(crate) fn create_account(
     })
 }
 
-pub(super) fn run_system_action<R: StateReader, S: InputSource>(
-    host: &mut TransactionHost<'_, R, S>,
+pub(super) fn run_system_action<S: InputSource>(
+    host: &mut TransactionHost<'_, '_, S>,
     transaction: &Transaction,
     initial_fuel: u64,
 ) -> Result<Execution, LocalFault> {
@@ -71,8 +70,8 @@ pub(super) fn run_system_action<R: StateReader, S: InputSource>(
     })
 }
 
-struct SystemCall<'a, 'host, R, S: InputSource> {
-    host: &'a mut TransactionHost<'host, R, S>,
+struct SystemCall<'a, 'host, 'block, S: InputSource> {
+    host: &'a mut TransactionHost<'host, 'block, S>,
     sender: Name,
     fuel: u64,
 }
@@ -91,7 +90,7 @@ fn is_permitted(action: &SystemAction, sender: &Name) -> bool {
     }
 }
 
-impl<R: StateReader, S: InputSource> SystemCall<'_, '_, R, S> {
+impl<S: InputSource> SystemCall<'_, '_, '_, S> {
     fn run_action(&mut self, action: SystemAction) -> Result<(), Halt> {
         require_condition(is_permitted(&action, &self.sender), ErrorCode::Unauthorized)?;
         let environment = self.host.environment;
@@ -190,7 +189,9 @@ impl<R: StateReader, S: InputSource> SystemCall<'_, '_, R, S> {
                         && protocol_version >= environment.epoch.protocol_version,
                     ErrorCode::InvalidArguments,
                 )?;
-                write_record(&mut self.host.writes, state_key::epoch(epoch), &config);
+                self.host
+                    .state
+                    .write_record(&state_key::epoch(epoch), &config)?;
                 Ok(())
             }
         }
@@ -228,7 +229,9 @@ impl<R: StateReader, S: InputSource> SystemCall<'_, '_, R, S> {
 
     fn write_account(&mut self, name: &Name, account: &Account) -> Result<(), Halt> {
         validate_keys(&account.keys, account.threshold).map_err(|_| ErrorCode::InvalidArguments)?;
-        write_record(&mut self.host.writes, state_key::account(name), account);
+        self.host
+            .state
+            .write_record(&state_key::account(name), account)?;
         Ok(())
     }
 
@@ -275,14 +278,12 @@ impl<R: StateReader, S: InputSource> SystemCall<'_, '_, R, S> {
             activation_slot,
             code_hash,
         });
-        write_record(
-            &mut self.host.writes,
-            state_key::contract(&self.sender),
-            &record,
-        );
         self.host
-            .writes
-            .insert(state_key::code(&code_hash), Some(code.into()));
+            .state
+            .write_record(&state_key::contract(&self.sender), &record)?;
+        self.host
+            .state
+            .write_value(&state_key::code(&code_hash), &code)?;
         Ok(())
     }
 }

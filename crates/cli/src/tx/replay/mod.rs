@@ -97,7 +97,7 @@ fn trace_entry(chain: &Chain, parent: &ChainState, block: &Block, index: usize) 
         transaction,
         receipt,
     } = &block.entries[index];
-    let (state, tracer, slot) = (replayer.get_state(), Tracer::default(), block.header.slot);
+    let (state, tracer, slot) = (&replayer.get_state(), Tracer::default(), block.header.slot);
     let environment = Environment {
         runner: &tracer,
         ..replayer.get_environment()

@@ -1,0 +1,61 @@
+//! Executes a batch in order, using the results of speculating workers where they are valid.
+
+use std::sync::Arc;
+
+use meterchain_types::SignedTransaction;
+
+use crate::BlockError;
+use crate::batch::Batch;
+use crate::execution::TransactionOutput;
+use crate::open_block::SharedBlock;
+use crate::speculation::Speculation;
+use crate::transaction_state::{PendingWrites, TransactionState};
+
+/// The number of transactions that are read into the CPU cache together.
+const PREFETCH_LENGTH: usize = 64;
+
+pub(crate) struct Executor<B> {
+    block: Arc<SharedBlock>,
+    batch: B,
+    speculation: Option<Speculation<B>>,
+}
+
+impl<B: Batch> Executor<B> {
+    /// With a `max_worker_count` of 0, execution is serial.
+    pub fn new(block: &Arc<SharedBlock>, batch: B, max_worker_count: usize) -> Self {
+        Self {
+            speculation: Speculation::start(block, &batch, max_worker_count),
+            block: block.clone(),
+            batch,
+        }
+    }
+
+    /// Returns the output of transaction `index` on the block's current state. All earlier
+    /// transactions must have been appended or skipped.
+    pub fn execute_transaction(
+        &mut self,
+        index: usize,
+    ) -> Result<TransactionOutput<PendingWrites>, BlockError> {
+        let Self {
+            block,
+            batch,
+            speculation,
+        } = self;
+        if index.is_multiple_of(PREFETCH_LENGTH) {
+            let indexes = (index..batch.len()).take(PREFETCH_LENGTH);
+            SignedTransaction::prefetch_all(indexes.map(|index| batch.get_transaction(index)));
+        }
+        let mut state = TransactionState::new(block.get_state(), None);
+        let run = match speculation
+            .as_mut()
+            .and_then(|speculation| speculation.take_result(index))
+        {
+            Some(result) => {
+                state.writes = result.writes;
+                result.run
+            }
+            None => batch.check_and_run(index, block, &mut state)?,
+        };
+        Ok(run.into_output(state)?)
+    }
+}

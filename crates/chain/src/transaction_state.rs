@@ -1,0 +1,250 @@
+//! One transaction's view of its block's state: uncommitted writes, and the versions that it read.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use meterchain_state::StateReader;
+use meterchain_types::{LocalFault, encode};
+use smallvec::SmallVec;
+
+use crate::block_state::BlockState;
+use crate::scan_index::ScanIndex;
+use crate::versioned_map::{KeyId, Value, VersionedMap, WriteVersion, copy_value};
+
+/// A usual transaction makes no more writes, and so needs no allocation for them.
+const INLINE_WRITE_COUNT: usize = 3;
+/// A checkpoint validates only this many reads, so that its cost is constant.
+const MAX_CHECKPOINT_READS: usize = 16;
+
+/// The keys that a transaction read from its block, with their versions.
+#[derive(Default)]
+pub(crate) struct ReadSet(SmallVec<[(KeyId, WriteVersion); 6]>);
+
+impl ReadSet {
+    /// Returns whether the transaction would read the same values now.
+    pub fn is_current(&self, map: &VersionedMap) -> bool {
+        self.is_prefix_current(map, usize::MAX)
+    }
+
+    fn is_prefix_current(&self, map: &VersionedMap, read_count: usize) -> bool {
+        (self.0.iter().take(read_count)).all(|(id, version)| map.get_version(*id) == *version)
+    }
+}
+
+/// The latest value of each key that a transaction wrote.
+#[derive(Default)]
+pub(crate) struct PendingWrites {
+    inline: SmallVec<[(KeyId, Value); INLINE_WRITE_COUNT]>,
+    overflow: BTreeMap<KeyId, Value>,
+}
+
+impl PendingWrites {
+    pub fn len(&self) -> usize {
+        self.inline.len().saturating_add(self.overflow.len())
+    }
+
+    fn get_value(&self, id: KeyId) -> Option<&Value> {
+        let inline = self.inline.iter().find(|write| write.0 == id);
+        inline
+            .map(|write| &write.1)
+            .or_else(|| self.overflow.get(&id))
+    }
+
+    fn set_value(&mut self, id: KeyId, value: Value) {
+        if let Some(write) = self.inline.iter_mut().find(|write| write.0 == id) {
+            write.1 = value;
+        } else if self.inline.len() < INLINE_WRITE_COUNT {
+            self.inline.push((id, value));
+        } else {
+            self.overflow.insert(id, value);
+        }
+    }
+
+    pub fn commit_to(self, map: &VersionedMap) {
+        for (id, value) in self.inline.into_iter().chain(self.overflow) {
+            map.write_value(id, value);
+        }
+    }
+}
+
+pub(crate) struct TransactionState<'a> {
+    block: BlockState<'a>,
+    reads: RefCell<ReadSet>,
+    pub writes: PendingWrites,
+    /// Built from `writes` by the first scan.
+    scan_index: RefCell<Option<ScanIndex>>,
+    /// Present in a speculative run, which increments it at each interval checkpoint.
+    heartbeat: Option<&'a AtomicU32>,
+}
+
+impl<'a> TransactionState<'a> {
+    pub fn new(block: BlockState<'a>, heartbeat: Option<&'a AtomicU32>) -> Self {
+        Self {
+            block,
+            reads: RefCell::default(),
+            writes: PendingWrites::default(),
+            scan_index: RefCell::default(),
+            heartbeat,
+        }
+    }
+
+    fn intern_key(&self, key: &[u8]) -> Result<KeyId, LocalFault> {
+        self.block.writes.map.intern_key(key, self.block.parent)
+    }
+
+    fn read_by_id(&self, id: KeyId) -> Result<Option<Bytes>, LocalFault> {
+        if let Some(value) = self.writes.get_value(id) {
+            return Ok(copy_value(value));
+        }
+        let map = &self.block.writes.map;
+        let (version, mut reads) = (map.get_version(id), self.reads.borrow_mut());
+        if reads.0.last() != Some(&(id, version)) {
+            reads.0.push((id, version));
+        }
+        map.read_value(id, version, self.block.parent)
+    }
+
+    fn write_by_id(&mut self, id: KeyId, value: Option<&[u8]>) {
+        if let Some(index) = self.scan_index.get_mut() {
+            let key = self.block.writes.map.get_key(id);
+            index.record_write(&Bytes::copy_from_slice(key), value.is_some());
+        }
+        self.writes.set_value(id, value.map(SmallVec::from_slice));
+    }
+
+    /// Returns the previous value. A `value` of `None` removes `key`.
+    pub fn replace_value(
+        &mut self,
+        key: &[u8],
+        value: Option<&[u8]>,
+    ) -> Result<Option<Bytes>, LocalFault> {
+        let id = self.intern_key(key)?;
+        let previous_value = self.read_by_id(id)?;
+        self.write_by_id(id, value);
+        Ok(previous_value)
+    }
+
+    pub fn write_value(&mut self, key: &[u8], value: &[u8]) -> Result<(), LocalFault> {
+        self.write_by_id(self.intern_key(key)?, Some(value));
+        Ok(())
+    }
+
+    pub fn write_record(
+        &mut self,
+        key: &[u8],
+        record: &impl BorshSerialize,
+    ) -> Result<(), LocalFault> {
+        self.write_value(key, &encode(record))
+    }
+
+    /// Returns what this transaction has written to `key`.
+    pub fn find_write(&self, key: &[u8]) -> Option<&Value> {
+        self.writes.get_value(self.block.writes.map.find_key(key)?)
+    }
+
+    pub fn discard_writes(&mut self) {
+        self.writes = PendingWrites::default();
+        if let Some(index) = self.scan_index.get_mut() {
+            *index = ScanIndex::default();
+        }
+    }
+
+    /// Returns the reads, or `None` after a scan, which also depends on keys that do not exist.
+    pub fn take_reads(&self) -> Option<ReadSet> {
+        self.scan_index
+            .borrow()
+            .is_none()
+            .then(|| self.reads.take())
+    }
+
+    /// Signals that a speculative run is progressing. Returns false only if its result can no
+    /// longer pass validation, which is permanent because versions only increase.
+    pub fn report_progress(&self) -> bool {
+        self.heartbeat.is_none_or(|heartbeat| {
+            heartbeat.fetch_add(1, Relaxed);
+            self.scan_index.borrow().is_none()
+                && self
+                    .reads
+                    .borrow()
+                    .is_prefix_current(&self.block.writes.map, MAX_CHECKPOINT_READS)
+        })
+    }
+
+    fn create_scan_index(&self) -> ScanIndex {
+        let mut index = ScanIndex::default();
+        let inline = self.writes.inline.iter().map(|(id, value)| (id, value));
+        for (id, value) in inline.chain(&self.writes.overflow) {
+            let key = self.block.writes.map.get_key(*id);
+            index.record_write(&Bytes::copy_from_slice(key), value.is_some());
+        }
+        index
+    }
+}
+
+impl StateReader for TransactionState<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
+        self.read_by_id(self.intern_key(key)?)
+    }
+
+    fn scan(
+        &self,
+        prefix: &[u8],
+        after: Option<&[u8]>,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
+        let mut index = self.scan_index.borrow_mut();
+        let index = index.get_or_insert_with(|| self.create_scan_index());
+        if self.heartbeat.is_some() {
+            return Ok(Vec::new());
+        }
+        let is_written = |key: &[u8]| self.find_write(key).is_some();
+        index.scan_rows(&self.block, self, is_written, prefix, after, limit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterchain_state::State;
+
+    use super::*;
+    use crate::block_state::BlockWrites;
+
+    #[test]
+    fn only_a_commit_to_a_read_key_or_a_scan_invalidates_a_speculative_run() {
+        let (parent, writes, heartbeat) = (State::empty(), BlockWrites::new(0), AtomicU32::new(0));
+        let block = BlockState {
+            parent: &parent,
+            writes: &writes,
+        };
+        let commit_key = |key: u8| {
+            let mut state = TransactionState::new(block, None);
+            state.write_value(&[key], b"value").unwrap();
+            state.writes.commit_to(&writes.map);
+        };
+        for (written_key, expected) in [
+            (0, (false, false)),
+            (99, (true, false)),
+            (100, (true, true)),
+        ] {
+            let state = TransactionState::new(block, Some(&heartbeat));
+            (0..100).for_each(|key| drop(state.get(&[key]).unwrap()));
+            commit_key(written_key);
+            let can_continue = state.report_progress();
+            assert_eq!(
+                (
+                    can_continue,
+                    state.take_reads().unwrap().is_current(&writes.map)
+                ),
+                expected
+            );
+        }
+        let mut state = TransactionState::new(block, Some(&heartbeat));
+        state.scan(&[], None, 1).unwrap();
+        state.discard_writes();
+        assert!(!state.report_progress() && state.take_reads().is_none());
+    }
+}
