@@ -1,5 +1,6 @@
 //! Authenticated, encrypted connections between all producers of the current epoch.
 
+mod dial_schedule;
 mod epoch_channel;
 mod network_config;
 
@@ -11,20 +12,19 @@ use commonware_consensus::simplex::scheme::ed25519;
 use commonware_cryptography::Signer;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::authenticated::lookup;
-use commonware_p2p::{
-    Address, AddressableManager, AddressableTrackedPeers, Receiver as _, Recipients, Sender as _,
-};
+use commonware_p2p::{Receiver as _, Recipients, Sender as _};
 use commonware_runtime::{Handle, IoBuf, IoBufs, Quota};
 use commonware_utils::NZU32;
-use commonware_utils::ordered::{Map, Set};
+use commonware_utils::ordered::Set;
 use meterchain_crypto::get_vote_namespace;
 use meterchain_types::{EpochConfig, Name};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 
+use self::dial_schedule::{PeerSet, schedule_dials};
 pub use self::epoch_channel::{EngineChannel, EpochReceiver, EpochSender};
 pub use self::network_config::MAX_MESSAGE_BYTES;
+use self::network_config::create_network_config;
 pub(crate) use self::network_config::parse_addresses;
-use self::network_config::{UNKNOWN_SOCKET, create_network_config};
 use crate::scheme::{decode_array, get_private_key};
 use crate::{ConsensusConfig, ConsensusError, ConsensusStatus, RuntimeContext};
 
@@ -120,6 +120,7 @@ impl ChannelSender {
 pub struct Mesh {
     pub(crate) oracle: lookup::Oracle<PublicKey>,
     pub(crate) status: ConsensusStatus,
+    peer_sets: watch::Sender<PeerSet>,
     /// Carries the engine's votes.
     pub votes: EngineChannel,
     /// Carries the engine's certificates.
@@ -156,22 +157,15 @@ impl Mesh {
         peers.retain(|(key, _)| scheme.is_some() && *key != local_key);
 
         let addresses = parse_addresses(&config.peer_addresses)?;
-        let (mut dialled_peers, mut inbound_peers) = (Vec::new(), Vec::new());
+        let mut peer_set = PeerSet::new();
         for (key, name) in &peers {
-            if let Some(address) = addresses.get(name) {
-                dialled_peers.push((key.clone(), address.clone()));
-            } else {
+            if !addresses.contains_key(name) {
                 tracing::warn!(producer = %name, "no address is configured, waiting for an inbound connection");
-                inbound_peers.push((key.clone(), Address::Symmetric(UNKNOWN_SOCKET)));
             }
+            peer_set.push((key.clone(), addresses.get(name).cloned()));
         }
         self.status.set_peers(&peers);
-        // The network accepts connections from the second set, but never dials it.
-        let tracked_peers = AddressableTrackedPeers::new(
-            Map::from_iter_dedup(dialled_peers),
-            Map::from_iter_dedup(inbound_peers),
-        );
-        self.oracle.clone().track(epoch.epoch, tracked_peers);
+        self.peer_sets.send_replace(peer_set);
         Ok(scheme)
     }
 }
@@ -223,6 +217,11 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
     let data_quota = Quota::per_second(NZU32!(10_000)).allow_burst(NZU32!(128));
     let (blocks, block_receiver) = register_channel(4, data_quota, false);
     let (transactions, transaction_receiver) = register_channel(5, data_quota, false);
+    let (peer_sets, peer_set_receiver) = watch::channel(PeerSet::new());
+    let (dial_oracle, local_key) = (oracle.clone(), get_private_key(&config.keys).public_key());
+    context
+        .child("dial_schedule")
+        .spawn(|clock| schedule_dials(clock, dial_oracle, local_key, peer_set_receiver));
     let address = config.listen_address;
     let task = context.spawn(move |context| async move {
         // The network would panic on this error, without naming the address.
@@ -236,6 +235,7 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
         mesh: Mesh {
             oracle,
             status,
+            peer_sets,
             votes,
             certificates,
             resolver,

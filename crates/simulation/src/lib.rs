@@ -10,6 +10,8 @@ mod client;
 mod cluster;
 mod log_monitor;
 mod machine;
+#[cfg(test)]
+mod mesh_tests;
 mod node_process;
 mod runtime;
 mod scenario;

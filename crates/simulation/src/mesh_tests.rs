@@ -1,0 +1,96 @@
+//! Tests how two producers' meshes connect over simulated sockets, without a node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};
+use meterchain_consensus::{Channel, ConsensusConfig, Timeouts, mesh};
+use meterchain_testkit::{derive_producer_keys, parse_name};
+use meterchain_types::{EpochConfig, Hash};
+
+use crate::Scenario;
+use crate::checker::Checker;
+use crate::machine::{Conditions, MESH_PORT, Machine};
+use crate::runtime::{ProcessContext, SimulatedNetwork, WakeQueue};
+
+/// Returns whether a message arrives within 5 s of simulated time after the second producer starts.
+fn is_connection_established(
+    epoch: &EpochConfig,
+    seed: u64,
+    has_peer_address: [bool; 2],
+    round_trip: Duration,
+) -> bool {
+    deterministic::Runner::seeded(seed).start(|context| async move {
+        let (wake_queue, network) = (
+            Arc::<WakeQueue>::default(),
+            Arc::<SimulatedNetwork>::default(),
+        );
+        let dispatcher = wake_queue.clone().dispatch_wakes();
+        context.child("wakes").spawn(|_| dispatcher);
+        let start_mesh = |index: usize| {
+            let conditions = Conditions {
+                // A round trip has four draws, each with a mean of 0.55 times this bound.
+                network_latency: round_trip * 5 / 11,
+                ..Conditions::default()
+            };
+            let machine = Arc::new(Machine::new(
+                index,
+                context.child("machine"),
+                wake_queue.clone(),
+                conditions,
+            ));
+            let mut peer_addresses = Scenario::new(seed, 2, 0).list_mesh_addresses();
+            peer_addresses.retain(|_, _| has_peer_address[index]);
+            let config = ConsensusConfig {
+                chain_id: Hash::ZERO,
+                keys: derive_producer_keys(&machine.name),
+                listen_address: Machine::get_address(index, MESH_PORT),
+                peer_addresses,
+                peer_filter: machine.clone(),
+                clocks: machine.get_clocks(),
+                timeouts: Timeouts::default(),
+                final_certificate: None,
+            };
+            let process = context.child("process").with_attribute("index", index);
+            let started = mesh::start(
+                ProcessContext::new(process, machine, network.clone()),
+                &config,
+            );
+            started.mesh.join_producer_set(&config, epoch).unwrap();
+            started
+        };
+        let first = start_mesh(0);
+        context.sleep(Duration::from_millis(seed * seed * 7)).await;
+        let mut second = start_mesh(1);
+        for _ in 0..10 {
+            first.sender.send(
+                Channel::Blocks,
+                &[parse_name("p1")],
+                Bytes::from_static(b"message"),
+            );
+            tokio::select! {
+                biased;
+                message = second.blocks.recv() => return message.is_some(),
+                () = context.sleep(Duration::from_millis(500)) => {}
+            }
+        }
+        false
+    })
+}
+
+#[test]
+fn producers_connect_at_any_latency_whichever_side_has_the_address() {
+    let checker = Checker::new(&Scenario::new(0, 2, 0).create_genesis());
+    let epoch = &checker.get_head().epoch;
+    for round_trip in [2, 160, 400].map(Duration::from_millis) {
+        for has_peer_address in [[true, true], [true, false], [false, true]] {
+            for seed in 0..20 {
+                assert!(
+                    is_connection_established(epoch, seed, has_peer_address, round_trip),
+                    "seed {seed}, round_trip {round_trip:?}, has_peer_address {has_peer_address:?}"
+                );
+            }
+        }
+    }
+}
