@@ -7,6 +7,8 @@ use meterchain_consensus::{Channel, ViewContext};
 use meterchain_mempool::Cursor;
 use meterchain_types::{Block, BlockContext, LocalFault, Name, SignedTransaction};
 
+use tracing::debug;
+
 use super::LedgerServices;
 use super::pacing::{StepPacer, execute_slice};
 use super::root_budget::RootBudget;
@@ -170,6 +172,12 @@ impl Build {
 
     fn send_chunk(&self, services: &LedgerServices, chunk: Chunk) {
         let relays = self.select_relays(&chunk);
+        debug!(
+            view = self.round.view,
+            index = chunk.index,
+            byte_count = chunk.entries.len(),
+            "sent a chunk"
+        );
         if relays.is_empty() {
             publish_message(
                 services,

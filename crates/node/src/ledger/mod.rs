@@ -29,6 +29,7 @@ use meterchain_platform::Clocks;
 use meterchain_storage::HistoryStore;
 use meterchain_types::{Certificate, Hash, LocalFault};
 use tokio::sync::{mpsc, watch};
+use tracing::debug;
 
 use self::fetch::{Fetcher, TICK_INTERVAL};
 pub(crate) use self::mailbox::{LedgerMailbox, LedgerMessage, LedgerMessages};
@@ -171,6 +172,7 @@ impl Ledger {
     fn handle_consensus_event(&mut self, event: Event) {
         match event {
             Event::ViewEntered { epoch, view } => {
+                debug!(epoch, view, "entered a view");
                 self.entered_round = self.entered_round.max(Round { epoch, view })
             }
             Event::Nullified { epoch, view } => {
@@ -192,6 +194,7 @@ impl Ledger {
             Event::PeerAhead { .. } => self.services.network.request_catch_up(),
             Event::Equivocation { producer } => self.services.metrics.record_equivocation(producer),
             Event::Notarized { epoch, view, .. } => {
+                debug!(epoch, view, "saw a notarization");
                 self.notarized_rounds.insert(Round { epoch, view });
             }
         }

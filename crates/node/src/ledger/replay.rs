@@ -2,7 +2,7 @@
 
 use meterchain_chain::{BlockError, BlockReplayer, Chain, ChainState, VerifiedEntries};
 use meterchain_types::{Block, LocalFault};
-use tracing::warn;
+use tracing::{debug, warn};
 
 use super::Ledger;
 use super::tree::{TreeNode, Verdict};
@@ -128,6 +128,7 @@ impl Ledger {
         let Some(node) = self.tree.get_node_mut(&block.id()) else {
             return;
         };
+        debug!(view = block.header.view, "accepted a block");
         node.verdict = Verdict::Valid(state);
         if self.services.mesh.is_some() && !node.is_durable {
             self.commits.push(Commit::Candidate(block));

@@ -147,6 +147,12 @@ impl StreamReceiver {
         {
             return None;
         }
+        debug!(
+            view = round.view,
+            index = chunk.index,
+            byte_count = chunk.entries.len(),
+            "received a chunk"
+        );
         let digest = chunk.compute_digest(&self.chain_id);
         self.get_authenticated_assembly(chunk.position, &digest, &chunk.signature)?
             .add_chunk(digest, chunk);
@@ -162,6 +168,7 @@ impl StreamReceiver {
         {
             return None;
         }
+        debug!(view = round.view, chunk_count, "received a seal");
         let message = header.compute_signing_message(&self.chain_id);
         self.get_authenticated_assembly(
             StreamPosition::of_header(&header),
