@@ -4,6 +4,7 @@
 //! order in which blocks, votes and certificates arrive does not matter.
 
 mod build;
+mod draft;
 mod fetch;
 mod finalization;
 mod mailbox;
@@ -31,6 +32,7 @@ use meterchain_types::{Certificate, Hash, LocalFault};
 use tokio::sync::{mpsc, watch};
 use tracing::debug;
 
+use self::draft::Draft;
 use self::fetch::{Fetcher, TICK_INTERVAL};
 pub(crate) use self::mailbox::{LedgerMailbox, LedgerMessage, LedgerMessages};
 pub(crate) use self::progress::Progress;
@@ -95,6 +97,7 @@ pub(crate) struct Ledger {
     sealed_streams: BTreeMap<Hash, StreamReplay>,
     queries: Vec<Query>,
     proposal: Option<Proposal>,
+    draft: Option<Draft>,
     certificates: BTreeMap<Round, Certificate>,
     fetcher: Fetcher,
     /// Work for the committer, in order.
@@ -121,6 +124,7 @@ impl Ledger {
             sealed_streams: BTreeMap::new(),
             queries: Vec::new(),
             proposal: None,
+            draft: None,
             certificates: BTreeMap::new(),
             fetcher: Fetcher::default(),
             commits: Vec::new(),
@@ -143,6 +147,7 @@ impl Ledger {
                 Some(range) = inputs.ranges.recv() => self.apply_range(range)?,
                 () = self.fetch_timer.wait() => self.send_due_requests(),
                 () = self.vote_timer.wait() => {}
+                Some(()) = async { Some(self.draft.as_mut()?.wait_for_step().await) } => self.extend_draft()?,
             }
         }
     }
@@ -217,7 +222,11 @@ impl Ledger {
                 break;
             }
         }
+        let previous_head_id = self.head_id;
         self.publish_progress();
+        if self.head_id != previous_head_id {
+            self.start_draft()?;
+        }
         self.update_proposal()?;
         self.replay_open_streams()?;
         self.update_fetches();

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meterchain_chain::ChainState;
 use meterchain_consensus::ViewContext;
 use meterchain_types::{Hash, LocalFault, get_slot};
 use tokio::sync::oneshot;
@@ -66,26 +67,42 @@ impl Ledger {
             && let Some(parent) = self.tree.get_state(&proposal.view.parent_id)
             && let Some(mesh) = &self.services.mesh
         {
-            let slot = parent
-                .header
-                .slot
-                .max(get_slot(self.services.clocks.wall.now_us()))
-                + 1;
-            let build_time = self.get_time_until_slot(slot).min(MAX_BUILD_TIME);
-            debug!(view = proposal.view.view, ?build_time, "started a block");
+            let (slot, build_time) = self.select_slot(parent);
+            let draft = self
+                .draft
+                .take()
+                .filter(|draft| draft.build.has_position(&proposal.view, slot));
+            debug!(
+                view = proposal.view.view,
+                ?build_time,
+                has_draft = draft.is_some(),
+                "started a block"
+            );
             proposal.deadline = self.timers.start(build_time);
             proposal.next_step = self.timers.start(Duration::ZERO);
-            proposal.build = Some(Build::start(
-                &self.services,
-                mesh,
-                parent,
-                &proposal.view,
-                slot,
-                build_time,
-            )?);
+            let mut build = match draft {
+                Some(draft) => draft.build,
+                None => Build::start(
+                    &self.services,
+                    mesh,
+                    parent,
+                    &proposal.view,
+                    slot,
+                    build_time,
+                )?,
+            };
+            build.publish(&self.services, build_time);
+            proposal.build = Some(build);
         }
         self.proposal = Some(proposal);
         Ok(())
+    }
+
+    /// Returns the slot of a child of `parent` that starts now, and the time until its seal.
+    pub(super) fn select_slot(&self, parent: &ChainState) -> (u64, Duration) {
+        let current_slot = get_slot(self.services.clocks.wall.now_us());
+        let slot = parent.header.slot.max(current_slot) + 1;
+        (slot, self.get_time_until_slot(slot).min(MAX_BUILD_TIME))
     }
 
     pub(super) fn handle_proposal_event(&mut self, event: ProposalEvent) -> Result<(), LocalFault> {

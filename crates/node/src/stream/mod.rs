@@ -2,5 +2,7 @@
 
 mod assembly;
 mod receiver;
+mod sender;
 
 pub(crate) use receiver::{StreamEvent, StreamReceiver};
+pub(crate) use sender::StreamSender;
