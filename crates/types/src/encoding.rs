@@ -18,7 +18,8 @@ pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
     bytes
 }
 
-pub(crate) fn encode_into(value: &(impl BorshSerialize + ?Sized), bytes: &mut Vec<u8>) {
+/// Appends the canonical encoding of `value` to `bytes`.
+pub fn encode_into(value: &(impl BorshSerialize + ?Sized), bytes: &mut Vec<u8>) {
     value.serialize(bytes).expect(INFALLIBLE);
 }
 

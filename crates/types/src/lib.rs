@@ -33,7 +33,7 @@ pub use account::{Account, AccountKey, ContractRecord, ContractVersion, KeyScope
 pub use block::{Block, BlockContext, BlockEntry, BlockHeader, SignedHeader};
 pub use certificate::{Certificate, FinalBlock};
 pub use commitment::{BodyCommitments, BodyHasher};
-pub use encoding::{DecodeError, Version, decode, encode, get_encoded_length};
+pub use encoding::{DecodeError, Version, decode, encode, encode_into, get_encoded_length};
 pub use epoch::{
     EpochConfig, InvalidEpoch, MAX_BLOCK_BYTES, MAX_PRODUCERS, PROTOCOL_VERSION, Parameters,
     Producer,

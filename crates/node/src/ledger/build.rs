@@ -7,7 +7,6 @@ use meterchain_consensus::ViewContext;
 use meterchain_mempool::Cursor;
 use meterchain_types::{Block, BlockContext, LocalFault, SignedTransaction};
 
-
 use super::LedgerServices;
 use super::pacing::{StepPacer, execute_slice};
 use super::root_budget::RootBudget;

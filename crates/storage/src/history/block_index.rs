@@ -3,9 +3,12 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterchain_types::{Block, Hash, get_encoded_length};
+use meterchain_types::{Block, Hash, SignedTransaction, encode, encode_into, get_encoded_length};
 
 use super::record::RecordLocation;
+
+const TYPICAL_ENTRY_BYTES: usize = 288;
+const PREFETCH_LENGTH: usize = 64;
 
 /// The two ways to look up a transaction.
 #[derive(Clone, Copy)]
@@ -63,8 +66,9 @@ pub(super) struct BlockIndex {
 }
 
 impl BlockIndex {
-    /// Indexes `block`, which is stored at `location`. Its finalization fills the certificate fields.
-    pub fn new(block: &Block, location: RecordLocation) -> Self {
+    /// Returns the encoding of `block` and its index, from one pass over the entries. The block's
+    /// finalization fills the locations.
+    pub fn encode_block(block: &Block) -> (Vec<u8>, Self) {
         let header_length = get_encoded_length(&block.header) as u32;
         let entry_count = block.entries.len();
         let mut index = Self {
@@ -73,7 +77,7 @@ impl BlockIndex {
                 seed: block.header.seed(),
                 min_expiry_slot: u64::MAX,
                 max_expiry_slot: 0,
-                block: location,
+                block: RecordLocation::default(),
                 header_length,
                 finalization: RecordLocation::default(),
                 certificate_start: 0,
@@ -83,8 +87,12 @@ impl BlockIndex {
             sender_keys: Vec::with_capacity(entry_count),
             entry_offsets: Vec::with_capacity(entry_count + 1),
         };
-        let mut offset = header_length + size_of::<u32>() as u32;
-        for entry in block.entries.iter() {
+        let mut payload = encode(&(&block.header, entry_count as u32));
+        payload.reserve(entry_count * TYPICAL_ENTRY_BYTES);
+        let groups = block.entries.chunks(PREFETCH_LENGTH).inspect(|group| {
+            SignedTransaction::prefetch_all(group.iter().map(|entry| &entry.transaction))
+        });
+        for entry in groups.flatten() {
             let transaction = &entry.transaction;
             index.row.min_expiry_slot = index.row.min_expiry_slot.min(transaction.expiry_slot);
             index.row.max_expiry_slot = index.row.max_expiry_slot.max(transaction.expiry_slot);
@@ -92,15 +100,15 @@ impl BlockIndex {
             index
                 .sender_keys
                 .push(compute_key(transaction.sender.as_bytes()));
-            index.entry_offsets.push(offset);
-            offset += get_encoded_length(entry) as u32;
+            index.entry_offsets.push(payload.len() as u32);
+            encode_into(entry, &mut payload);
         }
-        index.entry_offsets.push(offset);
-        assert_eq!(
-            offset, location.payload_length,
+        index.entry_offsets.push(payload.len() as u32);
+        debug_assert!(
+            payload == encode(block),
             "a block is encoded as header, entry count, entries"
         );
-        index
+        (payload, index)
     }
 
     pub fn get_keys(&self, table: Table) -> &[u32] {

@@ -115,11 +115,8 @@ impl SegmentLog {
                 let finalization = log.file.decode_value(location.offset, &payload)?;
                 blocks.extend(log.apply_finalization(finalization, location)?);
             } else {
-                log.track_block(
-                    kind,
-                    &log.file.decode_value(location.offset, &payload)?,
-                    location,
-                );
+                let block = log.file.decode_value(location.offset, &payload)?;
+                log.track_block(kind, &block, location, BlockIndex::encode_block(&block).1);
             }
         }
     }
@@ -247,17 +244,24 @@ impl SegmentLog {
     }
 
     fn append_block(&mut self, kind: RecordKind, block: &Block) -> Result<()> {
-        let location = self.append_record(kind, &encode(block))?;
-        self.track_block(kind, block, location);
+        let (payload, index) = BlockIndex::encode_block(block);
+        let location = self.append_record(kind, &payload)?;
+        self.track_block(kind, block, location, index);
         Ok(())
     }
 
-    fn track_block(&mut self, kind: RecordKind, block: &Block, location: RecordLocation) {
+    fn track_block(
+        &mut self,
+        kind: RecordKind,
+        block: &Block,
+        location: RecordLocation,
+        index: BlockIndex,
+    ) {
         let pending = PendingBlock {
             kind,
             height: block.header.height,
             location,
-            index: Some(BlockIndex::new(block, location)),
+            index: Some(index),
             boundary_header: block
                 .header
                 .next_epoch
@@ -297,7 +301,7 @@ impl SegmentLog {
             };
             let mut index = match pending.index {
                 Some(index) => index,
-                None => BlockIndex::new(&self.read_block(pending.location)?, pending.location),
+                None => BlockIndex::encode_block(&self.read_block(pending.location)?).1,
             };
             index.row.block = pending.location;
             index.row.finalization = location;
