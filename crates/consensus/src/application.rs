@@ -44,8 +44,9 @@ pub enum Event {
 /// The node, as consensus sees it. No method may block. Consensus cancels a request by dropping
 /// its receiver.
 pub trait Application: Clone + Send + Sync + 'static {
-    /// Builds a block and returns its id. Dropping the sender declines the view at once.
-    /// It is never called twice for one view, even across restarts.
+    /// Builds a block and returns its id, or returns the parent's id if that block is the last of
+    /// the current epoch. Dropping the sender declines the view at once. It is never called twice
+    /// for one view, even across restarts.
     fn propose(&self, context: ViewContext) -> Receiver<Hash>;
 
     /// Returns whether `block_id` is a valid block for `context`. `false` is permanent, so the
@@ -56,8 +57,8 @@ pub trait Application: Clone + Send + Sync + 'static {
     /// block of an epoch, `view` can exceed the view in its header.
     fn certify(&self, epoch: u64, view: u64, block_id: Hash) -> Receiver<bool>;
 
-    /// Returns, once the block is known, whether it is the last of its epoch. Consensus proposes
-    /// such a block again until it is final, without calling `propose` or `verify`.
+    /// Returns, once the block is known, whether it is the last of its epoch. After such a block,
+    /// consensus accepts only the same block again, without calling `verify`.
     fn is_epoch_boundary(&self, block_id: Hash) -> Receiver<bool>;
 
     /// Reports progress.

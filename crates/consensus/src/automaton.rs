@@ -91,14 +91,8 @@ impl<E: RuntimeContext, A: Application> Automaton for EngineAutomaton<E, A> {
         {
             return oneshot::channel().1;
         }
-        let application = self.application.clone();
-        self.spawn_request(async move {
-            if is_parent_boundary(&application, context).await? {
-                tracing::debug!(context.view, "proposing the epoch boundary again");
-                return Some(Digest(context.parent_id.0));
-            }
-            Some(Digest(application.propose(context).await.ok()?.0))
-        })
+        let block_id = self.application.propose(context);
+        self.spawn_request(async move { Some(Digest(block_id.await.ok()?.0)) })
     }
 
     async fn verify(&mut self, context: Self::Context, payload: Digest) -> oneshot::Receiver<bool> {

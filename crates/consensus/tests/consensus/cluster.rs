@@ -106,6 +106,9 @@ fn is_boundary(block_id: &Hash) -> bool {
 
 impl Application for TestApplication {
     fn propose(&self, context: ViewContext) -> oneshot::Receiver<Hash> {
+        if context.parent_view != 0 && is_boundary(&context.parent_id) {
+            return create_reply(context.parent_id);
+        }
         self.record
             .lock()
             .proposals

@@ -12,8 +12,9 @@ use super::Ledger;
 use super::build::Build;
 use crate::timer::Timer;
 
-/// A leader that has not replayed the parent after this long declines its turn.
-const PARENT_TIMEOUT: Duration = Duration::from_millis(250);
+/// A leader that has not replayed the parent after this long declines its turn, which leaves the
+/// next leader most of the slot.
+const PARENT_TIMEOUT: Duration = Duration::from_millis(100);
 /// A leader whose clock is behind seals after this long, before the voters time out.
 const MAX_BUILD_TIME: Duration = Duration::from_millis(600);
 
@@ -63,6 +64,14 @@ impl Ledger {
         else {
             return Ok(());
         };
+        if self.is_parent_boundary(&proposal.view) {
+            debug!(
+                view = proposal.view.view,
+                "proposing the epoch boundary again"
+            );
+            let _ = proposal.reply.send(proposal.view.parent_id);
+            return Ok(());
+        }
         if proposal.build.is_none()
             && let Some(parent) = self.tree.get_state(&proposal.view.parent_id)
             && let Some(mesh) = &self.services.mesh
@@ -96,6 +105,15 @@ impl Ledger {
         }
         self.proposal = Some(proposal);
         Ok(())
+    }
+
+    /// Returns whether the parent ends the epoch of `view`. The anchor ended the previous epoch.
+    fn is_parent_boundary(&self, view: &ViewContext) -> bool {
+        let node = self.tree.get_node(&view.parent_id);
+        let header = node
+            .map(|node| node.block.header.as_ref())
+            .or_else(|| self.tree.get_final_header(&view.parent_id));
+        view.parent_view != 0 && header.is_some_and(|header| header.next_epoch.is_some())
     }
 
     /// Returns the slot of a child of `parent` that starts now, and the time until its seal.
