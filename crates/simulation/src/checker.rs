@@ -41,6 +41,7 @@ pub(crate) struct Checker {
     /// The proposal of each signed vote, by vote kind.
     votes: BTreeMap<VoterView, BTreeMap<String, String>>,
     released_votes: BTreeSet<VoterView>,
+    started_streams: BTreeSet<VoterView>,
     /// The epoch, view and proposal of each machine's last finalize vote with its current disk.
     last_finalize_votes: BTreeMap<usize, ((u64, u64), String)>,
 }
@@ -65,6 +66,7 @@ impl Checker {
             rejections: BTreeMap::new(),
             votes: BTreeMap::new(),
             released_votes: BTreeSet::new(),
+            started_streams: BTreeSet::new(),
             last_finalize_votes: BTreeMap::new(),
         }
     }
@@ -248,6 +250,14 @@ impl Checker {
             (final_header.epoch, final_header.view) >= *round
                 || block_ids.any(|block_id| proposal.contains(&block_id.to_string())),
             "machine {machine_index} lost the block that it voted to finalize: {proposal}"
+        );
+    }
+
+    /// A second stream in one view would reuse a seed whose draws the first has revealed.
+    pub fn check_stream_start(&mut self, voter_view: VoterView) {
+        assert!(
+            self.started_streams.insert(voter_view),
+            "(machine, epoch, view) {voter_view:?} started two block streams"
         );
     }
 

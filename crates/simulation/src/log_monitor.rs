@@ -15,7 +15,7 @@ use crate::checker::SharedChecker;
 use crate::runtime::get_current_task;
 
 /// Log messages and the counters that they increment.
-const COUNTED_MESSAGES: [(&str, &str); 6] = [
+const COUNTED_MESSAGES: [(&str, &str); 8] = [
     ("rejoin gate opened", "gate.opened"),
     ("gate withheld a vote", "gate.withheld_votes"),
     ("gate released a nullify vote", "gate.released_votes"),
@@ -28,6 +28,11 @@ const COUNTED_MESSAGES: [(&str, &str); 6] = [
         "consensus.repeated_boundaries",
     ),
     ("requested a missing block", "node.block_requests"),
+    ("discarded a draft", "node.discarded_drafts"),
+    (
+        "declined to lead because the parent block is not replayed yet",
+        "node.declined_turns",
+    ),
 ];
 
 type Fields = BTreeMap<&'static str, String>;
@@ -98,6 +103,7 @@ fn check_event(checker: &SharedChecker, message: &str, fields: &Fields) {
         "signed a vote" => {
             checker.check_vote(get_voter_view(), &fields["kind"], &fields["proposal"])
         }
+        "sent a chunk" if fields["index"] == "0" => checker.check_stream_start(get_voter_view()),
         "gate released a nullify vote" => checker.record_release(get_voter_view()),
         "rejected an invalid block" => {
             checker.check_rejection(machine_index, &fields["block_id"], &fields["rule"])

@@ -22,6 +22,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use commonware_runtime::Clock;
+use futures::future::OptionFuture;
 use meterchain_chain::{Chain, VerifiedEntries};
 use meterchain_consensus::Event;
 use meterchain_mempool::Mempool;
@@ -147,7 +148,7 @@ impl Ledger {
                 Some(range) = inputs.ranges.recv() => self.apply_range(range)?,
                 () = self.fetch_timer.wait() => self.send_due_requests(),
                 () = self.vote_timer.wait() => {}
-                Some(()) = async { Some(self.draft.as_mut()?.wait_for_step().await) } => self.extend_draft()?,
+                Some(()) = OptionFuture::from(self.draft.as_mut().map(Draft::wait_for_step)) => self.extend_draft()?,
             }
         }
     }

@@ -10,6 +10,7 @@ use tracing::{debug, warn};
 
 use super::Ledger;
 use super::build::Build;
+use super::query::get_time_until_slot;
 use crate::timer::Timer;
 
 /// A leader that has not replayed the parent after this long declines its turn, which leaves the
@@ -79,8 +80,10 @@ impl Ledger {
             let (slot, build_time) = self.select_slot(parent);
             let draft = self
                 .draft
-                .take()
-                .filter(|draft| draft.build.has_position(&proposal.view, slot));
+                .take_if(|draft| draft.build.has_position(&proposal.view, slot));
+            if self.draft.take().is_some() {
+                debug!(view = proposal.view.view, "discarded a draft");
+            }
             debug!(
                 view = proposal.view.view,
                 ?build_time,
@@ -118,9 +121,9 @@ impl Ledger {
 
     /// Returns the slot of a child of `parent` that starts now, and the time until its seal.
     pub(super) fn select_slot(&self, parent: &ChainState) -> (u64, Duration) {
-        let current_slot = get_slot(self.services.clocks.wall.now_us());
-        let slot = parent.header.slot.max(current_slot) + 1;
-        (slot, self.get_time_until_slot(slot).min(MAX_BUILD_TIME))
+        let now_us = self.services.clocks.wall.now_us();
+        let slot = parent.header.slot.max(get_slot(now_us)) + 1;
+        (slot, get_time_until_slot(slot, now_us).min(MAX_BUILD_TIME))
     }
 
     pub(super) fn handle_proposal_event(&mut self, event: ProposalEvent) -> Result<(), LocalFault> {

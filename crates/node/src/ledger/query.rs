@@ -7,7 +7,7 @@ use meterchain_types::{Hash, SignedHeader, get_block_time_us};
 use tokio::sync::oneshot;
 
 use super::Ledger;
-use super::tree::Verdict;
+use super::tree::{BlockTree, Verdict};
 use crate::wire::Round;
 
 /// A producer votes once its clock is at most this far before the block time.
@@ -50,12 +50,14 @@ enum Answer {
 impl Ledger {
     /// Returns the shortest time for which an open query waits on the clock alone.
     pub(super) fn answer_queries(&mut self) -> Option<Duration> {
+        let stored_height = self.services.history.get_final_height().ok().flatten();
+        let now_us = self.services.clocks.wall.now_us();
         let mut clock_delays = Vec::new();
         for query in std::mem::take(&mut self.queries)
             .into_iter()
             .filter(|query| !query.reply.is_closed())
         {
-            match self.evaluate_query(&query) {
+            match evaluate_query(&query, &self.tree, stored_height, now_us) {
                 Answer::Known(answer) => {
                     let _ = query.reply.send(answer);
                     continue;
@@ -67,53 +69,51 @@ impl Ledger {
         }
         clock_delays.into_iter().min()
     }
+}
 
-    fn evaluate_query(&self, query: &Query) -> Answer {
-        let (header, is_valid, is_durable) = match (
-            self.tree.get_node(&query.block_id),
-            self.tree.get_final_header(&query.block_id),
-        ) {
-            (Some(node), _) => (
-                node.block.header.as_ref(),
-                matches!(node.verdict, Verdict::Valid(_)),
-                node.is_durable,
-            ),
-            (None, Some(header)) => (header, true, self.is_stored_as_final(header)),
-            (None, None) => return Answer::AwaitingData,
-        };
-        match &query.question {
-            Question::IsEpochBoundary => Answer::Known(header.next_epoch.is_some()),
-            Question::Verify(view) if !is_built_for(header, view) => Answer::Known(false),
-            Question::Verify(_) if is_valid => match self
-                .get_time_until_slot(header.slot)
-                .checked_sub(Duration::from_micros(EARLY_VOTE_US))
-            {
-                Some(delay) if !delay.is_zero() => Answer::AwaitingClock(delay),
-                _ => Answer::Known(true),
-            },
-            Question::Certify(_) if is_valid && is_durable => Answer::Known(true),
-            _ if self
-                .tree
-                .walk_ancestry(&query.block_id)
-                .any(|node| matches!(node.verdict, Verdict::Invalid(_))) =>
-            {
-                Answer::Known(false)
-            }
-            _ => Answer::AwaitingData,
+/// `stored_height` is the last final height on disk. The tree finalizes a block before it is synced.
+fn evaluate_query(
+    query: &Query,
+    tree: &BlockTree,
+    stored_height: Option<u64>,
+    now_us: u64,
+) -> Answer {
+    let (header, is_valid, is_durable) = match (
+        tree.get_node(&query.block_id),
+        tree.get_final_header(&query.block_id),
+    ) {
+        (Some(node), _) => (
+            node.block.header.as_ref(),
+            matches!(node.verdict, Verdict::Valid(_)),
+            node.is_durable,
+        ),
+        (None, Some(header)) => (header, true, stored_height >= Some(header.height)),
+        (None, None) => return Answer::AwaitingData,
+    };
+    match &query.question {
+        Question::IsEpochBoundary => Answer::Known(header.next_epoch.is_some()),
+        Question::Verify(view) if !is_built_for(header, view) => Answer::Known(false),
+        Question::Verify(_) if is_valid => match get_time_until_slot(header.slot, now_us)
+            .checked_sub(Duration::from_micros(EARLY_VOTE_US))
+        {
+            Some(delay) if !delay.is_zero() => Answer::AwaitingClock(delay),
+            _ => Answer::Known(true),
+        },
+        Question::Certify(_) if is_valid && is_durable => Answer::Known(true),
+        _ if tree
+            .walk_ancestry(&query.block_id)
+            .any(|node| matches!(node.verdict, Verdict::Invalid(_))) =>
+        {
+            Answer::Known(false)
         }
+        _ => Answer::AwaitingData,
     }
+}
 
-    /// The tree finalizes a block before the committer has synced it.
-    fn is_stored_as_final(&self, header: &SignedHeader) -> bool {
-        let stored_height = self.services.history.get_final_height();
-        stored_height.is_ok_and(|height| height >= Some(header.height))
-    }
-
-    /// Returns how far the block time of `slot` is ahead of this node's wall clock.
-    pub(super) fn get_time_until_slot(&self, slot: u64) -> Duration {
-        let block_time_us = get_block_time_us(slot).unwrap_or(u64::MAX);
-        Duration::from_micros(block_time_us.saturating_sub(self.services.clocks.wall.now_us()))
-    }
+/// Returns how far the block time of `slot` is ahead of `now_us`.
+pub(super) fn get_time_until_slot(slot: u64, now_us: u64) -> Duration {
+    let block_time_us = get_block_time_us(slot).unwrap_or(u64::MAX);
+    Duration::from_micros(block_time_us.saturating_sub(now_us))
 }
 
 fn is_built_for(header: &SignedHeader, view: &ViewContext) -> bool {
@@ -123,4 +123,31 @@ fn is_built_for(header: &SignedHeader, view: &ViewContext) -> bool {
         header.parent_view,
         header.parent_id,
     ) == (view.epoch, view.view, view.parent_view, view.parent_id)
+}
+
+#[cfg(test)]
+mod tests {
+    use meterchain_testkit::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn final_block_is_certified_only_once_it_is_on_disk() {
+        let mut chain = TestChain::default();
+        let block = chain.append_block(&[]);
+        let tree = BlockTree::new(chain.head, vec![block.header.clone()]);
+        let query = Query {
+            block_id: block.id(),
+            question: Question::Certify(Round::of_header(&block.header)),
+            reply: oneshot::channel().0,
+        };
+        assert!(matches!(
+            evaluate_query(&query, &tree, Some(0), 0),
+            Answer::AwaitingData
+        ));
+        assert!(matches!(
+            evaluate_query(&query, &tree, Some(1), 0),
+            Answer::Known(true)
+        ));
+    }
 }

@@ -77,6 +77,7 @@ impl StreamSender {
 
     fn send_chunk(&self, chunk: Chunk) {
         debug!(
+            epoch = chunk.position.context.epoch,
             view = chunk.position.context.view,
             index = chunk.index,
             byte_count = chunk.entries.len(),

@@ -223,3 +223,19 @@ fn producer_with_an_empty_disk_rejoins_across_epoch_changes() {
     scenario.permanent_failures.insert(1, 16_000);
     assert_reached(&run_checked(&scenario), "chain.epoch_changes", 3);
 }
+
+/// The lost chunks leave machine 0 without its parent at the start of some turns.
+#[test]
+fn leader_without_its_parent_declines() {
+    let mut scenario = Scenario::new(1, 4, 30_000);
+    scenario.add_fault(2_000, 28_000, [0], Fault::MessageLoss { percent: 15 });
+    assert_reached(&run_checked(&scenario), "node.declined_turns", 3);
+}
+
+/// The delay lets a leader replay its parent a slot or more before that view ends.
+#[test]
+fn draft_for_another_parent_or_slot_is_never_streamed() {
+    let mut scenario = Scenario::new(1, 4, 15_000);
+    scenario.add_fault(2_000, 13_000, 0..4, Fault::Delay { latency_ms: 350 });
+    assert_reached(&run_checked(&scenario), "node.discarded_drafts", 2);
+}
