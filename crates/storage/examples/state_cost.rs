@@ -1,6 +1,8 @@
 //! Measures reads, roots and checkpoints on disk, under the key pattern of the `arcade` workload.
 //!
-//! `cargo run --release --example state_cost -- ACCOUNTS ROWS TRANSACTIONS_PER_BLOCK THREADS [BLOCKS_PER_CHECKPOINT]`
+//! `cargo run --release --example state_cost -- ACCOUNTS ROWS TRANSACTIONS_PER_BLOCK THREADS [BLOCKS_PER_CHECKPOINT [PACK_SIZE]]`
+//!
+//! With `PACK_SIZE`, every transaction inserts that many rows instead.
 
 use std::{
     error::Error,
@@ -38,19 +40,19 @@ fn create_row_key(table: &str, owner: u64, suffix: &[u8]) -> Bytes {
 }
 
 /// Returns the keys that one transaction writes, with the lengths of their values.
-fn generate_writes(random: &mut ChaCha8Rng, account_count: u64) -> Vec<(Bytes, usize)> {
+fn generate_writes(random: &mut ChaCha8Rng, account_count: u64, pack_size: Option<u64>) -> Vec<(Bytes, usize)> {
     let mut sample_zipf = || (account_count as f64 + 1.0).powf(random.random()) as u64 - 1;
     let (sender, other) = (sample_zipf(), sample_zipf());
     let [player, opponent] =
         [sender, other].map(|owner| (create_row_key("players", owner, &[]), 48));
-    let mut writes = match random.random_range(0..100) {
+    let mut writes = match pack_size.map_or(random.random_range(0..100), |_| 99) {
         0..60 => vec![player],
         60..75 => [sender, other]
             .map(|owner| (create_row_key("balances", owner, &[]), 8))
             .into(),
         75..87 => vec![player, (create_row_key("bosses", other % 4, &[]), 12)],
         87..97 => vec![player, opponent],
-        _ => (0..5)
+        _ => (0..pack_size.unwrap_or(5))
             .map(|_| {
                 (
                     create_row_key("items", sender, &random.random::<[u8; 8]>()),
@@ -68,6 +70,12 @@ fn get_process_cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap()
 }
 
+fn read_written_bytes() -> Result<u64, Box<dyn Error>> {
+    let counters = std::fs::read_to_string("/proc/self/io")?;
+    let count = counters.lines().find_map(|line| line.strip_prefix("wchar: "));
+    Ok(count.ok_or("/proc/self/io has no wchar")?.parse()?)
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments = std::env::args()
         .skip(1)
@@ -82,10 +90,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     ] = &arguments[..]
     else {
         return Err(
-            "expected ACCOUNTS ROWS TRANSACTIONS_PER_BLOCK THREADS [BLOCKS_PER_CHECKPOINT]".into(),
+            "expected ACCOUNTS ROWS TRANSACTIONS_PER_BLOCK THREADS [BLOCKS_PER_CHECKPOINT [PACK_SIZE]]".into(),
         );
     };
     let blocks_per_checkpoint = arguments.get(4).copied().unwrap_or(20);
+    let pack_size = arguments.get(5).copied();
     let workers = WorkerPool::new(thread_count as usize)?;
     let directory = tempfile::tempdir()?;
     let open_store = || StateStore::open(Arc::new(FjallStore::open(&directory)?));
@@ -98,7 +107,6 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
 
     let store = open_store()?;
-    let mut state = store.get_empty_state();
     let accounts = (0..account_count).flat_map(|index| {
         [
             (state_key::account(&create_name(index)), ACCOUNT_BYTES),
@@ -111,15 +119,11 @@ fn main() -> Result<(), Box<dyn Error>> {
             4,
         )
     });
-    let mut entries = accounts
-        .chain(rows)
-        .map(|(key, length)| (key, Some(vec![0; length].into())))
-        .peekable();
-    while entries.peek().is_some() {
-        state = state.apply(entries.by_ref().take(2_000_000).collect(), &workers)?;
-        finalize(&store, &state);
-        store.checkpoint()?;
-    }
+    let zeros = Bytes::from_static(&[0; ACCOUNT_BYTES]);
+    let entries = (accounts.chain(rows)).map(|(key, length)| (key, Some(zeros.slice(..length))));
+    let state = store.create_initial_state(entries.collect(), &workers)?;
+    finalize(&store, &state);
+    store.checkpoint()?;
     drop((state, store));
 
     let start = Instant::now();
@@ -135,13 +139,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     let blocks: Vec<Vec<_>> = (0..BLOCK_COUNT)
         .map(|_| {
             (0..transactions_per_block)
-                .flat_map(|_| generate_writes(&mut random, account_count))
+                .flat_map(|_| generate_writes(&mut random, account_count, pack_size))
                 .collect()
         })
         .collect();
     let (mut read_time, mut checkpoint_time, mut apply_times) =
         (Duration::ZERO, Duration::ZERO, Vec::new());
-    let start_cpu_time = get_process_cpu_time();
+    let (start_cpu_time, start_written_bytes) = (get_process_cpu_time(), read_written_bytes()?);
     for (index, block) in (1..).zip(&blocks) {
         let start = Instant::now();
         for (key, _) in block {
@@ -175,6 +179,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     .map(|time| time.as_secs_f64() * 1e6 / (BLOCK_COUNT * transactions_per_block) as f64);
     println!(
         "us per transaction: reads {read:.2}, apply {apply:.2}, checkpoint {checkpoint:.2}, CPU of all threads {cpu:.2}"
+    );
+    println!(
+        "bytes written per transaction: {}",
+        (read_written_bytes()? - start_written_bytes) / (BLOCK_COUNT * transactions_per_block)
     );
     Ok(())
 }
