@@ -102,14 +102,47 @@ fn get_keyspace_name(column: Column) -> String {
     }
 }
 
+/// Reads the experiment option `STATE_{name}` from the environment.
+fn read_option(name: &str, default: u64) -> u64 {
+    std::env::var(format!("STATE_{name}")).map_or(default, |text| text.parse().unwrap())
+}
+
 fn open_keyspace(database: &Database, column: Column) -> fjall::Result<Keyspace> {
-    let options = KeyspaceCreateOptions::default()
+    use fjall::config::{BlockSizePolicy, PartitioningPolicy, PinningPolicy};
+    let create_strategy = |table_option| {
+        std::sync::Arc::new(
+            fjall::compaction::Leveled::default()
+                .with_table_target_size(read_option(table_option, 64) << 20)
+                .with_l0_threshold(read_option("L0", 4) as u8)
+                .with_level_ratio_policy(vec![read_option("RATIO", 10) as f32]),
+        )
+    };
+    let mut options = KeyspaceCreateOptions::default()
         .max_memtable_size(MEMTABLE_BYTES)
         .data_block_compression_policy(CompressionPolicy::disabled());
+    if read_option("PIN", 1) == 1 {
+        options = options
+            .index_block_partitioning_policy(PartitioningPolicy::all(read_option("PARTITION", 1) == 1))
+            .filter_block_partitioning_policy(PartitioningPolicy::all(false))
+            .index_block_pinning_policy(PinningPolicy::all(true))
+            .filter_block_pinning_policy(PinningPolicy::all(true));
+    }
     database.keyspace(&get_keyspace_name(column), || match column {
         Column::Metadata => options,
-        Column::Pages(_) => options.expect_point_read_hits(true),
-        Column::Keys(_) => options.filter_policy(FilterPolicy::disabled()),
+        Column::Pages(_) => options
+            .expect_point_read_hits(read_option("INGEST", 0) == 0)
+            .data_block_size_policy(BlockSizePolicy::all(read_option("BLOCK", 4096) as u32))
+            .with_kv_separation((read_option("BLOB", 0) == 1).then(|| {
+                fjall::KvSeparationOptions::default()
+                    .compression(CompressionType::None)
+                    .separation_threshold(128)
+                    .staleness_threshold(0.6)
+                    .age_cutoff(1.0)
+            }))
+            .compaction_strategy(create_strategy("PAGE_TABLE")),
+        Column::Keys(_) => options
+            .filter_policy(FilterPolicy::disabled())
+            .compaction_strategy(create_strategy("KEY_TABLE")),
     })
 }
 
@@ -149,6 +182,24 @@ impl KeyValueStore for FjallStore {
         // The lock also keeps views from being created while the batch is partly applied.
         let mut keyspaces = self.keyspaces.lock();
         let mut transaction = self.database.batch();
+        let mut batch = batch;
+        if read_option("INGEST", 0) == 1 {
+            // Not atomic across columns; only for measuring the cost.
+            batch.sort_by(|left, right| (left.0, &left.1).cmp(&(right.0, &right.1)));
+            for writes in batch.chunk_by(|left, right| left.0 == right.0) {
+                let keyspace = self.get_or_create_keyspace(&mut keyspaces, writes[0].0)?;
+                let mut ingestion = keyspace.start_ingestion().map_err(convert_error)?;
+                for (_, key, value) in writes {
+                    match value {
+                        Some(value) => ingestion.write(&key[..], &value[..]),
+                        None => ingestion.write_tombstone(&key[..]),
+                    }
+                    .map_err(convert_error)?;
+                }
+                ingestion.finish().map_err(convert_error)?;
+            }
+            return Ok(());
+        }
         for (column, key, value) in batch {
             let keyspace = self.get_or_create_keyspace(&mut keyspaces, column)?;
             match value {
