@@ -24,6 +24,10 @@ use crate::{BlockError, Chain, ChainState, records};
 /// How long after its activation a contract's calls can be deferred.
 const MAX_DEFERRAL_SLOTS: u64 = 60;
 
+/// A leader writes one distinct key for this much of the bucket's refill. In a large state each key
+/// costs a page on disk, which the price of a write does not cover (`journal/large-state.md`).
+const REFILL_FUEL_PER_KEY: u64 = 60_000;
+
 /// An upper bound on an encoded receipt. The added constants cover names, tags and lengths.
 const MAX_RECEIPT_BYTES: usize = MAX_EVENTS * (MAX_EVENT_DATA_BYTES + 70)
     + MAX_INPUTS * (MAX_DRAW_BYTES + 5)
@@ -85,6 +89,7 @@ pub struct BlockBuilder {
     recorder_config: RecorderConfig,
     heavy_actions: HeavyActions,
     entries: Vec<BlockEntry>,
+    max_written_key_count: u64,
     is_full: bool,
     deferred_contracts: Vec<Name>,
 }
@@ -112,6 +117,10 @@ impl BlockBuilder {
             block.time_range,
             seed_proof.seed(),
         );
+        let parameters = &parent.epoch.parameters;
+        let refill_fuel = (parameters.fuel_per_slot)
+            .saturating_mul(context.slot.abs_diff(parent.header.slot))
+            .min(parameters.get_bucket_capacity());
         Ok(Self {
             block,
             keys: keys.clone(),
@@ -119,6 +128,7 @@ impl BlockBuilder {
             recorder_config,
             heavy_actions: HeavyActions::default(),
             entries: Vec::with_capacity(parent.history.latest_id_count),
+            max_written_key_count: refill_fuel / REFILL_FUEL_PER_KEY,
             is_full: false,
             deferred_contracts: Vec::new(),
         })
@@ -144,8 +154,9 @@ impl BlockBuilder {
         self.block.contains(id)
     }
 
-    /// Returns whether a transaction did not fit. The block then takes no more, and its unused
-    /// fuel stays in the bucket, so small transactions cannot starve a large one.
+    /// Returns whether a transaction did not fit, or the block has reached its limit of written
+    /// keys. The block then takes no more, and its unused fuel stays in the bucket, so small
+    /// transactions cannot starve a large one.
     pub fn is_full(&self) -> bool {
         self.is_full
     }
@@ -232,6 +243,7 @@ impl BlockBuilder {
                 self.block.budget = budget;
                 self.block.append_entry(&entry, output.writes);
                 self.entries.push(entry);
+                self.is_full = self.block.written_key_count >= self.max_written_key_count;
             }
             // A transaction that fits in no block must not close this one.
             Err(_) => {

@@ -149,6 +149,8 @@ pub(crate) struct OpenBlock {
     folded_state: State,
     folded_version: WriteVersion,
     pub unhashed_write_count: usize,
+    /// The number of distinct keys that the entries wrote.
+    pub written_key_count: u64,
 }
 
 impl OpenBlock {
@@ -217,6 +219,7 @@ impl OpenBlock {
             folded_state: parent.state.clone(),
             folded_version: WriteVersion::default(),
             unhashed_write_count: 0,
+            written_key_count: 0,
         })
     }
 
@@ -244,7 +247,8 @@ impl OpenBlock {
 
     pub fn append_entry(&mut self, entry: &BlockEntry, writes: PendingWrites) {
         self.unhashed_write_count = self.unhashed_write_count.saturating_add(writes.len());
-        writes.commit_to(&self.shared.writes.map);
+        let first_write_count = writes.commit_to(&self.shared.writes.map);
+        self.written_key_count = self.written_key_count.saturating_add(first_write_count);
         self.ids.insert(entry.transaction.id());
         self.hasher.update(entry);
     }

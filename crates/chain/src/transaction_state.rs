@@ -64,10 +64,15 @@ impl PendingWrites {
         }
     }
 
-    pub fn commit_to(self, map: &VersionedMap) {
+    /// Returns the number of keys that had no earlier write in `map`.
+    pub fn commit_to(self, map: &VersionedMap) -> u64 {
+        let mut first_write_count = 0_u64;
         for (id, value) in self.inline.into_iter().chain(self.overflow) {
+            let is_first = map.get_version(id) == WriteVersion::default();
+            first_write_count = first_write_count.saturating_add(is_first.into());
             map.write_value(id, value);
         }
+        first_write_count
     }
 }
 

@@ -2,7 +2,7 @@
 
 use meterchain_testkit::Step::*;
 use meterchain_testkit::{Forgery, TestChain, compile_probe, forge_block};
-use meterchain_types::{ErrorCode, Parameters, SystemAction};
+use meterchain_types::{ErrorCode, Parameters, SystemAction, encode};
 
 use crate::support::*;
 
@@ -137,6 +137,21 @@ fn block_closes_before_the_byte_limit() {
         (2, true)
     );
     assert_eq!(get_verdict(&chain, &builder.seal().unwrap().0), Ok(()));
+}
+
+#[test]
+fn block_closes_at_the_limit_of_distinct_written_keys() {
+    let mut chain = TestChain::default();
+    chain.append_block(&[]);
+    // The default limit is 9,750 keys per slot. All packs share the sender's keys.
+    for (missed_slot_count, expected_count) in [(0, 195), (1, 390), (50, 390)] {
+        chain.next_slot += missed_slot_count;
+        let packs: Vec<_> = (0..400)
+            .map(|_| chain.create_transaction("player0", "arcade", "open_pack", encode(&50_u32)))
+            .map(|transaction| chain.sign_transaction(transaction))
+            .collect();
+        assert_eq!(chain.append_block(&packs).entries.len(), expected_count);
+    }
 }
 
 #[test]
