@@ -6,13 +6,15 @@ use std::{
     io::ErrorKind,
     ops::Bound,
     path::Path,
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
 use fjall::{
     CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot,
-    config::{CompressionPolicy, FilterPolicy},
+    compaction::Leveled,
+    config::{CompressionPolicy, FilterPolicy, PartitioningPolicy, PinningPolicy},
 };
 use meterchain_types::LocalFault;
 use parking_lot::Mutex;
@@ -26,6 +28,13 @@ const MEMTABLE_BYTES: u64 = 8 << 20;
 const JOURNAL_BYTES: u64 = 64 << 20;
 /// fjall slows `write` down when compaction falls behind, but not `ingest`.
 const MAX_UNCOMPACTED_TABLES: usize = 24;
+/// The first level holds this many tables, and is rewritten after this many flushes.
+/// `journal/large-state.md` compares the compaction settings.
+const FIRST_LEVEL_TABLE_COUNT: u8 = 8;
+const LEVEL_SIZE_RATIO: f32 = 5.0;
+const PAGE_TABLE_BYTES: u64 = 16 << 20;
+/// A flush of keys is small, and compacting them costs much per byte.
+const KEY_TABLE_BYTES: u64 = 4 << 20;
 
 /// A store in a directory. Only one process at a time can open it.
 pub struct FjallStore {
@@ -102,47 +111,29 @@ fn get_keyspace_name(column: Column) -> String {
     }
 }
 
-/// Reads the experiment option `STATE_{name}` from the environment.
-fn read_option(name: &str, default: u64) -> u64 {
-    std::env::var(format!("STATE_{name}")).map_or(default, |text| text.parse().unwrap())
-}
-
 fn open_keyspace(database: &Database, column: Column) -> fjall::Result<Keyspace> {
-    use fjall::config::{BlockSizePolicy, PartitioningPolicy, PinningPolicy};
-    let create_strategy = |table_option| {
-        std::sync::Arc::new(
-            fjall::compaction::Leveled::default()
-                .with_table_target_size(read_option(table_option, 64) << 20)
-                .with_l0_threshold(read_option("L0", 4) as u8)
-                .with_level_ratio_policy(vec![read_option("RATIO", 10) as f32]),
-        )
+    let create_strategy = |table_bytes| {
+        let strategy = Leveled::default()
+            .with_l0_threshold(FIRST_LEVEL_TABLE_COUNT)
+            .with_level_ratio_policy(vec![LEVEL_SIZE_RATIO])
+            .with_table_target_size(table_bytes);
+        Arc::new(strategy)
     };
-    let mut options = KeyspaceCreateOptions::default()
+    // The block cache has four shards per core and refuses a block that exceeds a shard. On a large
+    // machine, every read would load a table's whole index or filter again.
+    let options = KeyspaceCreateOptions::default()
+        .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+        .filter_block_pinning_policy(PinningPolicy::new([true, true, false]))
         .max_memtable_size(MEMTABLE_BYTES)
         .data_block_compression_policy(CompressionPolicy::disabled());
-    if read_option("PIN", 1) == 1 {
-        options = options
-            .index_block_partitioning_policy(PartitioningPolicy::all(read_option("PARTITION", 1) == 1))
-            .filter_block_partitioning_policy(PartitioningPolicy::all(false))
-            .index_block_pinning_policy(PinningPolicy::all(true))
-            .filter_block_pinning_policy(PinningPolicy::all(true));
-    }
     database.keyspace(&get_keyspace_name(column), || match column {
         Column::Metadata => options,
         Column::Pages(_) => options
-            .expect_point_read_hits(read_option("INGEST", 0) == 0)
-            .data_block_size_policy(BlockSizePolicy::all(read_option("BLOCK", 4096) as u32))
-            .with_kv_separation((read_option("BLOB", 0) == 1).then(|| {
-                fjall::KvSeparationOptions::default()
-                    .compression(CompressionType::None)
-                    .separation_threshold(128)
-                    .staleness_threshold(0.6)
-                    .age_cutoff(1.0)
-            }))
-            .compaction_strategy(create_strategy("PAGE_TABLE")),
+            .expect_point_read_hits(true)
+            .compaction_strategy(create_strategy(PAGE_TABLE_BYTES)),
         Column::Keys(_) => options
             .filter_policy(FilterPolicy::disabled())
-            .compaction_strategy(create_strategy("KEY_TABLE")),
+            .compaction_strategy(create_strategy(KEY_TABLE_BYTES)),
     })
 }
 
@@ -182,24 +173,6 @@ impl KeyValueStore for FjallStore {
         // The lock also keeps views from being created while the batch is partly applied.
         let mut keyspaces = self.keyspaces.lock();
         let mut transaction = self.database.batch();
-        let mut batch = batch;
-        if read_option("INGEST", 0) == 1 {
-            // Not atomic across columns; only for measuring the cost.
-            batch.sort_by(|left, right| (left.0, &left.1).cmp(&(right.0, &right.1)));
-            for writes in batch.chunk_by(|left, right| left.0 == right.0) {
-                let keyspace = self.get_or_create_keyspace(&mut keyspaces, writes[0].0)?;
-                let mut ingestion = keyspace.start_ingestion().map_err(convert_error)?;
-                for (_, key, value) in writes {
-                    match value {
-                        Some(value) => ingestion.write(&key[..], &value[..]),
-                        None => ingestion.write_tombstone(&key[..]),
-                    }
-                    .map_err(convert_error)?;
-                }
-                ingestion.finish().map_err(convert_error)?;
-            }
-            return Ok(());
-        }
         for (column, key, value) in batch {
             let keyspace = self.get_or_create_keyspace(&mut keyspaces, column)?;
             match value {
