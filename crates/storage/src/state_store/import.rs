@@ -1,6 +1,6 @@
 //! Replaces the stored state with one that arrives in subtrees.
 
-use std::sync::Arc;
+use std::{sync::Arc, thread::JoinHandle};
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -12,7 +12,7 @@ use super::{
     Latest, StateStore,
     layout::{
         ACTIVE_RECORD, CheckpointRecord, STAGED_RECORD, create_reader, encode_changes,
-        encode_index_key, encode_page_key,
+        INDEX_TAG, encode_page_key,
     },
     open_active_checkpoint,
 };
@@ -32,7 +32,41 @@ pub(crate) struct StateImport {
     page_bytes: usize,
     key_lists: Vec<SortedKeys>,
     key_bytes: usize,
+    page_writer: RunWriter,
+    key_writer: RunWriter,
+    /// Declared last, so that the writers finish before another import can begin.
     _exclusive_use: Arc<()>,
+}
+
+/// Writes one sorted run at a time on another thread, while the next subtrees are verified.
+#[derive(Default)]
+struct RunWriter(Option<JoinHandle<Result<(), LocalFault>>>);
+
+impl RunWriter {
+    fn start_write(
+        &mut self,
+        write_run: impl FnOnce() -> Result<(), LocalFault> + Send + 'static,
+    ) -> Result<(), LocalFault> {
+        self.finish_write()?;
+        let thread = std::thread::Builder::new()
+            .name("state-import".to_owned())
+            .spawn(write_run)
+            .map_err(|error| LocalFault::Storage(format!("cannot start a thread: {error}")))?;
+        self.0 = Some(thread);
+        Ok(())
+    }
+
+    fn finish_write(&mut self) -> Result<(), LocalFault> {
+        let panic_fault = || LocalFault::Storage("the state import thread panicked".to_owned());
+        (self.0.take()).map_or(Ok(()), |thread| thread.join().map_err(|_| panic_fault())?)
+    }
+}
+
+impl Drop for RunWriter {
+    fn drop(&mut self) {
+        // The result of an abandoned import is never read.
+        self.finish_write().ok();
+    }
 }
 
 /// The index keys of one subtree. They are sorted while they fit the CPU cache, and stored
@@ -44,13 +78,17 @@ struct SortedKeys {
 
 impl SortedKeys {
     fn new(keys: &[(Bytes, bool)]) -> Self {
-        let mut keys = Vec::from_iter(keys.iter().map(|(key, _)| encode_index_key(key)));
+        let mut keys = Vec::from_iter(keys.iter().map(|(key, _)| &key[..]));
         keys.sort_unstable();
-        // `MAX_KEY_BYTES` bounds the keys of every state.
-        Self {
-            bytes: keys.concat(),
-            lengths: keys.iter().map(|key| key.len() as u16).collect(),
+        let lengths = keys.iter().map(|key| INDEX_TAG.len() + key.len());
+        let mut bytes = Vec::with_capacity(lengths.clone().sum());
+        for key in &keys {
+            bytes.extend_from_slice(INDEX_TAG);
+            bytes.extend_from_slice(key);
         }
+        // `MAX_KEY_BYTES` bounds the keys of every state.
+        let lengths = lengths.map(|length| length as u16).collect();
+        Self { bytes, lengths }
     }
 
     fn iter(&self) -> impl Iterator<Item = &[u8]> {
@@ -87,6 +125,8 @@ impl StateStore {
             page_bytes: 0,
             key_lists: Vec::new(),
             key_bytes: 0,
+            page_writer: RunWriter::default(),
+            key_writer: RunWriter::default(),
             _exclusive_use: exclusive_use,
         })
     }
@@ -160,13 +200,13 @@ impl StateImport {
                 .extend(page.map(|page| (encode_page_key(&path), page)));
         }
         if self.page_bytes >= PAGE_BYTES_PER_RUN {
-            self.write_page_run()?;
+            self.start_page_run()?;
         }
         let keys = SortedKeys::new(&subtree.keys);
         self.key_bytes += keys.bytes.len();
         self.key_lists.push(keys);
         if self.key_bytes >= KEY_BYTES_PER_RUN {
-            self.write_key_run()?;
+            self.start_key_run()?;
         }
         Ok(())
     }
@@ -193,24 +233,29 @@ impl StateImport {
     }
 
     fn write_runs(&mut self) -> Result<(), LocalFault> {
-        self.write_page_run()?;
-        self.write_key_run()
+        self.start_key_run()?;
+        self.start_page_run()?;
+        self.key_writer.finish_write()?;
+        self.page_writer.finish_write()
     }
 
-    fn write_page_run(&mut self) -> Result<(), LocalFault> {
+    fn start_page_run(&mut self) -> Result<(), LocalFault> {
         let pages = std::mem::take(&mut self.pages);
         self.page_bytes = 0;
-        self.store.ingest(
-            Column::Pages(self.bank),
-            &mut pages.iter().map(|(key, page)| (&key[..], &page[..])),
-        )
+        let (store, column) = (self.store.clone(), Column::Pages(self.bank));
+        self.page_writer.start_write(move || {
+            let mut entries = pages.iter().map(|(key, page)| (&key[..], &page[..]));
+            store.ingest(column, &mut entries)
+        })
     }
 
-    fn write_key_run(&mut self) -> Result<(), LocalFault> {
+    fn start_key_run(&mut self) -> Result<(), LocalFault> {
         let key_lists = std::mem::take(&mut self.key_lists);
         self.key_bytes = 0;
-        let keys = key_lists.iter().map(SortedKeys::iter).kmerge();
-        self.store
-            .ingest(Column::Keys(self.bank), &mut keys.map(|key| (key, &[][..])))
+        let (store, column) = (self.store.clone(), Column::Keys(self.bank));
+        self.key_writer.start_write(move || {
+            let keys = key_lists.iter().map(SortedKeys::iter).kmerge();
+            store.ingest(column, &mut keys.map(|key| (key, &[][..])))
+        })
     }
 }

@@ -15,7 +15,7 @@ pub(super) const ACTIVE_RECORD: &[u8] = b"checkpoint";
 pub(super) const STAGED_RECORD: &[u8] = b"staged";
 
 /// Precedes each key in the key index, because the store has no empty keys.
-const INDEX_TAG: &[u8] = b"k";
+pub(super) const INDEX_TAG: &[u8] = b"k";
 
 /// Precedes the height in a marker. It sorts between page keys and index keys.
 const MARKER_TAG: u8 = b'h';
@@ -106,7 +106,7 @@ pub(super) fn encode_page_key(path: &Path) -> Vec<u8> {
     path.to_string().into_bytes()
 }
 
-pub(super) fn encode_index_key(key: &[u8]) -> Vec<u8> {
+fn encode_index_key(key: &[u8]) -> Vec<u8> {
     [INDEX_TAG, key].concat()
 }
 
