@@ -40,7 +40,11 @@ fn create_row_key(table: &str, owner: u64, suffix: &[u8]) -> Bytes {
 }
 
 /// Returns the keys that one transaction writes, with the lengths of their values.
-fn generate_writes(random: &mut ChaCha8Rng, account_count: u64, pack_size: Option<u64>) -> Vec<(Bytes, usize)> {
+fn generate_writes(
+    random: &mut ChaCha8Rng,
+    account_count: u64,
+    pack_size: Option<u64>,
+) -> Vec<(Bytes, usize)> {
     let mut sample_zipf = || (account_count as f64 + 1.0).powf(random.random()) as u64 - 1;
     let (sender, other) = (sample_zipf(), sample_zipf());
     let [player, opponent] =
@@ -72,7 +76,9 @@ fn get_process_cpu_time() -> Duration {
 
 fn read_written_bytes() -> Result<u64, Box<dyn Error>> {
     let counters = std::fs::read_to_string("/proc/self/io")?;
-    let count = counters.lines().find_map(|line| line.strip_prefix("wchar: "));
+    let count = counters
+        .lines()
+        .find_map(|line| line.strip_prefix("wchar: "));
     Ok(count.ok_or("/proc/self/io has no wchar")?.parse()?)
 }
 

@@ -46,19 +46,19 @@ impl FrameWriter {
         })
     }
 
-    /// Appends `frame`, which must not be empty.
-    pub fn append_frame(&mut self, frame: &[u8]) -> io::Result<()> {
+    /// Appends `frame`, which must not be empty, and returns its byte range in the file.
+    pub fn append_frame(&mut self, frame: &[u8]) -> io::Result<Range<u64>> {
         let frame_length = frame.len() as u64;
         self.file
             .write_at(self.length, &frame_length.to_le_bytes())?;
         self.file.write_at(self.length + LENGTH_BYTES, frame)?;
         self.length += LENGTH_BYTES + frame_length;
-        Ok(())
+        Ok(self.length - frame_length..self.length)
     }
 
     /// Ends the file, without syncing it.
     pub fn finish(mut self) -> io::Result<()> {
-        self.append_frame(&[])
+        self.append_frame(&[]).map(drop)
     }
 }
 
@@ -116,7 +116,8 @@ impl FrameReader {
     }
 }
 
-fn read_range(file: &dyn File, range: Range<u64>) -> io::Result<Bytes> {
+/// Returns the bytes of `file` in `range`.
+pub fn read_range(file: &dyn File, range: Range<u64>) -> io::Result<Bytes> {
     let mut bytes = vec![0; (range.end - range.start) as usize];
     file.read_at(range.start, &mut bytes)?;
     Ok(bytes.into())

@@ -1,6 +1,7 @@
 //! Takes snapshots on demand, and keeps each in a temporary file while it is being downloaded.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,8 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Spawner};
 use meterchain_api::SnapshotQuery;
 use meterchain_chain::ChainState;
-use meterchain_storage::frame_file::{FrameFormat, FrameReader};
+use meterchain_storage::file_system::File;
+use meterchain_storage::frame_file::read_range;
 use meterchain_storage::snapshot::SnapshotExport;
 use meterchain_storage::{FileSystem, HistoryStore};
 use meterchain_types::{Hash, encode};
@@ -38,18 +40,29 @@ const MAX_DEBT: Duration = Duration::from_secs(300);
 /// The disk space that a snapshot leaves for the blocks that arrive while it exists.
 const SPARE_BYTES: u64 = 1 << 30;
 const FILE_NAME: &str = "snapshot.tmp";
+const FAILURE_MESSAGE: &str = "cannot take a snapshot; the node's log has the cause";
 
 pub(crate) struct Snapshot {
     pub height: u64,
     pub manifest: Bytes,
     pub is_installable: bool,
-    frames: FrameReader,
-    /// The final height when the file was complete. A large snapshot takes minutes.
-    completion_height: u64,
+    file: Arc<dyn File>,
+    part_count: usize,
+    /// The byte ranges of the parts written so far. The sender is dropped when writing ends.
+    part_ranges: watch::Receiver<Vec<Range<u64>>>,
+}
+
+/// A snapshot whose parts have yet to be written.
+struct UnwrittenSnapshot {
+    snapshot: Arc<Snapshot>,
+    export: SnapshotExport,
+    part_ranges: watch::Sender<Vec<Range<u64>>>,
 }
 
 struct Lease {
     snapshot: Arc<Snapshot>,
+    /// The final height when the latest part was written. A large snapshot takes minutes.
+    write_height: u64,
     idle_tick_count: u32,
 }
 
@@ -121,15 +134,19 @@ impl SnapshotServer {
             .lock()
             .get_mut(&height)
             .map(Lease::renew_lease);
-        let frame_index = index as usize + 1;
-        let snapshot = (snapshot.filter(|snapshot| frame_index < snapshot.frames.frame_count()))
+        let snapshot = (snapshot.filter(|snapshot| (index as usize) < snapshot.part_count))
             .with_context(|| {
                 format!("the node holds no snapshot at height {height} with a part {index}")
             })?;
+        let range = (snapshot.part_ranges.clone())
+            .wait_for(|ranges| ranges.len() > index as usize)
+            .await
+            .context(FAILURE_MESSAGE)?[index as usize]
+            .clone();
         let permit = self.read_permits.clone().acquire_owned().await?;
         let (part, _) = self
             .runner
-            .run_job(move || (snapshot.frames.read_frame(frame_index), permit))
+            .run_job(move || (read_range(&*snapshot.file, range), permit))
             .await?;
         part.context("cannot read the snapshot file")
     }
@@ -167,6 +184,7 @@ impl SnapshotServer {
         leases.insert(
             snapshot.height,
             Lease {
+                write_height: snapshot.height,
                 snapshot,
                 idle_tick_count: 0,
             },
@@ -201,39 +219,58 @@ impl SnapshotWriter {
             mut reply,
         }) = requests.recv().await
         {
-            let existing = self.find_snapshot(min_height);
-            let min_height = min_height.unwrap_or(0);
-            let provide_snapshot = async {
-                if let Some(snapshot) = existing {
-                    return Ok(snapshot);
-                }
+            if let Some(snapshot) = self.find_snapshot(min_height) {
+                reply.send(Ok(snapshot)).ok();
+                continue;
+            }
+            let select_state = async {
                 let debt = debt_end.duration_since(clock.current()).unwrap_or_default();
                 ensure!(
                     debt <= MAX_DEBT,
                     "the node has taken too many snapshots; retry in {} s",
                     (debt - MAX_DEBT).as_secs() + 1
                 );
-                let state = tokio::select! {
+                let min_height = min_height.unwrap_or(0);
+                tokio::select! {
                     biased;
                     () = reply.closed() => bail!("the request was cancelled"),
-                    state = self.wait_for_height(min_height) => state?,
+                    state = self.wait_for_height(min_height) => state,
                     () = clock.sleep(HEIGHT_TIMEOUT) => bail!("min_height {min_height} did not become final in {HEIGHT_TIMEOUT:?}"),
-                };
-                let (writer, start) = (self.clone(), clock.current());
-                let result = self
-                    .server
-                    .runner
-                    .run_job(move || writer.write_snapshot(state))
-                    .await?;
-                let duration = clock.current().duration_since(start).unwrap_or_default();
-                debt_end = debt_end.max(start) + duration * DEBT_FACTOR;
-                result
-                    .inspect_err(|error| warn!("cannot take a snapshot: {error:#}"))
-                    .context("cannot take a snapshot; the node's log has the cause")
+                }
             };
-            let result = provide_snapshot.await;
-            reply.send(result).ok();
+            match select_state.await {
+                Ok(state) => {
+                    let start = clock.current();
+                    self.take_snapshot(state, Request { min_height, reply })
+                        .await;
+                    let duration = clock.current().duration_since(start).unwrap_or_default();
+                    debt_end = debt_end.max(start) + duration * DEBT_FACTOR;
+                }
+                Err(error) => drop(reply.send(Err(error))),
+            }
         }
+    }
+
+    /// A request without `min_height` is answered first, so that its download overlaps the writing.
+    /// Any other is answered last: its sender may ask for another height next, which a busy writer
+    /// would miss.
+    async fn take_snapshot(&self, state: ChainState, request: Request) {
+        let writer = self.clone();
+        let job = move || {
+            let mut reply = Some(request.reply);
+            let result = writer.begin_snapshot(state).and_then(|unwritten| {
+                let snapshot = unwritten.snapshot.clone();
+                if let Some(reply) = reply.take_if(|_| request.min_height.is_none()) {
+                    reply.send(Ok(snapshot.clone())).ok();
+                }
+                writer.write_parts(unwritten).map(|()| snapshot)
+            });
+            let result = result.inspect_err(|error| warn!("cannot take a snapshot: {error:#}"));
+            if let Some(reply) = reply {
+                reply.send(result.context(FAILURE_MESSAGE)).ok();
+            }
+        };
+        self.server.runner.run_job(job).await.ok();
     }
 
     fn find_snapshot(&self, min_height: Option<u64>) -> Option<Arc<Snapshot>> {
@@ -245,8 +282,7 @@ impl SnapshotWriter {
                 .next()
                 .map(|(_, lease)| lease),
             None => leases.values_mut().next_back().filter(|lease| {
-                lease.snapshot.completion_height + MAX_AGE_BLOCKS.min(final_height / 2)
-                    >= final_height
+                lease.write_height + MAX_AGE_BLOCKS.min(final_height / 2) >= final_height
             }),
         };
         lease.map(Lease::renew_lease)
@@ -265,7 +301,7 @@ impl SnapshotWriter {
             .clone())
     }
 
-    fn write_snapshot(&self, state: ChainState) -> anyhow::Result<Arc<Snapshot>> {
+    fn begin_snapshot(&self, state: ChainState) -> anyhow::Result<UnwrittenSnapshot> {
         let (height, state_bytes) = (
             state.header.height,
             state.state.get_summary().byte_count as u64,
@@ -292,19 +328,42 @@ impl SnapshotWriter {
             .with_context(|| format!("block {height} has been pruned"))?;
         let export =
             SnapshotExport::new(self.chain_id, block, state.state)?.add_history(&self.history)?;
-        export.write_file(file.clone())?;
+        let part_ranges = watch::Sender::default();
         let snapshot = Arc::new(Snapshot {
             height,
             manifest: encode(export.manifest()).into(),
             is_installable: export.manifest().history.is_some(),
-            frames: FrameReader::new(file, FrameFormat::Snapshot)?,
-            completion_height: self.final_state.borrow().header.height,
+            file,
+            part_count: export.manifest().count_parts(),
+            part_ranges: part_ranges.subscribe(),
         });
         info!(
             height,
-            state_bytes, snapshot.is_installable, "took a snapshot"
+            state_bytes, snapshot.is_installable, "taking a snapshot"
         );
         self.server.add_lease(snapshot.clone());
-        Ok(snapshot)
+        Ok(UnwrittenSnapshot {
+            snapshot,
+            export,
+            part_ranges,
+        })
+    }
+
+    fn write_parts(&self, unwritten: UnwrittenSnapshot) -> anyhow::Result<()> {
+        let (height, leases) = (unwritten.snapshot.height, &self.server.leases_by_height);
+        let publish_part = |range| {
+            unwritten
+                .part_ranges
+                .send_modify(|ranges| ranges.push(range));
+            let final_height = self.final_state.borrow().header.height;
+            if let Some(lease) = leases.lock().get_mut(&height) {
+                (lease.write_height, lease.idle_tick_count) = (final_height, 0);
+            }
+        };
+        (unwritten.export)
+            .write_file_with(unwritten.snapshot.file.clone(), publish_part)
+            .inspect_err(|_| drop(leases.lock().remove(&height)))?;
+        info!(height, "took a snapshot");
+        Ok(())
     }
 }

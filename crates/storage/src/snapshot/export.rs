@@ -1,6 +1,6 @@
 //! Takes a snapshot of a final state.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use meterchain_state::State;
@@ -93,6 +93,15 @@ impl SnapshotExport {
 
     /// Writes the manifest and the parts into the empty `file`, without syncing it.
     pub fn write_file(&self, file: Arc<dyn File>) -> Result<(), LocalFault> {
+        self.write_file_with(file, drop)
+    }
+
+    /// Like [`Self::write_file`], and passes the byte range of each written part to `publish_part`.
+    pub fn write_file_with(
+        &self,
+        file: Arc<dyn File>,
+        mut publish_part: impl FnMut(Range<u64>),
+    ) -> Result<(), LocalFault> {
         let convert_error =
             |error| LocalFault::Storage(format!("cannot write a snapshot: {error}"));
         let mut writer = FrameWriter::new(file, FrameFormat::Snapshot).map_err(convert_error)?;
@@ -100,7 +109,7 @@ impl SnapshotExport {
             .append_frame(&encode(&self.manifest))
             .map_err(convert_error)?;
         for part in self.iter_parts() {
-            writer.append_frame(&part?).map_err(convert_error)?;
+            publish_part(writer.append_frame(&part?).map_err(convert_error)?);
         }
         writer.finish().map_err(convert_error)
     }

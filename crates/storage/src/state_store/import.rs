@@ -11,8 +11,8 @@ use meterchain_types::{Hash, LocalFault, SignedHeader, Version};
 use super::{
     Latest, StateStore,
     layout::{
-        ACTIVE_RECORD, CheckpointRecord, STAGED_RECORD, create_reader, encode_changes,
-        INDEX_TAG, encode_page_key,
+        ACTIVE_RECORD, CheckpointRecord, INDEX_TAG, STAGED_RECORD, create_reader, encode_changes,
+        encode_page_key,
     },
     open_active_checkpoint,
 };
