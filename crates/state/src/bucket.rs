@@ -92,6 +92,8 @@ impl Bucket {
 pub(crate) struct LeafList {
     records: Vec<u8>,
     leaves: Vec<Leaf>,
+    /// Reused for assembling each bucket.
+    contents: Vec<u8>,
 }
 
 impl LeafList {
@@ -111,55 +113,48 @@ impl LeafList {
         if !is_sorted || !outer_leaves.all(|leaf| path.contains_hash(&leaf.key_hash)) {
             return Err(InvalidSubtree::MisplacedEntry { path });
         }
-        Ok(Self { records, leaves })
+        Ok(Self {
+            records,
+            leaves,
+            contents: Vec::new(),
+        })
     }
 
-    /// Merges sorted `updates` into the entries of `bucket`. Appends each key that is inserted
-    /// (`true`) or removed (`false`) to `key_changes`.
+    /// Replaces the entries with those of `bucket` after the sorted `updates`. Appends each key that
+    /// is inserted (`true`) or removed (`false`) to `key_changes`.
     pub fn merge(
+        &mut self,
         bucket: Option<&Bucket>,
         updates: &[Update<'_>],
         key_changes: &mut Vec<(Bytes, bool)>,
-    ) -> Self {
+    ) -> &mut Self {
         let (leaves, records) = bucket.map(Bucket::get_contents).unwrap_or_default();
-        let added_records = updates.iter().filter_map(Update::to_record);
-        let added_bytes: usize = added_records
-            .map(|record| record.get_encoded_length())
-            .sum();
-        let mut merged = Self {
-            records: Vec::with_capacity(records.len().saturating_add(added_bytes)),
-            leaves: Vec::with_capacity(leaves.len().saturating_add(updates.len())),
-        };
+        self.records.clear();
+        self.leaves.clear();
         let mut has_removal = false;
         let mut start = 0;
         for update in updates {
             let end = leaves.partition_point(|leaf| leaf.key_hash < update.key_hash);
-            merged.extend(records, leaves, start..end);
+            self.extend(records, leaves, start..end);
             let was_present = leaves
                 .get(end)
                 .is_some_and(|leaf| leaf.key_hash == update.key_hash);
             start = end.saturating_add(was_present.into());
             if let Some(record) = update.to_record() {
-                merged.leaves.push(Leaf::new(
-                    update.key_hash,
-                    record.value,
-                    merged.records.len(),
-                ));
-                record.write(&mut merged.records);
+                self.leaves
+                    .push(Leaf::new(update.key_hash, record.value, self.records.len()));
+                record.write(&mut self.records);
             }
             if was_present != update.value.is_some() {
                 key_changes.push((Bytes::copy_from_slice(update.key), !was_present));
                 has_removal |= was_present;
             }
         }
-        merged.extend(records, leaves, start..leaves.len());
+        self.extend(records, leaves, start..leaves.len());
         if has_removal {
-            merged
-                .leaves
-                .iter_mut()
-                .for_each(|leaf| leaf.dirty_flag = 1);
+            self.leaves.iter_mut().for_each(|leaf| leaf.dirty_flag = 1);
         }
-        merged
+        self
     }
 
     /// Appends `leaves[range]` and their records.
@@ -183,7 +178,7 @@ impl LeafList {
     }
 
     /// Builds the pages of the subtree at `path`. Returns `None` if there are no entries.
-    pub fn into_node(mut self, path: Path, version: u64) -> Option<Node> {
+    pub fn build_node(&mut self, path: Path, version: u64) -> Option<Node> {
         let (entry_count, byte_count) = (self.leaves.len(), self.records.len());
         if entry_count == 0 {
             return None;
@@ -195,17 +190,24 @@ impl LeafList {
         };
         if summary.fits_bucket() {
             summary.hash = rehash_leaves(&mut self.leaves, path.get_start_bit());
-            let contents = [cast_slice(&self.leaves), &self.records[..]].concat();
+            let leaves = cast_slice(&self.leaves);
+            self.contents.clear();
+            self.contents
+                .reserve(leaves.len().saturating_add(byte_count));
+            self.contents.extend_from_slice(leaves);
+            self.contents.extend_from_slice(&self.records);
             return Some(Node::Bucket(Bucket(ThinArc::from_header_and_slice(
                 BucketHeader { summary, version },
-                &contents,
+                &self.contents,
             ))));
         }
+        let mut child = Self::default();
         let children =
             split_by_nibble(&self.leaves, path, |leaf| &leaf.key_hash).map(|(nibble, range)| {
-                let mut child = Self::default();
+                child.records.clear();
+                child.leaves.clear();
                 child.extend(&self.records, &self.leaves, range);
-                (nibble, child.into_node(path.join(nibble), version))
+                (nibble, child.build_node(path.join(nibble), version))
             });
         let empty = Branch::from_summaries(path, [Summary::EMPTY; 16]);
         Some(Node::Branch(Arc::new(

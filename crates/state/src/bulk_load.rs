@@ -37,7 +37,10 @@ pub fn build_pages(
             continue;
         }
         let mut changes = Changes::default();
-        if let Some(node) = LeafList::merge(None, updates, &mut changes.keys).into_node(path, 1) {
+        if let Some(node) = LeafList::default()
+            .merge(None, updates, &mut changes.keys)
+            .build_node(path, 1)
+        {
             collect_pages(&node, path, 0, &mut changes.pages);
             subtrees.push(Subtree {
                 path,

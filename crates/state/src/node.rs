@@ -75,7 +75,7 @@ impl Node {
         let node = if expected.fits_bucket() {
             LeafList::decode(page.into(), path)
                 .ok()?
-                .into_node(path, 0)?
+                .build_node(path, 0)?
         } else {
             let summaries = borsh::from_slice(&page).ok()?;
             Self::Branch(Arc::new(Branch::from_summaries(path, summaries)))

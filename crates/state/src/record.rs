@@ -8,7 +8,6 @@ use crate::InvalidSubtree;
 /// The length limit of a key.
 pub const MAX_KEY_BYTES: usize = 16 * 1024;
 pub(crate) const MAX_VALUE_BYTES: usize = 1 << 30;
-const HEADER_BYTES: usize = 6;
 
 pub(crate) struct Record<'a> {
     pub key: &'a [u8],
@@ -34,12 +33,6 @@ impl<'a> Record<'a> {
         output.extend_from_slice(&value_length.to_le_bytes());
         output.extend_from_slice(self.key);
         output.extend_from_slice(self.value);
-    }
-
-    pub fn get_encoded_length(&self) -> usize {
-        HEADER_BYTES
-            .saturating_add(self.key.len())
-            .saturating_add(self.value.len())
     }
 }
 

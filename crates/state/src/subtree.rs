@@ -136,7 +136,7 @@ impl Subtree {
     /// Checks that untrusted `records` are exactly this subtree, and returns its pages, in path
     /// order, and its keys.
     pub fn verify_records(&self, records: &Bytes) -> Result<Changes, InvalidSubtree> {
-        let node = LeafList::decode(records.to_vec(), self.path)?.into_node(self.path, 1);
+        let node = LeafList::decode(records.to_vec(), self.path)?.build_node(self.path, 1);
         let actual = Summary::from_node(node.as_ref());
         let Some(node) = node.filter(|_| actual == self.summary) else {
             return Err(InvalidSubtree::SummaryMismatch {

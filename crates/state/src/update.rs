@@ -87,6 +87,8 @@ pub(crate) struct Effects {
     /// Keys that were inserted (`true`) or removed (`false`).
     pub key_changes: Vec<(Bytes, bool)>,
     pub removed_pages: Vec<Path>,
+    /// Buffers that the updates of one task reuse.
+    scratch: LeafList,
 }
 
 pub(crate) struct Updater<'a> {
@@ -115,8 +117,10 @@ impl Updater<'_> {
         effects: &mut Effects,
     ) -> Result<Option<Node>, LocalFault> {
         let mut update_bucket = |bucket| {
-            LeafList::merge(bucket, updates, &mut effects.key_changes)
-                .into_node(path, self.overlay.version)
+            effects
+                .scratch
+                .merge(bucket, updates, &mut effects.key_changes)
+                .build_node(path, self.overlay.version)
         };
         let updated = match node {
             _ if updates.is_empty() => node.cloned(),
@@ -202,7 +206,7 @@ impl Updater<'_> {
             &BTreeMap::new(),
             &mut records,
         )?;
-        let leaves = LeafList::decode(records, path).expect("the children hold sorted records");
-        Ok(leaves.into_node(path, self.overlay.version))
+        let mut leaves = LeafList::decode(records, path).expect("the children hold sorted records");
+        Ok(leaves.build_node(path, self.overlay.version))
     }
 }
