@@ -1,6 +1,7 @@
 //! The hash functions of the Merkle tree, and access to the bits of a key hash.
 
 use meterchain_types::Hash;
+use sha2::block_api::compress256;
 
 /// The hash of a subtree without entries.
 pub(crate) const EMPTY_HASH: Hash = Hash([0; 32]);
@@ -8,11 +9,36 @@ pub(crate) const EMPTY_HASH: Hash = Hash([0; 32]);
 const LEAF_TAG: u8 = 0;
 const INNER_TAG: u8 = 1;
 
+/// FIPS 180-4, section 5.3.3.
+const SHA256_INITIAL_STATE: [u32; 8] = [
+    0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
+];
+
+/// Returns SHA-256 of `prefix ‖ left ‖ right`. The constant length makes the padding constant.
+#[expect(
+    clippy::arithmetic_side_effects,
+    reason = "all operands are small constants"
+)]
+fn hash_pair<const PREFIX_BYTES: usize>(
+    prefix: [u8; PREFIX_BYTES],
+    left: &Hash,
+    right: &Hash,
+) -> Hash {
+    let mut blocks = [[0; 64]; 2];
+    let message = blocks.as_flattened_mut();
+    message[..PREFIX_BYTES].copy_from_slice(&prefix);
+    message[PREFIX_BYTES..][..32].copy_from_slice(&left.0);
+    message[PREFIX_BYTES + 32..][..32].copy_from_slice(&right.0);
+    message[PREFIX_BYTES + 64] = 0x80;
+    let bit_count = ((PREFIX_BYTES + 64) * 8).to_be_bytes();
+    message[128 - bit_count.len()..].copy_from_slice(&bit_count);
+    let mut state = SHA256_INITIAL_STATE;
+    compress256(&mut state, &blocks);
+    bytemuck::cast(state.map(u32::to_be_bytes))
+}
+
 pub(crate) fn hash_leaf(key_hash: &Hash, value_hash: &Hash) -> Hash {
-    let mut preimage = [LEAF_TAG; 65];
-    preimage[1..33].copy_from_slice(&key_hash.0);
-    preimage[33..].copy_from_slice(&value_hash.0);
-    Hash::of_bytes(&preimage)
+    hash_pair([LEAF_TAG], key_hash, value_hash)
 }
 
 /// Hashes two subtrees whose key hashes first differ at `bit_index`. If one of them is empty,
@@ -24,11 +50,7 @@ pub(crate) fn hash_inner(bit_index: u8, left: &Hash, right: &Hash) -> Hash {
     if *right == EMPTY_HASH {
         return *left;
     }
-    let mut preimage = [INNER_TAG; 66];
-    preimage[1] = bit_index;
-    preimage[2..34].copy_from_slice(&left.0);
-    preimage[34..].copy_from_slice(&right.0);
-    Hash::of_bytes(&preimage)
+    hash_pair([INNER_TAG, bit_index], left, right)
 }
 
 /// Bit 0 is the most significant bit of the first byte.
