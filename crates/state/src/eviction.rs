@@ -18,25 +18,31 @@ const PAGE_OVERHEAD_BYTES: usize = 128;
 /// Evicts pages with versions up to `stored_version`, oldest use first, until the pages below
 /// `root` fit `budget_bytes`. Returns their size afterwards.
 pub(crate) fn evict_pages(root: &Branch, stored_version: u64, budget_bytes: usize) -> usize {
-    let mut usage = measure_usage(root);
+    let usage = measure_usage(root);
     let mut retained_bytes = 0usize;
     let first_excess = usage.iter().rev().find(|(_, bytes)| {
         retained_bytes = retained_bytes.saturating_add(**bytes);
         retained_bytes > budget_bytes
     });
-    if let Some((&max_last_used, _)) = first_excess {
-        visit_branches(root, &mut |branch| {
-            for (index, last_used) in branch.last_used.iter().enumerate() {
-                if last_used.load(Ordering::Relaxed) <= max_last_used {
-                    // The binding frees the page after the lock is released.
-                    let _evicted = branch.resident.write()[index]
-                        .take_if(|child| child.get_version() <= stored_version);
-                }
+    let Some((&max_last_used, _)) = first_excess else {
+        return retained_bytes;
+    };
+    retained_bytes = 0;
+    let mut evicted = Vec::new();
+    visit_branches(root, &mut |branch| {
+        for (index, child) in branch.resident.write().iter_mut().enumerate() {
+            if branch.last_used[index].load(Ordering::Relaxed) <= max_last_used {
+                evicted.extend(child.take_if(|child| child.get_version() <= stored_version));
             }
-        });
-        usage = measure_usage(root);
-    }
-    usage.values().sum()
+            if child.is_some() {
+                let page_bytes = estimate_page_bytes(&branch.summaries[index]);
+                retained_bytes = retained_bytes.saturating_add(page_bytes);
+            }
+        }
+        // The pages are freed after the lock is released.
+        evicted.clear();
+    });
+    retained_bytes
 }
 
 /// Sums the sizes of the resident pages by the version that last used them.
