@@ -25,7 +25,10 @@ const MAX_SNAPSHOT_COUNT: usize = 4;
 const MAX_WAITING_REQUESTS: usize = 256;
 const MAX_CONCURRENT_READS: usize = 4;
 /// A request without a minimum height gets a snapshot completed at most this many blocks ago.
-const MAX_AGE_BLOCKS: u64 = 120;
+/// Its sender has to replay those blocks, whereas it does not wait for a new snapshot.
+const MAX_AGE_BLOCKS: u64 = 10;
+/// The same limit once the debt exceeds half of `MAX_DEBT`.
+const MAX_AGE_BLOCKS_IN_DEBT: u64 = 120;
 /// A request can wait for a height that is at most this many blocks ahead.
 const MAX_LEAD_BLOCKS: u64 = 32;
 const HEIGHT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -219,12 +222,12 @@ impl SnapshotWriter {
             mut reply,
         }) = requests.recv().await
         {
-            if let Some(snapshot) = self.find_snapshot(min_height) {
+            let debt = debt_end.duration_since(clock.current()).unwrap_or_default();
+            if let Some(snapshot) = self.find_snapshot(min_height, debt) {
                 reply.send(Ok(snapshot)).ok();
                 continue;
             }
             let select_state = async {
-                let debt = debt_end.duration_since(clock.current()).unwrap_or_default();
                 ensure!(
                     debt <= MAX_DEBT,
                     "the node has taken too many snapshots; retry in {} s",
@@ -273,7 +276,12 @@ impl SnapshotWriter {
         self.server.runner.run_job(job).await.ok();
     }
 
-    fn find_snapshot(&self, min_height: Option<u64>) -> Option<Arc<Snapshot>> {
+    fn find_snapshot(&self, min_height: Option<u64>, debt: Duration) -> Option<Arc<Snapshot>> {
+        let max_age_blocks = if debt > MAX_DEBT / 2 {
+            MAX_AGE_BLOCKS_IN_DEBT
+        } else {
+            MAX_AGE_BLOCKS
+        };
         let final_height = self.final_state.borrow().header.height;
         let mut leases = self.server.leases_by_height.lock();
         let lease = match min_height {
@@ -282,7 +290,7 @@ impl SnapshotWriter {
                 .next()
                 .map(|(_, lease)| lease),
             None => leases.values_mut().next_back().filter(|lease| {
-                lease.write_height + MAX_AGE_BLOCKS.min(final_height / 2) >= final_height
+                lease.write_height + max_age_blocks.min(final_height / 2) >= final_height
             }),
         };
         lease.map(Lease::renew_lease)

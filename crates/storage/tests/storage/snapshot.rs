@@ -6,7 +6,7 @@ use bytes::Bytes;
 use meterchain_state::StateReader;
 use meterchain_storage::{
     FileSystem, FjallStore, HistoryConfig, HistoryStore, MemoryFileSystem, MemoryStore, StateStore,
-    frame_file::{FrameFormat, FrameReader},
+    frame_file::{FrameFormat, FrameReader, read_range},
     snapshot::*,
 };
 use meterchain_testkit::{TestChain, create_genesis, create_producer};
@@ -338,6 +338,17 @@ fn crash_during_installation_leaves_the_old_or_the_new_snapshot() {
         }
         resumed_count += u32::from(is_installed);
     }
+}
+
+#[test]
+fn published_part_is_readable_before_the_file_is_complete() {
+    let source = Source::create();
+    let file = MemoryFileSystem::default().create_file("snapshot").unwrap();
+    let export = source.start_export(&source.history);
+    let mut parts = Vec::new();
+    let read_part = |range| parts.push(read_range(&*file, range).unwrap());
+    export.write_file_with(file.clone(), read_part).unwrap();
+    assert!(export.iter_parts().map(Result::unwrap).eq(parts));
 }
 
 #[test]
