@@ -18,6 +18,9 @@ const MAX_BYTES_PER_PEER: usize = 8 << 20;
 /// A smaller backlog is left to the builder, which verifies it in one batch.
 const MIN_PREFETCH_BYTES: usize = 32 * 1024;
 const PREFETCH_TRANSACTION_COUNT: usize = 1024;
+/// The number of transactions taken from one peer at a time. With whole batches, a default block
+/// would be full before 8 of 20 peers were served.
+const PEER_QUANTUM: usize = 16;
 
 /// One queue per peer, and one of verified transactions. Clones share the queues.
 #[derive(Clone)]
@@ -38,6 +41,8 @@ struct Queues {
 struct PeerQueue {
     round: Round,
     batches: VecDeque<Vec<u8>>,
+    /// The untaken transactions of the first batch, which stays queued until all are taken.
+    decoded: std::vec::IntoIter<SignedTransaction>,
     byte_count: usize,
     taken_count: u64,
     granted_limit: u64,
@@ -178,28 +183,47 @@ impl Queues {
         round: Round,
         count: usize,
     ) -> (Vec<SignedTransaction>, BTreeMap<Name, u64>) {
-        let (mut transactions, mut credits) = (Vec::new(), BTreeMap::new());
+        let mut transactions = Vec::new();
         while transactions.len() < count {
             let waiting = self
                 .peers
-                .iter_mut()
-                .filter(|(_, queue)| queue.round == round && !queue.batches.is_empty());
-            let Some((peer, queue)) = waiting.min_by_key(|(_, queue)| queue.taken_count) else {
+                .values_mut()
+                .filter(|queue| queue.round == round && !queue.batches.is_empty());
+            let Some(queue) = waiting.min_by_key(|queue| queue.taken_count) else {
                 break;
             };
-            let encoded = queue.batches.pop_front().unwrap_or_default();
-            queue.byte_count -= encoded.len() + size_of::<Vec<u8>>();
-            let mut batch: Vec<SignedTransaction> = decode(&encoded).unwrap_or_default();
-            batch.truncate(BATCH_TRANSACTION_COUNT);
-            queue.taken_count += batch.len() as u64;
-            transactions.append(&mut batch);
+            queue.take_quantum(&mut transactions);
+        }
+        let mut credits = BTreeMap::new();
+        for (peer, queue) in &mut self.peers {
             let limit = INITIAL_CREDIT + 2 * queue.taken_count;
-            if limit >= queue.granted_limit + queue.granted_limit / 4 {
+            if queue.round == round && limit >= queue.granted_limit + queue.granted_limit / 4 {
                 queue.granted_limit = limit;
                 credits.insert(*peer, limit);
             }
         }
         (transactions, credits)
+    }
+}
+
+impl PeerQueue {
+    /// Moves up to [`PEER_QUANTUM`] transactions of the first batch to `transactions`.
+    fn take_quantum(&mut self, transactions: &mut Vec<SignedTransaction>) {
+        let Some(encoded) = self.batches.front() else {
+            return;
+        };
+        if self.decoded.len() == 0 {
+            let mut batch: Vec<SignedTransaction> = decode(encoded).unwrap_or_default();
+            batch.truncate(BATCH_TRANSACTION_COUNT);
+            self.decoded = batch.into_iter();
+        }
+        let quantum = self.decoded.by_ref().take(PEER_QUANTUM);
+        self.taken_count += quantum.len() as u64;
+        transactions.extend(quantum);
+        if self.decoded.len() == 0 {
+            self.byte_count -= encoded.len() + size_of::<Vec<u8>>();
+            self.batches.pop_front();
+        }
     }
 }
 
@@ -245,6 +269,21 @@ mod tests {
         }
         let [first, _, _, last] = transactions;
         assert_eq!(inbox.take(ROUND, 2, |_| false).0, [first, last]);
+    }
+
+    #[test]
+    fn full_batch_of_one_peer_does_not_exclude_another_peer() {
+        let (inbox, [first, second, ..]) = create_inbox();
+        for (peer, transaction) in [("p1", &first), ("p2", &second)] {
+            let batch = vec![transaction; BATCH_TRANSACTION_COUNT];
+            inbox.push(parse_name(peer), ROUND, encode(&batch));
+        }
+        let mut queues = inbox.queues.lock();
+        let expected = [vec![first; PEER_QUANTUM], vec![second; PEER_QUANTUM]].concat();
+        for _ in 0..BATCH_TRANSACTION_COUNT / PEER_QUANTUM {
+            assert_eq!(queues.take_unverified(ROUND, expected.len()).0, expected);
+        }
+        assert_eq!(queues.take_unverified(ROUND, 1).0, []);
     }
 
     #[test]
