@@ -10,14 +10,20 @@ use crate::throttle::Throttle;
 
 /// The number of transactions that a sender contributes to each round-robin pass.
 const QUANTUM: usize = 4;
+/// One in this many selections takes the oldest entry of any pass, so that a busy sender's backlog
+/// drains while new transactions arrive. The other three quarters of the default block budget cover
+/// the peak load, so a flooding sender cannot displace it (`journal/backlog-order.md`).
+const OLDEST_FIRST_INTERVAL: usize = 4;
+/// The pass of throttled transactions, which are selected last whatever their age.
+const THROTTLED_PASS: usize = usize::MAX;
 
 /// One traversal of the mempool. It returns each entry at most once, later arrivals included.
 #[derive(Default)]
 pub struct Cursor {
     next_sequence: u64,
     sender_counts: HashMap<Name, usize>,
-    /// The sequence numbers of the visited entries that are not in the first pass, by pass.
-    deferred: BTreeMap<usize, VecDeque<u64>>,
+    deferred: DeferredEntries,
+    selected_count: usize,
     throttled_fuel: u64,
 }
 
@@ -31,38 +37,34 @@ impl Cursor {
     ) -> Vec<SignedTransaction> {
         let mut selected = Vec::new();
         let mut unvisited = entries.by_sequence().range(self.next_sequence..);
-        while selected.len() < limit
-            && let Some((sequence, entry)) = unvisited.next()
-        {
-            self.next_sequence = sequence + 1;
-            match self.assign_pass(entry, throttle, &skip) {
-                Some(0) => selected.push(&entry.transaction),
-                Some(pass) => self.deferred.entry(pass).or_default().push_back(*sequence),
-                None => {}
+        while selected.len() < limit {
+            let get_unskipped = |sequence| {
+                let entry = entries.by_sequence().get(&sequence);
+                entry.filter(|entry| !skip(&entry.id))
+            };
+            let entry = if self.selected_count.is_multiple_of(OLDEST_FIRST_INTERVAL)
+                && let Some(sequence) = self.deferred.pop_oldest()
+            {
+                get_unskipped(sequence)
+            } else if let Some((&sequence, entry)) = unvisited.next() {
+                self.next_sequence = sequence + 1;
+                let pass = self.assign_pass(entry, throttle, &skip);
+                if let Some(pass @ 1..) = pass {
+                    self.deferred.push(sequence, pass);
+                }
+                (pass == Some(0)).then_some(entry)
+            } else if let Some(sequence) = self.deferred.pop_lowest_pass() {
+                get_unskipped(sequence)
+            } else {
+                break;
+            };
+            if let Some(entry) = entry {
+                selected.push(&entry.transaction);
+                self.selected_count += 1;
             }
-        }
-        while selected.len() < limit
-            && let Some(sequence) = self.pop_deferred()
-        {
-            selected.extend(
-                entries
-                    .by_sequence()
-                    .get(&sequence)
-                    .filter(|entry| !skip(&entry.id))
-                    .map(|entry| &entry.transaction),
-            );
         }
         SignedTransaction::prefetch_all(selected.iter().copied());
         selected.into_iter().cloned().collect()
-    }
-
-    fn pop_deferred(&mut self) -> Option<u64> {
-        let mut pass = self.deferred.first_entry()?;
-        let sequence = pass.get_mut().pop_front();
-        if pass.get().is_empty() {
-            pass.remove();
-        }
-        sequence
     }
 
     /// Returns the pass of `entry`, or `None` if it is skipped or must wait for a later cursor.
@@ -80,7 +82,7 @@ impl Cursor {
             }
             let has_budget = self.throttled_fuel < throttle.get_selection_fuel();
             self.throttled_fuel = self.throttled_fuel.saturating_add(fuel);
-            return has_budget.then_some(usize::MAX);
+            return has_budget.then_some(THROTTLED_PASS);
         }
         let count = self.sender_counts.entry(entry.sender).or_default();
         let pass = *count / QUANTUM;
@@ -90,5 +92,45 @@ impl Cursor {
         }
         *count += 1;
         Some(pass)
+    }
+}
+
+/// The sequence numbers of the visited entries that are not in the first pass.
+#[derive(Default)]
+struct DeferredEntries {
+    /// Each queue is nonempty and ascending.
+    by_pass: BTreeMap<usize, VecDeque<u64>>,
+    /// Ascending sequence numbers with their passes, including those already popped from `by_pass`.
+    by_age: VecDeque<(u64, usize)>,
+}
+
+impl DeferredEntries {
+    fn push(&mut self, sequence: u64, pass: usize) {
+        self.by_pass.entry(pass).or_default().push_back(sequence);
+        if pass != THROTTLED_PASS {
+            self.by_age.push_back((sequence, pass));
+        }
+    }
+
+    fn pop_oldest(&mut self) -> Option<u64> {
+        loop {
+            let (sequence, pass) = self.by_age.pop_front()?;
+            if self.by_pass.get(&pass).and_then(VecDeque::front) == Some(&sequence) {
+                return self.pop_from_pass(pass);
+            }
+        }
+    }
+
+    fn pop_lowest_pass(&mut self) -> Option<u64> {
+        self.pop_from_pass(*self.by_pass.keys().next()?)
+    }
+
+    fn pop_from_pass(&mut self, pass: usize) -> Option<u64> {
+        let queue = self.by_pass.get_mut(&pass)?;
+        let sequence = queue.pop_front();
+        if queue.is_empty() {
+            self.by_pass.remove(&pass);
+        }
+        sequence
     }
 }
