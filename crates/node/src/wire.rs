@@ -208,4 +208,11 @@ pub enum ForwardMessage {
         /// The encoded `Vec<SignedTransaction>`, which the leader decodes only if it has room.
         transactions: Vec<u8>,
     },
+    /// The leader's permission to forward more.
+    Credit {
+        /// The leader's round.
+        round: Round,
+        /// How many transactions the recipient may forward in this round in total.
+        limit: u64,
+    },
 }

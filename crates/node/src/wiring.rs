@@ -200,7 +200,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
         connections: &Connections,
         mesh_messages: Option<MeshReceiver>,
     ) -> Inbox {
-        let inbox = Inbox::new(self.chain.verifier().clone());
+        let inbox = Inbox::new(connections.mesh.clone(), self.chain.verifier().clone());
         let forwarder = Forwarder::new(
             self.mempool.clone(),
             connections.mesh.clone(),

@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use meterchain_consensus::Channel;
 use meterchain_crypto::TransactionVerifier;
 use meterchain_types::{Name, SignedTransaction, TransactionId, decode};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use super::BATCH_TRANSACTION_COUNT;
+use super::{BATCH_TRANSACTION_COUNT, INITIAL_CREDIT};
 use crate::ledger::Progress;
-
-use crate::wire::Round;
+use crate::peers::Mesh;
+use crate::wire::{ForwardMessage, Round};
 
 const MAX_BYTES_PER_PEER: usize = 8 << 20;
 /// A smaller backlog is left to the builder, which verifies it in one batch.
@@ -26,6 +27,7 @@ const PEER_QUANTUM: usize = 16;
 pub(crate) struct Inbox {
     queues: Arc<Mutex<Queues>>,
     changed: Arc<Notify>,
+    mesh: Option<Mesh>,
     verifier: TransactionVerifier,
 }
 
@@ -43,13 +45,15 @@ struct PeerQueue {
     decoded: std::vec::IntoIter<SignedTransaction>,
     byte_count: usize,
     taken_count: u64,
+    granted_limit: u64,
 }
 
 impl Inbox {
-    pub fn new(verifier: TransactionVerifier) -> Self {
+    pub fn new(mesh: Option<Mesh>, verifier: TransactionVerifier) -> Self {
         Self {
             queues: Arc::default(),
             changed: Arc::default(),
+            mesh,
             verifier,
         }
     }
@@ -61,6 +65,7 @@ impl Inbox {
         if round != queue.round {
             *queue = PeerQueue {
                 round,
+                granted_limit: INITIAL_CREDIT,
                 ..PeerQueue::default()
             };
         }
@@ -132,7 +137,16 @@ impl Inbox {
         count: usize,
         is_on_branch: impl Fn(&TransactionId) -> bool,
     ) -> Vec<SignedTransaction> {
-        let transactions = self.queues.lock().take_unverified(round, count);
+        let (transactions, credits) = self.queues.lock().take_unverified(round, count);
+        if let Some(mesh) = &self.mesh {
+            for (peer, limit) in credits {
+                mesh.send_message(
+                    Channel::Transactions,
+                    &[peer],
+                    &ForwardMessage::Credit { round, limit },
+                );
+            }
+        }
         let mut seen = BTreeSet::new();
         let candidates: Vec<&SignedTransaction> = transactions
             .iter()
@@ -163,7 +177,12 @@ impl Queues {
     }
 
     /// Takes about `count` transactions for `round`, always from the peer that has had the fewest.
-    fn take_unverified(&mut self, round: Round, count: usize) -> Vec<SignedTransaction> {
+    /// Also returns the credit limits to grant: a peer's credit grows with what was taken from it.
+    fn take_unverified(
+        &mut self,
+        round: Round,
+        count: usize,
+    ) -> (Vec<SignedTransaction>, BTreeMap<Name, u64>) {
         let mut transactions = Vec::new();
         while transactions.len() < count {
             let waiting = self
@@ -175,7 +194,15 @@ impl Queues {
             };
             queue.take_quantum(&mut transactions);
         }
-        transactions
+        let mut credits = BTreeMap::new();
+        for (peer, queue) in &mut self.peers {
+            let limit = INITIAL_CREDIT + 2 * queue.taken_count;
+            if queue.round == round && limit >= queue.granted_limit + queue.granted_limit / 4 {
+                queue.granted_limit = limit;
+                credits.insert(*peer, limit);
+            }
+        }
+        (transactions, credits)
     }
 }
 
@@ -267,6 +294,14 @@ mod tests {
         inbox.close_round(ROUND);
         assert_eq!(inbox.take(ROUND, 10, |_| false).0, []);
         assert_eq!(inbox.take(ROUND.add_views(4), 10, |_| false).0, [later]);
+    }
+
+    #[test]
+    fn credit_grows_with_the_transactions_taken() {
+        let (inbox, [transaction, ..]) = create_inbox();
+        inbox.push(parse_name("p1"), ROUND, encode(&vec![transaction; 200]));
+        let (_, credits) = inbox.queues.lock().take_unverified(ROUND, 200);
+        assert_eq!(credits, [(parse_name("p1"), INITIAL_CREDIT + 400)].into());
     }
 
     #[test]

@@ -10,5 +10,7 @@ mod sender;
 pub(crate) use inbox::Inbox;
 pub(crate) use sender::Forwarder;
 
+/// How many transactions a producer may forward in a round before the leader grants more.
+const INITIAL_CREDIT: u64 = 512;
 /// The maximum number of transactions in one message.
 const BATCH_TRANSACTION_COUNT: usize = 256;

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tracing::debug;
 
 use super::censorship::CensorshipDetector;
-use super::{BATCH_TRANSACTION_COUNT, Inbox};
+use super::{BATCH_TRANSACTION_COUNT, INITIAL_CREDIT, Inbox};
 use crate::ledger::Progress;
 use crate::peers::Mesh;
 use crate::timer::{Timer, TimerSource};
@@ -45,6 +45,8 @@ pub(crate) struct Forwarder {
     inbox: Inbox,
     target: Target,
     cursor: Cursor,
+    sent_count: u64,
+    credit_limit: u64,
     /// A batch that the relay parent's queue had no room for.
     unsent: Vec<SignedTransaction>,
     censorship: CensorshipDetector,
@@ -59,6 +61,8 @@ impl Forwarder {
             inbox,
             target: Target::Local,
             cursor: Cursor::default(),
+            sent_count: 0,
+            credit_limit: 0,
             unsent: Vec::new(),
             censorship: CensorshipDetector::default(),
         }
@@ -101,6 +105,12 @@ impl Forwarder {
                 round,
                 transactions,
             }) => self.inbox.push(peer, round, transactions),
+            Ok(ForwardMessage::Credit { round, limit }) => {
+                if matches!(self.target, Target::Leader { name, round: target_round, .. } if (name, target_round) == (peer, round))
+                {
+                    self.credit_limit = self.credit_limit.max(limit);
+                }
+            }
             Err(error) => debug!(%peer, %error, "dropped a malformed forwarding message"),
         }
     }
@@ -153,17 +163,23 @@ impl Forwarder {
             self.check_parent(target, progress);
             self.target = target;
             self.cursor = Cursor::default();
+            self.sent_count = 0;
+            self.credit_limit = if matches!(target, Target::Leader { .. }) {
+                INITIAL_CREDIT
+            } else {
+                u64::MAX
+            };
             self.unsent.clear();
         }
-        let mut has_sent = false;
-        while target != Target::Local {
+        let initial_count = self.sent_count;
+        while target != Target::Local && self.sent_count < self.credit_limit {
             let mut batch = std::mem::take(&mut self.unsent);
             if batch.is_empty() {
-                batch = self
-                    .mempool
-                    .select(&mut self.cursor, BATCH_TRANSACTION_COUNT, |id| {
-                        progress.head_history.contains(id)
-                    });
+                let limit = (self.credit_limit - self.sent_count)
+                    .min(BATCH_TRANSACTION_COUNT as u64) as usize;
+                batch = self.mempool.select(&mut self.cursor, limit, |id| {
+                    progress.head_history.contains(id)
+                });
             }
             if batch.is_empty() {
                 break;
@@ -183,8 +199,8 @@ impl Forwarder {
                 self.unsent = batch;
                 return true;
             }
-            has_sent = true;
+            self.sent_count += batch.len() as u64;
         }
-        has_sent
+        self.sent_count > initial_count
     }
 }

@@ -227,6 +227,10 @@ impl Turn {
             .map(|entry| &entry.transaction)
             .collect();
         let mut messages = self.encode_stream(block);
+        messages.push(encode_message(&ForwardMessage::Credit {
+            round,
+            limit: u64::MAX,
+        }));
         messages.push(encode_message(&ForwardMessage::Transactions {
             round: round.add_views(1),
             transactions: encode(&transactions),
