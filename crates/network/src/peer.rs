@@ -44,9 +44,7 @@ impl<E: Runtime> Peer<E> {
         let peer: Self = connection
             .await
             .inspect_err(|error| shared.record_failure(address, error))?;
-        if peer.status.is_ready && !peer.status.path.is_empty() {
-            shared.record_ready_peer();
-        }
+        shared.record_handshake(&peer.status);
         let mut addresses = shared.addresses.lock();
         addresses.record_reported(&peer.status.producer_addresses, Role::Producer);
         addresses.record_reported(&peer.status.follower_addresses, Role::Follower);

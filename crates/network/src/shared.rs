@@ -142,6 +142,19 @@ impl Shared {
         });
     }
 
+    /// Records a peer's `status`, whose certified header must be verified or already known.
+    pub(crate) fn record_handshake(&self, status: &PeerStatus) {
+        let height = status.certified.as_ref().map_or(0, |tip| tip.header.height);
+        self.status.send_if_modified(|own| {
+            let is_higher = height > own.handshake_height;
+            own.handshake_height = own.handshake_height.max(height);
+            is_higher
+        });
+        if status.is_ready && !status.path.is_empty() {
+            self.record_ready_peer();
+        }
+    }
+
     /// Gives `address` the lowest priority for a time that depends on `error`.
     pub(crate) fn record_failure(&self, address: &str, error: &PeerError) {
         let mut addresses = self.addresses.lock();

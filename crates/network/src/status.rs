@@ -15,6 +15,8 @@ pub struct NetworkStatus {
     pub child_count: usize,
     /// The highest certified height of a ready peer, learned since this node started.
     pub ready_height: Option<u64>,
+    /// The highest certified height that any peer, ready or not, has reported in a handshake.
+    pub handshake_height: u64,
     /// Present while blocks are fetched by range.
     pub sync: Option<SyncProgress>,
     /// Present while a snapshot is downloaded.

@@ -91,10 +91,12 @@ impl StatusPublisher {
                     .borrow()
                     .is_some_and(|round| Round::of_header(header) >= round)
             } else {
-                self.network_status
-                    .borrow()
-                    .ready_height
-                    .is_some_and(|height| header.height >= height)
+                // Peers without a path to a quorum report a stale height, but supply no later block.
+                let network = self.network_status.borrow();
+                header.height > network.handshake_height
+                    && network
+                        .ready_height
+                        .is_some_and(|height| header.height >= height)
             }
     }
 }

@@ -134,12 +134,7 @@ impl NodeProcess {
             &history.load_candidates()?,
         );
 
-        // A follower trusts one peer for the current height, and that peer can itself be behind.
-        let required_height = if scenario.is_permanent_producer(machine.index) {
-            head.header.height
-        } else {
-            0
-        };
+        let required_height = head.header.height;
         let status = Arc::new(Mutex::new(ProcessStatus {
             final_height,
             ..ProcessStatus::default()

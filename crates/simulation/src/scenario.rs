@@ -254,11 +254,6 @@ impl Scenario {
         self.byzantine_styles.len()..self.get_machine_count()
     }
 
-    /// Returns whether machine `index` votes in every epoch.
-    pub(crate) fn is_permanent_producer(&self, index: usize) -> bool {
-        index + usize::from(self.has_standby) < self.producer_count
-    }
-
     /// Returns whether machine `index` starts from a snapshot when its disk is empty.
     pub(crate) fn uses_snapshots(&self, index: usize) -> bool {
         index == self.list_key_holders().end

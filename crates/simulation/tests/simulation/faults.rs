@@ -239,3 +239,16 @@ fn draft_for_another_parent_or_slot_is_never_streamed() {
     scenario.add_fault(2_000, 13_000, 0..4, Fault::Delay { latency_ms: 350 });
     assert_reached(&run_checked(&scenario), "node.discarded_drafts", 2);
 }
+
+#[test]
+fn follower_that_starts_in_a_minority_partition_is_not_ready_at_its_stale_height() {
+    for disk_fault in [DiskFault::Kill, DiskFault::Wipe] {
+        let mut scenario = Scenario {
+            follower_count: 2,
+            ..Scenario::new(1, 4, 24_000)
+        };
+        scenario.add_fault(4_000, 16_000, [0, 4, 5], Fault::Partition);
+        scenario.add_fault(9_000, 1_000, [5], Fault::Crash(disk_fault));
+        run_checked(&scenario);
+    }
+}
