@@ -99,7 +99,7 @@ optimistic executor left the leader half idle, yet gave the same 38,000 a second
 hosts took away many of their cycles, it fell seconds behind, and serial execution did not.
 `leader-throughput.md` continues from there.
 
-## Three regions: unresolved
+## Three regions: missing connections
 
 With round trips of 80, 120 and 160 ms, the first run had a p99 of 940 ms and no block request. Its
 delay was added to connections that had already carried traffic. Every later run started the nodes under
@@ -113,7 +113,21 @@ the delay, on other machines, and about half of the nodes requested 10 to 20% of
 | `b0b4fab`, 35 s | 2,322 |
 | `baseline`, on the fresh machines, 35 s | 22,853 |
 
-Neither guess helped, and the commits after `b0b4fab` are not the cause. The hosts were also more
-contended in the later runs: bills differed 2.5-fold. The cause is not established. The next step is to
-log each chunk's arrival against its seal. If relayed chunks are the late ones, a node should request
-single chunks, since a whole block on a long link delays every chunk behind it.
+Neither guess helped. A third guess, BBR's small congestion window, was wrong too. Logging each chunk's
+arrival on every node showed that no chunk was late: some nodes received nothing at all from some
+leaders, only the relayed chunks. Those pairs had never connected.
+
+Commonware reserves a peer while it dials it, and refuses that peer's own connection meanwhile. A dial
+takes two round trips, and our short cooldown starts the next one 200 to 400 ms after the previous start.
+Above about 100 ms, both sides were therefore always dialling. The first run escaped because its
+connections were opened before the delay. The simulation missed it because its normal delays are shorter,
+and because it heals all faults before it requires progress.
+
+| Option | Result |
+|---|---|
+| A cooldown of several seconds | Not built. It slows every reconnection and only makes collisions rarer |
+| Only the lower key dials | Not built. It fails when that side lacks the address, as after adding a producer |
+| The higher key dials during one second in three | p99 960 ms and no missed slot in 60 s, against 1,878 and 3,146 ms with 7 and 15 missed slots in 50 s on the same machines |
+
+Little is left to gain. A transaction that is sent to the farthest region and just misses a seal takes 60 ms to
+its node, 80 to the leader, one slot, about 280 for the seal and two rounds of votes, and 60 back: 980 ms.

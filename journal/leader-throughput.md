@@ -73,5 +73,5 @@ The last row loses more than 10%. Receiving and decoding refused traffic compete
 | Thin LTO | Producer 101 and 104% of a core against 99 and 101%; follower 41 and 41% against 46 and 47% |
 | Encoding a block for the log without the length pass | Seal to next block 37 and 44 ms against 41 and 39 |
 | Admission verifying on its own thread on 2 cores | 27,500, 29,300, 29,700 a second against 30,000, 24,700, 30,000 |
-| Building before the engine grants the view | Not built. Voters could not start earlier, so a leader would build more than they can replay |
+| Building before the engine grants the view | Rejected on paper at first, because voters cannot start earlier. `handover.md` shows that this holds only on two cores |
 | Encoding and signing chunks on another thread | Not built. An estimated 4% of the thread, for more cache misses elsewhere |
