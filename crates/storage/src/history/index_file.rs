@@ -6,16 +6,26 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterchain_types::encode;
+use meterchain_types::{Certificate, SignedHeader, encode};
 
 use super::block_index::{BlockIndex, BlockRow, Posting, Table};
 use super::error::Result;
 use super::record::{RecordFile, RecordKind, RecordLocation};
-use super::segment::Summary;
 use crate::file_system::FileSystem;
 
 const BUCKET_COUNT: usize = 1024;
 const DIRECTORY_BYTES: u32 = 4 * (BUCKET_COUNT as u32 + 1);
+
+/// What stays in memory for every segment.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Summary {
+    pub heights: Range<u64>,
+    pub first_slot: Option<u64>,
+    pub min_expiry_slot: u64,
+    pub max_expiry_slot: u64,
+    pub log_bytes: u64,
+    pub boundaries: Vec<(SignedHeader, Certificate)>,
+}
 
 pub(super) fn get_index_name(segment_number: u64) -> String {
     format!("{segment_number:010}.index")

@@ -3,27 +3,15 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use meterchain_types::{Certificate, MAX_LIFETIME_SLOTS, Name, SignedHeader, TransactionId};
+use meterchain_types::{MAX_LIFETIME_SLOTS, Name, TransactionId};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
 use super::block_index::{BlockIndex, BlockRow, Posting, Table, compute_key};
 use super::error::Result;
-use super::index_file::IndexFile;
+use super::index_file::{IndexFile, Summary};
 use super::log::{FinalizedBlock, LogHeader, SegmentLog, get_log_name};
 use super::record::RecordFile;
 use crate::file_system::FileSystem;
-
-/// What stays in memory for every segment.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Summary {
-    pub heights: Range<u64>,
-    pub first_slot: Option<u64>,
-    pub min_expiry_slot: u64,
-    pub max_expiry_slot: u64,
-    pub log_bytes: u64,
-    pub boundaries: Vec<(SignedHeader, Certificate)>,
-}
 
 struct Index {
     summary: Summary,
