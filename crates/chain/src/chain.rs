@@ -10,6 +10,9 @@ use meterchain_vm::Engine;
 
 use crate::{BlockError, BlockReplayer, ChainState, InvalidBlock, records};
 
+/// More workers mostly wait for dependencies.
+const MAX_SPECULATION_WORKERS: usize = 4;
+
 /// The chain id with the caches and threads that execution uses. It holds no chain state.
 #[derive(Clone)]
 pub struct Chain {
@@ -37,9 +40,12 @@ impl Chain {
     pub fn new(chain_id: Hash, workers: WorkerPool) -> Self {
         Self {
             id: chain_id,
-            // Speculation executes 1.5 times as fast for up to 2.7 times the CPU time, which smaller
-            // machines need for signatures. See `journal/parallel-execution.md`.
-            speculation_worker_count: if workers.thread_count() >= 8 { 4 } else { 0 },
+            // Two workers execute twice as fast for 1.4 times the CPU time, which smaller machines
+            // need for signatures. See `journal/parallel-execution.md`.
+            speculation_worker_count: match workers.thread_count() {
+                0..4 => 0,
+                thread_count => (thread_count / 2).min(MAX_SPECULATION_WORKERS),
+            },
             verifier: TransactionVerifier::new(chain_id, workers.clone()),
             workers,
             engine: Engine::shared(),

@@ -33,8 +33,8 @@ const LIGHT_LOOKAHEAD: usize = 24;
 const HEAVY_LOOKAHEAD: usize = 8;
 /// How many of them may restart. A later one would probably be invalidated again.
 const RESTART_LOOKAHEAD: usize = 4;
-/// Busy workers look for heavy tasks once in this many transactions.
-const HEAVY_SEARCH_INTERVAL: usize = 4;
+/// A batch gets one worker for this much mean fuel. More would only wait for the calling thread.
+const FUEL_PER_WORKER: u64 = 30_000;
 /// How often an idle worker polls for a task before it returns to the pool. It outlasts a heavy
 /// action, because waking a worker costs the calling thread a system call.
 const IDLE_POLL_COUNT: u32 = 5_000;
@@ -133,11 +133,7 @@ impl<B: Batch> Schedule<B> {
 
     /// Returns once no task is ready, which frees the thread for other work.
     fn run_worker(&self) {
-        let run_any_task = || {
-            self.run_heavy_task(HEAVY_SEARCH_INTERVAL)
-                || self.run_light_task()
-                || self.run_heavy_task(1)
-        };
+        let run_any_task = || self.run_heavy_task() || self.run_light_task();
         while poll_briefly(IDLE_POLL_COUNT, || self.is_finished() || run_any_task())
             && !self.is_finished()
         {}
@@ -148,16 +144,10 @@ impl<B: Batch> Schedule<B> {
         self.serial_index.load(Relaxed) >= self.tasks.len()
     }
 
-    /// Returns whether it ran a task. It does not search again within `search_interval`
-    /// transactions of a search that found none.
-    fn run_heavy_task(&self, search_interval: usize) -> bool {
+    /// Returns whether it ran a task.
+    fn run_heavy_task(&self) -> bool {
         let serial_index = self.serial_index.load(Relaxed);
-        let search_index = self.heavy_search_index.load(Relaxed);
-        if self.heavy_queue.is_empty()
-            || search_index
-                .checked_next_multiple_of(search_interval)
-                .is_none_or(|due_index| serial_index < due_index)
-        {
+        if self.heavy_queue.is_empty() || serial_index < self.heavy_search_index.load(Relaxed) {
             return false;
         }
         let position = self
@@ -248,14 +238,18 @@ pub(crate) struct Speculation<B> {
 impl<B: Batch> Speculation<B> {
     /// Returns `None` if `max_worker_count` is 0 or `batch` has too little work.
     pub fn start(block: &Arc<SharedBlock>, batch: &B, max_worker_count: usize) -> Option<Self> {
+        if max_worker_count == 0 {
+            return None;
+        }
         let estimates = (0..batch.len()).map(|index| batch.estimate_fuel(index));
-        (max_worker_count > 0 && estimates.fold(0, u64::saturating_add) >= MIN_PARALLEL_FUEL).then(
-            || Self {
-                schedule: Arc::new(Schedule::new(block.clone(), batch.clone())),
-                max_worker_count,
-                conflict_budget: MAX_EXCESS_CONFLICTS,
-            },
-        )
+        let total_fuel = estimates.fold(0, u64::saturating_add);
+        let mean_fuel = total_fuel.checked_div(batch.len().try_into().ok()?)?;
+        let useful_worker_count = usize::try_from(mean_fuel / FUEL_PER_WORKER).ok()?;
+        (total_fuel >= MIN_PARALLEL_FUEL).then(|| Self {
+            schedule: Arc::new(Schedule::new(block.clone(), batch.clone())),
+            max_worker_count: useful_worker_count.clamp(1, max_worker_count),
+            conflict_budget: MAX_EXCESS_CONFLICTS,
+        })
     }
 
     /// Returns the result of transaction `index` on the block's current state, if a worker has
