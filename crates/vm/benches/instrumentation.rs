@@ -43,6 +43,7 @@ fn compare_times(code: &[u8], action: &str, args: &[u8]) -> wasmtime::Result<()>
     linker.func_wrap("meterchain", "get_row", |_: u32, _: u32, _: u32, _: u32| {
         -1_i32
     })?;
+    linker.func_wrap("meterchain", "has_account", |_: u32, _: u32| 1_i32)?;
     linker.define_unknown_imports_as_default_values(&mut store, &module)?;
 
     let mut host = TestHost::new(code.to_vec());
