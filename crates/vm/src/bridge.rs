@@ -5,13 +5,14 @@ use std::ptr::NonNull;
 use meterchain_types::{ErrorCode, LocalFault};
 use wasmtime::{Caller, Memory, Store, Trap, TypedFunc};
 
+use crate::counter::STACK_OVERFLOW_BIT;
 use crate::frame::{Frame, GuestMemory};
 use crate::{Halt, fuel, to_fault, to_usize};
 
 /// What host functions reach through their `Caller`.
 #[derive(Default)]
 pub(crate) struct StoreData {
-    /// Set only while [`run_instance`] is inside the action.
+    /// Set only while [`call_action`] is inside the action.
     active_call: Option<ActiveCall>,
 }
 
@@ -103,20 +104,21 @@ pub(crate) fn call_host<R>(
     })
 }
 
-/// Called by instrumented code whose counter is negative.
-pub(crate) fn check_fuel(caller: Caller<'_, StoreData>, counter: i64) -> wasmtime::Result<i64> {
+/// Called by instrumented code whose counter is negative or exceeds the stack limit, which is
+/// charged like a trap. `counter_bits` is not a number but the counter's bit pattern.
+pub(crate) fn check_counter(
+    caller: Caller<'_, StoreData>,
+    counter_bits: f64,
+) -> wasmtime::Result<i64> {
+    let counter = counter_bits.to_bits().cast_signed();
     access_frame(caller, |_, _, frame| {
+        if counter & STACK_OVERFLOW_BIT != 0 {
+            frame.session.round_up_fuel();
+            return Err(ErrorCode::StackOverflow.into());
+        }
         frame.session.set_counter(counter)?;
         frame.session.charge_fuel(0)?;
         Ok(frame.session.get_counter()?)
-    })
-}
-
-/// Called by instrumented code that exceeds the stack limit, which is charged like a trap.
-pub(crate) fn abort_stack_overflow(caller: Caller<'_, StoreData>) -> wasmtime::Result<()> {
-    access_frame(caller, |_, _, frame| {
-        frame.session.round_up_fuel();
-        Err(ErrorCode::StackOverflow.into())
     })
 }
 

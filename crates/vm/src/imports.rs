@@ -3,7 +3,7 @@
 use wasmparser::{FuncType, ValType};
 use wasmtime::{Caller, Linker};
 
-use crate::bridge::{StoreData, abort_stack_overflow, call_host, check_fuel, grow_memory};
+use crate::bridge::{StoreData, call_host, check_counter, grow_memory};
 use crate::instrument::METER_MODULE;
 
 /// The only module that a contract may import from.
@@ -86,9 +86,8 @@ define_host_functions! {
 
 pub(crate) fn create_linker(engine: &wasmtime::Engine) -> wasmtime::Result<Linker<StoreData>> {
     let mut linker = Linker::new(engine);
-    linker.func_wrap(METER_MODULE, "check_fuel", check_fuel)?;
+    linker.func_wrap(METER_MODULE, "check_counter", check_counter)?;
     linker.func_wrap(METER_MODULE, "grow_memory", grow_memory)?;
-    linker.func_wrap(METER_MODULE, "abort_stack_overflow", abort_stack_overflow)?;
     link_host_functions(&mut linker)?;
     Ok(linker)
 }

@@ -2,21 +2,26 @@
 //!
 //! The [`super::Counter`] arrives as the last parameter and leaves as the last result. Each
 //! straight-line segment subtracts its cost on entry. The counter is compared with zero at function
-//! entry, loop headers and bulk memory instructions.
+//! entry, loop headers and bulk memory instructions. `journal/fuel-instrumentation.md` has what
+//! each detail of these sequences gains.
 
 use wasm_encoder::reencode::{self, Reencode, RoundtripReencoder};
 use wasm_encoder::{BlockType, BranchHint, Function, Instruction, InstructionSink, ValType};
 use wasmparser::Operator;
 
-use super::{
-    ABORT_STACK_FUNCTION, CHECK_FUEL_FUNCTION, GROW_MEMORY_FUNCTION, TypeLayout,
-    shift_function_index,
-};
+use super::{CHECK_COUNTER_FUNCTION, GROW_MEMORY_FUNCTION, TypeLayout, shift_function_index};
 use crate::counter::{FUEL_UNIT, STACK_OVERFLOW_BIT};
 use crate::fuel::{BULK_BYTES_SHIFT, get_instruction_fuel};
 use crate::limits::{FRAME_BASE_UNITS, MAX_MEMORY_PAGES};
 use crate::to_usize;
 use crate::validate::{ValidFunction, ValidModule};
+
+/// The segments that check the counter after their charge.
+enum CheckSite {
+    FunctionEntry,
+    Loop,
+    LoopWithParameters,
+}
 
 /// Returns the new body, and hints that mark its added branches as not taken.
 pub(super) fn instrument_function(
@@ -41,7 +46,7 @@ pub(super) fn instrument_function(
         frame_units: count_frame_units(function),
     };
 
-    writer.enter_frame();
+    writer.add_to_counter(writer.frame_units);
     // Branches to the function's own label now end at this block, before the epilogue.
     let body_type = types.get_body_type(module.function_types[to_usize(function.index)]);
     writer.get_sink().block(BlockType::FunctionType(body_type));
@@ -50,19 +55,27 @@ pub(super) fn instrument_function(
     let operators = operators.collect::<Result<Vec<_>, _>>()?;
     let mut is_panic_exit = find_panic_exits(&operators).into_iter();
     let mut deferred_fuel = function.local_count;
-    let mut needs_check = true;
+    let mut check = Some(CheckSite::FunctionEntry);
     for segment in operators.split_inclusive(ends_segment) {
         let costs = segment.iter().map(get_instruction_fuel);
         deferred_fuel = costs.fold(deferred_fuel, u32::saturating_add);
         let can_defer = matches!(segment.last(), Some(Operator::BrIf { .. }))
             && is_panic_exit.next() == Some(true)
-            && !needs_check
+            && check.is_none()
             && !segment.iter().any(reads_counter);
         if !can_defer {
-            writer.charge_fuel(std::mem::take(&mut deferred_fuel));
-        }
-        if needs_check {
-            writer.check_fuel();
+            let fuel = std::mem::take(&mut deferred_fuel);
+            writer.charge_fuel(fuel);
+            match check {
+                Some(CheckSite::FunctionEntry) if writer.frame_units > 0 => {
+                    writer.check_fuel_and_stack()
+                }
+                Some(CheckSite::Loop) => writer.check_fuel_and_restart_loop(fuel),
+                Some(CheckSite::FunctionEntry | CheckSite::LoopWithParameters) => {
+                    writer.check_fuel()
+                }
+                None => {}
+            }
         }
         for operator in segment {
             match RoundtripReencoder.instruction(operator.clone())? {
@@ -72,7 +85,13 @@ pub(super) fn instrument_function(
                 instruction => writer.write_instruction(instruction),
             }
         }
-        needs_check = matches!(segment.last(), Some(Operator::Loop { .. }));
+        check = match segment.last() {
+            Some(Operator::Loop {
+                blockty: wasmparser::BlockType::FuncType(_),
+            }) => Some(CheckSite::LoopWithParameters),
+            Some(Operator::Loop { .. }) => Some(CheckSite::Loop),
+            _ => None,
+        };
     }
     writer.leave_frame();
     writer.get_sink().end();
@@ -206,27 +225,6 @@ impl BodyWriter {
         self.output.instructions().local_set(self.counter_local);
     }
 
-    fn enter_frame(&mut self) {
-        if self.frame_units == 0 {
-            return;
-        }
-        self.output
-            .instructions()
-            .local_get(self.counter_local)
-            .i64_const(self.frame_units)
-            .i64_add()
-            .local_tee(self.counter_local)
-            .i64_const(STACK_OVERFLOW_BIT)
-            .i64_and()
-            .i64_const(0)
-            .i64_ne();
-        self.begin_unlikely_if();
-        self.get_sink()
-            .call(ABORT_STACK_FUNCTION)
-            .unreachable()
-            .end();
-    }
-
     /// Pushes the counter that the function returns.
     fn leave_frame(&mut self) {
         self.output
@@ -236,15 +234,19 @@ impl BodyWriter {
             .i64_sub();
     }
 
-    fn charge_fuel(&mut self, fuel: u32) {
-        if fuel > 0 {
+    fn add_to_counter(&mut self, value: i64) {
+        if value != 0 {
             self.output
                 .instructions()
                 .local_get(self.counter_local)
-                .i64_const(FUEL_UNIT.saturating_mul(fuel.into()))
+                .i64_const(value.saturating_neg())
                 .i64_sub()
                 .local_set(self.counter_local);
         }
+    }
+
+    fn charge_fuel(&mut self, fuel: u32) {
+        self.add_to_counter((-FUEL_UNIT).saturating_mul(fuel.into()));
     }
 
     /// Replaces `br_if depth` with a branch that charges `fuel` only when it is taken.
@@ -255,14 +257,51 @@ impl BodyWriter {
     }
 
     fn check_fuel(&mut self) {
+        self.test_fuel();
+        self.begin_host_check();
+        self.get_sink().end();
+    }
+
+    /// One branch covers both limits.
+    fn check_fuel_and_stack(&mut self) {
+        self.output
+            .instructions()
+            .local_get(self.counter_local)
+            .i64_const(i64::MIN | STACK_OVERFLOW_BIT)
+            .i64_and()
+            .i64_const(0)
+            .i64_ne();
+        self.begin_host_check();
+        self.get_sink().end();
+    }
+
+    /// After a checkpoint, refunds the `fuel` that the loop header has just charged and repeats the
+    /// header. The fast path then has no join, which would hinder the optimizer.
+    fn check_fuel_and_restart_loop(&mut self, fuel: u32) {
+        self.test_fuel();
+        self.begin_host_check();
+        self.add_to_counter(FUEL_UNIT.saturating_mul(fuel.into()));
+        self.get_sink().br(1).end();
+    }
+
+    fn test_fuel(&mut self) {
         self.output
             .instructions()
             .local_get(self.counter_local)
             .i64_const(0)
             .i64_lt_s();
+    }
+
+    /// Opens an `if` and calls `check_counter` in it. The argument has the counter's bits in an
+    /// `f64`, because an integer argument register causes register moves on the fast path.
+    fn begin_host_check(&mut self) {
         self.begin_unlikely_if();
-        self.write_call(&Instruction::Call(CHECK_FUEL_FUNCTION));
-        self.get_sink().end();
+        self.output
+            .instructions()
+            .local_get(self.counter_local)
+            .f64_reinterpret_i64()
+            .call(CHECK_COUNTER_FUNCTION)
+            .local_set(self.counter_local);
     }
 
     /// Without the hint, the register allocator spills a loop's variables in every iteration

@@ -2,7 +2,7 @@
 //!
 //! The output is plain WebAssembly, so any conforming engine computes the same fuel. Every function,
 //! imported or defined, gains a [`Counter`] as its last parameter and last result. The module imports
-//! three functions from [`METER_MODULE`], and exports its memory, its mutable globals and each
+//! two functions from [`METER_MODULE`], and exports its memory, its mutable globals and each
 //! action under its index. Custom sections are dropped.
 
 mod function;
@@ -23,10 +23,9 @@ pub const METER_MODULE: &str = "meter";
 /// The exported memory.
 pub const MEMORY_EXPORT: &str = "memory";
 
-const CHECK_FUEL_FUNCTION: u32 = 0;
+const CHECK_COUNTER_FUNCTION: u32 = 0;
 const GROW_MEMORY_FUNCTION: u32 = 1;
-const ABORT_STACK_FUNCTION: u32 = 2;
-const METER_FUNCTION_COUNT: u32 = 3;
+const METER_FUNCTION_COUNT: u32 = 2;
 
 /// Validates `code` and returns the instrumented module.
 pub fn instrument_module(code: &[u8]) -> Result<Vec<u8>, ValidationError> {
@@ -60,15 +59,13 @@ fn shift_function_index(index: u32) -> u32 {
 pub(crate) fn encode_module(module: &ValidModule<'_>) -> Result<Vec<u8>, reencode::Error> {
     let (mut types, layout) = encode_types(module)?;
     let mut imports = ImportSection::new();
-    for (name, value_types) in [
-        ("check_fuel", &[ValType::I64][..]),
-        ("grow_memory", &[ValType::I32, ValType::I64]),
-        ("abort_stack_overflow", &[]),
+    let grow_types = &[ValType::I32, ValType::I64][..];
+    for (name, parameters, results) in [
+        ("check_counter", &[ValType::F64][..], &[ValType::I64][..]),
+        ("grow_memory", grow_types, grow_types),
     ] {
         imports.import(METER_MODULE, name, EntityType::Function(types.len()));
-        types
-            .ty()
-            .function(value_types.to_vec(), value_types.to_vec());
+        types.ty().function(parameters.to_vec(), results.to_vec());
     }
     let mut function_types = module
         .function_types

@@ -64,16 +64,15 @@ fn get_memory(caller: &Context<'_>) -> wasmi::Memory {
         .unwrap()
 }
 
-fn check_fuel(mut caller: Context<'_>, counter: i64) -> Result<i64, Error> {
-    caller.data_mut().set_counter(counter);
-    caller.data_mut().charge_fuel(0)?;
-    Ok(caller.data().get_counter())
-}
-
-fn abort_stack_overflow(mut caller: Context<'_>) -> Result<(), Error> {
-    let run = caller.data_mut();
-    run.fuel = run.next_checkpoint;
-    Err(run.halt_with(ErrorCode::StackOverflow))
+fn check_counter(mut caller: Context<'_>, counter_bits: f64) -> Result<i64, Error> {
+    let (run, counter) = (caller.data_mut(), counter_bits.to_bits().cast_signed());
+    if Counter::from_bits(counter).stack_units > meterchain_vm::limits::MAX_STACK_UNITS {
+        run.fuel = run.next_checkpoint;
+        return Err(run.halt_with(ErrorCode::StackOverflow));
+    }
+    run.set_counter(counter);
+    run.charge_fuel(0)?;
+    Ok(run.get_counter())
 }
 
 fn grow_memory(
@@ -136,10 +135,7 @@ fn instantiate_module<P, R>(
     store.limiter(|run| &mut run.limits);
     let mut linker = Linker::new(&engine);
     linker
-        .func_wrap(METER_MODULE, "abort_stack_overflow", abort_stack_overflow)
-        .unwrap();
-    linker
-        .func_wrap(METER_MODULE, "check_fuel", check_fuel)
+        .func_wrap(METER_MODULE, "check_counter", check_counter)
         .unwrap();
     linker
         .func_wrap(METER_MODULE, "grow_memory", grow_memory)

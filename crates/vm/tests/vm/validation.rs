@@ -149,8 +149,8 @@ fn modules_that_could_fail_to_instantiate_are_refused() {
             "`env.abort_overflow` is not",
         ),
         (
-            r#"(import "meter" "check_fuel" (func))"#,
-            "`meter.check_fuel` is not",
+            r#"(import "meter" "check_counter" (func))"#,
+            "`meter.check_counter` is not",
         ),
         (
             r#"(import "meterchain" "abort" (memory 1))"#,
