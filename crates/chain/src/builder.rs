@@ -227,8 +227,7 @@ impl BlockBuilder {
         }
         let required_fuel = output.receipt.fuel.max(output.reserved_fuel.unwrap_or(0));
         let required_bytes = transaction
-            .as_bytes()
-            .len()
+            .encoded_length()
             .saturating_add(MAX_RECEIPT_BYTES);
         let entry = BlockEntry {
             transaction: transaction.clone(),

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use meterchain_state::StateReader;
-use meterchain_types::{LocalFault, encode};
+use meterchain_types::{LocalFault, with_encoding};
 use smallvec::SmallVec;
 
 use crate::block_state::BlockState;
@@ -143,7 +143,7 @@ impl<'a> TransactionState<'a> {
         key: &[u8],
         record: &impl BorshSerialize,
     ) -> Result<(), LocalFault> {
-        self.write_value(key, &encode(record))
+        with_encoding(record, |value| self.write_value(key, value))
     }
 
     /// Returns what this transaction has written to `key`.

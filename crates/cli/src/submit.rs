@@ -49,7 +49,7 @@ impl Call {
             sender,
             contract,
             action,
-            args: self.args.clone(),
+            args: self.args.clone().into(),
             max_cpu_us,
             expiry_slot,
             salt: rand::random(),

@@ -4,7 +4,7 @@ use borsh::BorshSerialize;
 use sha2::{Digest, Sha256};
 
 use crate::byte_array::define_byte_array;
-use crate::encode;
+use crate::with_encoding;
 
 define_byte_array!(
     /// A SHA-256 digest.
@@ -30,6 +30,6 @@ impl Hash {
 
     /// Returns the SHA-256 digest of `domain` followed by the Borsh encoding of `value`.
     pub fn of_value(domain: &str, value: &impl BorshSerialize) -> Self {
-        Self::of_parts(&[domain.as_bytes(), &encode(value)])
+        with_encoding(value, |bytes| Self::of_parts(&[domain.as_bytes(), bytes]))
     }
 }

@@ -115,7 +115,7 @@ impl Sandbox {
             sender: request.sender.as_str().parse()?,
             contract: request.contract.as_str().parse()?,
             action: request.action.parse()?,
-            args: request.args,
+            args: request.args.into(),
             max_cpu_us: request
                 .max_cpu_us
                 .unwrap_or(self.epoch.parameters.max_transaction_cpu_us),
