@@ -4,6 +4,7 @@
 //! descheduled at any time, so nothing here takes a lock: both tables only grow, and an atomic
 //! index publishes each addition. `journal/parallel-execution.md` has the measurements.
 
+use std::hint::black_box;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 
@@ -76,10 +77,33 @@ impl VersionedMap {
         &self.nodes[to_zero_based(id.0)]
     }
 
+    fn locate_root(&self, key: &[u8]) -> (usize, &AtomicU32) {
+        let hash = usize::try_from(self.hasher.hash_one(key)).expect("usize has 64 bits");
+        (
+            hash,
+            &self.root_links[hash & self.root_links.len().saturating_sub(1)],
+        )
+    }
+
+    /// Reads `keys` into the CPU cache in loops whose misses overlap. Returns those that it lacks.
+    pub fn prefetch_keys<'a>(&self, keys: &'a [Bytes]) -> impl Iterator<Item = &'a Bytes> {
+        let links: Vec<_> = keys.iter().map(|key| self.locate_root(key).1).collect();
+        let ids: Vec<_> = links.iter().map(|link| link.load(Acquire)).collect();
+        for id in ids.into_iter().filter(|id| *id != 0) {
+            let node = self.get_node(KeyId(id));
+            black_box((node.key.len(), node.cached_parent_value.is_some()));
+        }
+        keys.iter().filter(|key| {
+            let id = self.find_key(key);
+            let write = id.and_then(|id| self.write_log.get(to_zero_based(self.get_version(id).0)));
+            black_box(write.map(|(id, value)| (*id, value.is_some())));
+            id.is_none()
+        })
+    }
+
     /// Returns the id of `key`, or else the unset link at which it belongs.
     fn search_key(&self, key: &[u8]) -> Result<KeyId, &AtomicU32> {
-        let mut hash = usize::try_from(self.hasher.hash_one(key)).expect("usize has 64 bits");
-        let mut link = &self.root_links[hash & self.root_links.len().saturating_sub(1)];
+        let (mut hash, mut link) = self.locate_root(key);
         while let id @ KeyId(1..) = KeyId(link.load(Acquire)) {
             let node = self.get_node(id);
             if *node.key == *key {
