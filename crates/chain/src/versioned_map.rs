@@ -13,15 +13,14 @@ use bytes::Bytes;
 use crossbeam_utils::CachePadded;
 use meterchain_state::StateReader;
 use meterchain_types::LocalFault;
+use meterchain_vm::RowValue;
 use smallvec::SmallVec;
 
-/// Usual values are stored inline, because each pointer would cost a cache miss.
-const INLINE_VALUE_BYTES: usize = 88;
-/// The limit on the copies of longer parent values. Further ones are read from the parent each time.
+/// The limit on the copies of parent values that are not inline. Further ones are read each time.
 const MAX_CACHED_BYTES: usize = 8 << 20;
 
 /// `None` stands for an absent key.
-pub(crate) type Value = Option<SmallVec<[u8; INLINE_VALUE_BYTES]>>;
+pub(crate) type Value = Option<RowValue>;
 
 /// Identifies a key in one map. It depends on thread timing, so no result may depend on its order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,7 +56,12 @@ fn to_zero_based(number: u32) -> usize {
     usize::try_from(number.wrapping_sub(1)).expect("usize has at least 32 bits")
 }
 
-pub(crate) fn copy_value(value: &Value) -> Option<Bytes> {
+/// Unlike `clone`, it copies the bytes in bulk.
+pub(crate) fn copy_value(value: &Value) -> Value {
+    value.as_deref().map(RowValue::from_slice)
+}
+
+pub(crate) fn to_bytes(value: Value) -> Option<Bytes> {
     value.as_deref().map(Bytes::copy_from_slice)
 }
 
@@ -125,15 +129,15 @@ impl VersionedMap {
             Ok(id) => return Ok(id),
             Err(link) => link,
         };
-        let value = parent.get(key)?;
-        let length = value.as_ref().map_or(0, Bytes::len);
-        let is_cached = length <= INLINE_VALUE_BYTES
-            || self.cached_bytes.fetch_add(length, Relaxed) < MAX_CACHED_BYTES;
+        let value = parent.get(key)?.as_deref().map(RowValue::from_slice);
+        let is_cached = value.as_ref().is_none_or(|value| {
+            !value.spilled() || self.cached_bytes.fetch_add(value.len(), Relaxed) < MAX_CACHED_BYTES
+        });
         let new_id = to_one_based(self.nodes.push(KeyNode {
             key: SmallVec::from_slice(key),
             child_links: Default::default(),
             version: AtomicU32::new(0),
-            cached_parent_value: is_cached.then(|| value.as_deref().map(SmallVec::from_slice)),
+            cached_parent_value: is_cached.then_some(value),
         }));
         while link.compare_exchange(0, new_id, AcqRel, Acquire).is_err() {
             match self.search_key(key) {
@@ -159,14 +163,14 @@ impl VersionedMap {
         id: KeyId,
         version: WriteVersion,
         parent: &dyn StateReader,
-    ) -> Result<Option<Bytes>, LocalFault> {
+    ) -> Result<Value, LocalFault> {
         if version != WriteVersion::default() {
             return Ok(copy_value(&self.write_log[to_zero_based(version.0)].1));
         }
         let node = self.get_node(id);
         match &node.cached_parent_value {
             Some(value) => Ok(copy_value(value)),
-            None => parent.get(&node.key),
+            None => Ok(parent.get(&node.key)?.as_deref().map(RowValue::from_slice)),
         }
     }
 
@@ -238,7 +242,7 @@ mod tests {
 
         assert_eq!(
             map.read_value(first, old_version, &parent),
-            Ok(Some("old".into()))
+            Ok(Some(b"old"[..].into()))
         );
         let expected = [(&b"b"[..], None), (b"a", Some(&b"new"[..]))];
         assert!(map.iter_writes_after(WriteVersion::default()).eq(expected));
@@ -256,7 +260,7 @@ mod tests {
         for key in 0..6 {
             let id = map.intern_key(&[key], &parent).unwrap();
             assert_eq!(map.get_node(id).cached_parent_value.is_some(), key < 4);
-            assert!(map.read_value(id, map.get_version(id), &parent) == Ok(Some(value.clone())));
+            assert!(map.read_value(id, map.get_version(id), &parent) == Ok(Some(value[..].into())));
         }
     }
 }

@@ -220,6 +220,6 @@ fn create_unlimited_account() -> Account {
         storage_quota_bytes: u64::MAX,
         can_deploy: true,
         threshold: 1,
-        keys: Vec::new(),
+        keys: Vec::new().into(),
     }
 }
