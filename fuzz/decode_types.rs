@@ -34,6 +34,6 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         // A decoded transaction caches its input, so only rebuilding it exercises the encoder.
         let rebuilt =
             SignedTransaction::new(decoded.body().clone(), decoded.authorizations().to_vec());
-        assert_eq!((&meterchain_types::encode(&rebuilt)[..], rebuilt.id()), (bytes, decoded.id()));
+        assert_eq!((rebuilt.as_bytes(), rebuilt.id()), (bytes, decoded.id()));
     }
 });

@@ -120,7 +120,7 @@ impl FloodGenerator {
                 sender,
                 get_arcade_name(),
                 "transfer".parse()?,
-                args.into(),
+                args,
             ))
         };
         let (mut setup, mut kinds) = (Vec::new(), Vec::new());
@@ -140,7 +140,7 @@ impl FloodGenerator {
                             Name::OPERATOR,
                             Name::SYSTEM,
                             action.name(),
-                            action.encode_args().into(),
+                            action.encode_args(),
                         ),
                         create_transfer(players[0], name)?,
                     ]);

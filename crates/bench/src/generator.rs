@@ -148,8 +148,7 @@ impl Generator {
             action: template.action,
             args: self
                 .encode_args(template, &args.collect())
-                .expect("`new` has encoded the largest arguments")
-                .into(),
+                .expect("`new` has encoded the largest arguments"),
             max_cpu_us: template.max_cpu_us.unwrap_or(DEFAULT_MAX_CPU_US),
             expiry_slot: run.get_expiry_slot(due_time),
             salt: run.first_salt.wrapping_add(index),

@@ -101,7 +101,7 @@ fn build_workload_blocks() -> Result<(Parameters, Vec<BlockEntry>), Box<dyn Erro
                 sender: players[random.sample(&zipf)],
                 contract: genesis.contracts[0].name,
                 action: action.parse()?,
-                args: abi.encode_args(action, &args)?.into(),
+                args: abi.encode_args(action, &args)?,
                 max_cpu_us: 5_000,
                 expiry_slot: slot,
                 salt: random.random(),

@@ -6,7 +6,7 @@ use meterchain_types::LocalFault;
 use parking_lot::Mutex;
 
 use crate::scan_index::ScanIndex;
-use crate::versioned_map::{VersionedMap, WriteVersion, to_bytes};
+use crate::versioned_map::{VersionedMap, WriteVersion};
 
 /// What a block adds to its parent's state.
 pub(crate) struct BlockWrites {
@@ -48,9 +48,7 @@ impl StateReader for BlockState<'_> {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
         let map = &self.writes.map;
         match map.find_key(key) {
-            Some(id) => map
-                .read_value(id, map.get_version(id), self.parent)
-                .map(to_bytes),
+            Some(id) => map.read_value(id, map.get_version(id), self.parent),
             None => self.parent.get(key),
         }
     }

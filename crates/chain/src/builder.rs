@@ -227,7 +227,8 @@ impl BlockBuilder {
         }
         let required_fuel = output.receipt.fuel.max(output.reserved_fuel.unwrap_or(0));
         let required_bytes = transaction
-            .encoded_length()
+            .as_bytes()
+            .len()
             .saturating_add(MAX_RECEIPT_BYTES);
         let entry = BlockEntry {
             transaction: transaction.clone(),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meterchain_types::{SignedTransaction, state_key};
+use meterchain_types::SignedTransaction;
 
 use crate::BlockError;
 use crate::batch::Batch;
@@ -43,16 +43,7 @@ impl<B: Batch> Executor<B> {
         } = self;
         if index.is_multiple_of(PREFETCH_LENGTH) {
             let indexes = (index..batch.len()).take(PREFETCH_LENGTH);
-            let transactions = indexes.map(|index| batch.get_transaction(index));
-            SignedTransaction::prefetch_all(transactions.clone());
-            if speculation.is_none() {
-                let keys = transactions.map(|transaction| state_key::account(&transaction.sender));
-                let keys: Vec<_> = keys.collect();
-                block
-                    .parent
-                    .state
-                    .prefetch_keys(block.writes.map.prefetch_keys(&keys));
-            }
+            SignedTransaction::prefetch_all(indexes.map(|index| batch.get_transaction(index)));
         }
         let mut state = TransactionState::new(block.get_state(), None);
         let run = match speculation

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use ahash::RandomState;
 use indexmap::IndexSet;
 use meterchain_metering::{TimeRange, compute_seed_input};
-use meterchain_state::State;
-use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key};
+use meterchain_state::{State, StateReader};
 use meterchain_types::{
     Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, LocalFault, PROTOCOL_VERSION,
     Producer, SeedProof, Signature, SignedHeader, SignedTransaction, TransactionId,
@@ -17,7 +16,7 @@ use crate::authorization::check_transaction;
 use crate::block_state::{BlockState, BlockWrites};
 use crate::error::find_differing_field;
 use crate::execution::Environment;
-use crate::transaction_state::{PendingWrites, TransactionState};
+use crate::transaction_state::PendingWrites;
 use crate::versioned_map::WriteVersion;
 use crate::{BlockError, Chain, ChainState, InvalidBlock, records};
 
@@ -115,19 +114,14 @@ impl SharedBlock {
     /// Checks R2, except for signatures and duplicates within the block. Returns the sender's account.
     pub fn check_transaction(
         &self,
-        state: &TransactionState<'_>,
+        state: &impl StateReader,
         transaction: &SignedTransaction,
     ) -> Result<Account, BlockError> {
         let id = transaction.id();
         if self.parent.history.contains(&id) {
             return Err(InvalidBlock::DuplicateTransaction { id }.into());
         }
-        let sender = with_name_key(ACCOUNT_PREFIX, &transaction.sender, |key| {
-            let value = state.read_value(key)?;
-            value
-                .map(|value| records::decode_record(key, &value))
-                .transpose()
-        })?;
+        let sender = records::read_account(state, &transaction.sender)?;
         check_transaction(
             transaction,
             sender,

@@ -9,8 +9,6 @@ use meterchain_types::{
     state_key,
 };
 
-use crate::transaction_state::TransactionState;
-
 /// What a row counts against the storage quota in addition to its key and value.
 pub const ROW_OVERHEAD_BYTES: u64 = 64;
 /// What a module counts in addition to its length, for its key and its version entry.
@@ -32,12 +30,12 @@ pub fn read_contract(
 /// Returns the hash of the code that the contract `name` runs in `slot`. Only the end of the record
 /// is decoded, so that a call does not cost more with each upgrade.
 pub(crate) fn read_active_code_hash(
-    state: &TransactionState<'_>,
+    state: &impl StateReader,
     name: &Name,
     slot: u64,
 ) -> Result<Option<Hash>, LocalFault> {
     with_name_key(CONTRACT_PREFIX, name, |key| {
-        let record = state.read_value(key)?.unwrap_or_default();
+        let record = state.get(key)?.unwrap_or_default();
         // The fields before `versions` are shorter than one entry.
         for entry in record.rchunks_exact(ContractVersion::ENCODED_BYTES) {
             let version: ContractVersion = decode_record(key, entry)?;

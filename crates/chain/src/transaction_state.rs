@@ -8,12 +8,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use meterchain_state::StateReader;
-use meterchain_types::{LocalFault, with_encoding};
+use meterchain_types::{LocalFault, encode};
 use smallvec::SmallVec;
 
 use crate::block_state::BlockState;
 use crate::scan_index::ScanIndex;
-use crate::versioned_map::{KeyId, Value, VersionedMap, WriteVersion, copy_value, to_bytes};
+use crate::versioned_map::{KeyId, Value, VersionedMap, WriteVersion, copy_value};
 
 /// A usual transaction makes no more writes, and so needs no allocation for them.
 const INLINE_WRITE_COUNT: usize = 3;
@@ -101,7 +101,7 @@ impl<'a> TransactionState<'a> {
         self.block.writes.map.intern_key(key, self.block.parent)
     }
 
-    fn read_by_id(&self, id: KeyId) -> Result<Value, LocalFault> {
+    fn read_by_id(&self, id: KeyId) -> Result<Option<Bytes>, LocalFault> {
         if let Some(value) = self.writes.get_value(id) {
             return Ok(copy_value(value));
         }
@@ -121,13 +121,12 @@ impl<'a> TransactionState<'a> {
         self.writes.set_value(id, value.map(SmallVec::from_slice));
     }
 
-    /// [`StateReader::get`], without an allocation for a usual value.
-    pub fn read_value(&self, key: &[u8]) -> Result<Value, LocalFault> {
-        self.read_by_id(self.intern_key(key)?)
-    }
-
     /// Returns the previous value. A `value` of `None` removes `key`.
-    pub fn replace_value(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<Value, LocalFault> {
+    pub fn replace_value(
+        &mut self,
+        key: &[u8],
+        value: Option<&[u8]>,
+    ) -> Result<Option<Bytes>, LocalFault> {
         let id = self.intern_key(key)?;
         let previous_value = self.read_by_id(id)?;
         self.write_by_id(id, value);
@@ -144,7 +143,7 @@ impl<'a> TransactionState<'a> {
         key: &[u8],
         record: &impl BorshSerialize,
     ) -> Result<(), LocalFault> {
-        with_encoding(record, |value| self.write_value(key, value))
+        self.write_value(key, &encode(record))
     }
 
     /// Returns what this transaction has written to `key`.
@@ -193,7 +192,7 @@ impl<'a> TransactionState<'a> {
 
 impl StateReader for TransactionState<'_> {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
-        self.read_value(key).map(to_bytes)
+        self.read_by_id(self.intern_key(key)?)
     }
 
     fn scan(

@@ -4,7 +4,6 @@
 //! descheduled at any time, so nothing here takes a lock: both tables only grow, and an atomic
 //! index publishes each addition. `journal/parallel-execution.md` has the measurements.
 
-use std::hint::black_box;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 
@@ -13,14 +12,15 @@ use bytes::Bytes;
 use crossbeam_utils::CachePadded;
 use meterchain_state::StateReader;
 use meterchain_types::LocalFault;
-use meterchain_vm::RowValue;
 use smallvec::SmallVec;
 
-/// The limit on the copies of parent values that are not inline. Further ones are read each time.
+/// Usual values are stored inline, because each pointer would cost a cache miss.
+const INLINE_VALUE_BYTES: usize = 88;
+/// The limit on the copies of longer parent values. Further ones are read from the parent each time.
 const MAX_CACHED_BYTES: usize = 8 << 20;
 
 /// `None` stands for an absent key.
-pub(crate) type Value = Option<RowValue>;
+pub(crate) type Value = Option<SmallVec<[u8; INLINE_VALUE_BYTES]>>;
 
 /// Identifies a key in one map. It depends on thread timing, so no result may depend on its order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,12 +56,7 @@ fn to_zero_based(number: u32) -> usize {
     usize::try_from(number.wrapping_sub(1)).expect("usize has at least 32 bits")
 }
 
-/// Unlike `clone`, it copies the bytes in bulk.
-pub(crate) fn copy_value(value: &Value) -> Value {
-    value.as_deref().map(RowValue::from_slice)
-}
-
-pub(crate) fn to_bytes(value: Value) -> Option<Bytes> {
+pub(crate) fn copy_value(value: &Value) -> Option<Bytes> {
     value.as_deref().map(Bytes::copy_from_slice)
 }
 
@@ -81,33 +76,10 @@ impl VersionedMap {
         &self.nodes[to_zero_based(id.0)]
     }
 
-    fn locate_root(&self, key: &[u8]) -> (usize, &AtomicU32) {
-        let hash = usize::try_from(self.hasher.hash_one(key)).expect("usize has 64 bits");
-        (
-            hash,
-            &self.root_links[hash & self.root_links.len().saturating_sub(1)],
-        )
-    }
-
-    /// Reads `keys` into the CPU cache in loops whose misses overlap. Returns those that it lacks.
-    pub fn prefetch_keys<'a>(&self, keys: &'a [Bytes]) -> impl Iterator<Item = &'a Bytes> {
-        let links: Vec<_> = keys.iter().map(|key| self.locate_root(key).1).collect();
-        let ids: Vec<_> = links.iter().map(|link| link.load(Acquire)).collect();
-        for id in ids.into_iter().filter(|id| *id != 0) {
-            let node = self.get_node(KeyId(id));
-            black_box((node.key.len(), node.cached_parent_value.is_some()));
-        }
-        keys.iter().filter(|key| {
-            let id = self.find_key(key);
-            let write = id.and_then(|id| self.write_log.get(to_zero_based(self.get_version(id).0)));
-            black_box(write.map(|(id, value)| (*id, value.is_some())));
-            id.is_none()
-        })
-    }
-
     /// Returns the id of `key`, or else the unset link at which it belongs.
     fn search_key(&self, key: &[u8]) -> Result<KeyId, &AtomicU32> {
-        let (mut hash, mut link) = self.locate_root(key);
+        let mut hash = usize::try_from(self.hasher.hash_one(key)).expect("usize has 64 bits");
+        let mut link = &self.root_links[hash & self.root_links.len().saturating_sub(1)];
         while let id @ KeyId(1..) = KeyId(link.load(Acquire)) {
             let node = self.get_node(id);
             if *node.key == *key {
@@ -129,15 +101,15 @@ impl VersionedMap {
             Ok(id) => return Ok(id),
             Err(link) => link,
         };
-        let value = parent.get(key)?.as_deref().map(RowValue::from_slice);
-        let is_cached = value.as_ref().is_none_or(|value| {
-            !value.spilled() || self.cached_bytes.fetch_add(value.len(), Relaxed) < MAX_CACHED_BYTES
-        });
+        let value = parent.get(key)?;
+        let length = value.as_ref().map_or(0, Bytes::len);
+        let is_cached = length <= INLINE_VALUE_BYTES
+            || self.cached_bytes.fetch_add(length, Relaxed) < MAX_CACHED_BYTES;
         let new_id = to_one_based(self.nodes.push(KeyNode {
             key: SmallVec::from_slice(key),
             child_links: Default::default(),
             version: AtomicU32::new(0),
-            cached_parent_value: is_cached.then_some(value),
+            cached_parent_value: is_cached.then(|| value.as_deref().map(SmallVec::from_slice)),
         }));
         while link.compare_exchange(0, new_id, AcqRel, Acquire).is_err() {
             match self.search_key(key) {
@@ -163,14 +135,14 @@ impl VersionedMap {
         id: KeyId,
         version: WriteVersion,
         parent: &dyn StateReader,
-    ) -> Result<Value, LocalFault> {
+    ) -> Result<Option<Bytes>, LocalFault> {
         if version != WriteVersion::default() {
             return Ok(copy_value(&self.write_log[to_zero_based(version.0)].1));
         }
         let node = self.get_node(id);
         match &node.cached_parent_value {
             Some(value) => Ok(copy_value(value)),
-            None => Ok(parent.get(&node.key)?.as_deref().map(RowValue::from_slice)),
+            None => parent.get(&node.key),
         }
     }
 
@@ -242,7 +214,7 @@ mod tests {
 
         assert_eq!(
             map.read_value(first, old_version, &parent),
-            Ok(Some(b"old"[..].into()))
+            Ok(Some("old".into()))
         );
         let expected = [(&b"b"[..], None), (b"a", Some(&b"new"[..]))];
         assert!(map.iter_writes_after(WriteVersion::default()).eq(expected));
@@ -260,7 +232,7 @@ mod tests {
         for key in 0..6 {
             let id = map.intern_key(&[key], &parent).unwrap();
             assert_eq!(map.get_node(id).cached_parent_value.is_some(), key < 4);
-            assert!(map.read_value(id, map.get_version(id), &parent) == Ok(Some(value[..].into())));
+            assert!(map.read_value(id, map.get_version(id), &parent) == Ok(Some(value.clone())));
         }
     }
 }

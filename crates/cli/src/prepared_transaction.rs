@@ -200,7 +200,7 @@ impl PreparedTransaction {
             .ok()
             .filter(|_| contract == Name::SYSTEM)
             .map(|action| action.to_json());
-        let args_hex = args.is_none().then(|| hex::encode(&self.body.args[..]));
+        let args_hex = args.is_none().then(|| hex::encode(&self.body.args));
         Document {
             version: Version,
             chain_id: self.chain_id,
@@ -242,7 +242,7 @@ impl PreparedTransaction {
             sender,
             contract,
             action,
-            args: args.into(),
+            args,
             max_cpu_us,
             expiry_slot,
             salt,

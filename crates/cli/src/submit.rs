@@ -49,7 +49,7 @@ impl Call {
             sender,
             contract,
             action,
-            args: self.args.clone().into(),
+            args: self.args.clone(),
             max_cpu_us,
             expiry_slot,
             salt: rand::random(),

@@ -276,7 +276,7 @@ fn create_http_client(protocol: Protocol) -> reqwest::Client {
 
 /// Returns `transaction` as the API takes it: base64 of the canonical encoding.
 pub fn encode_transaction(transaction: &SignedTransaction) -> String {
-    STANDARD.encode(meterchain_types::encode(transaction))
+    STANDARD.encode(transaction.as_bytes())
 }
 
 fn encode_batch(transactions: &[&SignedTransaction]) -> Bytes {

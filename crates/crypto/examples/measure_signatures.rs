@@ -25,7 +25,7 @@ fn sign_transactions(
             sender: name.parse().unwrap(),
             contract: Name::SYSTEM,
             action: Name::SYSTEM,
-            args: Default::default(),
+            args: Vec::new(),
             max_cpu_us: 5_000,
             expiry_slot: 0,
             salt: index as u64,

@@ -126,7 +126,7 @@ impl Admission {
     ) -> Option<OwnedSemaphorePermit> {
         let byte_count: usize = transactions
             .iter()
-            .map(|transaction| transaction.encoded_length())
+            .map(|transaction| transaction.as_bytes().len())
             .sum();
         let semaphore = self.queue_space[get_queue_index(transactions)].clone();
         semaphore

@@ -45,13 +45,13 @@ pub struct MempoolStatus {
 impl MempoolStatus {
     fn add_transaction(&mut self, transaction: &SignedTransaction) {
         self.pending_count += 1;
-        self.pending_bytes += transaction.encoded_length();
+        self.pending_bytes += transaction.as_bytes().len();
         self.pending_bill_us += u128::from(transaction.max_cpu_us);
     }
 
     fn subtract_transaction(&mut self, transaction: &SignedTransaction) {
         self.pending_count -= 1;
-        self.pending_bytes -= transaction.encoded_length();
+        self.pending_bytes -= transaction.as_bytes().len();
         self.pending_bill_us -= u128::from(transaction.max_cpu_us);
     }
 }
@@ -99,7 +99,7 @@ impl Entries {
     ) -> Result<(), Refusal> {
         let free_count = config.max_transactions - self.totals.pending_count;
         let free_bytes = config.max_bytes - self.totals.pending_bytes;
-        if free_count == 0 || free_bytes < transaction.encoded_length() {
+        if free_count == 0 || free_bytes < transaction.as_bytes().len() {
             return Err(Refusal::MempoolFull {});
         }
         let sender = self

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meterchain_chain::ChainState;
 use meterchain_crypto::TransactionVerifier;
-use meterchain_types::{Block, Refusal, SignedTransaction, TransactionId, state_key};
+use meterchain_types::{Block, Refusal, SignedTransaction, TransactionId};
 use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
@@ -155,8 +155,6 @@ impl Mempool {
                     .collect(),
             )
         };
-        let senders = batch.iter().map(|(transaction, _)| &transaction.sender);
-        state.state.prefetch_keys(senders.map(state_key::account));
         refine_checks(&mut checks, batch, |transaction, origin, _| {
             check_against_state(&state, transaction, origin)
         });

@@ -151,7 +151,7 @@ impl TransactionGenerator {
             sender,
             contract,
             action,
-            args: args.into(),
+            args,
             max_cpu_us,
             expiry_slot,
             salt: self.rng.random(),

@@ -25,7 +25,7 @@ pub(crate) struct Leaf {
     /// The hash of the inner node that separates this leaf from the next one. Each inner node of
     /// a bucket separates exactly one pair of adjacent leaves.
     separator_hash: Hash,
-    pub record_offset: usize,
+    record_offset: usize,
     /// 1 if the inner nodes above this leaf have to be hashed again.
     dirty_flag: u8,
 }

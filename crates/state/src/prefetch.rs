@@ -1,4 +1,4 @@
-//! Brings pages into the CPU cache before they are copied or read.
+//! Brings pages into the CPU cache before they are copied.
 //!
 //! Hashing and atomic operations take their cache misses one at a time. The misses of the plain
 //! reads here overlap (`journal/state-tree.md`).
@@ -8,9 +8,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use meterchain_types::Hash;
-
-use crate::{State, branch::split_by_nibble, hashing::get_nibble, node::Node, update::Update};
+use crate::{branch::split_by_nibble, node::Node, update::Update};
 
 /// The pages of this many updates fit a second-level cache.
 pub(crate) const MAX_PREFETCHED_UPDATES: usize = 100;
@@ -58,58 +56,6 @@ fn prefetch_level(level: &[(&Node, &[Update<'_>])]) {
     }
     if !next_level.is_empty() {
         prefetch_level(&next_level);
-    }
-}
-
-impl State {
-    /// Makes the next reads of `keys` faster. It loads no page from the store.
-    pub fn prefetch_keys(&self, keys: impl IntoIterator<Item = impl AsRef<[u8]>>) {
-        let key_hashes: Vec<_> = keys
-            .into_iter()
-            .map(|key| Hash::of_bytes(key.as_ref()))
-            .collect();
-        if let Some(root) = &self.root_node {
-            let level: Vec<_> = key_hashes.iter().map(|key_hash| (root, key_hash)).collect();
-            prefetch_lookups(&level, 0);
-        }
-    }
-}
-
-fn prefetch_lookups(level: &[(&Node, &Hash)], depth: u8) {
-    let get_index = |key_hash| usize::from(get_nibble(key_hash, depth));
-    let (mut buckets, mut branches) = (Vec::new(), Vec::with_capacity(level.len()));
-    for &(node, key_hash) in level {
-        match node {
-            Node::Bucket(bucket) => buckets.push((bucket, bucket.get_contents().0, key_hash)),
-            Node::Branch(branch) => {
-                let last_used = branch.last_used[get_index(key_hash)].load(Ordering::Relaxed);
-                black_box((last_used, branch.resident.is_locked()));
-                branches.push((branch, key_hash));
-            }
-        }
-    }
-    for leaf in buckets.iter().flat_map(|(_, leaves, _)| *leaves) {
-        black_box(leaf.key_hash.0[0]);
-    }
-    for (bucket, leaves, key_hash) in buckets {
-        if let Some(leaf) = leaves.iter().find(|leaf| leaf.key_hash == *key_hash) {
-            let record = &bucket.get_contents().1[leaf.record_offset..];
-            black_box((
-                record.first().copied(),
-                record.get(CACHE_LINE_BYTES).copied(),
-            ));
-        }
-    }
-    let locked: Vec<_> = (branches.into_iter())
-        .filter_map(|(branch, key_hash)| Some((branch.resident.try_read()?, key_hash)))
-        .collect();
-    let next_level: Vec<_> = (locked.iter())
-        .filter_map(|(children, key_hash)| {
-            Some((children[get_index(key_hash)].as_ref()?, *key_hash))
-        })
-        .collect();
-    if !next_level.is_empty() {
-        prefetch_lookups(&next_level, depth.saturating_add(1));
     }
 }
 

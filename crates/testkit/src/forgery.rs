@@ -92,7 +92,7 @@ pub fn forge_block(
                 .max_by_key(|entry| entry.receipt.fuel)
                 .filter(|entry| entry.receipt.fuel > CHECKPOINT_INTERVAL)?;
             entry.receipt.error_code = None;
-            entry.receipt.fuel = compute_transaction_fuel(entry.transaction.encoded_length());
+            entry.receipt.fuel = compute_transaction_fuel(entry.transaction.as_bytes().len());
             entry.receipt.cpu_us =
                 find_last_reading(&mut entry.receipt).map_or(1, |reading_us| *reading_us);
         }

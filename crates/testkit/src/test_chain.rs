@@ -72,7 +72,7 @@ impl TestChain {
             sender: parse_name(sender),
             contract: parse_name(contract),
             action: parse_name(action),
-            args: args.into(),
+            args,
             max_cpu_us: 5_000,
             expiry_slot: self.next_slot + 120,
             salt: self.next_salt.fetch_add(1, Ordering::Relaxed),

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, InlineVec, Name, PublicKey, Version};
+use crate::{Hash, Name, PublicKey, Version};
 
 /// What a key may authorize.
 #[derive(
@@ -84,7 +84,7 @@ pub struct Account {
     /// How many distinct full keys must sign.
     pub threshold: u8,
     /// The full and session keys.
-    pub keys: InlineVec<AccountKey, 1>,
+    pub keys: Vec<AccountKey>,
 }
 
 /// One deployment of a contract.

@@ -49,9 +49,7 @@ impl BodyHasher {
     /// Adds the block's next entry.
     pub fn update(&mut self, entry: &BlockEntry) {
         self.ids.update(entry.transaction.id());
-        self.buffer.clear();
-        encode_into(&entry.transaction, &mut self.buffer);
-        self.transactions.update(&self.buffer);
+        self.transactions.update(entry.transaction.as_bytes());
         self.buffer.clear();
         encode_into(&entry.receipt, &mut self.buffer);
         self.receipts.update(&self.buffer);

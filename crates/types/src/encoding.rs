@@ -18,18 +18,6 @@ pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
     bytes
 }
 
-/// Calls `visit` with the canonical encoding of `value`, without allocating for a short one.
-pub fn with_encoding<T>(value: &impl BorshSerialize, visit: impl FnOnce(&[u8]) -> T) -> T {
-    let mut buffer = io::Cursor::new([0; 256]);
-    match (
-        value.serialize(&mut buffer),
-        usize::try_from(buffer.position()),
-    ) {
-        (Ok(()), Ok(length)) => visit(&buffer.get_ref()[..length]),
-        _ => visit(&encode(value)),
-    }
-}
-
 /// Appends the canonical encoding of `value` to `bytes`.
 pub fn encode_into(value: &(impl BorshSerialize + ?Sized), bytes: &mut Vec<u8>) {
     value.serialize(bytes).expect(INFALLIBLE);
@@ -50,18 +38,7 @@ pub(crate) fn create_decode_error(message: impl ToString) -> io::Error {
 }
 
 /// A one-byte format version. Decoding fails for any value but `N`.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    serde::Serialize,
-    serde::Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(try_from = "u8", into = "u8")]
 pub struct Version<const N: u8>;
 

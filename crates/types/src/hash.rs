@@ -4,7 +4,7 @@ use borsh::BorshSerialize;
 use sha2::{Digest, Sha256};
 
 use crate::byte_array::define_byte_array;
-use crate::with_encoding;
+use crate::encode;
 
 define_byte_array!(
     /// A SHA-256 digest.
@@ -30,6 +30,6 @@ impl Hash {
 
     /// Returns the SHA-256 digest of `domain` followed by the Borsh encoding of `value`.
     pub fn of_value(domain: &str, value: &impl BorshSerialize) -> Self {
-        with_encoding(value, |bytes| Self::of_parts(&[domain.as_bytes(), bytes]))
+        Self::of_parts(&[domain.as_bytes(), &encode(value)])
     }
 }

@@ -20,7 +20,6 @@ mod epoch;
 mod fault;
 mod genesis;
 mod hash;
-mod inline_vec;
 mod keys;
 mod name;
 mod receipt;
@@ -34,7 +33,7 @@ pub use account::{Account, AccountKey, ContractRecord, ContractVersion, KeyScope
 pub use block::{Block, BlockContext, BlockEntry, BlockHeader, SignedHeader};
 pub use certificate::{Certificate, FinalBlock};
 pub use commitment::{BodyCommitments, BodyHasher};
-pub use encoding::{DecodeError, Version, decode, encode, encode_into, get_encoded_length, with_encoding};
+pub use encoding::{DecodeError, Version, decode, encode, encode_into, get_encoded_length};
 pub use epoch::{
     EpochConfig, InvalidEpoch, MAX_BLOCK_BYTES, MAX_PRODUCERS, PROTOCOL_VERSION, Parameters,
     Producer,
@@ -42,7 +41,6 @@ pub use epoch::{
 pub use fault::LocalFault;
 pub use genesis::{Genesis, GenesisAccount, GenesisContract, GenesisRow};
 pub use hash::Hash;
-pub use inline_vec::InlineVec;
 pub use keys::{PublicKey, SeedKey, SeedProof, Signature};
 pub use name::{InvalidName, Name};
 pub use receipt::{ErrorCode, Event, Input, Outcome, Receipt};

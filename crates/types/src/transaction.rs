@@ -6,17 +6,19 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 
 use crate::byte_array::define_byte_array;
 use crate::encoding::create_decode_error;
-use crate::{Hash, InlineVec, Name, PublicKey, Signature, Version, get_encoded_length};
+use crate::{Hash, Name, PublicKey, Signature, Version, encode, get_encoded_length};
 
 /// The maximum encoded size of a signed transaction. A deployment carries its module.
 pub const MAX_TRANSACTION_BYTES: usize = 576 * 1024;
 /// The maximum number of signatures on one transaction.
 pub const MAX_AUTHORIZATIONS: usize = 16;
-/// Arguments of up to this size, which covers a usual game action, need no allocation of their own.
-const INLINE_ARGUMENT_BYTES: usize = 56;
+/// An encoding of up to this size, which covers a usual game action, needs no allocation of its own.
+const INLINE_ENCODING_BYTES: usize = 200;
+const CACHE_LINE_BYTES: usize = 64;
 
 define_byte_array!(
     /// The big-endian `expiry_slot` (8 bytes), then the first 24 bytes of the transaction's digest.
@@ -49,7 +51,7 @@ pub struct Transaction {
     /// The action to run.
     pub action: Name,
     /// The action's Borsh-encoded arguments.
-    pub args: InlineVec<u8, INLINE_ARGUMENT_BYTES>,
+    pub args: Vec<u8>,
     /// The largest bill that the sender accepts.
     pub max_cpu_us: u64,
     /// The last slot whose block may hold the transaction.
@@ -61,17 +63,17 @@ pub struct Transaction {
 impl Transaction {
     /// Returns the id, which does not depend on the signatures.
     pub fn compute_id(&self) -> TransactionId {
-        TransactionId::new(self.expiry_slot, &self.compute_digest())
+        TransactionId::new(self.expiry_slot, &compute_digest(&encode(self)))
     }
 
     /// Returns the 32 bytes that each key signs on the chain `chain_id`.
     pub fn compute_signing_message(&self, chain_id: &Hash) -> Hash {
-        bind_to_chain(chain_id, &self.compute_digest())
+        bind_to_chain(chain_id, &compute_digest(&encode(self)))
     }
+}
 
-    fn compute_digest(&self) -> Hash {
-        Hash::of_value("meterchain/transaction/v1", self)
-    }
+fn compute_digest(encoded_body: &[u8]) -> Hash {
+    Hash::of_parts(&[b"meterchain/transaction/v1", encoded_body])
 }
 
 fn bind_to_chain(chain_id: &Hash, digest: &Hash) -> Hash {
@@ -79,7 +81,7 @@ fn bind_to_chain(chain_id: &Hash, digest: &Hash) -> Hash {
 }
 
 /// A signature with its key, so that it can be verified without reading state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Authorization {
     /// The signature scheme; 1 is Ed25519.
     pub scheme: Version<1>,
@@ -92,35 +94,30 @@ pub struct Authorization {
 /// A transaction with its authorizations. Clones share one allocation.
 ///
 /// Decoding checks the size and the number of authorizations, but no signature.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct SignedTransaction(Arc<SignedParts>);
 
-/// It holds no copy of the encoding, because encoding again costs less than the cache misses of
-/// reading one (`journal/execution-cost.md`).
-#[derive(Debug, PartialEq, Eq)]
-#[repr(C)]
+#[derive(Debug)]
 struct SignedParts {
     id: TransactionId,
-    encoded_length: usize,
-    body: Transaction,
-    authorizations: InlineVec<Authorization, 1>,
     digest: Hash,
+    body: Transaction,
+    authorizations: SmallVec<[Authorization; 1]>,
+    encoded: SmallVec<[u8; INLINE_ENCODING_BYTES]>,
 }
 
 impl SignedTransaction {
     /// Attaches `authorizations` to `body`.
     pub fn new(body: Transaction, authorizations: Vec<Authorization>) -> Self {
-        Self::from_parts(body, authorizations.into())
-    }
-
-    fn from_parts(body: Transaction, authorizations: InlineVec<Authorization, 1>) -> Self {
-        let digest = body.compute_digest();
+        let encoded = encode(&(&body, &authorizations));
+        let digest = compute_digest(&encoded[..get_encoded_length(&body)]);
+        let id = TransactionId::new(body.expiry_slot, &digest);
         Self(Arc::new(SignedParts {
-            id: TransactionId::new(body.expiry_slot, &digest),
-            encoded_length: get_encoded_length(&(&body, &authorizations)),
-            body,
-            authorizations,
+            id,
             digest,
+            body,
+            authorizations: SmallVec::from_slice(&authorizations),
+            encoded: encoded.into(),
         }))
     }
 
@@ -130,13 +127,16 @@ impl SignedTransaction {
         for Self(parts) in transactions {
             let body = &parts.body;
             black_box((Arc::strong_count(parts), parts.id.0[0], parts.digest.0[0]));
-            black_box((body.sender, body.args.len(), body.salt));
-            black_box(
-                parts
-                    .authorizations
-                    .first()
-                    .map(|first| first.signature.0[0]),
-            );
+            black_box((body.sender, body.action, body.args.first().copied()));
+            black_box(parts.authorizations.first().copied());
+            for byte in parts
+                .encoded
+                .iter()
+                .take(INLINE_ENCODING_BYTES)
+                .step_by(CACHE_LINE_BYTES)
+            {
+                black_box(*byte);
+            }
         }
     }
 
@@ -155,9 +155,9 @@ impl SignedTransaction {
         &self.0.authorizations
     }
 
-    /// Returns the length of the canonical encoding, signatures included.
-    pub fn encoded_length(&self) -> usize {
-        self.0.encoded_length
+    /// Returns the canonical encoding, signatures included.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0.encoded
     }
 
     /// Returns the 32 bytes that each key signs on the chain `chain_id`.
@@ -168,7 +168,7 @@ impl SignedTransaction {
     /// Checks the limits that decoding enforces.
     pub fn check_limits(&self) -> Result<(), String> {
         let (byte_count, authorization_count) =
-            (self.encoded_length(), self.authorizations().len());
+            (self.as_bytes().len(), self.authorizations().len());
         if byte_count > MAX_TRANSACTION_BYTES {
             return Err(format!(
                 "transaction size {byte_count} exceeds {MAX_TRANSACTION_BYTES} bytes"
@@ -191,9 +191,17 @@ impl Deref for SignedTransaction {
     }
 }
 
+impl PartialEq for SignedTransaction {
+    fn eq(&self, other: &Self) -> bool {
+        self.as_bytes() == other.as_bytes()
+    }
+}
+
+impl Eq for SignedTransaction {}
+
 impl BorshSerialize for SignedTransaction {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        (&self.0.body, &self.0.authorizations).serialize(writer)
+        writer.write_all(self.as_bytes())
     }
 }
 

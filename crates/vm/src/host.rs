@@ -54,9 +54,6 @@ impl From<ErrorCode> for Halt {
     }
 }
 
-/// The value of a row. A usual one is stored inline, because an allocation would cost a cache miss.
-pub type RowValue = smallvec::SmallVec<[u8; 88]>;
-
 /// State and recorded inputs for one transaction.
 ///
 /// The engine checks the size and count limits and the draw restrictions before it calls a
@@ -77,7 +74,7 @@ pub trait Host {
     fn has_account(&mut self, name: &Name) -> Result<bool, LocalFault>;
 
     /// Returns the value of a row of `contract`.
-    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<RowValue>, LocalFault>;
+    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault>;
 
     /// Creates or replaces a row. The host enforces the storage quota.
     fn set_row(&mut self, contract: &Name, key: &[u8], value: &[u8]) -> Result<(), Halt>;

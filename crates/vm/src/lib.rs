@@ -31,7 +31,7 @@ mod session;
 mod validate;
 
 pub use engine::Engine;
-pub use host::{Call, Execution, Halt, Host, RowValue};
+pub use host::{Call, Execution, Halt, Host};
 pub use validate::{ValidationError, compute_deployment_interval, validate_module};
 
 /// Converts a failure of wasmtime or the operating system into a local fault.

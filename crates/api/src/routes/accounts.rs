@@ -50,7 +50,7 @@ fn describe_account(head: &ChainState, name: Name, options: &AccountOptions) -> 
             "scaled_usage": window.scaled_usage.to_string(),
             "last_charged_slot": window.last_charged_slot,
         },
-        "keys": account.keys[..],
+        "keys": account.keys,
         "threshold": account.threshold,
         "can_deploy": account.can_deploy,
         "storage_quota_bytes": account.storage_quota_bytes.to_string(),

@@ -125,7 +125,7 @@ fn parse_request(
         sender,
         contract,
         action,
-        args: args.into(),
+        args,
         // 0 selects the chain's maximum, regardless of the sender's allowance.
         max_cpu_us: max_cpu_us.map_or(0, |quantity| quantity.0),
         expiry_slot: expiry_slot.map_or(slot, |quantity| quantity.0),

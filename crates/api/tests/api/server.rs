@@ -126,7 +126,7 @@ pub async fn get_error(request: RequestBuilder) -> String {
 pub fn encode_batch(transactions: &[SignedTransaction]) -> Value {
     let encoded: Vec<_> = transactions
         .iter()
-        .map(|transaction| STANDARD.encode(meterchain_types::encode(transaction)))
+        .map(|transaction| STANDARD.encode(transaction.as_bytes()))
         .collect();
     json!({ "transactions": encoded })
 }

@@ -7,7 +7,7 @@ use meterchain_metering::{CheckpointKind, InputSource};
 use meterchain_state::StateReader;
 use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key, with_row_key};
 use meterchain_types::{ErrorCode, Hash, LocalFault, Name, state_key};
-use meterchain_vm::{Halt, Host, RowValue};
+use meterchain_vm::{Halt, Host};
 
 use super::Environment;
 use super::meter::Meter;
@@ -63,11 +63,11 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
     }
 
     fn has_account(&mut self, name: &Name) -> Result<bool, LocalFault> {
-        Ok(with_name_key(ACCOUNT_PREFIX, name, |key| self.state.read_value(key))?.is_some())
+        Ok(with_name_key(ACCOUNT_PREFIX, name, |key| self.state.get(key))?.is_some())
     }
 
-    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<RowValue>, LocalFault> {
-        with_row_key(contract, key, |key| self.state.read_value(key))
+    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
+        with_row_key(contract, key, |key| self.state.get(key))
     }
 
     fn set_row(&mut self, contract: &Name, key: &[u8], value: &[u8]) -> Result<(), Halt> {

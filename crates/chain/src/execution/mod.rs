@@ -149,7 +149,7 @@ pub(crate) fn run_transaction<S: InputSource>(
         Err(code) => {
             let receipt = Receipt {
                 error_code: Some(code),
-                fuel: compute_transaction_fuel(transaction.encoded_length()),
+                fuel: compute_transaction_fuel(transaction.as_bytes().len()),
                 inputs: source.into_inputs().map_err(ExecutionError::Input)?,
                 ..Receipt::default()
             };
@@ -203,7 +203,7 @@ fn run_action<S: InputSource>(
         args: &transaction.args,
         height: environment.height,
         slot: environment.slot,
-        initial_fuel: compute_transaction_fuel(transaction.encoded_length()),
+        initial_fuel: compute_transaction_fuel(transaction.as_bytes().len()),
     };
     let meter = Meter::start(
         source,

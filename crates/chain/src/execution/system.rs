@@ -36,7 +36,7 @@ pub(crate) fn create_account(
         storage_quota_bytes: 0,
         can_deploy: false,
         threshold,
-        keys: keys.into(),
+        keys,
     })
 }
 
@@ -136,7 +136,7 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
                 keys,
                 threshold,
             } => self.update_account(account, |account| {
-                (account.keys, account.threshold) = (keys.into(), threshold)
+                (account.keys, account.threshold) = (keys, threshold)
             }),
             SystemAction::AddKey { key } => self.update_account(self.sender, |account| {
                 // A session key is replaced when it is added again, and dropped once it has expired.

@@ -79,7 +79,7 @@ pub fn decode_value(key: &[u8], value: &[u8]) -> Option<Value> {
                 "storage_quota_bytes": storage_quota_bytes.to_string(),
                 "can_deploy": can_deploy,
                 "threshold": threshold,
-                "keys": keys[..],
+                "keys": keys,
             })
         }
         state_key::CODE_PREFIX => {

@@ -29,7 +29,7 @@ fn create_body(salt: u64) -> Transaction {
         sender: Name::OPERATOR,
         contract: Name::SYSTEM,
         action: Name::SYSTEM,
-        args: Default::default(),
+        args: Vec::new(),
         max_cpu_us: 1,
         expiry_slot: 1,
         salt,

@@ -143,7 +143,7 @@ fn a_bulk_flood_is_refused_at_the_queue_limit_and_small_requests_overtake_it() {
     deterministic::Runner::default().start(|context| async {
         let node = TestNode::with_defaults();
         let mut requests: Vec<_> = (0..5).map(|_| node.sign_calls([0; 600], "play")).collect();
-        let request_bytes = 600 * requests[0][0].encoded_length() as u32;
+        let request_bytes = 600 * requests[0][0].as_bytes().len() as u32;
         node.submit_batch(&requests[4][..1]);
         requests.push(node.sign_calls([0], "play"));
         let config = AdmissionConfig {

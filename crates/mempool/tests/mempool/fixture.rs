@@ -90,7 +90,7 @@ impl TestNode {
             sender: get_player_name(player),
             contract: "probe".parse().unwrap(),
             action: "play".parse().unwrap(),
-            args: Default::default(),
+            args: Vec::new(),
             max_cpu_us: MAX_CPU_US,
             expiry_slot: self.final_state.header.slot + 120,
             salt: self.next_salt.replace(self.next_salt.get() + 1),

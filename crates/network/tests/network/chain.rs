@@ -123,7 +123,7 @@ pub fn create_transaction(salt: u64, payload_bytes: usize) -> SignedTransaction 
         sender: name,
         contract: name,
         action: name,
-        args: vec![0; payload_bytes].into(),
+        args: vec![0; payload_bytes],
         max_cpu_us: 1,
         expiry_slot: u64::MAX,
         salt,

@@ -152,7 +152,7 @@ impl Inbox {
             .iter()
             .filter(|transaction| {
                 !is_on_branch(&transaction.id())
-                    && seen.insert((transaction.id(), transaction.authorizations()))
+                    && seen.insert((transaction.id(), transaction.as_bytes()))
             })
             .collect();
         let verdicts = self.verifier.verify(&candidates);

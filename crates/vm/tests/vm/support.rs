@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use meterchain_types::{ErrorCode, Hash, LocalFault, Name};
-use meterchain_vm::{Call, Engine, Execution, Halt, Host, RowValue};
+use meterchain_vm::{Call, Engine, Execution, Halt, Host};
 
 pub const HEIGHT: u64 = 70;
 pub const SLOT: u64 = 900;
@@ -158,14 +158,11 @@ impl Host for TestHost {
         Ok(["alice", "bob"].contains(&name.as_str()))
     }
 
-    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<RowValue>, LocalFault> {
+    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
         if self.has_storage_fault {
             return Err(LocalFault::Storage("injected".to_owned()));
         }
-        Ok(self
-            .get_rows(contract)
-            .get(key)
-            .map(|value| RowValue::from_slice(value)))
+        Ok(self.get_rows(contract).get(key).cloned())
     }
 
     fn set_row(&mut self, contract: &Name, key: &[u8], value: &[u8]) -> Result<(), Halt> {

@@ -115,7 +115,7 @@ impl Sandbox {
             sender: request.sender.as_str().parse()?,
             contract: request.contract.as_str().parse()?,
             action: request.action.parse()?,
-            args: request.args.into(),
+            args: request.args,
             max_cpu_us: request
                 .max_cpu_us
                 .unwrap_or(self.epoch.parameters.max_transaction_cpu_us),
@@ -220,6 +220,6 @@ fn create_unlimited_account() -> Account {
         storage_quota_bytes: u64::MAX,
         can_deploy: true,
         threshold: 1,
-        keys: Vec::new().into(),
+        keys: Vec::new(),
     }
 }

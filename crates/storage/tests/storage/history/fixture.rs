@@ -19,7 +19,7 @@ pub fn create_entry(sender: Name, expiry_slot: u64, salt: u64) -> BlockEntry {
         sender,
         contract: "arcade".parse().unwrap(),
         action: "roll".parse().unwrap(),
-        args: vec![salt as u8; (salt * 37 % 900) as usize].into(),
+        args: vec![salt as u8; (salt * 37 % 900) as usize],
         max_cpu_us: 5_000,
         expiry_slot,
         salt,
