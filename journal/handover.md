@@ -47,6 +47,9 @@ At 25,000 to 30,000 a second on two cores, four of ten runs before the change mi
 it did, at 25,000 and 27,000. The loads differ, so the better evidence is in the traces: declined turns, each followed by a block
 in the same slot.
 
+With one producer dead, five throttled and a flood, in alternating 50 s runs, p99 went from 630, 828 and 983 ms (`a90b6c4`, two
+missed slots) to 583, 694 and 612 ms (none). That comparison also includes the other changes of this entry and a faster executor.
+
 ## One pass to store a block
 
 The block log walked the entries three times: for the length, the encoding and the index. It now does so once, with
