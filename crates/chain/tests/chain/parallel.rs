@@ -8,8 +8,10 @@ use meterchain_chain::Chain;
 use meterchain_chain::records::compute_code_bytes;
 use meterchain_platform::{CpuClock, WorkerPool};
 use meterchain_testkit::Step::*;
-use meterchain_testkit::{Forgery, Mix, TestChain, Workload, compile_probe, forge_block};
-use meterchain_types::{Block, SignedTransaction};
+use meterchain_testkit::{
+    Forgery, Mix, TestChain, Workload, compile_probe, derive_full_key, forge_block, parse_name,
+};
+use meterchain_types::{Block, SignedTransaction, SystemAction};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -64,6 +66,59 @@ fn parallel_builder_and_replayer_equal_the_serial_ones() {
         assert_eq!(
             parallel.append_block(&transactions),
             serial.append_block(&transactions)
+        );
+    }
+}
+
+/// Returns `arcade` traffic with duplicates, and with operator actions that change which of the
+/// later transactions are authorized, within their allowance or within the contract's quota.
+fn sign_traffic_with_account_changes(chain: &TestChain, seed: u64) -> Vec<SignedTransaction> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut workload = Workload::new(Mix::Arcade, 8, seed);
+    let mut transactions = Vec::new();
+    for _ in 0..400 {
+        let account = parse_name(&format!("player{}", rng.random_range(0..8)));
+        let is_permitted = rng.random_ratio(3, 4);
+        let limit = if is_permitted { 1 << 40 } else { 0 };
+        let action = match rng.random_range(0..20) {
+            0 => Some(SystemAction::SetAllowance {
+                account,
+                allowance_us: limit,
+            }),
+            1 => Some(SystemAction::SetQuota {
+                account: parse_name("arcade"),
+                storage_quota_bytes: limit,
+            }),
+            2 => Some(SystemAction::SetKeys {
+                account,
+                keys: vec![derive_full_key(if is_permitted {
+                    account.as_str()
+                } else {
+                    "other"
+                })],
+                threshold: 1,
+            }),
+            _ => None,
+        };
+        let transaction = chain.sign_transaction(match action {
+            Some(action) => chain.create_system_transaction("operator", &action),
+            None => workload.create_transaction(chain),
+        });
+        transactions.extend(rng.random_ratio(1, 20).then(|| transaction.clone()));
+        transactions.push(transaction);
+    }
+    transactions
+}
+
+#[test]
+fn account_changes_within_a_batch_invalidate_speculative_results() {
+    let mut serial = TestChain::default();
+    for seed in 0..30 {
+        let transactions = sign_traffic_with_account_changes(&serial, seed);
+        let mut parallel = create_parallel_fork(&serial);
+        assert!(
+            parallel.append_block(&transactions) == serial.append_block(&transactions),
+            "seed {seed}"
         );
     }
 }
