@@ -19,7 +19,7 @@ use fjall::{
 use meterchain_types::LocalFault;
 use parking_lot::Mutex;
 
-use super::{Bank, Column, KeyValueStore, KeyValueView, WriteBatch};
+use super::{Bank, Column, KeyValueStore, KeyValueView, WriteBatch, preload::start_preload};
 
 /// The state caches decoded pages itself, so this cache is mostly for index and filter blocks.
 const BLOCK_CACHE_BYTES: u64 = 32 << 20;
@@ -73,6 +73,7 @@ impl FjallStore {
             .filter(|column| database.keyspace_exists(&get_keyspace_name(*column)))
             .map(|column| Ok((column, open_keyspace(&database, column)?)))
             .collect::<fjall::Result<_>>()?;
+        start_preload(path)?;
         Ok(Self {
             keyspaces: Mutex::new(keyspaces),
             database,

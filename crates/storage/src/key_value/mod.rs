@@ -2,6 +2,7 @@
 
 mod disk;
 mod memory;
+mod preload;
 
 use std::ops::Bound;
 
