@@ -24,9 +24,10 @@ use crate::{BlockError, Chain, ChainState, records};
 /// How long after its activation a contract's calls can be deferred.
 const MAX_DEFERRAL_SLOTS: u64 = 60;
 
-/// A leader writes one distinct key for this much of the bucket's refill. In a large state each key
-/// costs a page on disk, which the price of a write does not cover (`journal/large-state.md`).
-const REFILL_FUEL_PER_KEY: u64 = 60_000;
+/// A leader writes one distinct key for this much of `fuel_per_slot`. In a large state each key
+/// costs a page on disk, which the price of a write does not cover. The limit does not grow after a
+/// missed slot, because the larger block would miss the next one (`journal/large-state.md`).
+const REFILL_FUEL_PER_KEY: u64 = 75_000;
 
 /// An upper bound on an encoded receipt. The added constants cover names, tags and lengths.
 const MAX_RECEIPT_BYTES: usize = MAX_EVENTS * (MAX_EVENT_DATA_BYTES + 70)
@@ -117,10 +118,6 @@ impl BlockBuilder {
             block.time_range,
             seed_proof.seed(),
         );
-        let parameters = &parent.epoch.parameters;
-        let refill_fuel = (parameters.fuel_per_slot)
-            .saturating_mul(context.slot.abs_diff(parent.header.slot))
-            .min(parameters.get_bucket_capacity());
         Ok(Self {
             block,
             keys: keys.clone(),
@@ -128,7 +125,7 @@ impl BlockBuilder {
             recorder_config,
             heavy_actions: HeavyActions::default(),
             entries: Vec::with_capacity(parent.history.latest_id_count),
-            max_written_key_count: refill_fuel / REFILL_FUEL_PER_KEY,
+            max_written_key_count: parent.epoch.parameters.fuel_per_slot / REFILL_FUEL_PER_KEY,
             is_full: false,
             deferred_contracts: Vec::new(),
         })

@@ -142,15 +142,14 @@ fn block_closes_before_the_byte_limit() {
 #[test]
 fn block_closes_at_the_limit_of_distinct_written_keys() {
     let mut chain = TestChain::default();
-    chain.append_block(&[]);
-    // The default limit is 9,750 keys per slot. All packs share the sender's keys.
-    for (missed_slot_count, expected_count) in [(0, 195), (1, 390), (50, 390)] {
+    // The default limit is 7,800 keys per block. All packs share the sender's keys.
+    for missed_slot_count in [0, 1] {
         chain.next_slot += missed_slot_count;
-        let packs: Vec<_> = (0..400)
+        let packs: Vec<_> = (0..160)
             .map(|_| chain.create_transaction("player0", "arcade", "open_pack", encode(&50_u32)))
             .map(|transaction| chain.sign_transaction(transaction))
             .collect();
-        assert_eq!(chain.append_block(&packs).entries.len(), expected_count);
+        assert_eq!(chain.append_block(&packs).entries.len(), 156);
     }
 }
 
