@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use meterchain_platform::WorkerPool;
+use meterchain_platform::{WorkerPool, lower_thread_priority};
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
@@ -84,15 +84,6 @@ impl BlockingPool {
             .start_handler(|_| lower_thread_priority())
             .panic_handler(move |_| tracing::error!("an API {name} job panicked"))
             .build()
-    }
-}
-
-/// Gives the calling thread about a tenth of the scheduler weight of a replay thread. Only Linux
-/// has per-thread nice values.
-fn lower_thread_priority() {
-    #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(10) {
-        tracing::warn!(%error, "cannot lower the priority of an API thread");
     }
 }
 

@@ -3,8 +3,10 @@
 mod clock;
 mod cpu_meter;
 mod peer_filter;
+mod thread_priority;
 mod worker_pool;
 
 pub use clock::{Clocks, CpuClock, SystemClock, WallClock};
 pub use peer_filter::{AllowAllPeers, PeerFilter};
+pub use thread_priority::lower_thread_priority;
 pub use worker_pool::WorkerPool;

@@ -16,6 +16,7 @@ use fjall::{
     compaction::Leveled,
     config::{CompressionPolicy, FilterPolicy, PartitioningPolicy, PinningPolicy},
 };
+use meterchain_platform::lower_thread_priority;
 use meterchain_types::LocalFault;
 use parking_lot::Mutex;
 
@@ -96,12 +97,20 @@ impl FjallStore {
 
 fn open_database(path: &Path) -> fjall::Result<Database> {
     // With more than one worker, fjall's first worker spins while compactions are queued.
-    Database::builder(path)
+    let builder = Database::builder(path)
         .worker_threads(1)
         .cache_size(BLOCK_CACHE_BYTES)
         .max_journaling_size(JOURNAL_BYTES)
-        .journal_compression(CompressionType::None)
-        .open()
+        .journal_compression(CompressionType::None);
+    // The worker inherits the priority of the opening thread. On one core, replay would starve it.
+    let has_spare_core = std::thread::available_parallelism()?.get() > 1;
+    let thread = std::thread::Builder::new().spawn(move || {
+        if has_spare_core {
+            lower_thread_priority();
+        }
+        builder.open()
+    })?;
+    (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 fn get_keyspace_name(column: Column) -> String {
