@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tracing::debug;
 
 use crate::ledger::{LedgerMailbox, LedgerMessage};
+use crate::maintenance::limit_unstored_bytes;
 use crate::metrics::NodeMetrics;
 use crate::recovery::restore_checkpoint;
 use crate::resources::NodeListener;
@@ -63,6 +64,7 @@ impl Committer {
         self.history.append_final(&blocks)?;
         for (final_block, state) in blocks.iter().zip(states) {
             self.publish_final(final_block, state);
+            limit_unstored_bytes(&self.state_store)?;
         }
         Ok(())
     }

@@ -13,11 +13,21 @@ use tokio::sync::watch;
 /// The pause between checkpoints, which bounds what a restart replays. It is random, so that a
 /// quorum of producers never checkpoints at the same moment.
 const CHECKPOINT_INTERVAL: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(12);
-/// Changed pages cannot be evicted, so catching up or a burst of new rows brings
+/// Changed pages cannot be evicted, so catching up or a burst of writes brings
 /// a checkpoint forward.
 const MAX_BLOCKS_PER_CHECKPOINT: u64 = 32;
-const MAX_ENTRY_COUNT_CHANGE: usize = 50_000;
+const UNSTORED_BYTES_PER_CHECKPOINT: usize = 128 << 20;
 const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_UNSTORED_BYTES: usize = 3 * UNSTORED_BYTES_PER_CHECKPOINT;
+
+/// Writes a checkpoint on the calling thread if the background ones have fallen far behind. This
+/// slows replay to the speed of the disk instead of exhausting the memory.
+pub(crate) fn limit_unstored_bytes(state_store: &StateStore) -> Result<(), LocalFault> {
+    if state_store.get_unstored_bytes() > MAX_UNSTORED_BYTES {
+        state_store.checkpoint()?;
+    }
+    Ok(())
+}
 
 pub(crate) async fn run_checkpoints(
     mut context: impl Clock + Rng,
@@ -28,11 +38,9 @@ pub(crate) async fn run_checkpoints(
     while final_state.changed().await.is_ok() {
         let interval = context.random_range(CHECKPOINT_INTERVAL);
         let due_height = final_state.borrow().header.height + MAX_BLOCKS_PER_CHECKPOINT;
-        let count_entries = |state: &ChainState| state.state.get_summary().entry_count;
-        let initial_entry_count = count_entries(&final_state.borrow());
         let is_due = |state: &ChainState| {
             state.header.height >= due_height
-                || count_entries(state).abs_diff(initial_entry_count) >= MAX_ENTRY_COUNT_CHANGE
+                || state_store.get_unstored_bytes() >= UNSTORED_BYTES_PER_CHECKPOINT
         };
         context.sleep(MIN_CHECKPOINT_INTERVAL).await;
         tokio::select! {

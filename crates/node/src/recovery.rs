@@ -11,8 +11,9 @@ use meterchain_types::{FinalBlock, Genesis, Hash, LocalFault, SignedHeader};
 use tracing::info;
 
 use crate::ledger::FINAL_HEADER_COUNT;
+use crate::maintenance::limit_unstored_bytes;
 
-/// A long replay checkpoints at this interval, which bounds its memory and lets it resume.
+/// A long replay checkpoints at this interval, which lets it resume.
 const CHECKPOINT_BLOCK_COUNT: u64 = 256;
 
 pub(crate) struct RecoveredChain {
@@ -75,6 +76,7 @@ pub fn recover_final_state(
     for height in state.header.height + 1..=final_height {
         state = replay_stored_block(chain, history, &state, height)?;
         state_store.finalize(&state.header, &state.state);
+        limit_unstored_bytes(state_store)?;
         if height % CHECKPOINT_BLOCK_COUNT == 0 {
             state_store.checkpoint()?;
         }

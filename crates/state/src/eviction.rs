@@ -61,17 +61,22 @@ fn measure_usage(root: &Branch) -> BTreeMap<u64, usize> {
     usage
 }
 
+fn estimate_page_bytes(summary: &Summary) -> usize {
+    if summary.fits_bucket() {
+        estimate_bucket_bytes(summary)
+    } else {
+        const { size_of::<Branch>() + PAGE_OVERHEAD_BYTES }
+    }
+}
+
+/// Returns the memory that the entries of `summary` take as one bucket.
 #[expect(
     clippy::arithmetic_side_effects,
-    reason = "the page is in memory, so its size fits"
+    reason = "the entries are in memory, so their size fits"
 )]
-fn estimate_page_bytes(summary: &Summary) -> usize {
-    let content_bytes = if summary.fits_bucket() {
-        size_of::<BucketHeader>() + summary.entry_count * size_of::<Leaf>() + summary.byte_count
-    } else {
-        size_of::<Branch>()
-    };
-    content_bytes + PAGE_OVERHEAD_BYTES
+pub(crate) fn estimate_bucket_bytes(summary: &Summary) -> usize {
+    let leaf_bytes = summary.entry_count * size_of::<Leaf>();
+    size_of::<BucketHeader>() + leaf_bytes + summary.byte_count + PAGE_OVERHEAD_BYTES
 }
 
 /// Visits the resident branches in preorder, holding no lock between them.

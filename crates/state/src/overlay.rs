@@ -22,6 +22,8 @@ pub(crate) struct Overlay {
     pub base: Option<Arc<Generation>>,
     /// The number of `apply` calls that led to this state since its store was opened.
     pub version: u64,
+    /// See [`State::get_dirtied_bytes`](crate::State::get_dirtied_bytes).
+    pub dirtied_bytes: usize,
     /// Keys inserted or removed since `base`.
     pub key_changes: RedBlackTreeMapSync<Bytes, KeyChange>,
     /// What scans of this state and its ancestors found empty.
@@ -45,6 +47,7 @@ impl Overlay {
     /// Records the outcome of the `apply` call that created this version.
     pub fn record_effects(&mut self, root: Hash, mut effects: Effects) {
         let version = self.version;
+        self.dirtied_bytes = self.dirtied_bytes.saturating_add(effects.dirtied_bytes);
         effects.key_changes.sort_unstable();
         for (key, is_present) in effects.key_changes {
             if is_present {
@@ -92,6 +95,7 @@ impl Overlay {
         Self {
             base: Some(base.clone()),
             version: self.version,
+            dirtied_bytes: self.dirtied_bytes,
             key_changes: key_changes
                 .map(|(key, change)| (key.clone(), *change))
                 .collect(),

@@ -66,6 +66,12 @@ impl State {
         Summary::from_node(self.root_node.as_ref())
     }
 
+    /// Returns a running total over this state's ancestors. Its growth since a checkpoint estimates
+    /// the memory of the changed buckets, which cannot be evicted before the next checkpoint.
+    pub fn get_dirtied_bytes(&self) -> usize {
+        self.overlay.dirtied_bytes
+    }
+
     /// Returns the state that results from `writes`.
     pub fn apply(&self, writes: WriteSet, workers: &WorkerPool) -> Result<Self, LocalFault> {
         self.apply_entries(borrow_writes(&writes), workers)

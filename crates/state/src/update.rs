@@ -7,9 +7,10 @@ use meterchain_platform::WorkerPool;
 use meterchain_types::{Hash, LocalFault};
 
 use crate::{
-    Path, WriteSet,
+    Path, Summary, WriteSet,
     branch::{Branch, split_by_nibble},
-    bucket::LeafList,
+    bucket::{Bucket, LeafList},
+    eviction::estimate_bucket_bytes,
     node::Node,
     overlay::Overlay,
     prefetch::{MAX_PREFETCHED_UPDATES, prefetch_updates},
@@ -87,8 +88,16 @@ pub(crate) struct Effects {
     /// Keys that were inserted (`true`) or removed (`false`).
     pub key_changes: Vec<(Bytes, bool)>,
     pub removed_pages: Vec<Path>,
+    /// The growth of the buckets that are newer than the checkpoint.
+    pub dirtied_bytes: usize,
     /// Buffers that the updates of one task reuse.
     scratch: LeafList,
+}
+
+impl Effects {
+    fn add_dirtied_bytes(&mut self, byte_count: usize) {
+        self.dirtied_bytes = self.dirtied_bytes.saturating_add(byte_count);
+    }
 }
 
 pub(crate) struct Updater<'a> {
@@ -116,22 +125,36 @@ impl Updater<'_> {
         updates: &[Update<'_>],
         effects: &mut Effects,
     ) -> Result<Option<Node>, LocalFault> {
-        let mut update_bucket = |bucket| {
-            effects
-                .scratch
-                .merge(bucket, updates, &mut effects.key_changes)
-                .build_node(path, self.overlay.version)
-        };
         let updated = match node {
             _ if updates.is_empty() => node.cloned(),
-            None => update_bucket(None),
-            Some(Node::Bucket(bucket)) => update_bucket(Some(bucket)),
+            None => self.update_bucket(None, path, updates, effects),
+            Some(Node::Bucket(bucket)) => self.update_bucket(Some(bucket), path, updates, effects),
             Some(Node::Branch(branch)) => self.update_branch(branch, updates, effects)?,
         };
         if node.is_some() && updated.is_none() {
             effects.removed_pages.push(path);
         }
         Ok(updated)
+    }
+
+    fn update_bucket(
+        &self,
+        bucket: Option<&Bucket>,
+        path: Path,
+        updates: &[Update<'_>],
+        effects: &mut Effects,
+    ) -> Option<Node> {
+        let leaves = effects
+            .scratch
+            .merge(bucket, updates, &mut effects.key_changes);
+        let updated = leaves.build_node(path, self.overlay.version);
+        let stored_version = self.overlay.base.as_ref().map_or(0, |base| base.version);
+        let old_dirty_bytes = (bucket.map(Bucket::header))
+            .filter(|header| header.version > stored_version)
+            .map_or(0, |header| estimate_bucket_bytes(&header.summary));
+        let new_bytes = estimate_bucket_bytes(&Summary::from_node(updated.as_ref()));
+        effects.add_dirtied_bytes(new_bytes.saturating_sub(old_dirty_bytes));
+        updated
     }
 
     fn update_branch(
@@ -177,6 +200,7 @@ impl Updater<'_> {
                 children.push((nibble, child?));
                 effects.key_changes.extend(child_effects.key_changes);
                 effects.removed_pages.extend(child_effects.removed_pages);
+                effects.add_dirtied_bytes(child_effects.dirtied_bytes);
             }
         }
         let updated = Arc::new(branch.replace_children(children, self.overlay.version));

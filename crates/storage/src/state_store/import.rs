@@ -1,6 +1,9 @@
 //! Replaces the stored state with one that arrives in subtrees.
 
-use std::{sync::Arc, thread::JoinHandle};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    thread::JoinHandle,
+};
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -181,6 +184,7 @@ impl StateStore {
         store.sync()?;
         let previous_bank = stored.bank;
         (*stored, *self.0.latest.lock()) = open_active_checkpoint(store)?;
+        self.0.stored_dirtied_bytes.store(0, Relaxed);
         clear_bank(store, previous_bank)?;
         Ok(self.0.latest.lock().state.clone())
     }

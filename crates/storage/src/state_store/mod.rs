@@ -3,7 +3,10 @@
 mod import;
 mod layout;
 
-use std::sync::{Arc, Weak};
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use meterchain_state::{Checkpoint, State, Summary};
 use meterchain_types::{LocalFault, SignedHeader, Version};
@@ -21,6 +24,8 @@ struct Shared {
     /// Locked before `latest`, and held during disk writes.
     stored: Mutex<Stored>,
     latest: Mutex<Latest>,
+    /// [`State::get_dirtied_bytes`] of the stored state.
+    stored_dirtied_bytes: AtomicUsize,
     cache_bytes: usize,
     store: Arc<dyn KeyValueStore>,
 }
@@ -58,6 +63,7 @@ impl StateStore {
         Ok(Self(Arc::new(Shared {
             stored: stored.into(),
             latest: latest.into(),
+            stored_dirtied_bytes: AtomicUsize::new(0),
             cache_bytes,
             store,
         })))
@@ -100,6 +106,12 @@ impl StateStore {
         }
     }
 
+    /// Estimates the memory of the final changes that no checkpoint holds. It does not wait for one.
+    pub fn get_unstored_bytes(&self) -> usize {
+        let dirtied_bytes = self.0.latest.lock().state.get_dirtied_bytes();
+        dirtied_bytes.saturating_sub(self.0.stored_dirtied_bytes.load(Relaxed))
+    }
+
     /// Writes and syncs the newest final state, evicts pages from memory, and returns the height
     /// that is now durable. Blocks its caller, but neither readers nor `finalize`.
     pub fn checkpoint(&self) -> Result<Option<u64>, LocalFault> {
@@ -124,6 +136,7 @@ impl StateStore {
                 .checkpoint
                 .advance(&state, create_reader(store, bank));
             stored.height = height;
+            (self.0.stored_dirtied_bytes).store(state.get_dirtied_bytes(), Relaxed);
         }
         stored.checkpoint.evict_pages(&state, self.0.cache_bytes)?;
         Ok(height)

@@ -85,6 +85,25 @@ fn crash_returns_to_the_last_checkpoint() {
 }
 
 #[test]
+fn unstored_bytes_count_each_changed_page_once_per_checkpoint() {
+    let store = StateStore::open(Arc::new(MemoryStore::default())).unwrap();
+    let mut state = store.get_empty_state();
+    for height in 0..9 {
+        let value = Bytes::from(vec![height as u8; 10_000]);
+        let writes = (0..100_u8).map(|key| (vec![key].into(), Some(value.clone())));
+        state = state
+            .apply(writes.collect(), &WorkerPool::inline())
+            .unwrap();
+        store.finalize(&create_header(height, state.root()), &state);
+        assert!((1_000_000..1_100_000).contains(&store.get_unstored_bytes()));
+        if height % 3 == 2 {
+            store.checkpoint().unwrap();
+            assert_eq!(store.get_unstored_bytes(), 0);
+        }
+    }
+}
+
+#[test]
 fn initial_state_larger_than_the_cache_survives_crashes() {
     let disk = Arc::new(MemoryStore::default());
     let open_store = || StateStore::open_with_cache(disk.clone(), 0).unwrap();
