@@ -1,5 +1,7 @@
 //! The limits of the HTTP interface.
 
+use std::num::NonZeroU32;
+
 use serde::{Deserialize, Serialize};
 
 /// The largest number of transactions in one request.
@@ -20,6 +22,9 @@ pub struct ApiConfig {
     /// Requests per second of one client, where each transaction in a batch counts as a request;
     /// 0 means no limit.
     pub max_rate_per_client: u32,
+    /// Transactions per second that get an individual `mempool_full` or `pending_limit`. Beyond it,
+    /// the connections that got one in the last second have whole requests refused as `overloaded`.
+    pub max_refusal_rate: NonZeroU32,
     /// The number of open `/v1/stream` responses.
     pub max_streams: u32,
     /// The number of threads that read state and history.
@@ -38,6 +43,7 @@ impl Default for ApiConfig {
             max_connections: 16_384,
             max_connections_per_client: 8_192,
             max_rate_per_client: 10_000,
+            max_refusal_rate: const { NonZeroU32::new(5_000).unwrap() },
             max_streams: 1_024,
             read_threads: 2,
             simulation_threads: 1,

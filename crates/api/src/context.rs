@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use meterchain_chain::ChainState;
 use meterchain_types::{FinalBlock, Refusal};
@@ -14,6 +15,7 @@ use crate::config::ApiConfig;
 use crate::error::ApiResult;
 use crate::final_head::{FinalHead, IndexedBlock};
 use crate::lookup_limiter::LookupLimiter;
+use crate::refusal_budget::RefusalBudget;
 use crate::services::Services;
 
 const READ_QUEUE_LENGTH: usize = 4_096;
@@ -33,6 +35,7 @@ pub(crate) struct Context {
     pub simulations: BlockingPool,
     pub resubmissions: LookupLimiter,
     pub client_limits: Arc<ClientLimits>,
+    pub refusal_budget: RefusalBudget,
     pub stream_slots: Arc<Semaphore>,
     pub body_bytes: Arc<Semaphore>,
     is_ready: AtomicBool,
@@ -56,6 +59,7 @@ impl Context {
             ),
             resubmissions: LookupLimiter::new(MAX_WAITING_RESUBMISSIONS, config.read_threads + 1),
             client_limits: Arc::new(ClientLimits::new(&config)),
+            refusal_budget: RefusalBudget::new(config.max_refusal_rate, Instant::now()),
             stream_slots: Arc::new(Semaphore::new(config.max_streams as usize)),
             body_bytes: Arc::new(Semaphore::new(config.max_buffered_bytes as usize)),
             is_ready: AtomicBool::new(false),

@@ -16,6 +16,7 @@ mod extract;
 mod final_head;
 mod json;
 mod lookup_limiter;
+mod refusal_budget;
 mod routes;
 mod server;
 mod services;

@@ -90,6 +90,7 @@ async fn serve_connection(socket: TcpStream, permit: ConnectionPermit, router: R
     let connection = Arc::new(Connection {
         permit,
         was_active: AtomicBool::new(false),
+        last_refusal: Default::default(),
     });
     let service = service_fn(|mut request: Request<Incoming>| {
         connection.was_active.store(true, Ordering::Relaxed);

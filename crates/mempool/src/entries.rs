@@ -90,6 +90,18 @@ impl Entries {
         Some(&self.by_sequence.get(self.by_id.get(id)?)?.transaction)
     }
 
+    /// Returns the transactions and the bytes that one sender may hold, each only if it is scarce.
+    pub fn compute_sender_shares(&self, config: &MempoolConfig) -> (Option<usize>, Option<usize>) {
+        let compute_share = |used: usize, capacity: usize| {
+            let free = capacity - used;
+            (free < capacity / NEARLY_FULL_DIVISOR).then_some(free / SENDER_SHARE_DIVISOR)
+        };
+        (
+            compute_share(self.totals.pending_count, config.max_transactions),
+            compute_share(self.totals.pending_bytes, config.max_bytes),
+        )
+    }
+
     /// Checks that `transaction` fits the pool, its sender's share and, if given, `available_us`.
     pub fn check_limits(
         &self,
@@ -107,13 +119,11 @@ impl Entries {
             .get(&transaction.sender)
             .copied()
             .unwrap_or_default();
-        let exceeds_share = |held: usize, free: usize, capacity: usize| {
-            free < capacity / NEARLY_FULL_DIVISOR && held > free / SENDER_SHARE_DIVISOR
-        };
+        let (count_share, byte_share) = self.compute_sender_shares(config);
         let bill_us = sender.pending_bill_us + u128::from(transaction.max_cpu_us);
         if available_us.is_some_and(|available_us| bill_us > u128::from(available_us))
-            || exceeds_share(sender.pending_count, free_count, config.max_transactions)
-            || exceeds_share(sender.pending_bytes, free_bytes, config.max_bytes)
+            || count_share.is_some_and(|share| sender.pending_count > share)
+            || byte_share.is_some_and(|share| sender.pending_bytes > share)
         {
             return Err(Refusal::PendingLimit {
                 account: transaction.sender,

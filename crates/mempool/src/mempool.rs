@@ -112,6 +112,12 @@ impl Mempool {
         self.pool.read().entries.totals()
     }
 
+    /// Returns whether senders are limited to a share of the free space.
+    pub fn is_nearly_full(&self) -> bool {
+        let pool = self.pool.read();
+        pool.entries.compute_sender_shares(&pool.config) != (None, None)
+    }
+
     /// Returns a receiver of the number of transactions admitted so far.
     pub fn subscribe(&self) -> watch::Receiver<u64> {
         self.admitted_count.subscribe()

@@ -1,6 +1,7 @@
 //! Submitting transactions and querying their status.
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -66,6 +67,13 @@ pub async fn submit_transactions(
     // Reported only after the body is read, so that the client receives the error.
     let Query(options) = options?;
     context.get_ready_head()?;
+    let (budget, last_refusal) = (&context.refusal_budget, &connection.last_refusal);
+    if budget.should_shed_request(last_refusal, Instant::now().into()) {
+        (context.services.record_refusal)("overloaded");
+        return Err(ApiError::overloaded(
+            "the mempool has no room for this connection's transactions; retry later or at another node",
+        ));
+    }
     let Batch { transactions } = body.parse_json()?;
     if transactions.len() > MAX_BATCH_SIZE {
         return Err(ApiError::new(
@@ -85,6 +93,11 @@ pub async fn submit_transactions(
     let final_blocks = options.wait.map(|_| context.final_blocks.subscribe());
     let (results, search_indexes) = admit_transactions(&context, transactions).await;
     drop(body);
+    budget.charge_refusals(
+        last_refusal,
+        count_capacity_refusals(&context, &results),
+        Instant::now().into(),
+    );
     let mut tracker = StatusTracker::new(context.clone(), results);
     if !search_indexes.is_empty() {
         let _permits = context
@@ -113,6 +126,20 @@ pub async fn submit_transactions(
         |object, result| write_result(object, result, &mut receipts),
     )?;
     Ok(JsonText(output))
+}
+
+fn count_capacity_refusals(context: &Context, results: &[TransactionResult]) -> u32 {
+    // In a pool with room, the cause of `pending_limit` is the sender's allowance.
+    let is_nearly_full = LazyCell::new(|| context.services.mempool.is_nearly_full());
+    let is_capacity_refusal = |result: &TransactionResult| match &result.status {
+        Status::Refused(refusal) => match **refusal {
+            Refusal::MempoolFull {} => true,
+            Refusal::PendingLimit { .. } => *is_nearly_full,
+            _ => false,
+        },
+        _ => false,
+    };
+    results.iter().map(is_capacity_refusal).map(u32::from).sum()
 }
 
 /// Returns the result of each item, and the indexes of those that may be final or expired.

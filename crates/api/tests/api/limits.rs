@@ -1,9 +1,14 @@
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use meterchain_api::ApiConfig;
+use meterchain_mempool::MempoolConfig;
 use serde_json::json;
 
-use crate::server::{create_client, get_error, run_test, run_with_config, send_request};
+use crate::server::{
+    create_client, encode_batch, get_error, run_test, run_with_config, run_with_mempool_config,
+    send_request,
+};
 
 fn create_batch(transaction_count: usize) -> String {
     json!({ "transactions": vec![""; transaction_count] }).to_string()
@@ -65,6 +70,38 @@ fn each_transaction_counts_against_the_rate() {
             assert_eq!(get_error(post()).await, "429 rate_limited");
         },
     );
+}
+
+#[test]
+fn only_the_connection_that_floods_a_full_mempool_is_refused_before_parsing() {
+    let config = ApiConfig {
+        max_refusal_rate: NonZeroU32::MIN,
+        ..ApiConfig::default()
+    };
+    let mempool_config = MempoolConfig {
+        max_transactions: 100,
+        ..MempoolConfig::default()
+    };
+    run_with_mempool_config(config, mempool_config, async |server| {
+        let flood: Vec<_> = (0..1_000)
+            .map(|_| server.chain.sign_roll("player0"))
+            .collect();
+        let (_, body) =
+            send_request(server.build_post("/v1/transactions", encode_batch(&flood))).await;
+        assert_eq!(body["results"][999]["error"]["code"], "pending_limit");
+        assert_eq!(
+            get_error(server.build_post("/v1/transactions", "not JSON")).await,
+            "503 overloaded"
+        );
+
+        let request = create_client()
+            .post(format!("{}/v1/transactions", server.url))
+            .body(encode_batch(&[server.chain.sign_roll("player1")]).to_string());
+        assert_eq!(
+            send_request(request).await.1["results"][0]["status"],
+            "pending"
+        );
+    });
 }
 
 #[test]

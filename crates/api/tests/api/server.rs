@@ -36,6 +36,14 @@ pub fn run_test(test: impl AsyncFnOnce(TestServer)) {
 }
 
 pub fn run_with_config(config: ApiConfig, test: impl AsyncFnOnce(TestServer)) {
+    run_with_mempool_config(config, MempoolConfig::default(), test);
+}
+
+pub fn run_with_mempool_config(
+    config: ApiConfig,
+    mempool_config: MempoolConfig,
+    test: impl AsyncFnOnce(TestServer),
+) {
     let chain = TestChain::with_genesis(|genesis| {
         (
             genesis.accounts[6].allowance_us,
@@ -58,7 +66,7 @@ pub fn run_with_config(config: ApiConfig, test: impl AsyncFnOnce(TestServer)) {
             certificate: None,
         }])
         .unwrap();
-    let mempool = Mempool::new(MempoolConfig::default(), chain.head.clone());
+    let mempool = Mempool::new(mempool_config, chain.head.clone());
 
     let directory = tempfile::tempdir().unwrap();
     Runner::new(Config::new().with_storage_directory(directory.path())).start(async |context| {
