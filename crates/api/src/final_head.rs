@@ -28,8 +28,8 @@ impl IndexedBlock {
         }
     }
 
-    pub fn find_entry(&self, id: &TransactionId) -> Option<FinalEntry> {
-        let Block { header, entries } = &self.block;
+    pub fn find_entry(&self, id: &TransactionId) -> Option<&BlockEntry> {
+        let entries = &self.block.entries;
         let indexes_by_id = self.indexes_by_id.get_or_init(|| {
             entries
                 .iter()
@@ -37,42 +37,6 @@ impl IndexedBlock {
                 .zip(0..)
                 .collect()
         });
-        let index = *indexes_by_id.get(id)?;
-        Some(FinalEntry {
-            height: header.height,
-            slot: header.slot,
-            entries: entries.clone(),
-            index,
-        })
-    }
-}
-
-/// An entry of a final block. It shares the block's entries instead of copying one.
-pub struct FinalEntry {
-    pub height: u64,
-    pub slot: u64,
-    entries: Arc<Vec<BlockEntry>>,
-    index: usize,
-}
-
-impl FinalEntry {
-    pub fn new(height: u64, slot: u64, entry: BlockEntry) -> Self {
-        Self {
-            height,
-            slot,
-            entries: Arc::new(vec![entry]),
-            index: 0,
-        }
-    }
-
-    pub fn entry(&self) -> &BlockEntry {
-        &self.entries[self.index]
-    }
-
-    /// Copies the entry, so that the rest of its block can be freed.
-    pub fn release_block(&mut self) {
-        if self.entries.len() > 1 {
-            *self = Self::new(self.height, self.slot, self.entry().clone());
-        }
+        Some(&entries[*indexes_by_id.get(id)?])
     }
 }

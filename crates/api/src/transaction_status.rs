@@ -3,26 +3,28 @@
 //! Nothing is registered per transaction. Each waiting request receives every final block and
 //! looks its own ids up in it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use meterchain_chain::ChainState;
-use meterchain_storage::HistoryStore;
-use meterchain_types::{Refusal, TransactionId};
+use meterchain_storage::{HistoryStore, StoredTransaction};
+use meterchain_types::{BlockEntry, BlockHeader, Refusal, TransactionId};
 use tokio::sync::broadcast;
 use tokio::time::{Instant, timeout_at};
 
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::final_head::{FinalEntry, IndexedBlock};
-
-/// A waiting request may share this many of the latest final blocks instead of copying entries.
-const SHARED_BLOCK_COUNT: u64 = 3;
+use crate::final_head::IndexedBlock;
+use crate::json::{JsonObject, ReceiptDetail, ReceiptWriter};
 
 pub enum Status {
     /// Neither final nor in this node's mempool, and still within its lifetime.
     Unknown,
     Pending,
-    Final(FinalEntry),
+    /// Became final while the request waited. The range is in [`StatusTracker::receipt_text`].
+    Final(Range<usize>),
+    /// Final according to the history.
+    Stored(Box<StoredTransaction>),
     /// Final in a block before the snapshot that this node started from.
     FinalWithoutReceipt(Box<ApiError>),
     Expired,
@@ -36,7 +38,7 @@ impl Status {
         match self {
             Self::Unknown => "unknown",
             Self::Pending => "pending",
-            Self::Final(_) | Self::FinalWithoutReceipt(_) => "final",
+            Self::Final(_) | Self::Stored(_) | Self::FinalWithoutReceipt(_) => "final",
             Self::Expired => "expired",
             Self::Refused(_) | Self::HistoryUnavailable(_) => "refused",
         }
@@ -57,11 +59,18 @@ pub struct TransactionResult {
 pub struct StatusTracker {
     context: Arc<Context>,
     pub results: Vec<TransactionResult>,
+    /// The JSON of receipts, written as each block arrives, so that one slow transaction keeps neither
+    /// the blocks nor the entries of the others in memory.
+    pub receipt_text: Vec<u8>,
 }
 
 impl StatusTracker {
     pub fn new(context: Arc<Context>, results: Vec<TransactionResult>) -> Self {
-        Self { context, results }
+        Self {
+            context,
+            results,
+            receipt_text: Vec::new(),
+        }
     }
 
     /// Replaces the status of each result in `indexes` that the history decides.
@@ -84,10 +93,10 @@ impl StatusTracker {
         let statuses: Vec<_> = self.context.reads.wait_and_run_job(search).await?;
         for (index, status) in statuses {
             if let Some(status) = status {
-                if let Status::Final(entry) = &status {
+                if let Status::Stored(stored) = &status {
                     // The history receives a block just before the head does, and a client that
                     // has seen a receipt must find its effects in the state.
-                    self.context.wait_for_height(entry.height).await;
+                    self.context.wait_for_height(stored.height).await;
                 }
                 self.results[index].status = status;
             }
@@ -101,45 +110,69 @@ impl StatusTracker {
         &mut self,
         mut final_blocks: broadcast::Receiver<Arc<IndexedBlock>>,
         deadline: Instant,
+        detail: ReceiptDetail,
     ) -> ApiResult<()> {
-        while self
-            .results
-            .iter()
-            .any(|result| result.status.is_undecided())
-        {
-            // One slow transaction must not keep the blocks of the others in memory.
-            let final_height = self.context.get_head().chain_state.header.height;
-            for result in &mut self.results {
-                if let Status::Final(entry) = &mut result.status
-                    && entry.height + SHARED_BLOCK_COUNT <= final_height
-                {
-                    entry.release_block();
-                }
-            }
+        // A block costs a request time in proportion to these, and not to all of its results.
+        let mut undecided: Vec<_> = (self.results.iter().enumerate())
+            .filter(|(_, result)| result.status.is_undecided())
+            .filter_map(|(index, result)| Some((index, result.id?)))
+            .collect();
+        while !undecided.is_empty() {
             let Ok(received) = timeout_at(deadline, final_blocks.recv()).await else {
                 break;
             };
-            let search_indexes = self.apply_block(received.ok().as_deref());
-            self.search_history(search_indexes).await?;
+            // `None` stands for missed blocks.
+            let block = received.as_deref().ok();
+            let (mut entries, mut search_indexes) = (Vec::new(), Vec::new());
+            undecided.retain(|&(index, id)| {
+                if let Some(entry) = block.and_then(|block| block.find_entry(&id)) {
+                    entries.push((index, entry));
+                    return false;
+                }
+                if block.is_none_or(|block| block.block.header.slot > id.expiry_slot()) {
+                    search_indexes.push(index);
+                }
+                true
+            });
+            if let Some(block) = block
+                && !entries.is_empty()
+            {
+                self.record_final(&block.block.header, &entries, detail)?;
+            }
+            if !search_indexes.is_empty() {
+                self.search_history(search_indexes).await?;
+                undecided.retain(|(index, _)| self.results[*index].status.is_undecided());
+            }
         }
         Ok(())
     }
 
-    /// Marks the transactions in `block` as final; `None` stands for missed blocks. Returns the
-    /// indexes of the results that only the history can decide.
-    fn apply_block(&mut self, block: Option<&IndexedBlock>) -> Vec<usize> {
-        let mut search_indexes = Vec::new();
-        for (index, result) in self.results.iter_mut().enumerate() {
-            let Some(id) = result.id.filter(|_| result.status.is_undecided()) else {
-                continue;
-            };
-            if let Some(entry) = block.and_then(|block| block.find_entry(&id)) {
-                result.status = Status::Final(entry);
-            } else if block.is_none_or(|block| block.block.header.slot > id.expiry_slot()) {
-                search_indexes.push(index);
+    /// Marks the result at each index as final with the given entry of the block with `header`.
+    fn record_final(
+        &mut self,
+        header: &BlockHeader,
+        entries: &[(usize, &BlockEntry)],
+        detail: ReceiptDetail,
+    ) -> ApiResult<()> {
+        let head = self.context.get_head();
+        let mut receipts = ReceiptWriter::new(&self.context.abis, &head.chain_state.state, detail);
+        let text = &mut self.receipt_text;
+        text.reserve(
+            entries.len() * (detail.estimate_bytes() - ReceiptDetail::None.estimate_bytes()),
+        );
+        for &(index, entry) in entries {
+            let start = text.len();
+            if detail != ReceiptDetail::None {
+                receipts.write_receipt(
+                    &mut JsonObject::open(text),
+                    header.height,
+                    header.slot,
+                    entry,
+                )?;
             }
+            self.results[index].status = Status::Final(start..text.len());
         }
-        search_indexes
+        Ok(())
     }
 }
 
@@ -151,11 +184,7 @@ fn find_status(
     head: &ChainState,
 ) -> ApiResult<Option<Status>> {
     if let Some(stored) = history.find_transaction(id)? {
-        return Ok(Some(Status::Final(FinalEntry::new(
-            stored.height,
-            stored.slot,
-            stored.entry,
-        ))));
+        return Ok(Some(Status::Stored(Box::new(stored))));
     }
     // After a restore from a snapshot, an id can be final in a block that the node does not have.
     let is_final = head.history.contains(id);

@@ -113,7 +113,11 @@ pub async fn submit_transactions(
     }
     if let Some(final_blocks) = final_blocks {
         context
-            .wait_unless_lagging(tracker.wait_until_decided(final_blocks, deadline))
+            .wait_unless_lagging(tracker.wait_until_decided(
+                final_blocks,
+                deadline,
+                options.receipts,
+            ))
             .await?;
     }
 
@@ -123,7 +127,7 @@ pub async fn submit_transactions(
     JsonObject::open(&mut output).write_objects(
         "results",
         &tracker.results,
-        |object, result| write_result(object, result, &mut receipts),
+        |object, result| write_result(object, result, &tracker.receipt_text, &mut receipts),
     )?;
     Ok(JsonText(output))
 }
@@ -234,7 +238,11 @@ pub async fn get_transaction(
     tracker.search_history(vec![0]).await?;
     if let Some(final_blocks) = final_blocks {
         context
-            .wait_unless_lagging(tracker.wait_until_decided(final_blocks, deadline))
+            .wait_unless_lagging(tracker.wait_until_decided(
+                final_blocks,
+                deadline,
+                options.receipts,
+            ))
             .await?;
     }
 
@@ -245,13 +253,19 @@ pub async fn get_transaction(
     let head = context.get_head();
     let mut receipts = ReceiptWriter::new(&context.abis, &head.chain_state.state, options.receipts);
     let mut output = Vec::with_capacity(options.receipts.estimate_bytes());
-    write_result(&mut JsonObject::open(&mut output), &result, &mut receipts)?;
+    write_result(
+        &mut JsonObject::open(&mut output),
+        &result,
+        &tracker.receipt_text,
+        &mut receipts,
+    )?;
     Ok(JsonText(output))
 }
 
 fn write_result(
     object: &mut JsonObject<'_>,
     result: &TransactionResult,
+    receipt_text: &[u8],
     receipts: &mut ReceiptWriter<'_>,
 ) -> Result<(), LocalFault> {
     match &result.id {
@@ -260,12 +274,17 @@ fn write_result(
     };
     object.write_unescaped("status", result.status.as_str());
     match &result.status {
-        Status::Final(entry) if receipts.detail != ReceiptDetail::None => {
+        Status::Final(range) if receipts.detail != ReceiptDetail::None => {
+            object
+                .write_key("receipt")
+                .extend_from_slice(&receipt_text[range.clone()]);
+        }
+        Status::Stored(stored) if receipts.detail != ReceiptDetail::None => {
             receipts.write_receipt(
                 &mut object.open_object("receipt"),
-                entry.height,
-                entry.slot,
-                entry.entry(),
+                stored.height,
+                stored.slot,
+                &stored.entry,
             )?;
         }
         // Written without an `ApiError`, whose allocations would dominate the cost of a flood.
