@@ -19,8 +19,12 @@ use crate::{AdmissionResult, Mempool, Origin};
 const SMALL_REQUEST_SIZE: usize = 16;
 /// A batch takes requests from each queue until it has this many transactions from it.
 const BATCH_SIZE: usize = 512;
-/// The pause after a partial batch of several requests, which lets the next batch grow.
-const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// A batch that empties the queues is followed by a pause of this much per transaction. Above about
+/// 10,000 a second, batches therefore grow, which nearly halves the cost of a signature.
+const PAUSE_PER_TRANSACTION: Duration = Duration::from_micros(100);
+/// The lower bound of that pause after a batch of several requests.
+const MIN_BATCH_PAUSE: Duration = Duration::from_millis(1);
+const MAX_BATCH_PAUSE: Duration = Duration::from_millis(10);
 
 /// The limits of the admission task.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, documented::DocumentedFields)]
@@ -50,6 +54,17 @@ struct Request {
 
 fn get_queue_index(transactions: &[SignedTransaction]) -> usize {
     usize::from(transactions.len() > SMALL_REQUEST_SIZE)
+}
+
+fn compute_batch_pause(requests: &[Request]) -> Duration {
+    let transaction_count: usize = requests
+        .iter()
+        .map(|request| request.transactions.len())
+        .sum();
+    if requests.len() == 1 && transaction_count <= SMALL_REQUEST_SIZE {
+        return Duration::ZERO;
+    }
+    (PAUSE_PER_TRANSACTION * transaction_count as u32).clamp(MIN_BATCH_PAUSE, MAX_BATCH_PAUSE)
 }
 
 /// A handle to the admission task, which ends when the last handle is dropped.
@@ -156,8 +171,8 @@ impl Worker {
                 self.enqueue_request(request);
             }
             let requests = self.take_batch();
-            let min_pause = if requests.len() > 1 && self.is_idle() {
-                BATCH_INTERVAL
+            let min_pause = if self.is_idle() {
+                compute_batch_pause(&requests)
             } else {
                 Duration::ZERO
             };
