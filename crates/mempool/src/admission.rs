@@ -210,7 +210,8 @@ impl Worker {
     }
 
     /// Returns the time to charge. Signature checks can occupy every worker and count in full. The
-    /// rest occupies one thread, so it is divided by the number of workers.
+    /// rest occupies one thread, so it is divided by the number of workers. The share of admitted
+    /// transactions is not charged: the pool's capacity limits them to the rate of finalization.
     fn answer_requests(&self, requests: Vec<Request>) -> u64 {
         let wall_clock = &self.clocks.wall;
         let (start_us, mut signature_us) = (wall_clock.now_us(), 0);
@@ -223,12 +224,13 @@ impl Worker {
                     .map(|transaction| (transaction, request.origin))
             })
             .collect();
-        let results = self.mempool.admit_with(&batch, |transactions| {
+        let (results, inserted_count) = self.mempool.admit_with(&batch, |transactions| {
             let start_us = wall_clock.now_us();
             let verdicts = self.verifier.verify(transactions);
             signature_us = wall_clock.now_us().saturating_sub(start_us);
             verdicts
         });
+        let charged_percent = ((batch.len() - inserted_count) * 100).div_ceil(batch.len()) as u64;
         let mut results = results.into_iter();
         for request in requests {
             drop(request.queue_space);
@@ -241,6 +243,7 @@ impl Worker {
             .now_us()
             .saturating_sub(start_us)
             .saturating_sub(signature_us);
-        signature_us.saturating_add(serial_us / self.verifier.thread_count() as u64)
+        let busy_us = signature_us.saturating_add(serial_us / self.verifier.thread_count() as u64);
+        busy_us.saturating_mul(charged_percent) / 100
     }
 }

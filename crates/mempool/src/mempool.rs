@@ -143,13 +143,15 @@ impl Mempool {
         verifier: &TransactionVerifier,
     ) -> Vec<AdmissionResult> {
         self.admit_with(batch, |transactions| verifier.verify(transactions))
+            .0
     }
 
+    /// Returns the answers and the number of transactions that entered the pool.
     pub(crate) fn admit_with(
         &self,
         batch: &[(&SignedTransaction, Origin)],
         verify_signatures: impl FnOnce(&[&SignedTransaction]) -> Vec<bool>,
-    ) -> Vec<AdmissionResult> {
+    ) -> (Vec<AdmissionResult>, usize) {
         SignedTransaction::prefetch_all(batch.iter().map(|(transaction, _)| *transaction));
         let (state, mut checks): (_, Vec<Check>) = {
             let pool = self.pool.read();
@@ -196,15 +198,15 @@ impl Mempool {
                 },
             );
         }
-        let inserted_count = checks.iter().flatten().count() as u64;
+        let inserted_count = checks.iter().flatten().count();
         if inserted_count > 0 {
             self.admitted_count
-                .send_modify(|count| *count += inserted_count);
+                .send_modify(|count| *count += inserted_count as u64);
         }
-        checks
+        let results = checks
             .into_iter()
-            .map(|check| check.err().unwrap_or(AdmissionResult::Pending))
-            .collect()
+            .map(|check| check.err().unwrap_or(AdmissionResult::Pending));
+        (results.collect(), inserted_count)
     }
 
     /// Answers `refusal` for each of `transactions` that is neither pending nor final.
