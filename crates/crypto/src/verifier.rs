@@ -19,6 +19,7 @@ pub struct TransactionVerifier {
     workers: WorkerPool,
     key_caches: Arc<KeyCaches>,
     backend_limit: SignatureBackend,
+    thread_count: usize,
 }
 
 impl TransactionVerifier {
@@ -26,6 +27,7 @@ impl TransactionVerifier {
     pub fn new(chain_id: Hash, workers: WorkerPool) -> Self {
         Self {
             chain_id,
+            thread_count: workers.thread_count(),
             workers,
             key_caches: Arc::default(),
             backend_limit: SignatureBackend::Ifma,
@@ -41,16 +43,23 @@ impl TransactionVerifier {
         }
     }
 
+    /// Returns a verifier that spreads an input over half as many threads, rounded up.
+    pub fn with_half_of_threads(&self) -> Self {
+        Self {
+            thread_count: self.thread_count.div_ceil(2),
+            ..self.clone()
+        }
+    }
+
     /// Returns how many threads a large input occupies.
     pub fn thread_count(&self) -> usize {
-        self.workers.thread_count()
+        self.thread_count
     }
 
     /// Returns for each transaction whether it has at least one signature and all of its
     /// signatures pass [`verify_signature`](crate::verify_signature).
     pub fn verify(&self, transactions: &[&SignedTransaction]) -> Vec<bool> {
-        let thread_count =
-            (transactions.len() / MIN_BATCH_SIZE).clamp(1, self.workers.thread_count());
+        let thread_count = (transactions.len() / MIN_BATCH_SIZE).clamp(1, self.thread_count);
         let batch_count = transactions
             .len()
             .div_ceil(MAX_BATCH_SIZE)

@@ -89,7 +89,9 @@ impl Admission {
         let budget = CpuBudget::new(config.max_busy_percent.get());
         let worker = Worker {
             mempool: mempool.clone(),
-            verifier,
+            worker_count: verifier.thread_count() as u64,
+            // The other workers stay free for the state root. On two cores, no batch leaves this thread.
+            verifier: verifier.with_half_of_threads(),
             clocks,
             budget,
             queues: Default::default(),
@@ -152,6 +154,7 @@ impl Admission {
 
 struct Worker {
     mempool: Mempool,
+    worker_count: u64,
     verifier: TransactionVerifier,
     clocks: Clocks,
     budget: CpuBudget,
@@ -209,7 +212,7 @@ impl Worker {
         requests
     }
 
-    /// Returns the time to charge. Signature checks can occupy every worker and count in full. The
+    /// Returns the time to charge. Signature checks can occupy several workers and count in full. The
     /// rest occupies one thread, so it is divided by the number of workers. The share of admitted
     /// transactions is not charged: the pool's capacity limits them to the rate of finalization.
     fn answer_requests(&self, requests: Vec<Request>) -> u64 {
@@ -243,7 +246,7 @@ impl Worker {
             .now_us()
             .saturating_sub(start_us)
             .saturating_sub(signature_us);
-        let busy_us = signature_us.saturating_add(serial_us / self.verifier.thread_count() as u64);
+        let busy_us = signature_us.saturating_add(serial_us / self.worker_count);
         busy_us.saturating_mul(charged_percent) / 100
     }
 }
