@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, hash_map};
 use ahash::HashMap;
 use meterchain_types::{Name, Refusal, SignedTransaction, TransactionId};
 use serde::{Deserialize, Serialize};
+use slab::Slab;
 
 /// The pool is nearly full when less than this fraction of it is free.
 const NEARLY_FULL_DIVISOR: usize = 4;
@@ -59,7 +60,8 @@ impl MempoolStatus {
 /// A transaction with copies of the fields that selection reads, so that a scan follows no pointers.
 pub(crate) struct Entry {
     pub id: TransactionId,
-    pub sender: Name,
+    /// A small number that no other sender with pending transactions has.
+    pub sender_index: usize,
     pub transaction: SignedTransaction,
 }
 
@@ -70,7 +72,8 @@ pub(crate) struct Entries {
     by_sequence: BTreeMap<u64, Entry>,
     next_sequence: u64,
     totals: MempoolStatus,
-    sender_totals: HashMap<Name, MempoolStatus>,
+    sender_indexes: HashMap<Name, usize>,
+    sender_totals: Slab<(Name, MempoolStatus)>,
 }
 
 impl Entries {
@@ -80,6 +83,10 @@ impl Entries {
 
     pub fn by_sequence(&self) -> &BTreeMap<u64, Entry> {
         &self.by_sequence
+    }
+
+    pub fn get_sender(&self, entry: &Entry) -> &Name {
+        &self.sender_totals[entry.sender_index].0
     }
 
     pub fn contains(&self, id: &TransactionId) -> bool {
@@ -115,9 +122,9 @@ impl Entries {
             return Err(Refusal::MempoolFull {});
         }
         let sender = self
-            .sender_totals
+            .sender_indexes
             .get(&transaction.sender)
-            .copied()
+            .map(|index| self.sender_totals[*index].1)
             .unwrap_or_default();
         let (count_share, byte_share) = self.compute_sender_shares(config);
         let bill_us = sender.pending_bill_us + u128::from(transaction.max_cpu_us);
@@ -137,13 +144,17 @@ impl Entries {
         if let hash_map::Entry::Vacant(entry) = self.by_id.entry(transaction.id()) {
             entry.insert(self.next_sequence);
             self.totals.add_transaction(&transaction);
-            self.sender_totals
-                .entry(transaction.sender)
-                .or_default()
+            let sender = transaction.sender;
+            let sender_index = *self
+                .sender_indexes
+                .entry(sender)
+                .or_insert_with(|| self.sender_totals.insert((sender, Default::default())));
+            self.sender_totals[sender_index]
+                .1
                 .add_transaction(&transaction);
             let entry = Entry {
                 id: transaction.id(),
-                sender: transaction.sender,
+                sender_index,
                 transaction,
             };
             self.by_sequence.insert(self.next_sequence, entry);
@@ -154,7 +165,7 @@ impl Entries {
     /// Removes the entry with the id `id`, if there is one, and releases its pending bill.
     pub fn remove(&mut self, id: &TransactionId) {
         let Some(Entry {
-            sender,
+            sender_index,
             transaction,
             ..
         }) = self
@@ -165,11 +176,11 @@ impl Entries {
             return;
         };
         self.totals.subtract_transaction(&transaction);
-        if let hash_map::Entry::Occupied(mut sender) = self.sender_totals.entry(sender) {
-            sender.get_mut().subtract_transaction(&transaction);
-            if sender.get().pending_count == 0 {
-                sender.remove();
-            }
+        let (sender, totals) = &mut self.sender_totals[sender_index];
+        totals.subtract_transaction(&transaction);
+        if totals.pending_count == 0 {
+            self.sender_indexes.remove(sender);
+            self.sender_totals.remove(sender_index);
         }
     }
 

@@ -1,9 +1,8 @@
 //! The order in which pending transactions are offered to a block or to a leader.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
-use ahash::HashMap;
-use meterchain_types::{Name, SignedTransaction, TransactionId};
+use meterchain_types::{SignedTransaction, TransactionId};
 
 use crate::entries::{Entries, Entry};
 use crate::throttle::Throttle;
@@ -21,7 +20,8 @@ const THROTTLED_PASS: usize = usize::MAX;
 #[derive(Default)]
 pub struct Cursor {
     next_sequence: u64,
-    sender_counts: HashMap<Name, usize>,
+    /// The visited entries by `sender_index`. A sender that reuses an index inherits its count.
+    sender_counts: Vec<usize>,
     deferred: DeferredEntries,
     selected_count: usize,
     throttled_fuel: u64,
@@ -48,7 +48,7 @@ impl Cursor {
                 get_unskipped(sequence)
             } else if let Some((&sequence, entry)) = unvisited.next() {
                 self.next_sequence = sequence + 1;
-                let pass = self.assign_pass(entry, throttle, &skip);
+                let pass = self.assign_pass(entries, entry, throttle, &skip);
                 if let Some(pass @ 1..) = pass {
                     self.deferred.push(sequence, pass);
                 }
@@ -70,11 +70,13 @@ impl Cursor {
     /// Returns the pass of `entry`, or `None` if it is skipped or must wait for a later cursor.
     fn assign_pass(
         &mut self,
+        entries: &Entries,
         entry: &Entry,
         throttle: &Throttle,
         skip: impl Fn(&TransactionId) -> bool,
     ) -> Option<usize> {
-        if throttle.has_record(&entry.sender)
+        if !throttle.is_empty()
+            && throttle.has_record(entries.get_sender(entry))
             && let Some(fuel) = throttle.get_throttled_fuel(&entry.transaction)
         {
             if skip(&entry.id) {
@@ -84,7 +86,7 @@ impl Cursor {
             self.throttled_fuel = self.throttled_fuel.saturating_add(fuel);
             return has_budget.then_some(THROTTLED_PASS);
         }
-        let count = self.sender_counts.entry(entry.sender).or_default();
+        let count = get_or_extend(&mut self.sender_counts, entry.sender_index);
         let pass = *count / QUANTUM;
         // A later pass consults `skip` when its turn comes, which under a backlog it seldom does.
         if pass == 0 && skip(&entry.id) {
@@ -98,16 +100,22 @@ impl Cursor {
 /// The sequence numbers of the visited entries that are not in the first pass.
 #[derive(Default)]
 struct DeferredEntries {
-    /// Each queue is nonempty and ascending.
-    by_pass: BTreeMap<usize, VecDeque<u64>>,
+    /// Each queue is ascending.
+    by_pass: Vec<VecDeque<u64>>,
+    /// The queues of lower passes are empty.
+    lowest_pass: usize,
     /// Ascending sequence numbers with their passes, including those already popped from `by_pass`.
     by_age: VecDeque<(u64, usize)>,
+    throttled: VecDeque<u64>,
 }
 
 impl DeferredEntries {
     fn push(&mut self, sequence: u64, pass: usize) {
-        self.by_pass.entry(pass).or_default().push_back(sequence);
-        if pass != THROTTLED_PASS {
+        if pass == THROTTLED_PASS {
+            self.throttled.push_back(sequence);
+        } else {
+            get_or_extend(&mut self.by_pass, pass).push_back(sequence);
+            self.lowest_pass = self.lowest_pass.min(pass);
             self.by_age.push_back((sequence, pass));
         }
     }
@@ -115,22 +123,26 @@ impl DeferredEntries {
     fn pop_oldest(&mut self) -> Option<u64> {
         loop {
             let (sequence, pass) = self.by_age.pop_front()?;
-            if self.by_pass.get(&pass).and_then(VecDeque::front) == Some(&sequence) {
-                return self.pop_from_pass(pass);
+            if self.by_pass[pass].front() == Some(&sequence) {
+                return self.by_pass[pass].pop_front();
             }
         }
     }
 
     fn pop_lowest_pass(&mut self) -> Option<u64> {
-        self.pop_from_pass(*self.by_pass.keys().next()?)
-    }
-
-    fn pop_from_pass(&mut self, pass: usize) -> Option<u64> {
-        let queue = self.by_pass.get_mut(&pass)?;
-        let sequence = queue.pop_front();
-        if queue.is_empty() {
-            self.by_pass.remove(&pass);
+        while let Some(queue) = self.by_pass.get_mut(self.lowest_pass) {
+            if let Some(sequence) = queue.pop_front() {
+                return Some(sequence);
+            }
+            self.lowest_pass += 1;
         }
-        sequence
+        self.throttled.pop_front()
     }
+}
+
+fn get_or_extend<T: Default>(items: &mut Vec<T>, index: usize) -> &mut T {
+    if items.len() <= index {
+        items.resize_with(index + 1, T::default);
+    }
+    &mut items[index]
 }

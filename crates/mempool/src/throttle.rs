@@ -92,6 +92,10 @@ impl Throttle {
         });
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty()
+    }
+
     pub fn has_record(&self, sender: &Name) -> bool {
         self.records.contains_key(sender)
     }
