@@ -79,7 +79,7 @@ impl<'a> JsonObject<'a> {
         let start = output.len() + 1;
         let end = start + 2 * bytes.len();
         output.resize(end + 1, b'"');
-        hex::encode_to_slice(bytes, &mut output[start..end])
+        const_hex::encode_to_slice(bytes, &mut output[start..end])
             .expect("the range has two digits per byte");
         self
     }

@@ -2,14 +2,14 @@
 
 use std::borrow::Cow;
 use std::cell::LazyCell;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
 use axum::http::StatusCode;
 use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
+use base64::engine::{Simd, general_purpose};
 use meterchain_mempool::{AdmissionResult, Origin};
 use meterchain_types::{LocalFault, Refusal, SignedTransaction, TransactionId, decode};
 use serde::Deserialize;
@@ -203,8 +203,9 @@ async fn admit_transactions(
 }
 
 pub fn decode_transaction(text: &str, buffer: &mut Vec<u8>) -> Result<SignedTransaction, Refusal> {
+    static BASE64: LazyLock<Simd> = LazyLock::new(|| Simd::standard(general_purpose::PAD));
     buffer.clear();
-    STANDARD
+    BASE64
         .decode_vec(text, buffer)
         .map_err(|error| Refusal::Malformed {
             reason: format!("invalid base64: {error}"),
