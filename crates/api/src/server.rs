@@ -15,6 +15,7 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -36,9 +37,15 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_REFUSING_CONNECTIONS: usize = 64;
 const MAX_HTTP2_STREAMS: u32 = 1_024;
 const MAX_HTTP1_BUFFER_BYTES: usize = 64 << 10;
+/// With an MTU near 64 KiB, a client's receive window can shrink below one segment. Linux then sends
+/// nothing until the client's requests pause for 200 ms (`journal/backlog-order.md`).
+const MAX_SEGMENT_BYTES: u32 = 16 << 10;
 
 pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> io::Result<()> {
     let router = create_router(context.clone())?;
+    if let Err(error) = SockRef::from(&listener).set_tcp_mss(MAX_SEGMENT_BYTES) {
+        tracing::debug!(%error, "cannot limit the segment size of the API's sockets");
+    }
     let refusal_slots = Arc::new(Semaphore::new(MAX_REFUSING_CONNECTIONS));
     let mut tasks = JoinSet::new();
     let mut cleanup_timer = interval(IDLE_TIMEOUT);
@@ -79,7 +86,7 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     // Closes the connection of a client that stops reading its response.
     #[cfg(target_os = "linux")]
-    rustix::net::sockopt::set_tcp_user_timeout(socket, IDLE_TIMEOUT.as_millis() as u32)?;
+    SockRef::from(socket).set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
     Ok(())
 }
 
