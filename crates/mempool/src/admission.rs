@@ -213,8 +213,8 @@ impl Worker {
     }
 
     /// Returns the time to charge. Signature checks can occupy several workers and count in full. The
-    /// rest occupies one thread, so it is divided by the number of workers. The share of admitted
-    /// transactions is not charged: the pool's capacity limits them to the rate of finalization.
+    /// rest occupies one thread, so it is divided by the number of workers. Admitted transactions are
+    /// exempt unless the pool has a backlog, so that the budget never leaves a leader idle.
     fn answer_requests(&self, requests: Vec<Request>) -> u64 {
         let wall_clock = &self.clocks.wall;
         let (start_us, mut signature_us) = (wall_clock.now_us(), 0);
@@ -233,7 +233,12 @@ impl Worker {
             signature_us = wall_clock.now_us().saturating_sub(start_us);
             verdicts
         });
-        let charged_percent = ((batch.len() - inserted_count) * 100).div_ceil(batch.len()) as u64;
+        let exempt_count = if self.mempool.has_backlog() {
+            0
+        } else {
+            inserted_count
+        };
+        let charged_percent = ((batch.len() - exempt_count) * 100).div_ceil(batch.len()) as u64;
         let mut results = results.into_iter();
         for request in requests {
             drop(request.queue_space);

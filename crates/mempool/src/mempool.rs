@@ -14,6 +14,8 @@ use crate::{Cursor, MempoolConfig, MempoolStatus};
 
 /// Finalization releases the lock after this many removals, so that a leader can keep selecting.
 const REMOVALS_PER_LOCK: usize = 512;
+/// The pool has a backlog when more than this fraction of its entries is in use.
+const BACKLOG_DIVISOR: usize = 4;
 
 /// Who submitted a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,6 +118,11 @@ impl Mempool {
     pub fn is_nearly_full(&self) -> bool {
         let pool = self.pool.read();
         pool.entries.compute_sender_shares(&pool.config) != (None, None)
+    }
+
+    pub(crate) fn has_backlog(&self) -> bool {
+        let pool = self.pool.read();
+        pool.entries.totals().pending_count > pool.config.max_transactions / BACKLOG_DIVISOR
     }
 
     /// Returns a receiver of the number of transactions admitted so far.
