@@ -36,7 +36,7 @@ The last row used a heavier battle; alternated with it, the previous version gav
 the search. So deferral gains 10 points on path finding, nothing on `battle`, and loses 9 on the search, for a reason
 not found. The sort's figure follows the machine's load.
 
-The goal is met for the arcade contract, path finding and sorting. It is missed for the sieve, whose loop is six machine
+At that point the goal was met for the arcade contract, path finding and sorting. It was missed for the sieve, whose loop is six machine
 instructions, and for the search, which is nearly all calls. Branch hinting is off by default in wasmtime 48 because
 upstream has not fuzzed it; only the instrumenter's hints reach it, and the differential tests run with it on.
 
@@ -45,5 +45,24 @@ upstream has not fuzzed it; only the instrumenter's hints reach it, and the diff
 The sieve's loop still has three register moves and an extra jump. The guess was that the checkpoint call ties the
 counter to an argument register. Passing its complement instead left the loop's machine code equivalent (64 and 70%
 against 62 and 64%), so it was dropped. The disassembly suggests another cause: Cranelift rewrites `(x - a) - b` to
-`x - (a + b)`, which keeps two versions of the counter alive. Not tried: moving the checkpoint call out of the loop, and
-unrolling short loops.
+`x - (a + b)`, which keeps two versions of the counter alive.
+
+## Checks off the fast path
+
+`0472fd8` has three changes that leave every fuel total and checkpoint as it was. Three runs of each variant, all at once, on a Zen 5 guest:
+
+| Variant | Arcade `battle` | Path finding | Sort | Sieve | Recursive search |
+|---|---|---|---|---|---|
+| None | 3, 4, 4% | 18, 16, 19% | 15, 13, 10% | 70, 63, 72% | 44, 42, 46% |
+| A: after a checkpoint, refund the charge and repeat the loop header | 1, 1, 2% | 13, 14, 14% | 15, -2, 9% | 74, 98, 94% | 26, 24, 24% |
+| B: the counter goes to and from the checkpoint call through a floating-point register | 3, 3, 3% | 20, 26, 28% | 43, 42, 38% | 41, 31, 37% | 30, 24, 26% |
+| C: one branch for fuel and stack at function entry | 4, 5, 5% | 15, 15, 17% | 47, 46, 45% | 75, 71, 65% | 27, 30, 28% |
+| A and C | 0, 1, 1% | 16, 17, 17% | 23, 20, 31% | 60, 58, 58% | 26, 26, 18% |
+| A, B and C | 0, 1, 1% | 19, 19, 20% | -6, 7, 6% | 21, 24, 22% | 21, 18, 26% |
+| A, C and an `f64` parameter for the call (adopted; run one at a time) | 2, 3, 2% | 12, 14, 12% | 21, 6, 15% | 54, 60, 53% | 24, 19, 22% |
+
+Recursion now meets the goal, and the sieve still misses it. In the adopted version the counter costs its loop a subtraction, a test
+and an untaken branch, with no register move. The loop's other two moves and one reload belong to the contract's own variables. The
+effects do not add up and the sort moves by 30 points without a cause in its loops, so register assignment and code alignment
+probably decide as much as the sequences do. B needs sign-bit operations whose only purpose is to defeat the optimizer, and loses 7
+points on path finding, so its result on the sieve was not considered worth keeping. Not tried: unrolling short loops under one check.

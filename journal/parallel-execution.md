@@ -6,7 +6,7 @@ One thread executes every transaction of a block. An `arcade` transaction takes 
 50,000 a second however many cores it has. More than half of the time is the 10% of transactions that are battles. Traffic is
 Zipf, so one player sends 9% of it, and results must equal serial order.
 
-## Design
+## First design
 
 Execution has two phases. Running the action reads and writes rows. Settling applies the storage quota and charges the sender's
 window. Settlement is always serial, so those two counters cause no conflict.
@@ -53,7 +53,7 @@ runs with its range, and the median CPU time of replay over all threads. Every b
 - Recorded dependencies win clearly only on one hot row, where they amount to serial execution. They cannot help the builder and
   would add a field to every entry, so they were removed.
 
-## Decision
+## First decision
 
 Optimistic execution of the whole batch, when the pool has at least 8 threads and the batch's heavy actions use 25 million fuel.
 Everything else is serial. The replayer reads the fuel from the receipts, and the builder estimates it from the block's earlier
@@ -70,3 +70,51 @@ batches. A second series, at `f90bbe3`:
 | `hot_boss` | 4, unused | 7.4 (7.4–7.7) | 5.4 (5.1–6.3) | 5.4 |
 
 With the version check removed, all three tests in `crates/chain/tests/chain/parallel.rs` failed.
+
+## Second design: a smaller serial part
+
+With four workers the calling thread still took 9 to 11 µs per `arcade` transaction, and 21 producers with 8 cores stopped at 45,000
+a second. That thread repeated each sender check, settled every transaction, hashed every key again under a contended lock, and ran
+each invalidated battle while the workers idled. `eaaf46d` changes three things:
+
+- The block's state is an insert-only hash trie with a write log, both lock-free. A run names its keys by index, so validating a read
+  is one load and committing a write is an append and a store. A descheduled worker holds nothing that the committer needs.
+- A worker runs the whole transaction, with the sender's account among its reads. It has to wait for the sender's previous
+  transaction anyway. Only a transaction that changes a storage counter is settled at its turn.
+- Heavy transactions have their own queue with priority. A worker notices a stale read at its next fuel checkpoint and restarts.
+  The same checkpoint is a heartbeat, which replaces the estimate of how long to wait for a worker.
+
+The same command on an 8-core Zen 5 guest, three alternating runs. Figures are µs of wall time per transaction.
+
+| Mix | Version | Build | Replay | Replay CPU, median |
+|---|---|---|---|---|
+| `arcade` | First, serial | 19.3, 20.4, 16.8 | 17.5, 18.3, 14.5 | 17.5 |
+| | Second, serial | 17.3, 16.0, 13.7 | 17.3, 16.1, 13.6 | 16.1 |
+| | First, 4 workers | 11.3, 10.5, 9.9 | 10.1, 8.7, 8.8 | 41 |
+| | Second, 4 workers | 6.6, 6.3, 7.2 | 6.4, 6.2, 7.0 | 29 |
+| `battle` | First, 4 workers | 53, 33, 45 | 38, 47, 31 | 168 |
+| | Second, 4 workers | 27, 34, 32 | 28, 32, 32 | 155 |
+| `transfer` | First, workers unused | 5.8, 6.3, 5.8 | 5.9, 6.2, 5.8 | 5.9 |
+| | Second, serial | 6.0, 5.7, 5.8 | 6.1, 6.3, 6.2 | 6.2 |
+| | Second, 4 workers | 3.6, 3.5, 3.1 | 3.9, 3.7, 3.6 | 15.7 |
+| `hot_boss` | First, workers unused | 6.4, 7.2, 6.8 | 6.1, 6.4, 6.2 | 6.2 |
+| | Second, 4 workers | 6.9, 6.0, 6.4 | 6.5, 5.8, 5.7 | 7.9 |
+
+Serial execution did not measurably change. Single settings of the second design, on `arcade`:
+
+| Setting | Replay | Replay CPU |
+|---|---|---|
+| Default | 6.0, 6.3, 5.7 | 26–27 |
+| No restarts by workers | 8.0, 7.5, 6.7 | 31–36 |
+| Light lookahead of 12; of 48, instead of 24 | 5.9, 6.2, 6.2; 6.8, 5.8, 6.2 | 26–30 |
+| Heavy lookahead of 4; of 16, instead of 8 | 7.0, 6.3, 5.9; 6.7, 6.9, 5.6 | 24–31 |
+| 1; 2; 3; 6 workers (two runs each) | 10.3, 11.7; 7.8, 6.9; 7.4, 6.3; 6.5, 5.4 | 21; 20; 24; 34 |
+
+So restarts give 1.5 µs of the gain and the other two changes, which were not separated, 1.3 µs. Five threads sharing 16 µs of work
+bound the time at 3.2 µs. The rest is the busiest player's chain of transactions, repeated runs and cache misses between cores.
+Recorded dependencies were not rebuilt on this design. They could save the repeated runs, but only in replay.
+
+Two workers give most of the gain for little extra CPU time. Since `65c248f`, machines with four cores therefore speculate too, and a
+batch of light transactions gets at most two workers. Searching the heavy queue only every fourth transaction gained nothing and was removed.
+
+With the sender's account left out of validation, only `account_changes_within_a_batch_invalidate_speculative_results` failed.
