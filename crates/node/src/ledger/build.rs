@@ -24,6 +24,9 @@ pub(super) struct Build {
     slot: u64,
     stream: StreamSender,
     cursor: Cursor,
+    /// Selected transactions that the previous step of a draft did not reach.
+    unexecuted: Vec<SignedTransaction>,
+    is_published: bool,
     pacer: StepPacer,
     root_budget: RootBudget,
     /// When the seal is due by the wall clock. It only paces and bounds the steps.
@@ -69,6 +72,8 @@ impl Build {
                 services.network.clone(),
             ),
             cursor: Cursor::default(),
+            unexecuted: Vec::new(),
+            is_published: false,
             pacer: StepPacer::new(),
             root_budget: RootBudget::new(),
             seal_time_us: compute_seal_time_us(services, build_time),
@@ -78,7 +83,11 @@ impl Build {
     /// Executes and streams one batch. Returns the pause before the next step.
     pub fn execute_step(&mut self, services: &LedgerServices) -> Result<Duration, LocalFault> {
         let start_us = services.clocks.wall.now_us();
-        let mut transactions = Vec::new();
+        let mut transactions = std::mem::take(&mut self.unexecuted);
+        if !transactions.is_empty() {
+            self.execute_batch(services, &transactions)?;
+            return Ok(Duration::ZERO);
+        }
         if !self.builder.is_full() {
             let is_on_branch = |id: &_| self.builder.contains(id);
             transactions =
@@ -92,7 +101,7 @@ impl Build {
             let has_backlog = has_more || transactions.len() >= STEP_TRANSACTION_COUNT;
             transactions.extend(forwarded);
             self.execute_batch(services, &transactions)?;
-            if has_backlog {
+            if has_backlog || !self.unexecuted.is_empty() {
                 return Ok(Duration::ZERO);
             }
         }
@@ -119,6 +128,11 @@ impl Build {
             )?;
             self.stream.send_entries(entries);
             self.limit_unhashed_writes(services)?;
+            // A long step would overrun the draft's deadline and delay its own publication.
+            if !self.is_published {
+                self.unexecuted = transactions.to_vec();
+                break;
+            }
         }
         Ok(())
     }
