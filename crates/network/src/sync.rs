@@ -3,10 +3,12 @@
 mod catch_up;
 mod delivery;
 mod progress;
+mod relaying;
 mod schedule;
 mod serving;
 mod snapshot;
 mod sources;
 
-pub(crate) use delivery::{deliver_blocks, relay_newest_blocks};
+pub(crate) use delivery::deliver_blocks;
+pub(crate) use relaying::relay_newest_blocks;
 pub(crate) use serving::{ServingQueue, read_range};

@@ -11,8 +11,8 @@ use futures::future::{AbortHandle, Abortable, BoxFuture, Fuse, FusedFuture, abor
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
-use super::delivery::relay_newest_blocks;
 use super::progress::ProgressEstimator;
+use super::relaying::relay_newest_blocks;
 use super::schedule::{FetchedRange, Schedule};
 use super::sources::SourceSelector;
 use crate::error::PeerError;

@@ -4,11 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use meterchain_types::FinalBlock;
-
 use super::catch_up::{CatchUp, CatchUpOutcome};
 use super::snapshot::download_snapshot;
-use crate::relay::Segment;
 use crate::runtime::{Runtime, run_with_timeout};
 use crate::shared::Shared;
 use crate::{Host, SnapshotPolicy};
@@ -17,8 +14,6 @@ use crate::{Host, SnapshotPolicy};
 const TRANSIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// With this many blocks missing, they are fetched without waiting.
 const MAX_BLOCKS_IN_TRANSIT: u64 = 3;
-/// Older blocks are not relayed; children that lack them fetch them by range.
-const RELAYED_BLOCK_COUNT: u64 = 8;
 /// A node that prefers a snapshot replays blocks after this many failed downloads.
 const MAX_PREFERRED_SNAPSHOT_ATTEMPTS: u32 = 3;
 
@@ -84,24 +79,4 @@ async fn wait_for_missing_block(context: &impl Runtime, shared: &Shared, next_he
     };
     let _ = run_with_timeout(context, TRANSIT_TIMEOUT, arrival).await;
     is_missing()
-}
-
-/// Passes those of the verified `blocks` that are near the certified height to the children.
-pub(crate) fn relay_newest_blocks(shared: &Shared, blocks: &[FinalBlock]) {
-    if shared.local.borrow().is_producer {
-        return;
-    }
-    let min_height = shared
-        .verifier
-        .get_certified_height()
-        .saturating_sub(RELAYED_BLOCK_COUNT);
-    for segment in blocks.split_inclusive(|block| block.certificate.is_some()) {
-        if segment
-            .last()
-            .is_some_and(|last| last.certificate.is_some() && last.block.header.height > min_height)
-        {
-            let segment = Segment::new(segment.to_vec(), None);
-            shared.tree.lock().relay_segment(segment);
-        }
-    }
 }
