@@ -79,8 +79,7 @@ boundary, so a shorter one would speed up no transaction, and 850 leaves room fo
 
 ## Forwarding by credit
 
-Only the credit version was built. Pushing a 50,000 backlog at each new leader is 8.5 MB per slot, or
-35 to 70 ms of the leader's CPU at this network's cost per byte, for a block that takes 3,000.
+`forwarding.md` compares it with pushing everything to each leader.
 
 ## Hashing during the slot
 
