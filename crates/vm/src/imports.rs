@@ -4,10 +4,11 @@ use wasmparser::{FuncType, ValType};
 use wasmtime::{Caller, Linker};
 
 use crate::bridge::{StoreData, call_host, check_counter, grow_memory};
-use crate::instrument::METER_MODULE;
 
 /// The only module that a contract may import from.
 pub(crate) const HOST_MODULE: &str = "meterchain";
+/// The import module of the functions that instrumentation adds.
+pub const METER_MODULE: &str = "meter";
 
 /// Returns the WebAssembly type that represents the integer type `T`.
 fn get_value_type<T>() -> ValType {

@@ -16,10 +16,9 @@ use wasm_encoder::{
 
 pub use crate::counter::Counter;
 use crate::imports::HOST_MODULE;
+pub use crate::imports::METER_MODULE;
 use crate::validate::{ValidModule, ValidationError};
 
-/// The import module of the functions that instrumentation adds.
-pub const METER_MODULE: &str = "meter";
 /// The exported memory.
 pub const MEMORY_EXPORT: &str = "memory";
 
