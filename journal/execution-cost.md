@@ -32,3 +32,41 @@ resetting the contract's memory. Building cost 1.7 to 2.8 µs more than replay; 
 Every branch needs its own set of up to millions of ids, and clients tend to share one expiry slot. A persistent tree would copy
 a path for each id. The set is instead a few immutable sorted runs per expiry slot, each with a Bloom filter, merged by size up to
 131,072 ids. A fork clones one pointer, and a slot expires without visiting its ids. The alternative was not built.
+
+## A two-core producer at 30,000 transfers a second
+
+The p99 at this rate had been 967 to 1,123 ms. These runs use one producer and one follower on 2-core Zen 5 guests, and 18 s of
+`meterchain bench --workload transfer --rate 30000` with a raised block budget.
+
+The host decides that figure more than the code does. With 1 to 8% of a core in steal time, `65c248f` had a p99 of 907, 658, 900, 789,
+586 and 645 ms and left 28 to 40% of the machine idle. A producer with 50 to 74% in steal time had 807, 2,527 and 2,670 ms at
+`a90b6c4`, and 3,815 and 2,627 ms at `eaaf46d`; there half of the load came through the follower.
+
+| Thread | µs per transfer | Largest items in one profile |
+|---|---|---|
+| Executing | 9.5–10.7 | State reads 2.4, memory reset 0.9, SHA-256 0.6, duplicate checks 0.7 |
+| Admission | 7.7–8.1 | Signatures about 4, the sender's account 1.0 |
+| HTTP and network | 6.9–8.1 | Thread wake-ups 0.8, allocation 0.6 |
+| Worker pool | 4.2–5.1 | The state root: SHA-256 1.3 |
+| Storage | 1.8–2.0 | Reading the block's transactions 0.7 |
+| Process | 31–35 | |
+
+The roofline is about 9 µs: 2.3 for a signature in a large batch, 1.5 for the call with a warm cache, 2.6 of SHA-256 and an estimated
+2.5 for the cache misses of the state tree. No function has more than 4% of the process.
+
+| Change | Commit | Process µs, alternating | Process µs, all four at once on 8 cores, 15,000 a second each |
+|---|---|---|---|
+| None | `65c248f` | 34.6, 31.4, 31.6; 32.0, 31.8, 31.3 | 48.4, 45.0, 46.6 |
+| A transaction in one allocation, without a copy of its encoding | `2a10306` | 32.8, 32.4, 34.1 | 48.1, 46.0, 46.0 |
+| Also prefetching the senders' accounts level by level | `ba5b192` | 33.2, 29.9, 34.6; 34.6, 34.6, 32.4 | 47.4, 44.7, 47.2 |
+| Also reading rows and accounts without allocating | `e942535` | 32.6, 34.2, 32.9 | 49.7, 45.3, 46.3 |
+
+All three were reverted. The guess behind them was that the cost is per transaction, in cache misses. The last column refuted it:
+at half the rate a transfer costs 45% more, so much of the cost is per request and per admission batch. Two rates put a batch's fixed
+cost near 270 µs. A pause of 5 ms after a bulk request took admission from 8.3, 7.8 and 8.1 µs to 5.2, 5.0 and 4.7, of which about 1 µs
+moved to the worker pool, and the process from 33.8, 28.8 and 32.0 to 28.5, 30.0 and 23.7. [The API's entry](api-cost.md) has the adopted form.
+
+| Also not adopted | Result |
+|---|---|
+| Thin LTO with one codegen unit | 26.6, 25.7, 26.8 µs against 27.5, 26.5, 26.7, run at once on a 32-core machine, for a build of 7 minutes instead of 4. A build with fat LTO was stopped after 10 minutes |
+| Resetting only the 4 KiB pages of a contract's memory that are not zero | `execution_cost` replayed a transfer in 4.9, 6.6, 5.4, 5.0 µs against 5.5, 5.9, 5.8, 4.8 |
