@@ -39,8 +39,8 @@ The p99 at this rate had been 967 to 1,123 ms. These runs use one producer and o
 `meterchain bench --workload transfer --rate 30000` with a raised block budget.
 
 The host decides that figure more than the code does. With 1 to 8% of a core in steal time, `65c248f` had a p99 of 907, 658, 900, 789,
-586 and 645 ms and left 28 to 40% of the machine idle. A producer with 50 to 74% in steal time had 807, 2,527 and 2,670 ms at
-`a90b6c4`, and 3,815 and 2,627 ms at `eaaf46d`; there half of the load came through the follower.
+586 and 645 ms and left 28 to 40% of the machine idle. A producer with 50 to 74% in steal time (not read in the last run) had 807, 2,527 and 2,670 ms at
+`a90b6c4`, and 3,815, 2,627 and 16,556 ms at `eaaf46d`; there half of the load came through the follower.
 
 | Thread | µs per transfer | Largest items in one profile |
 |---|---|---|

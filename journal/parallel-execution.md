@@ -118,3 +118,13 @@ Two workers give most of the gain for little extra CPU time. Since `65c248f`, ma
 batch of light transactions gets at most two workers. Searching the heavy queue only every fourth transaction gained nothing and was removed.
 
 With the sender's account left out of validation, only `account_changes_within_a_batch_invalidate_speculative_results` failed.
+
+Whole nodes, alternating `a90b6c4` with `dcaf4de`, which also starts blocks earlier and hashes the state faster. The first two rows
+are 18 s runs on one 8-core producer with a raised block budget.
+
+| Load | Before | After |
+|---|---|---|
+| 65,000 `arcade` a second | Fell behind and refused 9 to 15% | p99 1,265, 1,118, 775 ms |
+| 80,000 transfers a second | Fell behind; p50 8.9, 7.0, 4.7 s | p99 825, 827, 708 ms |
+| `scripts/measure-catch-up`, 8 cores, thousand transfers a second | 111, 120, 116 | 149, 162, 162 |
+| The same on 4 cores | 112, 127, 119 | 143, 144, 153 |
