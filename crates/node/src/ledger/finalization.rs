@@ -13,6 +13,8 @@ use crate::wire::Round;
 /// A node with more unapplied certificates declines to lead and catches up by ranges.
 const FAR_BEHIND_CERTIFICATE_COUNT: usize = 3;
 const MAX_CERTIFICATE_COUNT: usize = 16;
+/// A range's state changes can be hundreds of times its size, so it is committed in parts of this size.
+const MAX_DIRTIED_BYTES_PER_COMMIT: usize = 24 << 20;
 
 impl Ledger {
     pub(super) fn is_far_behind(&self) -> bool {
@@ -81,7 +83,7 @@ impl Ledger {
     }
 
     /// Replays and finalizes the blocks of `range` that are above the last final block.
-    pub(super) fn apply_range(&mut self, range: VerifiedRange) -> Result<(), LedgerStop> {
+    pub(super) async fn apply_range(&mut self, range: VerifiedRange) -> Result<(), LedgerStop> {
         let certificate = range
             .last()
             .and_then(|(final_block, _)| final_block.certificate.clone());
@@ -110,12 +112,29 @@ impl Ledger {
                     error.to_string(),
                 ),
             })?;
+            let is_certified = final_block.certificate.is_some();
             blocks.push((final_block, parent.clone()));
+            let final_dirtied_bytes = self.tree.final_state().state.get_dirtied_bytes();
+            if is_certified
+                && parent.state.get_dirtied_bytes()
+                    > final_dirtied_bytes + MAX_DIRTIED_BYTES_PER_COMMIT
+            {
+                self.finalize_blocks(std::mem::take(&mut blocks));
+                self.send_commits().await;
+            }
         }
         if !blocks.is_empty() {
             self.finalize_blocks(blocks);
         }
         Ok(())
+    }
+
+    /// Waits while the committer's queue is full.
+    pub(super) async fn send_commits(&mut self) {
+        for commit in std::mem::take(&mut self.commits) {
+            // A committer that has stopped reports its own fault, which ends this task.
+            let _ = self.services.committer.send(commit).await;
+        }
     }
 
     fn finalize_blocks(&mut self, blocks: Vec<(FinalBlock, ChainState)>) {

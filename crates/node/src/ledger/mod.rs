@@ -145,7 +145,7 @@ impl Ledger {
                 Some(message) = inputs.messages.recv() => self.handle_message(message).await?,
                 Some(event) = async { Some(self.proposal.as_mut()?.wait_for_event().await) } => self.handle_proposal_event(event)?,
                 Some(event) = inputs.stream_events.recv() => self.handle_stream_event(event),
-                Some(range) = inputs.ranges.recv() => self.apply_range(range)?,
+                Some(range) = inputs.ranges.recv() => self.apply_range(range).await?,
                 () = self.fetch_timer.wait() => self.send_due_requests(),
                 () = self.vote_timer.wait() => {}
                 Some(()) = OptionFuture::from(self.draft.as_mut().map(Draft::wait_for_step)) => self.extend_draft()?,
@@ -215,10 +215,7 @@ impl Ledger {
                 .answer_queries()
                 .map(|delay| self.timers.start(delay.min(TICK_INTERVAL)))
                 .unwrap_or_default();
-            for commit in std::mem::take(&mut self.commits) {
-                // A committer that has stopped reports its own fault, which ends this task.
-                let _ = self.services.committer.send(commit).await;
-            }
+            self.send_commits().await;
             if !self.replay_sealed_block()? && !self.load_awaited_candidate()? {
                 break;
             }
