@@ -81,6 +81,10 @@ impl Entries {
         self.totals
     }
 
+    pub fn next_sequence(&self) -> u64 {
+        self.next_sequence
+    }
+
     pub fn by_sequence(&self) -> &BTreeMap<u64, Entry> {
         &self.by_sequence
     }

@@ -7,6 +7,7 @@ mod admission;
 mod cpu_budget;
 mod entries;
 mod mempool;
+mod outage;
 mod selection;
 mod throttle;
 

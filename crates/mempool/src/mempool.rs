@@ -9,6 +9,7 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
 use crate::entries::Entries;
+use crate::outage::OutageBacklog;
 use crate::throttle::Throttle;
 use crate::{Cursor, MempoolConfig, MempoolStatus};
 
@@ -50,6 +51,7 @@ struct Pool {
     final_state: ChainState,
     entries: Entries,
     throttle: Throttle,
+    outage_backlog: OutageBacklog,
 }
 
 /// The limit on the sender's pending bills if a transaction has passed so far, or its answer.
@@ -64,6 +66,7 @@ impl Mempool {
             final_state,
             entries: Entries::default(),
             throttle,
+            outage_backlog: OutageBacklog::default(),
         };
         Self {
             pool: Arc::new(RwLock::new(pool)),
@@ -82,6 +85,16 @@ impl Mempool {
         if height_step == 0 {
             return;
         }
+        let slot_step = block
+            .header
+            .slot
+            .saturating_sub(pool.final_state.header.slot);
+        let next_sequence = pool.entries.next_sequence();
+        pool.outage_backlog.apply_final(
+            block,
+            slot_step.saturating_sub(height_step),
+            next_sequence,
+        );
         // The state is replaced first, so it refuses every id that leaves the pool below.
         pool.throttle.apply_final(block, &state.epoch);
         let previous_state = std::mem::replace(&mut pool.final_state, state.clone());
@@ -139,7 +152,13 @@ impl Mempool {
         skip: impl Fn(&TransactionId) -> bool,
     ) -> Vec<SignedTransaction> {
         let pool = self.pool.read();
-        cursor.select(&pool.entries, &pool.throttle, limit, skip)
+        cursor.select(
+            &pool.entries,
+            &pool.throttle,
+            &pool.outage_backlog,
+            limit,
+            skip,
+        )
     }
 
     /// Admits `batch` on the calling thread, with no CPU budget, and returns the answers in order.

@@ -5,13 +5,13 @@ use std::collections::VecDeque;
 use meterchain_types::{SignedTransaction, TransactionId};
 
 use crate::entries::{Entries, Entry};
+use crate::outage::OutageBacklog;
 use crate::throttle::Throttle;
 
 /// The number of transactions that a sender contributes to each round-robin pass.
 const QUANTUM: usize = 4;
-/// One in this many selections takes the oldest entry of any pass, so that a busy sender's backlog
-/// drains while new transactions arrive. The other three quarters of the default block budget cover
-/// the peak load, so a flooding sender cannot displace it (`journal/backlog-order.md`).
+/// One in this many selections takes the oldest entry of an outage's backlog, whatever its pass, so
+/// that a busy sender's part drains while new transactions arrive (`journal/backlog-order.md`).
 const OLDEST_FIRST_INTERVAL: usize = 4;
 /// The pass of throttled transactions, which are selected last whatever their age.
 const THROTTLED_PASS: usize = usize::MAX;
@@ -32,6 +32,7 @@ impl Cursor {
         &mut self,
         entries: &Entries,
         throttle: &Throttle,
+        backlog: &OutageBacklog,
         limit: usize,
         skip: impl Fn(&TransactionId) -> bool,
     ) -> Vec<SignedTransaction> {
@@ -50,7 +51,9 @@ impl Cursor {
                 self.next_sequence = sequence + 1;
                 let pass = self.assign_pass(entries, entry, throttle, &skip);
                 if let Some(pass @ 1..) = pass {
-                    self.deferred.push(sequence, pass);
+                    let has_age_priority = backlog.contains(sequence)
+                        && !backlog.is_excluded(entries.get_sender(entry));
+                    self.deferred.push(sequence, pass, has_age_priority);
                 }
                 (pass == Some(0)).then_some(entry)
             } else if let Some(sequence) = self.deferred.pop_lowest_pass() {
@@ -104,19 +107,21 @@ struct DeferredEntries {
     by_pass: Vec<VecDeque<u64>>,
     /// The queues of lower passes are empty.
     lowest_pass: usize,
-    /// Ascending sequence numbers with their passes, including those already popped from `by_pass`.
+    /// Those with priority by age and their passes, including any already popped from `by_pass`.
     by_age: VecDeque<(u64, usize)>,
     throttled: VecDeque<u64>,
 }
 
 impl DeferredEntries {
-    fn push(&mut self, sequence: u64, pass: usize) {
+    fn push(&mut self, sequence: u64, pass: usize, has_age_priority: bool) {
         if pass == THROTTLED_PASS {
             self.throttled.push_back(sequence);
         } else {
             get_or_extend(&mut self.by_pass, pass).push_back(sequence);
             self.lowest_pass = self.lowest_pass.min(pass);
-            self.by_age.push_back((sequence, pass));
+            if has_age_priority {
+                self.by_age.push_back((sequence, pass));
+            }
         }
     }
 
