@@ -48,19 +48,21 @@ pub(crate) async fn maintain_tree<E: Runtime>(context: E, shared: Arc<Shared>) {
         let certified_height = shared.verifier.get_certified_height();
         shared.tree.lock().update_local(&status, certified_height);
         tokio::select! {
-                    biased;
-                    () = &mut tick => {
-                        tick.set(context.sleep(TICK));
-                        shared.tree.lock().advance_tick();
-                        shared.addresses.lock().advance_tick();
-        idle_ticks = if status.header.height == applied_height { idle_ticks + 1 } else { 0 };
+            biased;
+            () = &mut tick => tick.set(context.sleep(TICK)),
+            result = local.changed() => if result.is_ok() { continue } else { return },
+        }
+        shared.tree.lock().advance_tick();
+        shared.addresses.lock().advance_tick();
+        idle_ticks = if status.header.height == applied_height {
+            idle_ticks + 1
+        } else {
+            0
+        };
         applied_height = status.header.height;
         if idle_ticks >= REDELIVERY_TICKS && idle_ticks.is_power_of_two() {
-        shared.restart_delivery();
+            shared.restart_delivery();
         }
-                    }
-                    result = local.changed() => if result.is_err() { return },
-                }
     }
 }
 
