@@ -266,6 +266,11 @@ impl BlockBuilder {
         self.block.compute_root()
     }
 
+    /// Discards the block and returns its transactions in order.
+    pub fn into_transactions(self) -> impl Iterator<Item = SignedTransaction> {
+        self.entries.into_iter().map(|entry| entry.transaction)
+    }
+
     /// Computes the state root and signs the header.
     pub fn seal(self) -> Result<(Block, ChainState), LocalFault> {
         let chain_id = self.block.shared.chain.id;

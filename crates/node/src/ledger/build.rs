@@ -24,7 +24,7 @@ pub(super) struct Build {
     slot: u64,
     stream: StreamSender,
     cursor: Cursor,
-    /// Selected transactions that the previous step of a draft did not reach.
+    /// Transactions that a draft selected and this block has yet to execute.
     unexecuted: Vec<SignedTransaction>,
     is_published: bool,
     pacer: StepPacer,
@@ -152,6 +152,12 @@ impl Build {
     /// Returns whether this is the block for `view` and `slot`.
     pub fn has_position(&self, view: &ViewContext, slot: u64) -> bool {
         (self.view, self.slot) == (*view, slot)
+    }
+
+    /// Queues the transactions of a discarded draft. Their senders offer them only once per view.
+    pub fn inherit_transactions(&mut self, draft: Self) {
+        self.unexecuted
+            .extend(draft.builder.into_transactions().chain(draft.unexecuted));
     }
 
     /// Sends the chunks so far, and later ones at once. The seal is due after `build_time`.

@@ -81,9 +81,6 @@ impl Ledger {
             let draft = self
                 .draft
                 .take_if(|draft| draft.build.has_position(&proposal.view, slot));
-            if self.draft.take().is_some() {
-                debug!(view = proposal.view.view, "discarded a draft");
-            }
             debug!(
                 view = proposal.view.view,
                 ?build_time,
@@ -103,6 +100,10 @@ impl Ledger {
                     build_time,
                 )?,
             };
+            if let Some(discarded) = self.draft.take() {
+                debug!(view = proposal.view.view, "discarded a draft");
+                build.inherit_transactions(discarded.build);
+            }
             build.publish(&self.services, build_time);
             proposal.build = Some(build);
         }
