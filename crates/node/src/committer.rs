@@ -12,7 +12,7 @@ use meterchain_types::{Block, FinalBlock, LocalFault};
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::debug;
 
-use crate::ledger::{LedgerMailbox, LedgerMessage};
+use crate::mailbox::{LedgerMailbox, LedgerMessage};
 use crate::maintenance::limit_unstored_bytes;
 use crate::metrics::NodeMetrics;
 use crate::recovery::restore_checkpoint;

@@ -10,7 +10,8 @@ use meterchain_storage::snapshot::TrustAnchor;
 use meterchain_types::{Genesis, LocalFault};
 
 use crate::config::NodeConfig;
-use crate::ledger::{LedgerInputs, LedgerMailbox};
+use crate::ledger::LedgerInputs;
+use crate::mailbox::LedgerMailbox;
 use crate::metrics::NodeMetrics;
 use crate::recovery::{RecoveredChain, recover_chain};
 use crate::resources::{NodeListener, NodeResources};

@@ -10,7 +10,7 @@ use meterchain_types::{LocalFault, PROTOCOL_VERSION, PublicKey};
 use tokio::sync::watch;
 use tracing::info;
 
-use crate::ledger::Progress;
+use crate::progress::Progress;
 use crate::resources::NodeListener;
 use crate::wire::Round;
 

@@ -10,7 +10,8 @@ use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{FinalBlock, Genesis, Hash, LocalFault, SignedHeader};
 use tracing::info;
 
-use crate::ledger::FINAL_HEADER_COUNT;
+/// How many final headers stay known, for a consensus engine that asks about them late.
+pub(crate) const FINAL_HEADER_COUNT: usize = 32;
 use crate::maintenance::limit_unstored_bytes;
 
 /// A long replay checkpoints at this interval, which lets it resume.

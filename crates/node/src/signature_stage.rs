@@ -8,7 +8,7 @@ use meterchain_types::{BlockEntry, FinalBlock};
 use tokio::sync::{mpsc, watch};
 
 use crate::forwarding::Inbox;
-use crate::ledger::Progress;
+use crate::progress::Progress;
 use crate::stream::StreamEvent;
 use crate::wire::Round;
 

@@ -18,10 +18,12 @@ use tracing::error;
 
 use crate::committer::{Commit, Committer};
 use crate::forwarding::{Forwarder, Inbox};
-use crate::ledger::{Ledger, LedgerInputs, LedgerMailbox, LedgerServices, LedgerStop, Progress};
+use crate::ledger::{Ledger, LedgerInputs, LedgerServices, LedgerStop};
+use crate::mailbox::LedgerMailbox;
 use crate::maintenance::{run_checkpoints, run_compiler};
 use crate::metrics::{NodeMetrics, StatusSampler};
 use crate::peers::Mesh;
+use crate::progress::Progress;
 use crate::readiness::{StatusPublisher, create_local_status, find_epoch_start};
 use crate::recovery::RecoveredChain;
 use crate::relay_host::RelayHost;

@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use super::{BATCH_TRANSACTION_COUNT, INITIAL_CREDIT};
-use crate::ledger::Progress;
 use crate::peers::Mesh;
+use crate::progress::Progress;
 use crate::wire::{ForwardMessage, Round};
 
 const MAX_BYTES_PER_PEER: usize = 8 << 20;

@@ -12,8 +12,8 @@ use tracing::debug;
 
 use super::censorship::CensorshipDetector;
 use super::{BATCH_TRANSACTION_COUNT, INITIAL_CREDIT, Inbox};
-use crate::ledger::Progress;
 use crate::peers::Mesh;
+use crate::progress::Progress;
 use crate::timer::{Timer, TimerSource};
 use crate::wire::{ForwardMessage, Round, decode_message, split_by_size};
 

@@ -3,43 +3,14 @@
 use std::time::Duration;
 
 use meterchain_consensus::ViewContext;
-use meterchain_types::{Hash, SignedHeader, get_block_time_us};
-use tokio::sync::oneshot;
+use meterchain_types::{SignedHeader, get_block_time_us};
 
 use super::Ledger;
 use super::tree::{BlockTree, Verdict};
-use crate::wire::Round;
+use crate::mailbox::{Query, Question};
 
 /// A producer votes once its clock is at most this far before the block time.
 const EARLY_VOTE_US: u64 = 100_000;
-
-pub(crate) enum Question {
-    /// Is the block valid, and built for this view and parent?
-    Verify(ViewContext),
-    /// Is the block valid and on this node's disk?
-    Certify(Round),
-    IsEpochBoundary,
-}
-
-/// A question that stays open while data is missing or the block is early. `false` is permanent.
-pub(crate) struct Query {
-    pub block_id: Hash,
-    pub question: Question,
-    pub reply: oneshot::Sender<bool>,
-}
-
-impl Query {
-    pub(super) fn round(&self) -> Option<Round> {
-        match &self.question {
-            Question::Verify(view) => Some(Round {
-                epoch: view.epoch,
-                view: view.view,
-            }),
-            Question::Certify(round) => Some(*round),
-            Question::IsEpochBoundary => None,
-        }
-    }
-}
 
 enum Answer {
     Known(bool),
@@ -128,8 +99,10 @@ fn is_built_for(header: &SignedHeader, view: &ViewContext) -> bool {
 #[cfg(test)]
 mod tests {
     use meterchain_testkit::TestChain;
+    use tokio::sync::oneshot;
 
     use super::*;
+    use crate::wire::Round;
 
     #[test]
     fn final_block_is_certified_only_once_it_is_on_disk() {

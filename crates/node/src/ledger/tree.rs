@@ -6,10 +6,8 @@ use std::sync::Arc;
 use meterchain_chain::ChainState;
 use meterchain_types::{Block, Hash, SignedHeader};
 
+use crate::recovery::FINAL_HEADER_COUNT;
 use crate::wire::Round;
-
-/// How many final headers stay known, for a consensus engine that asks about them late.
-pub(crate) const FINAL_HEADER_COUNT: usize = 32;
 
 pub(super) enum Verdict {
     /// The parent has no verdict yet.

@@ -13,7 +13,7 @@ use meterchain_types::{LocalFault, decode};
 use tokio::sync::{Mutex, oneshot};
 
 use super::JobRunner;
-use crate::ledger::{LedgerMailbox, LedgerMessage};
+use crate::mailbox::{LedgerMailbox, LedgerMessage};
 
 #[derive(Clone)]
 pub(crate) struct SnapshotImporter {

@@ -15,8 +15,9 @@ use tokio::sync::{mpsc, watch};
 use tracing::debug;
 
 use super::assembly::Assembly;
-use crate::ledger::{LedgerMailbox, LedgerMessage, Progress};
+use crate::mailbox::{LedgerMailbox, LedgerMessage};
 use crate::peers::Mesh;
+use crate::progress::Progress;
 use crate::wire::{BlockMessage, Chunk, Round, StreamPosition, decode_message};
 
 /// Progress of one block's stream. `Entries` differs before and after signature verification.

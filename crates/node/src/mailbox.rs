@@ -5,11 +5,38 @@ use meterchain_storage::snapshot::StagedSnapshot;
 use meterchain_types::{Certificate, Hash, LocalFault, Name};
 use tokio::sync::{mpsc, oneshot};
 
-use super::query::{Query, Question};
 use crate::wire::{BlockPart, Round};
 
 /// Holds every part of one block of the maximum size, twice.
 const PEER_QUEUE_LENGTH: usize = 128;
+
+pub(crate) enum Question {
+    /// Is the block valid, and built for this view and parent?
+    Verify(ViewContext),
+    /// Is the block valid and on this node's disk?
+    Certify(Round),
+    IsEpochBoundary,
+}
+
+/// A question that stays open while data is missing or the block is early. `false` is permanent.
+pub(crate) struct Query {
+    pub block_id: Hash,
+    pub question: Question,
+    pub reply: oneshot::Sender<bool>,
+}
+
+impl Query {
+    pub fn round(&self) -> Option<Round> {
+        match &self.question {
+            Question::Verify(view) => Some(Round {
+                epoch: view.epoch,
+                view: view.view,
+            }),
+            Question::Certify(round) => Some(*round),
+            Question::IsEpochBoundary => None,
+        }
+    }
+}
 
 pub(crate) enum LedgerMessage {
     Propose {
