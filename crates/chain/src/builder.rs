@@ -24,11 +24,6 @@ use crate::{BlockError, Chain, ChainState, records};
 /// How long after its activation a contract's calls can be deferred.
 const MAX_DEFERRAL_SLOTS: u64 = 60;
 
-/// A leader writes one distinct key for this much of `fuel_per_slot`. In a large state each key
-/// costs a page on disk, which the price of a write does not cover. The limit does not grow after a
-/// missed slot, because the larger block would miss the next one (`journal/large-state.md`).
-const REFILL_FUEL_PER_KEY: u64 = 75_000;
-
 /// An upper bound on an encoded receipt. The added constants cover names, tags and lengths.
 const MAX_RECEIPT_BYTES: usize = MAX_EVENTS * (MAX_EVENT_DATA_BYTES + 70)
     + MAX_INPUTS * (MAX_DRAW_BYTES + 5)
@@ -90,7 +85,6 @@ pub struct BlockBuilder {
     recorder_config: RecorderConfig,
     heavy_actions: HeavyActions,
     entries: Vec<BlockEntry>,
-    max_written_key_count: u64,
     is_full: bool,
     deferred_contracts: Vec<Name>,
 }
@@ -125,7 +119,6 @@ impl BlockBuilder {
             recorder_config,
             heavy_actions: HeavyActions::default(),
             entries: Vec::with_capacity(parent.history.latest_id_count),
-            max_written_key_count: parent.epoch.parameters.fuel_per_slot / REFILL_FUEL_PER_KEY,
             is_full: false,
             deferred_contracts: Vec::new(),
         })
@@ -240,7 +233,7 @@ impl BlockBuilder {
                 self.block.budget = budget;
                 self.block.append_entry(&entry, output.writes);
                 self.entries.push(entry);
-                self.is_full = self.block.written_key_count >= self.max_written_key_count;
+                self.is_full = self.block.is_at_key_limit();
             }
             // A transaction that fits in no block must not close this one.
             Err(_) => {

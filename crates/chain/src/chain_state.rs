@@ -23,6 +23,9 @@ pub struct ChainState {
     pub history: RecentHistory,
     /// The epoch that governs the next block.
     pub epoch: Arc<EpochConfig>,
+    /// Whether the block reached a leader's limit of written keys. It is false after a restore, so
+    /// no verdict may depend on it.
+    pub is_at_key_limit: bool,
 }
 
 impl ChainState {
@@ -51,6 +54,7 @@ impl ChainState {
             state,
             history,
             epoch: Arc::new(config),
+            is_at_key_limit: false,
         })
     }
 

@@ -24,7 +24,8 @@ pub(crate) struct Progress {
     pub head_height: u64,
     /// The transaction ids on that block's branch.
     pub head_history: RecentHistory,
-    /// Whether the head's fuel bucket holds a refill or more, which it does not under a backlog.
+    /// Whether the head left a refill in the fuel bucket and stayed below the limit of written keys.
+    /// It does not under a backlog.
     pub has_spare_fuel: bool,
     /// Increases whenever the head moves to a block that does not extend the previous head.
     pub branch_generation: u64,
@@ -47,7 +48,8 @@ impl Progress {
             open_round: Round::of_header(&head.header).max(epoch_start).add_views(1),
             head_height: head.header.height,
             head_history: head.history.clone(),
-            has_spare_fuel: head.header.fuel_bucket >= head.epoch.parameters.fuel_per_slot,
+            has_spare_fuel: head.header.fuel_bucket >= head.epoch.parameters.fuel_per_slot
+                && !head.is_at_key_limit,
             branch_generation: 0,
             is_far_behind: false,
             skipped_rounds: BTreeSet::new(),

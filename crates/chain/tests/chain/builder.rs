@@ -140,16 +140,22 @@ fn block_closes_before_the_byte_limit() {
 }
 
 #[test]
-fn block_closes_at_the_limit_of_distinct_written_keys() {
+fn only_a_large_state_limits_the_distinct_written_keys() {
     let mut chain = TestChain::default();
     // The default limit is 7,800 keys per block. All packs share the sender's keys.
-    for missed_slot_count in [0, 1] {
+    for (is_large, missed_slot_count, expected_count) in
+        [(false, 0, 160), (true, 0, 156), (true, 1, 156)]
+    {
+        if is_large {
+            chain.chain = chain.chain.with_large_state_entry_count(0);
+        }
         chain.next_slot += missed_slot_count;
         let packs: Vec<_> = (0..160)
             .map(|_| chain.create_transaction("player0", "arcade", "open_pack", encode(&50_u32)))
             .map(|transaction| chain.sign_transaction(transaction))
             .collect();
-        assert_eq!(chain.append_block(&packs).entries.len(), 156);
+        assert_eq!(chain.append_block(&packs).entries.len(), expected_count);
+        assert_eq!(chain.head.is_at_key_limit, is_large);
     }
 }
 
