@@ -24,11 +24,13 @@ use super::JobRunner;
 const MAX_SNAPSHOT_COUNT: usize = 4;
 const MAX_WAITING_REQUESTS: usize = 256;
 const MAX_CONCURRENT_READS: usize = 4;
+/// A read waits for at most this many parts to be written, because it delays other peers' requests.
+const MAX_AWAITED_PARTS: usize = 8;
 /// A request without a minimum height gets a snapshot completed at most this many blocks ago.
 /// Its sender has to replay those blocks, whereas it does not wait for a new snapshot.
 const MAX_AGE_BLOCKS: u64 = 10;
-/// The same limit once the debt exceeds half of `MAX_DEBT`.
-const MAX_AGE_BLOCKS_IN_DEBT: u64 = 120;
+/// The same limit once the debt exceeds half of `MAX_DEBT`, or if a new snapshot would end a download.
+const MAX_AGE_BLOCKS_WHEN_BUSY: u64 = 120;
 /// A request can wait for a height that is at most this many blocks ahead.
 const MAX_LEAD_BLOCKS: u64 = 32;
 const HEIGHT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -53,6 +55,20 @@ pub(crate) struct Snapshot {
     part_count: usize,
     /// The byte ranges of the parts written so far. The sender is dropped when writing ends.
     part_ranges: watch::Receiver<Vec<Range<u64>>>,
+}
+
+/// Returns the byte range of part `index` once it is written.
+async fn wait_for_part(
+    mut part_ranges: watch::Receiver<Vec<Range<u64>>>,
+    index: usize,
+) -> anyhow::Result<Range<u64>> {
+    let written_count = part_ranges.borrow().len();
+    ensure!(
+        index < written_count + MAX_AWAITED_PARTS,
+        "part {index} is not available yet; {written_count} parts are written"
+    );
+    let ranges = part_ranges.wait_for(|ranges| ranges.len() > index).await;
+    Ok(ranges.context(FAILURE_MESSAGE)?[index].clone())
 }
 
 /// A snapshot whose parts have yet to be written.
@@ -141,11 +157,7 @@ impl SnapshotServer {
             .with_context(|| {
                 format!("the node holds no snapshot at height {height} with a part {index}")
             })?;
-        let range = (snapshot.part_ranges.clone())
-            .wait_for(|ranges| ranges.len() > index as usize)
-            .await
-            .context(FAILURE_MESSAGE)?[index as usize]
-            .clone();
+        let range = wait_for_part(snapshot.part_ranges.clone(), index as usize).await?;
         let permit = self.read_permits.clone().acquire_owned().await?;
         let (part, _) = self
             .runner
@@ -277,13 +289,15 @@ impl SnapshotWriter {
     }
 
     fn find_snapshot(&self, min_height: Option<u64>, debt: Duration) -> Option<Arc<Snapshot>> {
-        let max_age_blocks = if debt > MAX_DEBT / 2 {
-            MAX_AGE_BLOCKS_IN_DEBT
+        let final_height = self.final_state.borrow().header.height;
+        let mut leases = self.server.leases_by_height.lock();
+        let active_leases = leases.values().filter(|lease| lease.idle_tick_count <= 1);
+        let is_busy = debt > MAX_DEBT / 2 || active_leases.count() >= MAX_SNAPSHOT_COUNT;
+        let max_age_blocks = if is_busy {
+            MAX_AGE_BLOCKS_WHEN_BUSY
         } else {
             MAX_AGE_BLOCKS
         };
-        let final_height = self.final_state.borrow().header.height;
-        let mut leases = self.server.leases_by_height.lock();
         let lease = match min_height {
             Some(min_height) => leases
                 .range_mut(min_height..)
@@ -373,5 +387,28 @@ impl SnapshotWriter {
             .inspect_err(|_| drop(leases.lock().remove(&height)))?;
         info!(height, "took a snapshot");
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn read_waits_only_for_the_next_parts_of_a_running_writer() {
+        let (writer, ranges) = watch::channel(Vec::new());
+        let [mut first, mut second, distant] =
+            [0, 1, MAX_AWAITED_PARTS].map(|index| wait_for_part(ranges.clone(), index).boxed());
+        assert!(distant.now_or_never().unwrap().is_err());
+        assert!((&mut first).now_or_never().is_none());
+
+        writer.send_modify(|ranges| ranges.push(3..7));
+        assert_eq!(first.now_or_never().unwrap().unwrap(), 3..7);
+        assert!((&mut second).now_or_never().is_none());
+
+        drop(writer);
+        assert!(second.now_or_never().unwrap().is_err());
     }
 }
