@@ -45,3 +45,18 @@ other changes too, executed 82,069 of the 84,000 packs; the cause of that shortf
 
 Not solved: while a snapshot is being written, the node keeps its later checkpoints in memory. That
 grows with the size of the state, and has not been measured beyond 12 million entries.
+
+## Overlapping the stages
+
+On separate 2-core machines at 4,000 transactions a second, a sync took 62 s: 12 s of genesis, 12 s waiting for
+the export, 25 s of import and 13 s of replay. One core was idle on average.
+
+| Change | Seconds to serving |
+|---|---|
+| The peer sends the manifest first and serves each part once it is written | 48, 44, 47 |
+| Alternately, the follower also writes sorted runs on other threads, and has the faster hashing and executor | 37, 36 (the third run was interrupted) |
+
+The second change shortened the import from 24–25 to 18–19 s. One earlier run took 57 s, because it was given a
+snapshot that was 46 s old and replayed 5 to 7 blocks a second. A new snapshot now costs its requester no time, so an old
+one is reused only when the peer is busy. A request for a given height is still answered after the writing:
+`state diff` asks again at once if the heights differ, and a busy writer would miss that height.

@@ -41,6 +41,16 @@ On an idle machine, with mimalloc and before the other changes, three runs each:
 Buckets of 64 were not adopted. They made `apply` no faster (10.4–11.0 against 9.5–12.0 ms a block), and
 a cold read hashes the whole bucket. A second thread did not shorten `apply` at this block size.
 
+`state_cost 60000 0 15000 2 16`, three alternating runs on each of four 2-core machines. Hashing was a third
+of the workers' time. The figures are each machine's median `apply`, in milliseconds a block.
+
+| Change, by itself | Before | After |
+|---|---|---|
+| Reuse the buffers that build a bucket | 33.2, 42.1, 32.5, 32.4 | 35.2, 42.3, 32.2, 31.7 |
+| Constant SHA-256 padding for leaves and inner nodes | 35.2, 42.3, 32.2, 31.7 | 32.0, 40.3, 29.7, 29.1 |
+
+The first change is within the noise of these medians. It was faster in 9 of the 12 pairs, by 3% on average.
+
 Not solved: a branch has 16 children, so the mean bucket swings between 2 and 24 entries as the state
 grows. Both 60,000 and 1,000,000 accounts fall at the small end, where pages cost most per entry.
 
