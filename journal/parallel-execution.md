@@ -128,3 +128,18 @@ are 18 s runs on one 8-core producer with a raised block budget.
 | 80,000 transfers a second | Fell behind; p50 8.9, 7.0, 4.7 s | p99 825, 827, 708 ms |
 | `scripts/measure-catch-up`, 8 cores, thousand transfers a second | 111, 120, 116 | 149, 162, 162 |
 | The same on 4 cores | 112, 127, 119 | 143, 144, 153 |
+
+## Spacing each sender's transactions
+
+In a whole node at 60,000 `arcade` a second, workers polled for 8.5 µs per transaction. The mempool's fair selection puts the busiest
+senders' transactions together at the end of a batch, which the example's random order never does. The leader now spaces each
+sender's transactions evenly over a batch, unless the batch might fill the block and its order is therefore a priority.
+
+| Measurement | Selection order | Spaced |
+|---|---|---|
+| Executing thread, µs; both nodes at once on 32 cores with 8 workers and 60,000 a second each | 9.2, 9.4, 8.8 | 8.2, 8.5, 8.2 |
+| Whole process in those runs, µs | 50.1, 53.5, 48.2 | 45.0, 49.5, 45.2 |
+| p99 at 65,000 a second on an 8-core machine, alternating | 831 ms, 2,756 ms, fell behind | 739 ms, 1,325 ms, fell behind |
+
+The three pairs of the last row lost 0.02, 1.2 and 2 to 2.8 cores to steal time, and the first had no difference in CPU time.
+Validators replay the same order and should gain too, which was not measured.

@@ -17,6 +17,7 @@ use crate::batch::Batch;
 use crate::execution::{Environment, TransactionOutput, TransactionRun, run_transaction};
 use crate::executor::Executor;
 use crate::open_block::OpenBlock;
+use crate::sender_spacing::compute_spaced_order;
 use crate::speculation::MIN_HEAVY_FUEL;
 use crate::transaction_state::{PendingWrites, TransactionState};
 use crate::{BlockError, Chain, ChainState, records};
@@ -36,6 +37,11 @@ const LIGHT_ACTION_FUEL: u64 = 60_000;
 /// The fuel of the latest heavy call in this block, by contract and action.
 type HeavyActions = rpds::RedBlackTreeMapSync<(Name, Name), u64>;
 
+fn estimate_fuel(heavy_actions: &HeavyActions, transaction: &SignedTransaction) -> u64 {
+    let fuel = heavy_actions.get(&(transaction.contract, transaction.action));
+    fuel.copied().unwrap_or(LIGHT_ACTION_FUEL)
+}
+
 #[derive(Clone)]
 struct RecordedBatch {
     transactions: Arc<[SignedTransaction]>,
@@ -53,11 +59,7 @@ impl Batch for RecordedBatch {
     }
 
     fn estimate_fuel(&self, index: usize) -> u64 {
-        let transaction = &self.transactions[index];
-        self.heavy_actions
-            .get(&(transaction.contract, transaction.action))
-            .copied()
-            .unwrap_or(LIGHT_ACTION_FUEL)
+        estimate_fuel(&self.heavy_actions, &self.transactions[index])
     }
 
     fn run_with_source(
@@ -149,6 +151,28 @@ impl BlockBuilder {
     /// transactions cannot starve a large one.
     pub fn is_full(&self) -> bool {
         self.is_full
+    }
+
+    /// Reorders `transactions` for parallel execution; each sender's stay in order. If they might
+    /// fill the block, their order is the priority for its remaining fuel, and is left unchanged.
+    pub fn space_senders(&self, transactions: &mut Vec<SignedTransaction>) {
+        let estimates = transactions
+            .iter()
+            .map(|transaction| estimate_fuel(&self.heavy_actions, transaction));
+        // An empty block has no estimates yet.
+        if self.block.shared.chain.speculation_worker_count == 0
+            || self.entries.is_empty()
+            || estimates.fold(0, u64::saturating_add) > self.block.budget.fuel / 4
+        {
+            return;
+        }
+        let senders = transactions
+            .iter()
+            .map(|transaction| transaction.sender.as_bytes());
+        *transactions = compute_spaced_order(senders)
+            .into_iter()
+            .map(|index| transactions[index].clone())
+            .collect();
     }
 
     /// Executes `transactions`, whose signatures the caller has checked, and returns the new

@@ -28,6 +28,7 @@ mod open_block;
 pub mod records;
 mod replayer;
 mod scan_index;
+mod sender_spacing;
 mod simulation;
 mod speculation;
 mod transaction_state;

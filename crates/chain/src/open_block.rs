@@ -30,7 +30,7 @@ const REFILL_FUEL_PER_KEY: u64 = 75_000;
 /// The fuel and the bytes that a block can still use.
 #[derive(Clone, Copy)]
 pub(crate) struct Budget {
-    fuel: u64,
+    pub fuel: u64,
     bytes: u64,
 }
 

@@ -123,6 +123,23 @@ fn account_changes_within_a_batch_invalidate_speculative_results() {
     }
 }
 
+#[test]
+fn senders_are_spaced_only_if_the_batch_cannot_fill_the_block() {
+    let chain = create_parallel_fork(&TestChain::with_genesis(|genesis| {
+        genesis.parameters = meterchain_types::Parameters::for_capacity(1_000);
+    }));
+    let mut builder = chain.start_block();
+    builder.execute(&[chain.sign_roll("player2")]).unwrap();
+    for (count, expected_reordered) in [(10, true), (1_000, false)] {
+        let selected = ["player0", "player1"]
+            .map(|sender| vec![chain.sign_roll(sender); count])
+            .concat();
+        let mut spaced = selected.clone();
+        builder.space_senders(&mut spaced);
+        assert_eq!(spaced != selected, expected_reordered);
+    }
+}
+
 /// Stands still on one thread, and gains a second per read on every other.
 struct SlowWorkerClock(ThreadId);
 

@@ -100,6 +100,7 @@ impl Build {
                     .take(self.round, STEP_TRANSACTION_COUNT, is_on_branch);
             let has_backlog = has_more || transactions.len() >= STEP_TRANSACTION_COUNT;
             transactions.extend(forwarded);
+            self.builder.space_senders(&mut transactions);
             self.execute_batch(services, &transactions)?;
             if has_backlog || !self.unexecuted.is_empty() {
                 return Ok(Duration::ZERO);
