@@ -103,11 +103,11 @@ impl Cursor {
 /// The sequence numbers of the visited entries that are not in the first pass.
 #[derive(Default)]
 struct DeferredEntries {
-    /// Each queue is ascending.
-    by_pass: Vec<VecDeque<u64>>,
-    /// The queues of lower passes are empty.
-    lowest_pass: usize,
-    /// Those with priority by age and their passes, including any already popped from `by_pass`.
+    /// Two ascending queues per pass: the entries with priority by age, then the others.
+    queues: Vec<VecDeque<u64>>,
+    /// The queues at lower indexes are empty.
+    lowest_index: usize,
+    /// Those with priority by age and their queue indexes, including any already popped there.
     by_age: VecDeque<(u64, usize)>,
     throttled: VecDeque<u64>,
 }
@@ -117,29 +117,30 @@ impl DeferredEntries {
         if pass == THROTTLED_PASS {
             self.throttled.push_back(sequence);
         } else {
-            get_or_extend(&mut self.by_pass, pass).push_back(sequence);
-            self.lowest_pass = self.lowest_pass.min(pass);
+            let index = 2 * pass + usize::from(!has_age_priority);
+            get_or_extend(&mut self.queues, index).push_back(sequence);
+            self.lowest_index = self.lowest_index.min(index);
             if has_age_priority {
-                self.by_age.push_back((sequence, pass));
+                self.by_age.push_back((sequence, index));
             }
         }
     }
 
     fn pop_oldest(&mut self) -> Option<u64> {
         loop {
-            let (sequence, pass) = self.by_age.pop_front()?;
-            if self.by_pass[pass].front() == Some(&sequence) {
-                return self.by_pass[pass].pop_front();
+            let (sequence, index) = self.by_age.pop_front()?;
+            if self.queues[index].front() == Some(&sequence) {
+                return self.queues[index].pop_front();
             }
         }
     }
 
     fn pop_lowest_pass(&mut self) -> Option<u64> {
-        while let Some(queue) = self.by_pass.get_mut(self.lowest_pass) {
+        while let Some(queue) = self.queues.get_mut(self.lowest_index) {
             if let Some(sequence) = queue.pop_front() {
                 return Some(sequence);
             }
-            self.lowest_pass += 1;
+            self.lowest_index += 1;
         }
         self.throttled.pop_front()
     }

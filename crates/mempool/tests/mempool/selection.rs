@@ -82,3 +82,25 @@ fn sender_that_dominates_a_block_loses_its_priority() {
         [40, 4, 4]
     );
 }
+
+#[test]
+fn an_excluded_sender_affects_neither_the_order_nor_the_priority_of_another() {
+    let mut node = TestNode::with_defaults();
+    let (dominant, backlog) = (
+        node.sign_calls([0; 16], "play"),
+        node.sign_calls([1; 20], "play"),
+    );
+    node.submit_batch(&[&dominant[..], &backlog].concat());
+    node.advance_slots(10);
+    node.finalize_block(node.build_block(&node.final_state, 1, &dominant[..4]));
+    node.submit_batch(&node.sign_calls(2..90, "play"));
+    let selected = node.select_all();
+    let indexes = backlog.iter().map(|transaction| {
+        selected
+            .iter()
+            .position(|other| other == transaction)
+            .unwrap()
+    });
+    let indexes = Vec::from_iter(indexes);
+    assert!(indexes.is_sorted() && indexes[19] < 80, "{indexes:?}");
+}
