@@ -10,9 +10,10 @@ use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{FinalBlock, Genesis, Hash, LocalFault, SignedHeader};
 use tracing::info;
 
+use crate::maintenance::limit_unstored_bytes;
+
 /// How many final headers stay known, for a consensus engine that asks about them late.
 pub(crate) const FINAL_HEADER_COUNT: usize = 32;
-use crate::maintenance::limit_unstored_bytes;
 
 /// A long replay checkpoints at this interval, which lets it resume.
 const CHECKPOINT_BLOCK_COUNT: u64 = 256;
