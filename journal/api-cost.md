@@ -59,3 +59,27 @@ Single samples on the same node, with 580,000 transactions of history:
 | 1,000 rows | 6 ms |
 | Account history: a few entries; 1,000 entries | 1.5 ms; 35 ms |
 | Block with 9,840 receipts (3.4 MB); the same with `receipts=none` | 32 ms; 13 ms |
+
+## Admission and responses on two cores
+
+One producer and one follower on 2-core machines, `transfer` sent to the producer, 20 s runs in three alternating
+rounds. CPU is the whole producer's. At 30,000 a second, all changes together (`c776582` against `8a24b07`'s changes) took
+it from 32.8, 34.8 and 32.2 µs per transfer to 27.2, 31.2 and 29.3, and p99 from 626, 898 and 623 ms to 632, 657 and 652.
+
+For each change by itself, signatures were limited to AVX2, as on the slower hosts:
+
+| Version | µs at 30,000 | p99 ms at 30,000 | Final per second at 40,000 |
+|---|---|---|---|
+| Everything | 34.9, 38.4, 34.6 | 683, 683, 675 | 40,000, 40,000, 40,000 |
+| Without the pause that lets batches grow (`6cf1d13`) | 39.5, 39.7, 36.1 | 633, 603, 686 | |
+| With admitted transactions charged to the budget (`1debf9d`, `8a24b07`) | 34.8, 33.2, 34.9 | 743, 665, 705 | 38,300, 32,000, 33,300 |
+| With signatures on both workers (`29fcb4f`) | 36.1, 36.1, 35.0 | 914, 657, 729 | 39,900, 39,000, 40,000 |
+| Without all three | 36.9, 37.4, 37.4 | 692, 864, 1,231 | |
+
+The pause saves about 2.5 µs and costs about 40 ms of p99 at this load. Its first run was worse (35.6 against 33.3 µs, with IFMA):
+larger batches were split across both workers. Keeping them on one thread has no gain beyond the noise in this table.
+The budget counts elapsed time, so on a busy machine it limited valid traffic while a core was partly idle.
+
+Three changes were not measured by themselves. Receipts are written as each block arrives, so a request with one slow
+transaction keeps text instead of entries (`04d2662`). Selection hashes no names (`f3338a8`). Base64 and hex are vectorized
+(`dc29b2e`); they had under 1% of the producer's samples.

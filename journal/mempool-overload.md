@@ -50,3 +50,31 @@ admitted before the throttle applied drain at up to 2%.
   transactions' lifetime could drain, so 97,766 accepted transactions expired instead of being refused.
 - A flood of bad signatures looks like real traffic until it is checked. Beyond the admission budget,
   only the API's per-client limit separates the two.
+
+## Refusals before parsing
+
+A lone 2-core producer lost a fifth or more of its goodput at twice its capacity. Now at most 5,000 transactions a second
+are refused individually for lack of room. Beyond that, the connections that caused those refusals have whole requests
+refused unparsed (`0542ce8`). Refusing every request while the pool is nearly full was not built, because one sender could
+then lock everyone out. Senders that share a connection with a flood are still refused with it.
+
+One producer and one follower on 2-core machines, `transfer` sent to the producer, `--capacity 100000`, alternately:
+
+| Version | Offered | Final per second |
+|---|---|---|
+| Before this and the changes in `api-cost.md` (`c776582`) | 92,000 for 30 s | 38,200, 30,800, 35,900 |
+| After, without the refusal budget | 92,000 for 30 s | 36,200, 37,700, 40,300 |
+| After | 92,000 for 30 s | 43,800, 46,300, 47,600 |
+| After, near its peak (p99 1.9 to 3.5 s) | 52,000 for 20 s | 52,000, 50,700, 51,900 |
+
+The budget by itself gains 21%. The loss against the peak is still 16, 9 and 8%, so the 10% target is not reliably met,
+and in a 10 s sample with full queues it was 25, 25 and 11%. The refused bytes still arrive, through a tunnel that takes a
+tenth of these machines, and a deep pool costs cache misses. Over loopback on a faster host, two cores finalized 80,000
+of 80,000 offered (p99 3.2 s) and 85,900 of 120,000, in one recorded run each.
+
+We expected a full pool to be the cause of refusals. It was the admission queue, behind the CPU budget. Exempting all
+admitted transactions from that budget (`1debf9d`) filled the pool instead and was worse: 30,100 against 34,400 and 40,700
+against 43,200 a second. They are now exempt only while the pool is at most a quarter full.
+
+Relayed transactions have no refusal budget, and a follower resends refused ones only every 4 s. With the load split
+between both nodes, the producer finalized 48,500 a second, but that slow tail made the run's average 35,300.
