@@ -38,6 +38,8 @@ growing chain, so they do not isolate each change.
 | Alternately, with compaction at nice 10 | 12 to 15 | 2, 9, 9 of 109 |
 | With drafts (`handover.md`) | 16 to 17 | 44 of 193 |
 | A draft's step ends after one slice (one producer dead) | 17 to 18 | 4 of about 150 |
+| The same on a new chain | 0 to 10 | 0 of 1,338 |
+| The limit starts at 3 million entries (4 producers) | 0 to 1.4; 1.4 to 2.9 | 4 of 101; 0 of 203 |
 
 Each doubled block tended to miss the next slot. A draft checked its deadline only between steps, and one
 step of slow transactions lasted until the seal. The limit starts at 3 million entries: on a small state it
@@ -68,8 +70,21 @@ its state files sequentially. With the cache emptied before the restart, and 4,0
 | Before | 429, 2,583, 2,227 | 4,578; in two runs over 1% expired after 10 s |
 | With the preload | 323, 319, 318 | 611, 593, 604 |
 
+## Result
+
+21 two-core producers, a million accounts, ten million rows and 4,000 `arcade` transactions a second. The
+earlier figures are from other machines and did not alternate with these.
+
+| | Earlier | Now |
+|---|---|---|
+| p99 over 120 s, ms | 630, 847, 667 | 600, 606, 617 |
+| Producers' peak memory, MiB | 1,335–1,516 | 1,301–1,385 |
+| Empty follower to serving, s | 55, 63, 60 | 33, 37, 39 |
+| Producer's restart after SIGKILL, s | 6.0, 5.0, 6.2 | 5.9, 6.6, 5.2 |
+
 ## Not solved
 
+- The default budget inserts 15,000 rows a second into a large state. The excess waits, and can expire.
 - Execution loads one page at a time, so a state that is not in the page cache runs at the disk's latency.
 - fjall blocks readers while it syncs a manifest or deletes tables. Under the insert load, each producer had
   about 20 reads of 20 to 300 ms in 100 s; CPU contention may explain some of them.
