@@ -35,6 +35,7 @@ disks of all nodes, which is beyond the fault bound, gave 79 violations of P1, 2
 | The same, at commit `0d0d851` | 4,000 a second for 270 s, 1.09 million receipts | A replaced machine; power loss on all 21; 6 pauses; 5 clock jumps; a full disk; 3 old or empty disks | Passed |
 | The same, at commit `ae5ec18` | 4,000 a second for 246 s, 987,146 receipts | 6 pauses; 5 clock jumps; a full disk; 3 old or empty disks; power loss on 1, on 7 and on all 21; a partition of 10; a one-way partition of 6; all disks at 200 IOPS for 20 s | Passed |
 | The same, at commit `e216098` | 4,000 a second for 239 s, 961,668 receipts | As at `ae5ec18`, with every clock jump lasting 12 s | Passed |
+| The same, at commit `6df6405`, with four worker threads on 7 nodes to enable parallel execution | 4,000 a second for 565 s, 2,177,918 receipts | 3 pauses aimed at the leader and 6 at the next leader; 5 clock jumps for 12 s; a full disk; 4 old or empty disks; a partition of 10; a one-way partition of 6; power loss on 1, on 7 more before it returned, and on all 21 with disks at 200 IOPS. The fault script restarted 18 of those 80 s late | Passed. `bench` lost none. It had 91,409 refused with `expiry_too_far` after that outage, which with their 240 s lifetime exceeded the limit of 300 s |
 
 Checking 1.25 million receipts takes 93 s on one core.
 
