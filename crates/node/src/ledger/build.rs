@@ -103,7 +103,6 @@ impl Build {
             self.builder.space_senders(&mut transactions);
             self.execute_batch(services, &transactions)?;
             if has_backlog || !self.unexecuted.is_empty() {
-                self.pacer.record_backlog(transactions.len());
                 return Ok(Duration::ZERO);
             }
         }

@@ -22,21 +22,13 @@ const MAX_SEAL_DELAY_US: u64 = 25_000;
 
 pub(super) struct StepPacer {
     interval: Duration,
-    /// The transactions of earlier steps since the last pause.
-    backlog_count: usize,
 }
 
 impl StepPacer {
     pub fn new() -> Self {
         Self {
             interval: INITIAL_INTERVAL,
-            backlog_count: 0,
         }
-    }
-
-    /// Records a step that took `transaction_count` transactions and left more, so no pause follows.
-    pub fn record_backlog(&mut self, transaction_count: usize) {
-        self.backlog_count += transaction_count;
     }
 
     /// Returns the pause after a step that took `transaction_count` transactions and left none.
@@ -45,7 +37,6 @@ impl StepPacer {
         transaction_count: usize,
         time_until_seal: Duration,
     ) -> Duration {
-        let transaction_count = transaction_count + std::mem::take(&mut self.backlog_count);
         let proportional =
             self.interval * TARGET_TRANSACTION_COUNT / transaction_count.max(1) as u32;
         self.interval = proportional
@@ -119,16 +110,6 @@ mod tests {
             assert!(pauses.len() <= 14, "{pauses:?}");
             assert!(*pauses.last().unwrap() <= MIN_INTERVAL);
         }
-    }
-
-    #[test]
-    fn small_remainder_of_a_backlog_does_not_lengthen_the_pause() {
-        let mut pacer = StepPacer::new();
-        pacer.record_backlog(768);
-        assert_eq!(
-            pacer.compute_pause(10, Duration::from_millis(400)),
-            MIN_INTERVAL
-        );
     }
 
     #[test]
