@@ -49,6 +49,8 @@ After the last fault, 9,234 runs recovered within 5 s, 747 within 10 s, 18 withi
   its certificate, so the tree finalized it at once, and the node took final to mean stored. A quorum already had the block.
   The first fix added a message, which changed the schedule, so its pass proved nothing. The kept fix reads the block log's
   height, and the seed follows the same path without the vote. Seeds 1 to 10,000 all passed with it, at `e216098`.
+- A follower that was ready one block behind, in one of seeds 1 to 10,000 at `6df6405` (4719). It had to apply a block above its
+  peers' heights, but its only peer was behind its own disk. It now also needs a block above its stored height. All 10,000 then passed.
 - Two delays at epoch changes, described in `rejoin-gate.md`.
 
 Random faults alone rarely give a deep fork: 7 of the first 3,000 seeds reached depth 2. A branch must be both notarized

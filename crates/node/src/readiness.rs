@@ -33,6 +33,7 @@ pub(crate) struct StatusPublisher {
 impl StatusPublisher {
     pub async fn run(&mut self) -> Result<(), LocalFault> {
         let (mut is_ready, mut is_lagging) = (false, false);
+        let start_height = self.history.get_final_height()?.unwrap_or_default();
         loop {
             tokio::select! {
                 biased;
@@ -49,7 +50,7 @@ impl StatusPublisher {
             }
             let state = self.final_state.borrow_and_update().clone();
             let mut status = create_local_status(&state, self.producer_key);
-            if !is_ready && self.has_caught_up(&status) {
+            if !is_ready && self.has_caught_up(&status, start_height) {
                 is_ready = true;
                 info!(height = state.header.height, "the node is ready");
                 self.listener.set_ready(true);
@@ -83,7 +84,7 @@ impl StatusPublisher {
     }
 
     /// Compares the final block with what peers reported after this node started. No clock is read.
-    fn has_caught_up(&self, status: &LocalStatus) -> bool {
+    fn has_caught_up(&self, status: &LocalStatus, start_height: u64) -> bool {
         let header = &status.header;
         header.height > 0
             && if status.is_producer {
@@ -93,7 +94,7 @@ impl StatusPublisher {
             } else {
                 // Peers without a path to a quorum report a stale height, but supply no later block.
                 let network = self.network_status.borrow();
-                header.height > network.handshake_height
+                header.height > network.handshake_height.max(start_height)
                     && network
                         .ready_height
                         .is_some_and(|height| header.height >= height)

@@ -252,3 +252,16 @@ fn follower_that_starts_in_a_minority_partition_is_not_ready_at_its_stale_height
         run_checked(&scenario);
     }
 }
+
+/// Machines 0 and 4 are cut off first, so machine 5 restarts with more blocks than they have.
+#[test]
+fn follower_that_is_ahead_of_its_stale_peers_is_not_ready_at_its_stored_height() {
+    let mut scenario = Scenario {
+        follower_count: 2,
+        ..Scenario::new(1, 4, 20_000)
+    };
+    scenario.add_fault(4_000, 3_000, [0, 4], Fault::Partition);
+    scenario.add_fault(6_990, 12_000, [0, 4, 5], Fault::Partition);
+    scenario.add_fault(6_900, 3_000, [5], Fault::Crash(DiskFault::Kill));
+    run_checked(&scenario);
+}
