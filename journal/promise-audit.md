@@ -36,6 +36,7 @@ disks of all nodes, which is beyond the fault bound, gave 79 violations of P1, 2
 | The same, at commit `ae5ec18` | 4,000 a second for 246 s, 987,146 receipts | 6 pauses; 5 clock jumps; a full disk; 3 old or empty disks; power loss on 1, on 7 and on all 21; a partition of 10; a one-way partition of 6; all disks at 200 IOPS for 20 s | Passed |
 | The same, at commit `e216098` | 4,000 a second for 239 s, 961,668 receipts | As at `ae5ec18`, with every clock jump lasting 12 s | Passed |
 | The same, at commit `6df6405`, with four worker threads on 7 nodes to enable parallel execution | 4,000 a second for 565 s, 2,177,918 receipts | 3 pauses aimed at the leader and 6 at the next leader; 5 clock jumps for 12 s; a full disk; 4 old or empty disks; a partition of 10; a one-way partition of 6; power loss on 1, on 7 more before it returned, and on all 21 with disks at 200 IOPS. The fault script restarted 18 of those 80 s late | Passed. `bench` lost none. It had 91,409 refused with `expiry_too_far` after that outage, which with their 240 s lifetime exceeded the limit of 300 s |
+| The same and two followers, at commit `79f8da5` | 4,000 a second for 216 s, 865,966 receipts | Pauses of 6 producers and a follower; 6 clock jumps for 12 s; a full disk, which `min_free_bytes` detected; old or empty disks on 6 producers, and both on a follower; power loss on 1, on 7 and on all 23; a partition of 10; a partition of 5 producers and a follower, in which the other follower restarted 11 blocks ahead of them | Passed. That follower stayed unready until the partition ended. All 862,380 transactions of `bench` became final, with a median of 472 ms, a p99 of 34.7 s and a maximum of 59.2 s, after three quorum losses in 40 s |
 
 Checking 1.25 million receipts takes 93 s on one core.
 
@@ -71,7 +72,7 @@ stall above. All 957,123 transactions of `bench` became final, with a median of 
 
 ## Not covered
 
-The audit changes no epoch and deploys no contract, and the runs on separate machines had no followers. It sees a double
+The audit changes no epoch and deploys no contract, and only one run on separate machines had followers. It sees a double
 vote only if a peer logs it. Byzantine producers exist only in the simulation.
 It does not observe the order of votes and disk syncs: it passed at `ae5ec18`, which had the early finalize vote that
 the simulation found and `e216098` fixes.
