@@ -70,7 +70,7 @@ The last row loses more than 10%. Receiving and decoding refused traffic compete
 
 | Option | Result |
 |---|---|
-| Pacing by all transactions since the last pause, not by the last step (`8f7a965`) | A trace showed pauses of 30 to 70 ms at 80,000 transfers a second. But at 90,000, in 21 alternating pairs of 20 s runs on seven machines, p99 was lower in 12 and higher in 9 |
+| Pacing by all transactions since the last pause, not by the last step (`7ff2db0`) | A trace showed pauses of 30 to 70 ms at 80,000 transfers a second. But at 90,000, in 21 alternating pairs of 20 s runs on seven machines, p99 was lower in 12 and higher in 9 |
 | Thin LTO | Producer 101 and 104% of a core against 99 and 101%; follower 41 and 41% against 46 and 47% |
 | Encoding a block for the log without the length pass | Seal to next block 37 and 44 ms against 41 and 39 |
 | Admission verifying on its own thread on 2 cores | 27,500, 29,300, 29,700 a second against 30,000, 24,700, 30,000 |
