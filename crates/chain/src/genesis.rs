@@ -6,7 +6,7 @@ use meterchain_platform::WorkerPool;
 use meterchain_state::{State, WriteSet};
 use meterchain_types::{
     Block, BlockHeader, BodyCommitments, ContractRecord, ContractVersion, Genesis, GenesisAccount,
-    GenesisContract, Hash, InvalidEpoch, LocalFault, Name, PROTOCOL_VERSION, SeedProof, Signature,
+    GenesisContract, Hash, InvalidEpoch, LocalFault, Name, Rules, SeedProof, Signature,
     SignedHeader, Version, get_block_time_us, state_key,
 };
 use meterchain_vm::limits::{MAX_ROW_KEY_BYTES, MAX_ROW_VALUE_BYTES};
@@ -76,14 +76,8 @@ impl Chain {
         genesis: &Genesis,
         create_state: impl FnOnce(WriteSet, &WorkerPool) -> Result<State, LocalFault>,
     ) -> Result<(Block, ChainState), GenesisError> {
-        if genesis.protocol_version > PROTOCOL_VERSION {
-            return Err(LocalFault::UpgradeRequired {
-                height: 0,
-                required: genesis.protocol_version,
-                supported: PROTOCOL_VERSION,
-            }
-            .into());
-        }
+        genesis.create_epoch_config().validate()?;
+        Rules::resolve(genesis.protocol_version, 0)?;
         let state = create_state(create_writes(genesis)?, &self.workers)?;
         let mut seed_proof = SeedProof::ZERO;
         seed_proof.0[..32].copy_from_slice(&self.id.0);
@@ -116,7 +110,6 @@ impl Chain {
 fn create_writes(genesis: &Genesis) -> Result<WriteSet, GenesisError> {
     get_block_time_us(genesis.slot).ok_or(GenesisError::InvalidSlot { slot: genesis.slot })?;
     let epoch = genesis.create_epoch_config();
-    epoch.validate()?;
     if let Some(producer) = epoch
         .producers
         .iter()

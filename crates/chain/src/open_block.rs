@@ -7,9 +7,8 @@ use indexmap::IndexSet;
 use meterchain_metering::{TimeRange, compute_seed_input};
 use meterchain_state::{State, StateReader};
 use meterchain_types::{
-    Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, LocalFault, PROTOCOL_VERSION,
-    Producer, SeedProof, Signature, SignedHeader, SignedTransaction, TransactionId,
-    get_encoded_length,
+    Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, LocalFault, Producer, Rules,
+    SeedProof, Signature, SignedHeader, SignedTransaction, TransactionId, get_encoded_length,
 };
 
 use crate::authorization::check_transaction;
@@ -93,6 +92,7 @@ pub(crate) struct SharedBlock {
     pub chain: Chain,
     pub parent: ChainState,
     pub context: BlockContext,
+    pub rules: &'static Rules,
     pub writes: BlockWrites,
     height: u64,
 }
@@ -108,6 +108,7 @@ impl SharedBlock {
     pub fn get_environment(&self) -> Environment<'_> {
         Environment {
             runner: &self.chain.engine,
+            rules: self.rules,
             epoch: &self.parent.epoch,
             history: &self.parent.history,
             height: self.height,
@@ -167,15 +168,7 @@ impl OpenBlock {
     ) -> Result<Self, BlockError> {
         // A height is at most its slot, which is below 2^46.
         let height = parent.header.height.saturating_add(1);
-        let required = parent.epoch.protocol_version;
-        if required > PROTOCOL_VERSION {
-            return Err(LocalFault::UpgradeRequired {
-                height,
-                required,
-                supported: PROTOCOL_VERSION,
-            }
-            .into());
-        }
+        let rules = parent.epoch.get_rules()?;
         let (slot, parent_slot) = (context.slot, parent.header.slot);
         let time_range = TimeRange::from_slot(slot)
             .filter(|_| slot > parent_slot)
@@ -212,6 +205,7 @@ impl OpenBlock {
                 chain: chain.clone(),
                 parent: parent.clone(),
                 context,
+                rules,
                 writes: BlockWrites::new(expected_entry_count.max(MIN_EXPECTED_KEY_COUNT)),
                 height,
             }),

@@ -126,6 +126,7 @@ impl Chain {
         let config = RecorderConfig::new(clocks, parameters, time_range, seed);
         let environment = Environment {
             runner: &self.engine,
+            rules: head.epoch.get_rules()?,
             epoch: &head.epoch,
             history: &head.history,
             height,

@@ -4,8 +4,8 @@ use anyhow::ensure;
 use meterchain_abi::Abi;
 use meterchain_crypto::{ProducerKeys, derive_devnet_key};
 use meterchain_types::{
-    AccountKey, Genesis, GenesisAccount, GenesisContract, GenesisRow, Name, PROTOCOL_VERSION,
-    Parameters, Producer, Version,
+    AccountKey, Genesis, GenesisAccount, GenesisContract, GenesisRow, Name, Parameters, Producer,
+    Version,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -39,6 +39,8 @@ pub struct Player {
 pub struct GenesisSettings {
     /// The slot of the block at height 0.
     pub slot: u64,
+    /// The protocol version of epoch 0.
+    pub protocol_version: u32,
     /// The block budget, in `arcade` transactions per second.
     pub capacity: u64,
     /// The accounts besides `operator` and `arcade`.
@@ -86,7 +88,7 @@ pub(crate) fn create_genesis(
         .chain([(full_balance_holder, u64::MAX)]);
     Ok(Genesis {
         version: Version,
-        protocol_version: PROTOCOL_VERSION,
+        protocol_version: settings.protocol_version,
         is_devnet: true,
         slot: settings.slot,
         producers: producer_names

@@ -6,7 +6,7 @@ use meterchain_chain::ChainState;
 use meterchain_consensus::EpochStart;
 use meterchain_network::{LocalStatus, NetworkStatus};
 use meterchain_storage::HistoryStore;
-use meterchain_types::{LocalFault, PROTOCOL_VERSION, PublicKey};
+use meterchain_types::{LocalFault, PublicKey};
 use tokio::sync::watch;
 use tracing::info;
 
@@ -120,13 +120,7 @@ pub(crate) fn find_epoch_start(
     history: &HistoryStore,
 ) -> Result<EpochStart, LocalFault> {
     let config = state.epoch.clone();
-    if config.protocol_version > PROTOCOL_VERSION {
-        return Err(LocalFault::UpgradeRequired {
-            height: state.header.height + 1,
-            required: config.protocol_version,
-            supported: PROTOCOL_VERSION,
-        });
-    }
+    config.get_rules()?;
     let boundary = history
         .read_epoch_boundaries()?
         .into_iter()

@@ -77,6 +77,7 @@ impl InputSource for UncheckedSource<'_> {
 /// breaks only the rules that the choices themselves break.
 pub fn rebuild_block(parent: &ChainState, header: &mut BlockHeader, entries: &mut [BlockEntry]) {
     let environment = Environment {
+        rules: parent.epoch.get_rules().unwrap(),
         runner: &Engine::shared(),
         epoch: &parent.epoch,
         history: &parent.history,

@@ -8,8 +8,8 @@ use meterchain_crypto::{ProducerKeys, create_certificate, derive_devnet_key, sig
 use meterchain_platform::{Clocks, WorkerPool};
 use meterchain_state::State;
 use meterchain_types::{
-    Account, Block, BlockContext, FinalBlock, Genesis, Receipt, SignedTransaction, SystemAction,
-    Transaction, Version,
+    Account, Block, BlockContext, FinalBlock, Genesis, Receipt, Rules, SignedTransaction,
+    SystemAction, Transaction, Version,
 };
 
 use crate::{
@@ -57,6 +57,11 @@ impl TestChain {
         let mut genesis = create_genesis(4, 8);
         edit(&mut genesis);
         Self::new(&genesis)
+    }
+
+    /// Starts the default chain under `rules`.
+    pub fn with_rules(rules: &Rules) -> Self {
+        Self::with_genesis(|genesis| genesis.protocol_version = rules.version)
     }
 
     /// Returns a transaction with a fresh salt, `max_cpu_us` 5,000 and a lifetime of 60 s.

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BodyCommitments, EpochConfig, Hash, Name, Receipt, SeedProof, Signature, SignedTransaction,
-    Version,
+    BodyCommitments, EpochConfig, Hash, LocalFault, Name, Receipt, Rules, SeedProof, Signature,
+    SignedTransaction, Version,
 };
 
 /// The position of a block, fixed before its first transaction runs.
@@ -68,6 +68,11 @@ impl BlockHeader {
     /// Returns the 32 bytes that the producer signs on the chain `chain_id`.
     pub fn compute_signing_message(&self, chain_id: &Hash) -> Hash {
         Hash::of_value("meterchain/seal/v1", &(chain_id, self.compute_id()))
+    }
+
+    /// Returns the rules under which the block is valid.
+    pub fn get_rules(&self) -> Result<&'static Rules, LocalFault> {
+        Rules::resolve(self.protocol_version, self.height)
     }
 
     /// Returns the block's position.

@@ -3,10 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, PublicKey, SLOT_DURATION_US, SeedKey, Version, WINDOW_SLOTS};
+use crate::{LocalFault, Name, PublicKey, Rules, SLOT_DURATION_US, SeedKey, Version, WINDOW_SLOTS};
 
-/// The newest protocol version that this build implements.
-pub const PROTOCOL_VERSION: u32 = 1;
 /// The upper bound of [`Parameters::max_block_bytes`].
 pub const MAX_BLOCK_BYTES: u64 = 64 << 20;
 /// The lower bound of [`Parameters::max_block_bytes`]. The largest entry fits in it.
@@ -182,6 +180,11 @@ pub struct EpochConfig {
 }
 
 impl EpochConfig {
+    /// Returns the rules of the epoch's blocks.
+    pub fn get_rules(&self) -> Result<&'static Rules, LocalFault> {
+        Rules::resolve(self.protocol_version, self.activation_height)
+    }
+
     /// Checks the parameters, and that the producers are distinct.
     pub fn validate(&self) -> Result<(), InvalidEpoch> {
         check_range(

@@ -24,6 +24,7 @@ mod keys;
 mod name;
 mod receipt;
 mod refusal;
+mod rules;
 mod slot;
 pub mod state_key;
 mod system_action;
@@ -34,10 +35,7 @@ pub use block::{Block, BlockContext, BlockEntry, BlockHeader, SignedHeader};
 pub use certificate::{Certificate, FinalBlock};
 pub use commitment::{BodyCommitments, BodyHasher};
 pub use encoding::{DecodeError, Version, decode, encode, encode_into, get_encoded_length};
-pub use epoch::{
-    EpochConfig, InvalidEpoch, MAX_BLOCK_BYTES, MAX_PRODUCERS, PROTOCOL_VERSION, Parameters,
-    Producer,
-};
+pub use epoch::{EpochConfig, InvalidEpoch, MAX_BLOCK_BYTES, MAX_PRODUCERS, Parameters, Producer};
 pub use fault::LocalFault;
 pub use genesis::{Genesis, GenesisAccount, GenesisContract, GenesisRow};
 pub use hash::Hash;
@@ -45,6 +43,7 @@ pub use keys::{PublicKey, SeedKey, SeedProof, Signature};
 pub use name::{InvalidName, Name};
 pub use receipt::{ErrorCode, Event, Input, Outcome, Receipt};
 pub use refusal::Refusal;
+pub use rules::*;
 pub use slot::{
     MAX_LIFETIME_SLOTS, PRECISION, SEED_HISTORY_LENGTH, SLOT_DURATION_US, WINDOW_SLOTS,
     get_block_time_us, get_slot,

@@ -16,7 +16,7 @@ use meterchain_metering::window::compute_usage;
 use meterchain_metering::{FuelBand, InputSource};
 use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::{
-    Account, EpochConfig, ErrorCode, LocalFault, Name, Receipt, SignedTransaction,
+    Account, EpochConfig, ErrorCode, LocalFault, Name, Receipt, Rules, SignedTransaction,
 };
 use meterchain_vm::fuel::compute_transaction_fuel;
 use meterchain_vm::{Call, Engine, Execution, Host};
@@ -46,6 +46,8 @@ impl ContractRunner for Engine {
 pub struct Environment<'a> {
     /// The contract engine.
     pub runner: &'a dyn ContractRunner,
+    /// The rules of the block's protocol version.
+    pub rules: &'static Rules,
     /// The block's epoch.
     pub epoch: &'a EpochConfig,
     /// The history as of the block's parent.

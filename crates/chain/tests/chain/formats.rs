@@ -48,6 +48,7 @@ fn create_fixed_genesis() -> Genesis {
         rows,
     }];
     let mut genesis = Genesis {
+        protocol_version: 1,
         parameters: PARAMETERS,
         contracts,
         ..create_genesis(4, 1)

@@ -9,7 +9,7 @@ use meterchain_devnet::{
     Player, Role, Topology, get_player_name,
 };
 use meterchain_platform::{SystemClock, WallClock};
-use meterchain_types::get_slot;
+use meterchain_types::{PROTOCOL_VERSION, get_slot};
 
 use crate::account_file::{AccountFile, Column};
 
@@ -39,6 +39,9 @@ pub struct CreationOptions {
     /// The block budget, in arcade transactions per second [default: 6000]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
     pub capacity: Option<u64>,
+    /// The protocol version that the chain starts on [default: the newest]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(PROTOCOL_VERSION)))]
+    pub protocol_version: Option<u32>,
     /// The size of each node's worker pool [default: its share of the cores]
     #[arg(long, value_name = "N")]
     pub worker_threads: Option<usize>,
@@ -68,6 +71,7 @@ impl CreationOptions {
             &topology,
             &GenesisSettings {
                 slot,
+                protocol_version: self.protocol_version.unwrap_or(PROTOCOL_VERSION),
                 capacity: self.capacity.unwrap_or(DEFAULT_CAPACITY),
                 players: self.list_players()?,
             },

@@ -97,14 +97,14 @@ fn nodes_stop_at_an_unknown_protocol_version() {
     );
     schedule("--add-producer record.json --remove-producer p0 --remove-producer p1")
         .expect_failure("quorum");
-    schedule("--protocol-version 2 --activation-height 1000000").expect_failure("--force");
-    schedule("--protocol-version 2 --activation-height 1000000 --force").expect_success();
+    schedule("--protocol-version 99 --activation-height 1000000").expect_failure("--force");
+    schedule("--protocol-version 99 --activation-height 1000000 --force").expect_success();
     let mut next_epoch = devnet.run_json("epoch show --devnet net")["next_epoch"].take();
     assert_eq!(next_epoch["activation_height"], 1_000_000);
     schedule("--capacity 100").expect_failure("--replace");
 
     // The chain moves a past height to the next block, so this does not depend on timing.
-    let args = json!({ "activation_height": 0, "protocol_version": 2, "producers": next_epoch["producers"].take(), "parameters": next_epoch["parameters"].take() });
+    let args = json!({ "activation_height": 0, "protocol_version": 99, "producers": next_epoch["producers"].take(), "parameters": next_epoch["parameters"].take() });
     let signed = devnet.sign_requests(&[json!({ "sender": "operator", "contract": "system", "action": "schedule_epoch", "args": args, "max_cpu_us": 5_000 })]);
     let result = devnet.submit_signed("f0", &signed, "?wait=final").remove(0);
     let last_height = result["receipt"]["height"].as_u64().unwrap();
@@ -115,7 +115,7 @@ fn nodes_stop_at_an_unknown_protocol_version() {
             .all(|node| node["state"] == "crashed")
     });
     let message = format!(
-        "upgrade required: protocol version 2 activates at height {},",
+        "upgrade required: protocol version 99 activates at height {},",
         last_height + 1
     );
     for name in ["p0", "p1", "p2", "p3", "f0"] {

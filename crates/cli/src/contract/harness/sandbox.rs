@@ -132,6 +132,7 @@ impl Sandbox {
         let seed = derive_block_seed(request.seed, request.height);
         let source = ScriptedSource::new(&transaction, request.script, band, request.time_us, seed);
         let environment = Environment {
+            rules: self.epoch.get_rules()?,
             runner: &Engine::shared(),
             epoch: &self.epoch,
             history: &self.history,

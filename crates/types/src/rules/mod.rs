@@ -1,0 +1,42 @@
+//! Everything that differs between protocol versions. No other code compares version numbers.
+
+use crate::LocalFault;
+
+/// The newest protocol version that this build implements. New chains start on it.
+pub const PROTOCOL_VERSION: u32 = Rules::LATEST.version;
+
+/// The rules of one protocol version. A block runs under those of its epoch.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Rules {
+    /// The protocol version. It identifies the rules in headers, messages and cache keys; a rule
+    /// that depends on it gets a field of its own.
+    pub version: u32,
+}
+
+impl Rules {
+    /// Protocol version 1. It is released, so no value may change.
+    pub const V1: &'static Self = &Self { version: 1 };
+
+    /// Protocol version 2.
+    pub const V2: &'static Self = &Self { version: 2 };
+
+    /// The rules of [`PROTOCOL_VERSION`].
+    pub const LATEST: &'static Self = Self::V2;
+
+    /// Every version that this build implements, oldest first.
+    pub const ALL: [&'static Self; 2] = [Self::V1, Self::V2];
+
+    /// Returns the rules of `version`, or `None` if this build does not implement it.
+    pub fn find(version: u32) -> Option<&'static Self> {
+        Self::ALL.into_iter().find(|rules| rules.version == version)
+    }
+
+    /// Returns the rules of `version`, which governs the chain from `height` on.
+    pub fn resolve(version: u32, height: u64) -> Result<&'static Self, LocalFault> {
+        Self::find(version).ok_or(LocalFault::UpgradeRequired {
+            height,
+            required: version,
+            supported: PROTOCOL_VERSION,
+        })
+    }
+}
