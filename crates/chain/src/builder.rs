@@ -3,18 +3,18 @@
 use std::sync::Arc;
 
 use meterchain_crypto::ProducerKeys;
-use meterchain_metering::{Recorder, RecorderConfig};
+use meterchain_metering::{AbandonReason, Recorder, RecorderConfig, RunCost, TrialLimit, Watchdog};
 use meterchain_platform::Clocks;
 use meterchain_types::{
-    Account, Block, BlockContext, BlockEntry, LocalFault, Name, SeedProof, SignedTransaction,
-    TransactionId,
+    Account, Block, BlockContext, BlockEntry, LocalFault, Name, Parameters, SLOT_DURATION_US,
+    SeedProof, SignedTransaction, TransactionId,
 };
 use meterchain_vm::limits::{
     MAX_DATA_BYTES, MAX_DRAW_BYTES, MAX_EVENT_DATA_BYTES, MAX_EVENTS, MAX_INPUTS,
 };
 
-use crate::batch::Batch;
-use crate::execution::{Environment, TransactionOutput, TransactionRun, run_transaction};
+use crate::batch::{Attempt, Batch};
+use crate::execution::{Environment, TransactionOutput, run_transaction};
 use crate::executor::Executor;
 use crate::open_block::OpenBlock;
 use crate::sender_spacing::compute_spaced_order;
@@ -31,6 +31,9 @@ const MAX_RECEIPT_BYTES: usize = MAX_EVENTS * (MAX_EVENT_DATA_BYTES + 70)
     + MAX_DATA_BYTES
     + 128;
 
+/// The shortest real-time stop: half a slot, which an ordinary run survives on a busy machine.
+const MIN_STOP_US: u64 = SLOT_DURATION_US / 2;
+
 /// The estimate for an action that has had no heavy call in this block.
 const LIGHT_ACTION_FUEL: u64 = 60_000;
 
@@ -42,10 +45,18 @@ fn estimate_fuel(heavy_actions: &HeavyActions, transaction: &SignedTransaction) 
     fuel.copied().unwrap_or(LIGHT_ACTION_FUEL)
 }
 
+/// Returns the real time after which a run is abandoned, even if it has drawn. A run that keeps to
+/// the fuel band has ended well before, at the latest as `cpu_exceeded`.
+fn compute_stop_us(parameters: &Parameters) -> u64 {
+    let max_bill_us = parameters.max_transaction_cpu_us;
+    (max_bill_us.saturating_add(max_bill_us / 4)).max(MIN_STOP_US)
+}
+
 #[derive(Clone)]
 struct RecordedBatch {
     transactions: Arc<[SignedTransaction]>,
     config: RecorderConfig,
+    trial: TrialLimit,
     heavy_actions: HeavyActions,
 }
 
@@ -68,14 +79,50 @@ impl Batch for RecordedBatch {
         environment: &Environment<'_>,
         state: &mut TransactionState<'_>,
         sender: Account,
-    ) -> Result<TransactionRun, BlockError> {
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<Attempt, BlockError> {
         let transaction = &self.transactions[index];
         let source = Recorder::new(&self.config, transaction.id(), transaction.max_cpu_us);
-        Ok(
-            run_transaction(environment, state, transaction, sender, source)
-                .map_err(LocalFault::from)?,
-        )
+        let mut watchdog = Watchdog::new(is_cancelled);
+        let stop_us = compute_stop_us(&environment.epoch.parameters);
+        watchdog.start_timer(&*self.config.get_clocks().cpu, self.trial, stop_us);
+        let source = watchdog.supervise_source(source);
+        let result = run_transaction(environment, state, transaction, sender, source);
+        Attempt::from_result(result, &watchdog, |error| match error {})
     }
+}
+
+/// What became of a transaction that the builder ran.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RunStatus {
+    /// It is in the block.
+    Included,
+    /// It ran to its end, but the block has too little fuel or too few bytes left.
+    DidNotFit,
+    /// It has no receipt and no effect. It can be offered to this block again.
+    Abandoned(AbandonReason),
+}
+
+/// One run of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RunReport {
+    /// The transaction's index in the batch.
+    pub index: usize,
+    /// What became of it.
+    pub status: RunStatus,
+    /// The fuel and the real time that it used, possibly on another thread.
+    pub cost: RunCost,
+}
+
+/// The result of [`BlockBuilder::execute_batch`].
+#[derive(Debug)]
+pub struct BatchReport<'block, 'batch> {
+    /// The new entries.
+    pub entries: &'block [BlockEntry],
+    /// Every run, in order. A transaction that breaks R2 or is deferred has none.
+    pub runs: Vec<RunReport>,
+    /// The transactions that were not reached, unless the block is full.
+    pub remaining: &'batch [SignedTransaction],
 }
 
 /// The leader's block in progress.
@@ -189,13 +236,29 @@ impl BlockBuilder {
     pub fn execute_until<'a>(
         &mut self,
         transactions: &'a [SignedTransaction],
-        mut should_stop: impl FnMut() -> bool,
+        should_stop: impl FnMut() -> bool,
     ) -> Result<(&[BlockEntry], &'a [SignedTransaction]), LocalFault> {
+        let report = self.execute_batch(transactions, TrialLimit::NONE, should_stop)?;
+        Ok((report.entries, report.remaining))
+    }
+
+    /// Like [`Self::execute_until`], but abandons each run that passes `trial` and goes on with the
+    /// next transaction, which can be of the same sender.
+    ///
+    /// A transaction's draws are equal in all its runs within one block.
+    pub fn execute_batch<'a>(
+        &mut self,
+        transactions: &'a [SignedTransaction],
+        trial: TrialLimit,
+        mut should_stop: impl FnMut() -> bool,
+    ) -> Result<BatchReport<'_, 'a>, LocalFault> {
+        let mut runs = Vec::with_capacity(transactions.len());
         let first_index = self.entries.len();
         let mut remaining: &[_] = &[];
         let batch = RecordedBatch {
             transactions: transactions.into(),
             config: self.recorder_config.clone(),
+            trial,
             heavy_actions: self.heavy_actions.clone(),
         };
         // A worker would compile a deferred contract.
@@ -217,13 +280,27 @@ impl BlockBuilder {
             {
                 continue;
             }
-            match executor.execute_transaction(index) {
-                Ok(output) => self.append_output(transaction, output),
+            match executor.execute_transaction(index, &|| false) {
+                Ok(Attempt { result, cost }) => {
+                    let status = match result {
+                        Ok(output) => self.append_output(transaction, output),
+                        Err(reason) => RunStatus::Abandoned(reason),
+                    };
+                    runs.push(RunReport {
+                        index,
+                        status,
+                        cost,
+                    });
+                }
                 Err(BlockError::Invalid(_)) => {}
                 Err(BlockError::Fault(fault)) => return Err(fault),
             }
         }
-        Ok((&self.entries[first_index..], remaining))
+        Ok(BatchReport {
+            entries: &self.entries[first_index..],
+            runs,
+            remaining,
+        })
     }
 
     /// Appends the transaction if it fits. Leaving it out cancels its draws, so the decision uses
@@ -232,7 +309,7 @@ impl BlockBuilder {
         &mut self,
         transaction: &SignedTransaction,
         output: TransactionOutput<PendingWrites>,
-    ) {
+    ) -> RunStatus {
         if output.receipt.fuel >= MIN_HEAVY_FUEL {
             self.heavy_actions.insert_mut(
                 (transaction.contract, transaction.action),
@@ -258,6 +335,7 @@ impl BlockBuilder {
                 self.block.append_entry(&entry, output.writes);
                 self.entries.push(entry);
                 self.is_full = self.block.is_at_key_limit();
+                RunStatus::Included
             }
             // A transaction that fits in no block must not close this one.
             Err(_) => {
@@ -268,7 +346,8 @@ impl BlockBuilder {
                         .parent
                         .epoch
                         .parameters
-                        .get_bucket_capacity()
+                        .get_bucket_capacity();
+                RunStatus::DidNotFit
             }
         }
     }

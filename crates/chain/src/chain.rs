@@ -122,6 +122,20 @@ impl Chain {
         replayer.finish(&block.header)
     }
 
+    /// Like [`Self::apply_block`], but returns `None`, which is no verdict, once `is_cancelled` is
+    /// true. See [`BlockReplayer::replay_until`].
+    pub fn apply_block_until(
+        &self,
+        parent: &ChainState,
+        block: &Block,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<Option<ChainState>, BlockError> {
+        let replayer = BlockReplayer::new(self, parent, block.header.context())?;
+        let entries = self.verify_signatures(block.entries.clone(), |_| false)?;
+        let replayer = replayer.replay_until(&entries, is_cancelled)?;
+        (replayer.map(|replayer| replayer.finish(&block.header))).transpose()
+    }
+
     /// Compiles the active and the scheduled code of every contract, so that no block waits for
     /// the compiler. It blocks, and is cheap once the code is cached.
     pub fn prepare_contracts(&self, head: &ChainState) -> Result<(), LocalFault> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meterchain_types::SignedTransaction;
 
 use crate::BlockError;
-use crate::batch::Batch;
+use crate::batch::{Attempt, Batch};
 use crate::execution::TransactionOutput;
 use crate::open_block::SharedBlock;
 use crate::speculation::Speculation;
@@ -31,11 +31,12 @@ impl<B: Batch> Executor<B> {
     }
 
     /// Returns the output of transaction `index` on the block's current state. All earlier
-    /// transactions must have been appended or skipped.
+    /// transactions must have been appended or skipped. `is_cancelled` is polled during a long run.
     pub fn execute_transaction(
         &mut self,
         index: usize,
-    ) -> Result<TransactionOutput<PendingWrites>, BlockError> {
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<Attempt<TransactionOutput<PendingWrites>>, BlockError> {
         let Self {
             block,
             batch,
@@ -46,16 +47,16 @@ impl<B: Batch> Executor<B> {
             SignedTransaction::prefetch_all(indexes.map(|index| batch.get_transaction(index)));
         }
         let mut state = TransactionState::new(block.get_state(), None);
-        let run = match speculation
+        let attempt = match speculation
             .as_mut()
-            .and_then(|speculation| speculation.take_result(index))
+            .and_then(|speculation| speculation.take_result(index, is_cancelled))
         {
             Some(result) => {
                 state.writes = result.writes;
-                result.run
+                result.attempt
             }
-            None => batch.check_and_run(index, block, &mut state)?,
+            None => batch.check_and_run(index, block, &mut state, is_cancelled)?,
         };
-        Ok(run.into_output(state)?)
+        Ok(attempt.try_map(|run| run.into_output(state))?)
     }
 }

@@ -35,11 +35,12 @@ mod transaction_state;
 mod versioned_map;
 
 pub use authorization::{InvalidKeys, MAX_ACCOUNT_KEYS, validate_keys};
-pub use builder::BlockBuilder;
+pub use builder::{BatchReport, BlockBuilder, RunReport, RunStatus};
 pub use chain::{Chain, VerifiedEntries};
 pub use chain_state::ChainState;
 pub use error::{BlockError, InvalidBlock};
 pub use genesis::GenesisError;
 pub use history::RecentHistory;
+pub use meterchain_metering::{AbandonReason, RunCost, TrialLimit};
 pub use replayer::BlockReplayer;
 pub use simulation::{Simulation, SimulationWarning};

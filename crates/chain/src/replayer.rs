@@ -2,18 +2,18 @@
 
 use meterchain_crypto::{verify_seed_proof, verify_signature};
 use meterchain_metering::window::compute_usage;
-use meterchain_metering::{FuelBand, InvalidReceipt, Replayer, TimeRange, find_wrong_draw};
+use meterchain_metering::{
+    FuelBand, InvalidReceipt, Replayer, TimeRange, Watchdog, find_wrong_draw,
+};
 use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::{
     Account, BlockContext, BlockEntry, ErrorCode, LocalFault, Receipt, SignedHeader,
     SignedTransaction, TransactionId,
 };
 
-use crate::batch::Batch;
+use crate::batch::{Attempt, Batch};
 use crate::error::find_differing_field;
-use crate::execution::{
-    Environment, ExecutionError, TransactionRun, check_allowance, run_transaction,
-};
+use crate::execution::{Environment, check_allowance, run_transaction};
 use crate::executor::Executor;
 use crate::open_block::OpenBlock;
 use crate::transaction_state::TransactionState;
@@ -45,7 +45,8 @@ impl Batch for ReplayedBatch {
         environment: &Environment<'_>,
         state: &mut TransactionState<'_>,
         sender: Account,
-    ) -> Result<TransactionRun, BlockError> {
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<Attempt, BlockError> {
         let entry @ BlockEntry {
             transaction,
             receipt,
@@ -53,12 +54,10 @@ impl Batch for ReplayedBatch {
         check_recorded_allowance(entry, &sender, environment.slot)
             .map_err(|error| to_block_error(entry, error))?;
         let source = Replayer::new(self.band, self.time_range, transaction.max_cpu_us, receipt);
-        run_transaction(environment, state, transaction, sender, source).map_err(
-            |error| match error {
-                ExecutionError::Input(error) => to_block_error(entry, error),
-                ExecutionError::Fault(fault) => fault.into(),
-            },
-        )
+        let mut watchdog = Watchdog::new(is_cancelled);
+        let source = watchdog.supervise_source(source);
+        let result = run_transaction(environment, state, transaction, sender, source);
+        Attempt::from_result(result, &watchdog, |error| to_block_error(entry, error))
     }
 }
 
@@ -112,6 +111,27 @@ impl BlockReplayer {
 
     /// Replays the block's next `entries`.
     pub fn replay(&mut self, entries: &VerifiedEntries) -> Result<(), BlockError> {
+        self.replay_entries(entries, &|| false).map(drop)
+    }
+
+    /// Like [`Self::replay`], but returns `None`, which is no verdict, once `is_cancelled` is true.
+    ///
+    /// It is polled on the calling thread before each transaction, at each checkpoint and after
+    /// each state access, so it should cost no more than reading a clock.
+    pub fn replay_until(
+        mut self,
+        entries: &VerifiedEntries,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<Option<Self>, BlockError> {
+        Ok(self.replay_entries(entries, is_cancelled)?.then_some(self))
+    }
+
+    /// Returns false if the replay was cancelled.
+    fn replay_entries(
+        &mut self,
+        entries: &VerifiedEntries,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<bool, BlockError> {
         let batch = ReplayedBatch {
             entries: entries.clone(),
             band: FuelBand::new(&self.block.shared.parent.epoch.parameters),
@@ -122,13 +142,18 @@ impl BlockReplayer {
         for (index, entry) in entries.iter().enumerate() {
             self.block.check_duplicate(entry.transaction.id())?;
             self.block.budget = self.block.budget.subtract_entry(entry)?;
-            let output = executor.execute_transaction(index)?;
+            if is_cancelled() {
+                return Ok(false);
+            }
+            let Ok(output) = executor.execute_transaction(index, is_cancelled)?.result else {
+                return Ok(false);
+            };
             check_result(&entry.receipt, &output.receipt)
                 .map_err(|error| to_block_error(entry, error))?;
             self.block.append_entry(entry, output.writes);
         }
         self.chunks.push(entries.clone());
-        Ok(())
+        Ok(true)
     }
 
     /// Folds the writes so far into the Merkle tree, so that [`Self::finish`] hashes only later ones.

@@ -16,10 +16,10 @@ use std::sync::atomic::{AtomicU32, AtomicUsize};
 use ahash::RandomState;
 use crossbeam_utils::CachePadded;
 use indexmap::IndexMap;
+use meterchain_metering::AbandonReason;
 use parking_lot::Mutex;
 
-use crate::batch::Batch;
-use crate::execution::TransactionRun;
+use crate::batch::{Attempt, Batch};
 use crate::open_block::SharedBlock;
 use crate::transaction_state::{PendingWrites, ReadSet, TransactionState};
 
@@ -45,7 +45,7 @@ const MAX_EXCESS_CONFLICTS: usize = 16;
 
 /// A worker's run of one transaction.
 pub(crate) struct SpeculativeResult {
-    pub run: TransactionRun,
+    pub attempt: Attempt,
     pub writes: PendingWrites,
     reads: ReadSet,
 }
@@ -61,7 +61,7 @@ enum TaskStatus {
     Finished(SpeculativeResult),
     /// The run failed after it had read a value that has since changed.
     Invalidated,
-    /// The run scanned or failed. The calling thread meets an error again if it is real.
+    /// The run scanned, failed or was cancelled. The calling thread meets an error again if it is real.
     Unusable,
     /// The calling thread has reached the task.
     Closed,
@@ -133,7 +133,7 @@ impl<B: Batch> Schedule<B> {
 
     /// Returns once no task is ready, which frees the thread for other work.
     fn run_worker(&self) {
-        let run_any_task = || self.run_heavy_task() || self.run_light_task();
+        let run_any_task = || self.run_heavy_task() || self.run_light_task(&|| false);
         while poll_briefly(IDLE_POLL_COUNT, || self.is_finished() || run_any_task())
             && !self.is_finished()
         {}
@@ -159,7 +159,7 @@ impl<B: Batch> Schedule<B> {
             .enumerate();
         let has_run = entries.any(|(distance, entry)| {
             entry.start_index <= serial_index
-                && self.run_task(entry.index, distance < RESTART_LOOKAHEAD)
+                && self.run_task(entry.index, distance < RESTART_LOOKAHEAD, &|| false)
         });
         if !has_run {
             self.heavy_search_index
@@ -169,19 +169,19 @@ impl<B: Batch> Schedule<B> {
     }
 
     /// Returns whether it removed a task from the queue.
-    fn run_light_task(&self) -> bool {
+    fn run_light_task(&self, is_cancelled: &dyn Fn() -> bool) -> bool {
         let advance = |position: usize| {
             (self.light_queue.get(position)?.start_index <= self.serial_index.load(Relaxed))
                 .then_some(position.saturating_add(1))
         };
         self.light_queue_position
             .fetch_update(Relaxed, Relaxed, advance)
-            .map(|position| self.run_task(self.light_queue[position].index, false))
+            .map(|position| self.run_task(self.light_queue[position].index, false, is_cancelled))
             .is_ok()
     }
 
     /// Returns false if the task needs no run or another thread holds it.
-    fn run_task(&self, index: usize, may_restart: bool) -> bool {
+    fn run_task(&self, index: usize, may_restart: bool, is_cancelled: &dyn Fn() -> bool) -> bool {
         let (task, map) = (&self.tasks[index], &self.block.writes.map);
         let Some(mut status) = task.status.try_lock() else {
             return false;
@@ -196,10 +196,18 @@ impl<B: Batch> Schedule<B> {
             }
         {
             let mut state = TransactionState::new(self.block.get_state(), Some(&task.heartbeat));
-            let run = self.batch.check_and_run(index, &self.block, &mut state);
-            *status = match (run, state.take_reads()) {
-                (Ok(run), Some(reads)) => TaskStatus::Finished(SpeculativeResult {
-                    run,
+            let is_obsolete = || index < self.serial_index.load(Relaxed) || is_cancelled();
+            let attempt = (self.batch).check_and_run(index, &self.block, &mut state, &is_obsolete);
+            *status = match (attempt, state.take_reads()) {
+                (
+                    Ok(Attempt {
+                        result: Err(AbandonReason::Cancelled),
+                        ..
+                    }),
+                    _,
+                ) => TaskStatus::Unusable,
+                (Ok(attempt), Some(reads)) => TaskStatus::Finished(SpeculativeResult {
+                    attempt,
                     writes: state.writes,
                     reads,
                 }),
@@ -212,7 +220,7 @@ impl<B: Batch> Schedule<B> {
     }
 
     /// Waits for a running task for as long as its worker progresses, and runs light tasks meanwhile.
-    fn close_task(&self, index: usize) -> Option<TaskStatus> {
+    fn close_task(&self, index: usize, is_cancelled: &dyn Fn() -> bool) -> Option<TaskStatus> {
         let task = &self.tasks[index];
         loop {
             if let Some(mut status) = task.status.try_lock() {
@@ -221,7 +229,10 @@ impl<B: Batch> Schedule<B> {
             let heartbeat = task.heartbeat.load(Relaxed);
             let has_progressed =
                 || !task.status.is_locked() || task.heartbeat.load(Relaxed) != heartbeat;
-            if !self.run_light_task() && !poll_briefly(HEARTBEAT_POLL_COUNT, has_progressed) {
+            if is_cancelled()
+                || !self.run_light_task(is_cancelled)
+                    && !poll_briefly(HEARTBEAT_POLL_COUNT, has_progressed)
+            {
                 return None;
             }
         }
@@ -254,14 +265,18 @@ impl<B: Batch> Speculation<B> {
 
     /// Returns the result of transaction `index` on the block's current state, if a worker has
     /// computed it. All earlier transactions must have been appended or skipped.
-    pub fn take_result(&mut self, index: usize) -> Option<SpeculativeResult> {
+    pub fn take_result(
+        &mut self,
+        index: usize,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Option<SpeculativeResult> {
         if self.conflict_budget == 0 {
             self.stop_workers();
             return None;
         }
         self.schedule.serial_index.store(index, Relaxed);
         self.add_workers();
-        match self.schedule.close_task(index)? {
+        match self.schedule.close_task(index, is_cancelled)? {
             TaskStatus::Unclaimed | TaskStatus::Closed => None,
             TaskStatus::Finished(result)
                 if result.reads.is_current(&self.schedule.block.writes.map) =>

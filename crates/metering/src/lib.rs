@@ -17,6 +17,7 @@ mod random;
 mod recorder;
 mod replayer;
 mod source;
+mod watchdog;
 pub mod window;
 
 pub use band::FuelBand;
@@ -24,3 +25,4 @@ pub use random::{compute_seed_input, derive_draw, find_wrong_draw};
 pub use recorder::{Recorder, RecorderConfig};
 pub use replayer::{InvalidReceipt, Replayer};
 pub use source::{Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange};
+pub use watchdog::{AbandonReason, Interruption, RunCost, SupervisedSource, TrialLimit, Watchdog};

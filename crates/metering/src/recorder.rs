@@ -22,6 +22,11 @@ pub struct RecorderConfig {
 }
 
 impl RecorderConfig {
+    /// Returns the producer's clocks.
+    pub fn get_clocks(&self) -> &Clocks {
+        &self.clocks
+    }
+
     /// Returns the configuration for a block with `time_range` and `seed`.
     pub fn new(clocks: Clocks, parameters: &Parameters, time_range: TimeRange, seed: Hash) -> Self {
         Self {

@@ -61,6 +61,16 @@ pub trait InputSource {
     /// Compares the meter with `max_cpu_us`.
     fn run_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<MeterValue, Self::Error>;
 
+    /// Learns that `max_cpu_us` covers a reservation of up to `total_fuel`.
+    fn record_reservation(&mut self, _total_fuel: u64) -> Result<(), Self::Error> {
+        Ok(())
+    }
+
+    /// Called after each operation that can wait for the disk.
+    fn check_interruption(&mut self) -> Result<(), Self::Error> {
+        Ok(())
+    }
+
     /// Returns microseconds since the Unix epoch.
     fn read_time_us(&mut self) -> Result<u64, Self::Error>;
 

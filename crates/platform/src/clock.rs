@@ -13,10 +13,16 @@ pub trait WallClock: Send + Sync {
     fn now_us(&self) -> u64;
 }
 
-/// The CPU time of the calling thread.
+/// Measures how long work takes.
 pub trait CpuClock: Send + Sync {
     /// Returns the nanoseconds of CPU time that the calling thread has used.
     fn thread_cpu_ns(&self) -> u64;
+
+    /// Returns real time, waiting included, in nanoseconds since an arbitrary start. It stands
+    /// still by default, for clocks that model no waiting.
+    fn monotonic_ns(&self) -> u64 {
+        0
+    }
 }
 
 /// The clocks of one node.
@@ -53,8 +59,16 @@ impl WallClock for SystemClock {
 
 impl CpuClock for SystemClock {
     fn thread_cpu_ns(&self) -> u64 {
-        Duration::try_from(clock_gettime(ClockId::ThreadCPUTime))
-            .unwrap_or_default()
-            .as_nanos() as u64
+        read_clock_ns(ClockId::ThreadCPUTime)
     }
+
+    fn monotonic_ns(&self) -> u64 {
+        read_clock_ns(ClockId::Monotonic)
+    }
+}
+
+fn read_clock_ns(clock: ClockId) -> u64 {
+    Duration::try_from(clock_gettime(clock))
+        .unwrap_or_default()
+        .as_nanos() as u64
 }

@@ -45,6 +45,10 @@ impl CpuClock for CpuMeter {
         LATEST_READING.set(Some(reading));
         reading.cpu_ns
     }
+
+    fn monotonic_ns(&self) -> u64 {
+        SystemClock.monotonic_ns()
+    }
 }
 
 impl Reading {

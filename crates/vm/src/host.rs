@@ -71,10 +71,10 @@ pub trait Host {
     fn set_meter_paused(&mut self, is_paused: bool);
 
     /// Returns whether the account `name` exists.
-    fn has_account(&mut self, name: &Name) -> Result<bool, LocalFault>;
+    fn has_account(&mut self, name: &Name) -> Result<bool, Halt>;
 
     /// Returns the value of a row of `contract`.
-    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault>;
+    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, Halt>;
 
     /// Creates or replaces a row. The host enforces the storage quota.
     fn set_row(&mut self, contract: &Name, key: &[u8], value: &[u8]) -> Result<(), Halt>;
@@ -89,7 +89,7 @@ pub trait Host {
         contract: &Name,
         prefix: &[u8],
         after: Option<&[u8]>,
-    ) -> Result<Option<Bytes>, LocalFault>;
+    ) -> Result<Option<Bytes>, Halt>;
 
     /// Returns the seed of the block at `height`, or `None` outside the readable range.
     fn get_block_seed(&mut self, height: u64) -> Option<Hash>;

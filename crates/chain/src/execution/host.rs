@@ -22,6 +22,12 @@ pub(super) struct TransactionHost<'a, 'block, S: InputSource> {
 }
 
 impl<S: InputSource> TransactionHost<'_, '_, S> {
+    /// Returns `value`, which a state access gave, unless the run is abandoned meanwhile.
+    fn finish_access<T>(&mut self, value: T) -> Result<T, Halt> {
+        self.meter.read_source(S::check_interruption)?;
+        Ok(value)
+    }
+
     fn write_row(
         &mut self,
         contract: &Name,
@@ -45,7 +51,7 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
                 .and_then(|delta| total.checked_add(delta))
                 .ok_or(ErrorCode::ArithmeticOverflow)?;
         }
-        Ok(())
+        self.finish_access(())
     }
 }
 
@@ -62,12 +68,14 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
         self.meter.source.set_meter_running(!is_paused);
     }
 
-    fn has_account(&mut self, name: &Name) -> Result<bool, LocalFault> {
-        Ok(with_name_key(ACCOUNT_PREFIX, name, |key| self.state.get(key))?.is_some())
+    fn has_account(&mut self, name: &Name) -> Result<bool, Halt> {
+        let account = with_name_key(ACCOUNT_PREFIX, name, |key| self.state.get(key))?;
+        self.finish_access(account.is_some())
     }
 
-    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
-        with_row_key(contract, key, |key| self.state.get(key))
+    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, Halt> {
+        let value = with_row_key(contract, key, |key| self.state.get(key))?;
+        self.finish_access(value)
     }
 
     fn set_row(&mut self, contract: &Name, key: &[u8], value: &[u8]) -> Result<(), Halt> {
@@ -83,13 +91,13 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
         contract: &Name,
         prefix: &[u8],
         after: Option<&[u8]>,
-    ) -> Result<Option<Bytes>, LocalFault> {
+    ) -> Result<Option<Bytes>, Halt> {
         let after = after.map(|after| state_key::row(contract, after));
         let row = self
             .state
             .scan(&state_key::row(contract, prefix), after.as_deref(), 1)?
             .pop();
-        Ok(row.map(|(key, _)| key.slice(state_key::row(contract, &[]).len()..)))
+        self.finish_access(row.map(|(key, _)| key.slice(state_key::row(contract, &[]).len()..)))
     }
 
     fn get_block_seed(&mut self, height: u64) -> Option<Hash> {

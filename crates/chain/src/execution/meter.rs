@@ -48,11 +48,11 @@ impl<S: InputSource> Meter<S> {
         }
     }
 
-    pub fn check_reservation(&self, total_fuel: u64) -> Result<(), ErrorCode> {
+    pub fn check_reservation(&mut self, total_fuel: u64) -> Result<(), ErrorCode> {
         if self.band.compute_ceiling_us(total_fuel) > self.max_cpu_us {
             return Err(ErrorCode::ReservationExceeded);
         }
-        Ok(())
+        self.read_source(|source| source.record_reservation(total_fuel))
     }
 
     /// Runs the exit checkpoint, where `cpu_exceeded` takes precedence over the action's result.

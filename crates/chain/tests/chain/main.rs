@@ -1,5 +1,6 @@
 //! Tests of building and replaying blocks.
 
+mod abandonment;
 mod billing;
 mod builder;
 mod deployment_limits;

@@ -154,13 +154,13 @@ impl Host for TestHost {
         self.is_meter_paused = is_paused;
     }
 
-    fn has_account(&mut self, name: &Name) -> Result<bool, LocalFault> {
+    fn has_account(&mut self, name: &Name) -> Result<bool, Halt> {
         Ok(["alice", "bob"].contains(&name.as_str()))
     }
 
-    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
+    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, Halt> {
         if self.has_storage_fault {
-            return Err(LocalFault::Storage("injected".to_owned()));
+            return Err(LocalFault::Storage("injected".to_owned()).into());
         }
         Ok(self.get_rows(contract).get(key).cloned())
     }
@@ -181,7 +181,7 @@ impl Host for TestHost {
         contract: &Name,
         prefix: &[u8],
         after: Option<&[u8]>,
-    ) -> Result<Option<Bytes>, LocalFault> {
+    ) -> Result<Option<Bytes>, Halt> {
         let mut keys = self.get_rows(contract).keys();
         Ok(keys
             .find(|key| key.starts_with(prefix) && Some(&key[..]) > after)

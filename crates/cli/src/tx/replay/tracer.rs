@@ -93,13 +93,13 @@ impl Host for TracingHost<'_> {
         self.host.set_meter_paused(is_paused);
     }
 
-    fn has_account(&mut self, name: &Name) -> Result<bool, LocalFault> {
+    fn has_account(&mut self, name: &Name) -> Result<bool, Halt> {
         let has_account = self.host.has_account(name)?;
         self.record_call("has_account", format!("{name}: {has_account}"));
         Ok(has_account)
     }
 
-    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
+    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, Halt> {
         let value = self.host.get_row(contract, key)?;
         self.record_row("get_row", contract, key, value.as_deref());
         Ok(value)
@@ -120,7 +120,7 @@ impl Host for TracingHost<'_> {
         contract: &Name,
         prefix: &[u8],
         after: Option<&[u8]>,
-    ) -> Result<Option<Bytes>, LocalFault> {
+    ) -> Result<Option<Bytes>, Halt> {
         let key = self.host.get_next_key(contract, prefix, after)?;
         let result = key
             .as_ref()

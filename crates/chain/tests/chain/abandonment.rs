@@ -1,0 +1,161 @@
+//! Runs that end without a receipt: the trial limit, the real-time stop and cancelled replays.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use meterchain_chain::AbandonReason::*;
+use meterchain_chain::RunStatus::*;
+use meterchain_chain::{Chain, RunReport, RunStatus, TrialLimit};
+use meterchain_platform::{CpuClock, WorkerPool};
+use meterchain_testkit::Step::{self, *};
+use meterchain_testkit::TestChain;
+use meterchain_types::Rules;
+
+use crate::support::*;
+
+/// A machine that uses no CPU time, and on which real time gains `step_ns` per reading.
+struct WaitingClock {
+    time_ns: AtomicU64,
+    step_ns: u64,
+}
+
+impl CpuClock for WaitingClock {
+    fn thread_cpu_ns(&self) -> u64 {
+        0
+    }
+
+    fn monotonic_ns(&self) -> u64 {
+        self.time_ns.fetch_add(self.step_ns, Ordering::Relaxed)
+    }
+}
+
+fn create_chain(step_us: u64) -> TestChain {
+    let mut chain = TestChain::with_rules(Rules::V1);
+    chain.clocks.cpu = Arc::new(WaitingClock {
+        time_ns: 0.into(),
+        step_ns: step_us * 1_000,
+    });
+    chain
+}
+
+/// Builds and replays a block of `scripts`, and checks that it holds exactly the included ones.
+fn run_batch(chain: &TestChain, trial: TrialLimit, scripts: &[&[Step]]) -> Vec<RunReport> {
+    let transactions = Vec::from_iter(
+        scripts
+            .iter()
+            .map(|steps| sign_script(chain, steps, 20_000)),
+    );
+    let mut builder = chain.start_block();
+    let runs = (builder
+        .execute_batch(&transactions, trial, || false)
+        .unwrap())
+    .runs;
+    let (block, _) = builder.seal().unwrap();
+    assert_eq!(get_verdict(chain, &block), Ok(()));
+    let included = runs.iter().filter(|run| run.status == Included);
+    assert_eq!(
+        Vec::from_iter(included.map(|run| (transactions[run.index].id(), run.cost.fuel))),
+        Vec::from_iter(
+            (block.entries.iter()).map(|entry| (entry.transaction.id(), entry.receipt.fuel))
+        )
+    );
+    runs
+}
+
+fn list_statuses(runs: &[RunReport]) -> Vec<RunStatus> {
+    runs.iter().map(|run| run.status).collect()
+}
+
+#[test]
+fn trial_fuel_abandons_long_runs_and_large_reservations() {
+    let trial = TrialLimit {
+        fuel: 1_000_000,
+        ..TrialLimit::NONE
+    };
+    let scripts: [&[Step]; 4] = [
+        &[SetRow(1), Loop(1_000_000)],
+        &[Reserve(5_000_000), Draw(1)],
+        &[CallNested(1), Loop(1_000_000)],
+        &[GetRow(1)],
+    ];
+    let mut chain = create_chain(0);
+    for worker_count in [0, 2] {
+        chain.chain = Chain::new(chain.chain.id(), WorkerPool::new(2).unwrap())
+            .with_speculation_workers(worker_count);
+        let runs = run_batch(&chain, trial, &scripts.repeat(60));
+        let abandoned = Abandoned(TrialFuel);
+        assert_eq!(
+            list_statuses(&runs),
+            [abandoned, abandoned, abandoned, Included].repeat(60)
+        );
+        assert!((1_000_001..1_100_000).contains(&runs[0].cost.fuel));
+        assert!(runs[1].cost.reserved_fuel > 5_000_000);
+    }
+}
+
+#[test]
+fn trial_time_counts_the_wait_for_each_state_access() {
+    let trial = TrialLimit {
+        elapsed_us: 2_500,
+        ..TrialLimit::NONE
+    };
+    for step in [GetRow(1), SetRow(1), RemoveRow(1), GetNextKey(1)] {
+        let runs = run_batch(&create_chain(1_000), trial, &[&[step; 3], &[step]]);
+        assert_eq!(list_statuses(&runs), [Abandoned(TrialTime), Included]);
+        assert!(runs[0].cost.elapsed_ns > 2_500_000);
+    }
+}
+
+#[test]
+fn trial_limit_cancels_no_draw() {
+    let trial = TrialLimit {
+        fuel: 500_000,
+        elapsed_us: 2_500,
+    };
+    let loss = [
+        Reserve(1_000),
+        Draw(1),
+        Loop(500_000),
+        Reserve(5_000_000),
+        SetRow(1),
+    ];
+    let runs = run_batch(&create_chain(1_000), trial, &[&loss]);
+    assert_eq!(list_statuses(&runs), [Included]);
+    assert!(runs[0].cost.fuel > trial.fuel && runs[0].cost.elapsed_ns > 2_500_000);
+}
+
+#[test]
+fn real_time_stop_omits_a_run_that_would_outlast_the_slot() {
+    // 2 ms per checkpoint is 20 ns per fuel, the speed of a chain of cache misses.
+    let scripts: [&[Step]; 4] = [
+        &[Loop(3_000_000)],
+        &[CallNested(1), Loop(3_000_000)],
+        &[Reserve(1_000), Draw(1), Loop(3_000_000)],
+        &[Loop(100_000)],
+    ];
+    let runs = run_batch(&create_chain(2_000), TrialLimit::NONE, &scripts);
+    let stopped = Abandoned(RealTimeStop);
+    assert_eq!(list_statuses(&runs), [stopped, stopped, stopped, Included]);
+    assert!(runs.iter().all(|run| run.cost.elapsed_ns < 260_000_000));
+}
+
+#[test]
+fn cancelled_replay_gives_no_verdict_and_can_be_repeated() {
+    let chain = create_chain(0);
+    let transactions = [(); 8].map(|()| sign_script(&chain, &[Loop(500_000), SetRow(1)], 20_000));
+    let (block, head) = chain.build_block(&transactions);
+    for worker_count in [0, 2] {
+        let validator = Chain::new(chain.chain.id(), WorkerPool::new(2).unwrap())
+            .with_speculation_workers(worker_count);
+        for max_poll_count in [0, 1, 5] {
+            let poll_count = Cell::new(0);
+            let is_cancelled = || poll_count.replace(poll_count.get() + 1) >= max_poll_count;
+            let result = validator.apply_block_until(&chain.head, &block, &is_cancelled);
+            assert!(result.unwrap().is_none());
+            assert!(poll_count.get() <= max_poll_count + 3);
+        }
+        let result = validator.apply_block_until(&chain.head, &block, &|| false);
+        assert_eq!(result.unwrap().unwrap().header.id(), head.header.id());
+    }
+}

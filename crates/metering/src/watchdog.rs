@@ -1,0 +1,193 @@
+//! Abandons a run, which then has no receipt and no effect.
+//!
+//! Fuel does not bound real time: a cache miss or a disk read costs many times its price. Abandoning
+//! is always a local decision. It never yields a verdict, so clocks and settings may reach it.
+
+use meterchain_platform::CpuClock;
+use meterchain_types::Input;
+
+use crate::{Checkpoint, CheckpointKind, InputSource, MeterValue};
+
+/// What a run may use before its first draw.
+///
+/// Abandoning a run cancels its draws, so the limit applies only while nothing has been drawn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TrialLimit {
+    /// The highest total fuel, used or reserved. It is compared at checkpoints and reservations.
+    pub fuel: u64,
+    /// The longest real time, which includes disk reads, compilation and preemption.
+    pub elapsed_us: u64,
+}
+
+impl TrialLimit {
+    /// The limit that abandons nothing.
+    pub const NONE: Self = Self {
+        fuel: u64::MAX,
+        elapsed_us: u64::MAX,
+    };
+}
+
+/// Why a run was abandoned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AbandonReason {
+    /// Nobody needs the result any more.
+    Cancelled,
+    /// The used or reserved fuel passed [`TrialLimit::fuel`]. Nothing was drawn.
+    TrialFuel,
+    /// The run took longer than [`TrialLimit::elapsed_us`]. Nothing was drawn.
+    TrialTime,
+    /// The run took longer than any bill can be. A higher trial limit would not help it.
+    RealTimeStop,
+}
+
+/// The resources of one run, whether it finished or not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RunCost {
+    /// The fuel at the latest checkpoint, which is the exit if the run finished.
+    pub fuel: u64,
+    /// The highest total fuel that the run asked to reserve, or 0.
+    pub reserved_fuel: u64,
+    /// The real time of the run.
+    pub elapsed_ns: u64,
+}
+
+/// The real-time limits of a producer's run.
+struct Timer<'a> {
+    clock: &'a dyn CpuClock,
+    start_ns: u64,
+    trial: TrialLimit,
+    stop_us: u64,
+}
+
+impl Timer<'_> {
+    fn get_elapsed_ns(&self) -> u64 {
+        self.clock.monotonic_ns().saturating_sub(self.start_ns)
+    }
+}
+
+/// Decides whether one run goes on, and measures it.
+pub struct Watchdog<'a> {
+    is_cancelled: &'a dyn Fn() -> bool,
+    timer: Option<Timer<'a>>,
+    cost: RunCost,
+    has_drawn: bool,
+}
+
+impl<'a> Watchdog<'a> {
+    /// Returns a watchdog that reads no clock, and abandons the run once `is_cancelled` is true.
+    pub fn new(is_cancelled: &'a dyn Fn() -> bool) -> Self {
+        Self {
+            is_cancelled,
+            timer: None,
+            cost: RunCost::default(),
+            has_drawn: false,
+        }
+    }
+
+    /// Starts timing the run, which also ends at `trial` and after `stop_us` of real time.
+    pub fn start_timer(&mut self, clock: &'a dyn CpuClock, trial: TrialLimit, stop_us: u64) {
+        self.timer = Some(Timer {
+            clock,
+            start_ns: clock.monotonic_ns(),
+            trial,
+            stop_us,
+        });
+    }
+
+    /// Returns `source` under this watchdog's supervision.
+    pub fn supervise_source<S>(&mut self, source: S) -> SupervisedSource<'_, 'a, S> {
+        SupervisedSource {
+            watchdog: self,
+            source,
+        }
+    }
+
+    /// Returns the cost of the run so far.
+    pub fn measure_cost(&self) -> RunCost {
+        RunCost {
+            elapsed_ns: self.timer.as_ref().map_or(0, Timer::get_elapsed_ns),
+            ..self.cost
+        }
+    }
+
+    fn check_limits(&self) -> Result<(), AbandonReason> {
+        if (self.is_cancelled)() {
+            return Err(AbandonReason::Cancelled);
+        }
+        let Some(timer) = &self.timer else {
+            return Ok(());
+        };
+        let elapsed_us = timer.get_elapsed_ns() / 1_000;
+        if !self.has_drawn {
+            if self.cost.fuel.max(self.cost.reserved_fuel) > timer.trial.fuel {
+                return Err(AbandonReason::TrialFuel);
+            }
+            if elapsed_us > timer.trial.elapsed_us {
+                return Err(AbandonReason::TrialTime);
+            }
+        }
+        if elapsed_us > timer.stop_us {
+            return Err(AbandonReason::RealTimeStop);
+        }
+        Ok(())
+    }
+}
+
+/// Why a [`SupervisedSource`] ended its run.
+#[derive(Debug)]
+pub enum Interruption<E> {
+    /// The watchdog abandoned it.
+    Abandoned(AbandonReason),
+    /// The wrapped source failed.
+    Input(E),
+}
+
+/// An input source that asks a [`Watchdog`] at each checkpoint, reservation and state access.
+pub struct SupervisedSource<'a, 'run, S> {
+    watchdog: &'a mut Watchdog<'run>,
+    source: S,
+}
+
+impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
+    type Error = Interruption<S::Error>;
+
+    fn set_meter_running(&mut self, is_running: bool) {
+        self.source.set_meter_running(is_running);
+    }
+
+    fn run_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<MeterValue, Self::Error> {
+        self.watchdog.cost.fuel = checkpoint.fuel;
+        let value = (self.source.run_checkpoint(checkpoint)).map_err(Interruption::Input)?;
+        // A run that ends here has a receipt, and keeping it costs nothing more.
+        if checkpoint.kind != CheckpointKind::Exit && matches!(value, MeterValue::Within(_)) {
+            self.check_interruption()?;
+        }
+        Ok(value)
+    }
+
+    fn record_reservation(&mut self, total_fuel: u64) -> Result<(), Self::Error> {
+        (self.source.record_reservation(total_fuel)).map_err(Interruption::Input)?;
+        let reserved_fuel = &mut self.watchdog.cost.reserved_fuel;
+        *reserved_fuel = total_fuel.max(*reserved_fuel);
+        self.check_interruption()
+    }
+
+    fn check_interruption(&mut self) -> Result<(), Self::Error> {
+        self.watchdog
+            .check_limits()
+            .map_err(Interruption::Abandoned)
+    }
+
+    fn read_time_us(&mut self) -> Result<u64, Self::Error> {
+        self.source.read_time_us().map_err(Interruption::Input)
+    }
+
+    fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Self::Error> {
+        self.watchdog.has_drawn = true;
+        self.source.draw_random(output).map_err(Interruption::Input)
+    }
+
+    fn into_inputs(self) -> Result<Vec<Input>, Self::Error> {
+        self.source.into_inputs().map_err(Interruption::Input)
+    }
+}
