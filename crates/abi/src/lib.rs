@@ -5,6 +5,7 @@
 //! `docs/abi.md` specifies the formats.
 
 mod abi;
+mod compatibility;
 mod decode;
 mod encode;
 mod error;
@@ -12,5 +13,6 @@ mod key;
 mod schema;
 
 pub use abi::{ABI_SECTION_NAME, ABI_VERSION, Abi};
+pub use compatibility::Incompatibility;
 pub use error::AbiError;
 pub use schema::{Action, ErrorName, Event, Field, Table, Type};

@@ -1,5 +1,6 @@
 //! Tests of ABI parsing and of the conversions between JSON and bytes.
 
+mod compatibility;
 mod keys;
 mod parsing;
 mod values;

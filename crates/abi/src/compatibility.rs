@@ -1,0 +1,162 @@
+//! What encoded bytes mean, and whether they mean the same under a later ABI.
+//!
+//! Field names, variant names, their order and the types carry meaning. The names of struct and
+//! enum types do not.
+
+use std::fmt;
+
+use meterchain_types::Hash;
+
+use crate::{Action, Field, Table, Type};
+
+const FINGERPRINT_DOMAIN: &[u8] = b"meterchain/arguments/v1";
+
+/// A difference that gives existing bytes another meaning, or none.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{path}: {previous} became {next}")]
+pub struct Incompatibility {
+    /// The location, such as `table heroes.stats`.
+    pub path: String,
+    /// The signature that the bytes were written with.
+    pub previous: String,
+    /// The signature that they would be read with.
+    pub next: String,
+}
+
+impl Action {
+    /// Returns the canonical text of the arguments, such as `{to:name,amount:u64}`.
+    pub fn format_signature(&self) -> String {
+        Fields(&self.args).to_string()
+    }
+
+    /// Returns the first 8 bytes of the SHA-256 digest of `meterchain/arguments/v1` and
+    /// [`Self::format_signature`].
+    pub fn compute_fingerprint(&self) -> [u8; 8] {
+        let digest = Hash::of_parts(&[FINGERPRINT_DOMAIN, self.format_signature().as_bytes()]);
+        std::array::from_fn(|index| digest.0[index])
+    }
+
+    /// Lists the changes through which `next` could misread arguments encoded for this action.
+    ///
+    /// Appended arguments are not among them: earlier bytes are then too short to decode.
+    pub fn list_incompatibilities(&self, next: &Self) -> Vec<Incompatibility> {
+        let is_extended = next.args.len() > self.args.len()
+            && have_equal_names(&self.args, &next.args[..self.args.len()]);
+        let next_args = if is_extended {
+            &next.args[..self.args.len()]
+        } else {
+            &next.args
+        };
+        compare_fields(&format!("action {}", self.name), &self.args, next_args)
+    }
+}
+
+impl Table {
+    /// Lists the changes through which `next` could misread, or fail to read, this table's rows.
+    pub fn list_incompatibilities(&self, next: &Self) -> Vec<Incompatibility> {
+        let path = format!("table {}", self.name);
+        let mut changes = compare_types(&path, &self.value, &next.value);
+        if self.key != next.key {
+            let [previous, next] = [self, next].map(|table| {
+                let parts: Vec<_> = table.key.iter().map(Type::to_string).collect();
+                format!("({})", parts.join(","))
+            });
+            changes.extend(report_change(&format!("key of {path}"), previous, next));
+        }
+        changes
+    }
+}
+
+fn report_change(
+    path: &str,
+    previous: impl fmt::Display,
+    next: impl fmt::Display,
+) -> Vec<Incompatibility> {
+    vec![Incompatibility {
+        path: path.to_owned(),
+        previous: previous.to_string(),
+        next: next.to_string(),
+    }]
+}
+
+fn have_equal_names(left: &[Field], right: &[Field]) -> bool {
+    (left.iter().map(|field| &field.name)).eq(right.iter().map(|field| &field.name))
+}
+
+fn compare_fields(path: &str, previous: &[Field], next: &[Field]) -> Vec<Incompatibility> {
+    if !have_equal_names(previous, next) {
+        return report_change(path, Fields(previous), Fields(next));
+    }
+    let compare_pair = |(previous, next): (&Field, &Field)| {
+        let path = format!("{path}.{}", previous.name);
+        compare_types(&path, &previous.value_type, &next.value_type)
+    };
+    previous.iter().zip(next).flat_map(compare_pair).collect()
+}
+
+fn compare_types(path: &str, previous: &Type, next: &Type) -> Vec<Incompatibility> {
+    use Type::{Array, Enum, List, Option, Struct};
+    match (previous, next) {
+        (Option(previous), Option(next)) | (List(previous), List(next)) => {
+            compare_types(path, previous, next)
+        }
+        (
+            Array { element, length },
+            Array {
+                element: next_element,
+                length: next_length,
+            },
+        ) if length == next_length => compare_types(path, element, next_element),
+        (Struct { fields, .. }, Struct { fields: next, .. }) => compare_fields(path, fields, next),
+        (Enum { variants, .. }, Enum { variants: next, .. }) if next.starts_with(variants) => {
+            Vec::new()
+        }
+        _ if previous == next => Vec::new(),
+        _ => report_change(path, previous, next),
+    }
+}
+
+struct Fields<'a>(&'a [Field]);
+
+impl fmt::Display for Fields<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("{")?;
+        for (index, Field { name, value_type }) in self.0.iter().enumerate() {
+            let separator = if index == 0 { "" } else { "," };
+            write!(formatter, "{separator}{name}:{value_type}")?;
+        }
+        formatter.write_str("}")
+    }
+}
+
+/// The canonical signature. Fingerprints cover it, so it never changes for an existing type.
+impl fmt::Display for Type {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let name = match self {
+            Self::Option(inner) => return write!(formatter, "option({inner})"),
+            Self::List(element) => return write!(formatter, "list({element})"),
+            Self::Array { element, length } => {
+                return write!(formatter, "array({element},{length})");
+            }
+            Self::Struct { fields, .. } => return Fields(fields).fmt(formatter),
+            Self::Enum { variants, .. } => {
+                return write!(formatter, "enum({})", variants.join(","));
+            }
+            Self::Unit => "unit",
+            Self::Bool => "bool",
+            Self::U8 => "u8",
+            Self::U16 => "u16",
+            Self::U32 => "u32",
+            Self::U64 => "u64",
+            Self::U128 => "u128",
+            Self::I8 => "i8",
+            Self::I16 => "i16",
+            Self::I32 => "i32",
+            Self::I64 => "i64",
+            Self::I128 => "i128",
+            Self::String => "string",
+            Self::Name => "name",
+        };
+        formatter.write_str(name)
+    }
+}
