@@ -29,13 +29,12 @@ impl Api {
 
     /// Sets whether the node has caught up and may answer from its state.
     pub fn set_ready(&self, is_ready: bool) {
-        self.0.set_ready(is_ready);
+        self.0.update_head(|head| head.has_caught_up = is_ready);
     }
 
-    /// While `is_lagging`, a request that waits for finality gets `not_ready`, so that its client
-    /// moves to a node that keeps up with the network.
+    /// Sets whether peers are several final blocks ahead, which makes the node stale.
     pub fn set_lagging(&self, is_lagging: bool) {
-        self.0.set_lagging(is_lagging);
+        self.0.update_head(|head| head.is_lagging = is_lagging);
     }
 
     /// Serves HTTP/1.1 and cleartext HTTP/2 until the future is dropped. Fails only if the

@@ -11,6 +11,8 @@ pub(crate) const MAX_BATCH_SIZE: usize = 1_000;
 #[derive(Clone, Debug, Serialize, Deserialize, documented::DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct ApiConfig {
+    /// The node is stale when its latest final block is older than this.
+    pub max_age_ms: u64,
     /// The largest request body.
     pub max_request_bytes: usize,
     /// The total size of the request bodies that are being received or admitted.
@@ -38,6 +40,7 @@ pub struct ApiConfig {
 impl Default for ApiConfig {
     fn default() -> Self {
         Self {
+            max_age_ms: 5_000,
             max_request_bytes: 4 << 20,
             max_buffered_bytes: 256 << 20,
             max_connections: 16_384,

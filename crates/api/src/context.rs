@@ -1,19 +1,20 @@
 //! The state that all requests share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use axum::http::HeaderValue;
 use meterchain_chain::ChainState;
-use meterchain_types::{FinalBlock, Refusal};
+use meterchain_types::FinalBlock;
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, broadcast, watch};
 
 use crate::abi_cache::AbiCache;
 use crate::blocking_pool::BlockingPool;
 use crate::client_limits::ClientLimits;
 use crate::config::ApiConfig;
-use crate::error::ApiResult;
 use crate::final_head::{FinalHead, IndexedBlock};
+use crate::freshness::ArrivalEstimator;
 use crate::lookup_limiter::LookupLimiter;
 use crate::refusal_budget::RefusalBudget;
 use crate::services::Services;
@@ -38,8 +39,8 @@ pub(crate) struct Context {
     pub refusal_budget: RefusalBudget,
     pub stream_slots: Arc<Semaphore>,
     pub body_bytes: Arc<Semaphore>,
-    is_ready: AtomicBool,
-    is_lagging: watch::Sender<bool>,
+    pub chain_id_text: HeaderValue,
+    arrivals: Mutex<ArrivalEstimator>,
 }
 
 impl Context {
@@ -48,6 +49,10 @@ impl Context {
             head: watch::Sender::new(Arc::new(FinalHead {
                 chain_state,
                 block: None,
+                has_caught_up: false,
+                is_lagging: false,
+                due_time: Instant::now(),
+                max_age: Duration::from_millis(config.max_age_ms),
             })),
             final_blocks: broadcast::Sender::new(BLOCK_CHANNEL_LENGTH),
             abis: AbiCache::default(),
@@ -62,8 +67,9 @@ impl Context {
             refusal_budget: RefusalBudget::new(config.max_refusal_rate, Instant::now()),
             stream_slots: Arc::new(Semaphore::new(config.max_streams as usize)),
             body_bytes: Arc::new(Semaphore::new(config.max_buffered_bytes as usize)),
-            is_ready: AtomicBool::new(false),
-            is_lagging: watch::Sender::new(false),
+            chain_id_text: (services.chain.id().to_string().try_into())
+                .expect("hex digits are a valid header value"),
+            arrivals: Mutex::new(ArrivalEstimator::new(Instant::now())),
             config,
             services,
         }
@@ -72,37 +78,23 @@ impl Context {
     pub fn publish_final(&self, block: &FinalBlock, chain_state: &ChainState) {
         let block = Arc::new(IndexedBlock::new(block.block.clone()));
         // A request subscribes and then reads the head, so this order lets it miss no block.
-        self.head.send_replace(Arc::new(FinalHead {
-            chain_state: chain_state.clone(),
-            block: Some(block.clone()),
-        }));
+        self.update_head(|head| {
+            let (slot, now) = (chain_state.header.slot, Instant::now());
+            head.due_time = self
+                .arrivals
+                .lock()
+                .estimate_due_time(slot, head.is_lagging, now);
+            head.chain_state = chain_state.clone();
+            head.block = Some(block.clone());
+        });
         // Sending fails only when no request is waiting.
         self.final_blocks.send(block).ok();
     }
 
-    pub fn set_ready(&self, is_ready: bool) {
-        self.is_ready.store(is_ready, Ordering::Release);
-    }
-
-    pub fn set_lagging(&self, is_lagging: bool) {
-        self.is_lagging.send_replace(is_lagging);
-    }
-
-    pub fn is_ready(&self) -> bool {
-        self.is_ready.load(Ordering::Acquire)
-    }
-
-    /// Runs `wait`, but fails with `not_ready` if it has to wait while the node lags.
-    pub async fn wait_unless_lagging(
-        &self,
-        wait: impl Future<Output = ApiResult<()>>,
-    ) -> ApiResult<()> {
-        let mut lag = self.is_lagging.subscribe();
-        tokio::select! {
-            biased;
-            result = wait => result,
-            _ = lag.wait_for(|is_lagging| *is_lagging) => Err(Refusal::NotReady {}.into()),
-        }
+    pub fn update_head(&self, update: impl FnOnce(&mut FinalHead)) {
+        // Freeing a state can take milliseconds, so the previous head outlives the channel's lock.
+        let _previous_head = self.get_head();
+        self.head.send_modify(|head| update(Arc::make_mut(head)));
     }
 
     pub fn get_head(&self) -> Arc<FinalHead> {
@@ -117,31 +109,5 @@ impl Context {
             .wait_for(|head| head.chain_state.header.height >= height)
             .await
             .ok();
-    }
-
-    /// Returns the head, or `not_ready` if it may be stale.
-    pub fn get_ready_head(&self) -> ApiResult<Arc<FinalHead>> {
-        if !self.is_ready() {
-            return Err(Refusal::NotReady {}.into());
-        }
-        Ok(self.get_head())
-    }
-
-    /// Runs `read` on a read thread with the latest final state of a ready node.
-    pub async fn read_state<T: Send + 'static>(
-        self: &Arc<Self>,
-        read: impl FnOnce(&Self, &ChainState) -> ApiResult<T> + Send + 'static,
-    ) -> ApiResult<T> {
-        self.run_read(|context| read(context, &context.get_ready_head()?.chain_state))
-            .await
-    }
-
-    /// Runs `read` on a read thread.
-    pub async fn run_read<T: Send + 'static>(
-        self: &Arc<Self>,
-        read: impl FnOnce(&Self) -> ApiResult<T> + Send + 'static,
-    ) -> ApiResult<T> {
-        let context = self.clone();
-        self.reads.run_job(move || read(&context)).await
     }
 }

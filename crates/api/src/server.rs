@@ -8,7 +8,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::Body;
 use axum::response::IntoResponse;
 use hyper::Request;
 use hyper::body::Incoming;
@@ -20,14 +19,15 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
-use tower::ServiceExt;
+use tower::{Layer, ServiceExt};
+use tower_http::cors::CorsLayer;
 
 use crate::client_limits::ConnectionPermit;
 use crate::connection::Connection;
+use crate::consistency::write_headers;
 use crate::context::Context;
 use crate::error::ApiError;
-use crate::extract::discard_body;
-use crate::routes::create_router;
+use crate::routes::{create_cors_layer, create_router, dispatch_request};
 
 /// A connection is closed after one to two such periods without a complete request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -42,7 +42,8 @@ const MAX_HTTP1_BUFFER_BYTES: usize = 64 << 10;
 const MAX_SEGMENT_BYTES: u32 = 16 << 10;
 
 pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> io::Result<()> {
-    let router = create_router(context.clone())?;
+    let router = create_router(context.clone());
+    let cors = create_cors_layer(&context.config.cors_origins)?;
     if let Err(error) = SockRef::from(&listener).set_tcp_mss(MAX_SEGMENT_BYTES) {
         tracing::debug!(%error, "cannot limit the segment size of the API's sockets");
     }
@@ -68,12 +69,19 @@ pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> 
         };
         match context.client_limits.admit_connection(address.ip()) {
             Ok(permit) => {
-                tasks.spawn(serve_connection(socket, permit, router.clone()));
+                tasks.spawn(serve_connection(
+                    socket,
+                    context.clone(),
+                    permit,
+                    router.clone(),
+                    cors.clone(),
+                ));
             }
             Err(error) => {
                 if let Ok(slot) = refusal_slots.clone().try_acquire_owned() {
+                    let context = context.clone();
                     tasks.spawn(async move {
-                        refuse_connection(socket, error).await;
+                        refuse_connection(socket, &context, error).await;
                         drop(slot);
                     });
                 }
@@ -90,7 +98,13 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
-async fn serve_connection(socket: TcpStream, permit: ConnectionPermit, router: Router) {
+async fn serve_connection(
+    socket: TcpStream,
+    context: Arc<Context>,
+    permit: ConnectionPermit,
+    router: Router,
+    cors: Option<CorsLayer>,
+) {
     if let Err(error) = configure_socket(&socket) {
         tracing::debug!(%error, "cannot set the options of an API socket");
     }
@@ -99,17 +113,17 @@ async fn serve_connection(socket: TcpStream, permit: ConnectionPermit, router: R
         was_active: AtomicBool::new(false),
         last_refusal: Default::default(),
     });
-    let service = service_fn(|mut request: Request<Incoming>| {
+    let service = service_fn(|request: Request<Incoming>| {
         connection.was_active.store(true, Ordering::Relaxed);
-        let (connection, router) = (connection.clone(), router.clone());
-        async move {
-            if let Err(error) = connection.permit.charge_requests(1) {
-                discard_body(Body::new(request.into_body()));
-                return Ok(error.into_response());
-            }
-            request.extensions_mut().insert(connection.clone());
-            router.oneshot(request).await
-        }
+        let (context, connection, router) = (context.clone(), connection.clone(), router.clone());
+        let dispatch = tower::service_fn(move |request| {
+            let response =
+                dispatch_request(context.clone(), connection.clone(), router.clone(), request);
+            async { Ok::<_, Infallible>(response.await) }
+        });
+        tower::util::option_layer(cors.as_ref())
+            .layer(dispatch)
+            .oneshot(request)
     });
     let mut builder = Builder::new(TokioExecutor::new());
     builder.http1().max_buf_size(MAX_HTTP1_BUFFER_BYTES);
@@ -127,9 +141,16 @@ async fn serve_connection(socket: TcpStream, permit: ConnectionPermit, router: R
 }
 
 /// Answers the first request with `error` and closes the connection.
-async fn refuse_connection(socket: TcpStream, error: ApiError) {
-    let service =
-        service_fn(|_| std::future::ready(Ok::<_, Infallible>(error.clone().into_response())));
+async fn refuse_connection(socket: TcpStream, context: &Context, error: ApiError) {
+    let service = service_fn(|_| {
+        let mut response = error.clone().into_response();
+        write_headers(
+            context,
+            context.get_head().get_freshness(),
+            response.headers_mut(),
+        );
+        std::future::ready(Ok::<_, Infallible>(response))
+    });
     let mut builder = Builder::new(TokioExecutor::new());
     builder.http1().keep_alive(false);
     timeout(

@@ -18,7 +18,7 @@ use crate::final_head::IndexedBlock;
 use crate::json::{JsonObject, ReceiptDetail, ReceiptWriter};
 
 pub enum Status {
-    /// Neither final nor in this node's mempool, and still within its lifetime.
+    /// Not in this node's mempool, and not known to be final or expired.
     Unknown,
     Pending,
     /// Became final while the request waited. The range is in [`StatusTracker::receipt_text`].
@@ -111,7 +111,7 @@ impl StatusTracker {
         mut final_blocks: broadcast::Receiver<Arc<IndexedBlock>>,
         deadline: Instant,
         detail: ReceiptDetail,
-    ) -> ApiResult<()> {
+    ) {
         // A block costs a request time in proportion to these, and not to all of its results.
         let mut undecided: Vec<_> = (self.results.iter().enumerate())
             .filter(|(_, result)| result.status.is_undecided())
@@ -137,14 +137,14 @@ impl StatusTracker {
             if let Some(block) = block
                 && !entries.is_empty()
             {
-                self.record_final(&block.block.header, &entries, detail)?;
+                self.record_final(&block.block.header, &entries, detail);
             }
             if !search_indexes.is_empty() {
-                self.search_history(search_indexes).await?;
+                // After a failure the results stay undecided, and the next block repeats the search.
+                let _ = self.search_history(search_indexes).await;
                 undecided.retain(|(index, _)| self.results[*index].status.is_undecided());
             }
         }
-        Ok(())
     }
 
     /// Marks the result at each index as final with the given entry of the block with `header`.
@@ -153,7 +153,7 @@ impl StatusTracker {
         header: &BlockHeader,
         entries: &[(usize, &BlockEntry)],
         detail: ReceiptDetail,
-    ) -> ApiResult<()> {
+    ) {
         let head = self.context.get_head();
         let mut receipts = ReceiptWriter::new(&self.context.abis, &head.chain_state.state, detail);
         let text = &mut self.receipt_text;
@@ -168,11 +168,10 @@ impl StatusTracker {
                     header.height,
                     header.slot,
                     entry,
-                )?;
+                );
             }
             self.results[index].status = Status::Final(start..text.len());
         }
-        Ok(())
     }
 }
 

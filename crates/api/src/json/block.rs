@@ -1,6 +1,6 @@
 //! The JSON form of a block.
 
-use meterchain_types::{Block, BlockEntry, LocalFault, Name, SignedHeader, get_block_time_us};
+use meterchain_types::{Block, BlockEntry, Name, SignedHeader, get_block_time_us};
 
 use super::{JsonObject, ReceiptDetail, ReceiptWriter};
 use crate::context::Context;
@@ -56,7 +56,7 @@ pub fn write_block(
     block: &Block,
     filter: TransactionFilter,
     detail: ReceiptDetail,
-) -> Result<(), LocalFault> {
+) {
     let mut object = JsonObject::open(output);
     write_header(&mut object, &block.header);
     let charged_us: u64 = block
@@ -68,7 +68,7 @@ pub fn write_block(
         .write_value("transaction_count", &block.entries.len())
         .write_value("charged_us", &charged_us);
     if detail == ReceiptDetail::None {
-        return Ok(());
+        return;
     }
     let head = context.get_head();
     let mut receipts = ReceiptWriter::new(&context.abis, &head.chain_state.state, detail);

@@ -1,7 +1,6 @@
 //! The JSON form of a receipt.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use meterchain_abi::{Abi, AbiError};
@@ -62,7 +61,7 @@ impl<'a> ReceiptWriter<'a> {
         height: u64,
         slot: u64,
         entry: &BlockEntry,
-    ) -> Result<(), LocalFault> {
+    ) {
         let BlockEntry {
             transaction,
             receipt,
@@ -77,7 +76,7 @@ impl<'a> ReceiptWriter<'a> {
             .write_value("cpu_us", &receipt.cpu_us)
             .write_value("charged_us", &receipt.charged_us());
         if self.detail != ReceiptDetail::Full {
-            return Ok(());
+            return;
         }
         object
             .write_value("slot", &slot)
@@ -86,8 +85,8 @@ impl<'a> ReceiptWriter<'a> {
             .write_unescaped("action", transaction.action.as_bytes())
             .write_value("max_cpu_us", &transaction.max_cpu_us)
             .write_value("fuel", &receipt.fuel);
-        self.write_call_data(object, slot, transaction, receipt)?;
-        self.write_error_details(object, slot, receipt)?;
+        self.write_call_data(object, slot, transaction, receipt);
+        self.write_error_details(object, slot, receipt);
         object.write_objects("inputs", &receipt.inputs, |object, input| {
             match input {
                 Input::Time(time_us) => object
@@ -100,13 +99,12 @@ impl<'a> ReceiptWriter<'a> {
                     .write_unescaped("kind", "random")
                     .write_hex("value", bytes),
             };
-            Ok::<_, LocalFault>(())
-        })?;
+        });
         object.write_objects("events", &receipt.events, |object, event| {
             object
                 .write_unescaped("contract", event.contract.as_bytes())
                 .write_value("name", &event.name);
-            let abi = self.find_abi(event.contract, slot)?;
+            let abi = self.find_abi(event.contract, slot);
             write_decoded(
                 object,
                 ("data", "data_hex"),
@@ -114,8 +112,7 @@ impl<'a> ReceiptWriter<'a> {
                 abi,
                 |abi, output| abi.write_event(event.name.as_str(), &event.data, output),
             );
-            Ok(())
-        })
+        });
     }
 
     fn write_call_data(
@@ -124,14 +121,14 @@ impl<'a> ReceiptWriter<'a> {
         slot: u64,
         transaction: &Transaction,
         receipt: &Receipt,
-    ) -> Result<(), LocalFault> {
+    ) {
         let Transaction {
             contract,
             action,
             args,
             ..
         } = transaction;
-        let abi = self.find_abi(*contract, slot)?;
+        let abi = self.find_abi(*contract, slot);
         if *contract == Name::SYSTEM
             && let Ok(system_action) = SystemAction::decode(action, args)
         {
@@ -154,19 +151,13 @@ impl<'a> ReceiptWriter<'a> {
                 },
             );
         }
-        Ok(())
     }
 
-    fn write_error_details(
-        &mut self,
-        object: &mut JsonObject<'_>,
-        slot: u64,
-        receipt: &Receipt,
-    ) -> Result<(), LocalFault> {
+    fn write_error_details(&mut self, object: &mut JsonObject<'_>, slot: u64, receipt: &Receipt) {
         match receipt.error_code {
             Some(ErrorCode::Aborted { contract, code }) => {
                 let name = self
-                    .find_abi(contract, slot)?
+                    .find_abi(contract, slot)
                     .and_then(|abi| abi.get_error_name(code));
                 object
                     .open_object("error_details")
@@ -181,20 +172,24 @@ impl<'a> ReceiptWriter<'a> {
             }
             _ => {}
         }
-        Ok(())
     }
 
-    fn find_abi(&mut self, contract: Name, slot: u64) -> Result<Option<&Abi>, LocalFault> {
-        let abi = match self.abis_by_slot.entry((slot, contract)) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                entry.insert(match find_active_code_hash(self.state, contract, slot)? {
-                    Some(code_hash) => self.abis.load_abi(self.state, &code_hash)?.ok(),
-                    None => None,
-                })
-            }
+    /// A local fault leaves the bytes undecoded, because it must not hide that a transaction is final.
+    fn find_abi(&mut self, contract: Name, slot: u64) -> Option<&Abi> {
+        let load_abi = || match find_active_code_hash(self.state, contract, slot)? {
+            Some(code_hash) => Ok(self.abis.load_abi(self.state, &code_hash)?.ok()),
+            None => Ok(None),
         };
-        Ok(abi.as_deref())
+        let abi = self
+            .abis_by_slot
+            .entry((slot, contract))
+            .or_insert_with(|| {
+                load_abi().unwrap_or_else(|fault: LocalFault| {
+                    tracing::error!(%fault, %contract, "cannot read an ABI");
+                    None
+                })
+            });
+        abi.as_deref()
     }
 }
 

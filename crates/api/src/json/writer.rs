@@ -86,22 +86,21 @@ impl<'a> JsonObject<'a> {
 
     /// Writes an array with one object for each of `items`.
     #[inline]
-    pub fn write_objects<T, E>(
+    pub fn write_objects<T>(
         &mut self,
         key: &'static str,
         items: impl IntoIterator<Item = T>,
-        mut write_item: impl FnMut(&mut JsonObject<'_>, T) -> Result<(), E>,
-    ) -> Result<(), E> {
+        mut write_item: impl FnMut(&mut JsonObject<'_>, T),
+    ) {
         let output = self.write_key(key);
         output.push(b'[');
         for (index, item) in items.into_iter().enumerate() {
             if index > 0 {
                 output.push(b',');
             }
-            write_item(&mut JsonObject::open(output), item)?;
+            write_item(&mut JsonObject::open(output), item);
         }
         output.push(b']');
-        Ok(())
     }
 }
 

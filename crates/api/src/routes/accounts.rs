@@ -1,7 +1,6 @@
 //! Accounts and their history.
 
 use axum::Json;
-use axum::extract::State;
 use meterchain_chain::ChainState;
 use meterchain_metering::window::{compute_usage, find_retry_slot};
 use meterchain_storage::HistoryCursor;
@@ -12,8 +11,9 @@ use serde_json::{Value, json};
 use super::proof::create_proof;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::extract::{ApiState, PageLimit, Path, Query};
+use crate::extract::{PageLimit, Path, Query};
 use crate::json::{JsonObject, JsonText, ReceiptDetail, ReceiptWriter};
+use crate::request_scope::RequestScope;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,11 +25,11 @@ pub struct AccountOptions {
 }
 
 pub async fn get_account(
-    State(context): ApiState,
+    scope: RequestScope,
     Path(name): Path<Name>,
     Query(options): Query<AccountOptions>,
 ) -> ApiResult<Json<Value>> {
-    context
+    scope
         .read_state(move |_, head| describe_account(head, name, &options))
         .await
         .map(Json)
@@ -80,13 +80,13 @@ pub struct HistoryOptions {
 }
 
 pub async fn list_history(
-    State(context): ApiState,
+    scope: RequestScope,
     Path(name): Path<Name>,
     Query(options): Query<HistoryOptions>,
 ) -> ApiResult<JsonText> {
     let cursor = options.cursor.map(|text| text.parse()).transpose();
     let cursor = cursor.map_err(|_| ApiError::invalid_cursor())?;
-    context
+    scope
         .read_state(move |context, head| render_history(context, head, name, cursor, options.limit))
         .await
 }
@@ -127,6 +127,6 @@ fn render_history(
                 .write_value("scaled_usage_after", &receipt.scaled_usage.to_string())
                 .write_value("used_us_after", &used_us);
             receipts.write_receipt(object, stored.height, stored.slot, &stored.entry)
-        })?;
+        });
     Ok(JsonText(output))
 }

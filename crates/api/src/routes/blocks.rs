@@ -1,6 +1,5 @@
 //! Final blocks by height.
 
-use axum::extract::State;
 use bytes::Bytes;
 use meterchain_storage::HistoryStore;
 use meterchain_types::{Block, LocalFault};
@@ -9,10 +8,12 @@ use serde_json::json;
 
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::extract::{ApiState, PageLimit, Path, Query};
+use crate::extract::{PageLimit, Path, Query};
+use crate::final_head::FinalHead;
 use crate::json::{
     JsonObject, JsonText, ReceiptDetail, TransactionFilter, write_block, write_header,
 };
+use crate::request_scope::RequestScope;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,28 +23,35 @@ pub struct BlockOptions {
 }
 
 pub async fn get_block(
-    State(context): ApiState,
+    scope: RequestScope,
     Path(height): Path<u64>,
     Query(options): Query<BlockOptions>,
 ) -> ApiResult<JsonText> {
-    let read = move |context: &Context| {
-        let block = load_block(context, height)?;
+    let read = move |scope: &RequestScope| {
+        let block = load_block(&scope.context, &scope.head, height)?;
         let mut output = Vec::new();
         write_block(
-            context,
+            &scope.context,
             &mut output,
             &block,
             TransactionFilter::default(),
             options.receipts,
-        )?;
+        );
         Ok(JsonText(output))
     };
-    context.run_read(read).await
+    scope.run_read(read).await
 }
 
-pub async fn get_raw_block(State(context): ApiState, Path(height): Path<u64>) -> ApiResult<Bytes> {
-    context
-        .run_read(move |context| read_at_height(context, height, HistoryStore::read_encoded_block))
+pub async fn get_raw_block(scope: RequestScope, Path(height): Path<u64>) -> ApiResult<Bytes> {
+    scope
+        .run_read(move |scope| {
+            read_at_height(
+                &scope.context,
+                &scope.head,
+                height,
+                HistoryStore::read_encoded_block,
+            )
+        })
         .await
 }
 
@@ -57,44 +65,45 @@ pub struct HeaderRange {
 }
 
 pub async fn list_headers(
-    State(context): ApiState,
+    scope: RequestScope,
     Query(range): Query<HeaderRange>,
 ) -> ApiResult<JsonText> {
-    let read = move |context: &Context| {
-        let final_height = context.get_head().chain_state.header.height;
+    let read = move |scope: &RequestScope| {
+        let (context, final_height) = (&scope.context, scope.get_height());
         let first_height = context.services.history.get_first_height()?.unwrap_or(0);
         let latest_page_start = (final_height + 1)
             .saturating_sub(range.limit.0 as u64)
             .max(first_height);
         let heights =
             (range.from_height.unwrap_or(latest_page_start)..=final_height).take(range.limit.0);
+        let headers = heights
+            .map(|height| read_at_height(context, &scope.head, height, HistoryStore::read_header))
+            .collect::<ApiResult<Vec<_>>>()?;
         let mut output = Vec::new();
         JsonObject::open(&mut output)
             .write_value("first_height", &first_height)
             .write_value("final_height", &final_height)
-            .write_objects("blocks", heights, |object, height| {
-                read_at_height(context, height, HistoryStore::read_header)
-                    .map(|header| write_header(object, &header))
-            })?;
+            .write_objects("blocks", &headers, write_header);
         Ok(JsonText(output))
     };
-    context.run_read(read).await
+    scope.run_read(read).await
 }
 
 /// Returns the latest block from memory, and any other from the history.
-pub fn load_block(context: &Context, height: u64) -> ApiResult<Block> {
-    match &context.get_head().block {
+pub fn load_block(context: &Context, head: &FinalHead, height: u64) -> ApiResult<Block> {
+    match &head.block {
         Some(latest) if latest.block.header.height == height => Ok(latest.block.clone()),
-        _ => Ok(read_at_height(context, height, HistoryStore::read_block)?.block),
+        _ => Ok(read_at_height(context, head, height, HistoryStore::read_block)?.block),
     }
 }
 
 fn read_at_height<T>(
     context: &Context,
+    head: &FinalHead,
     height: u64,
     read: impl FnOnce(&HistoryStore, u64) -> Result<Option<T>, LocalFault>,
 ) -> ApiResult<T> {
-    let final_height = context.get_head().chain_state.header.height;
+    let final_height = head.chain_state.header.height;
     if height > final_height {
         let error = ApiError::not_found(format!(
             "height {height} exceeds the final height {final_height}"

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use meterchain_abi::{Abi, Table};
@@ -19,16 +18,14 @@ use super::proof::create_proof;
 use crate::abi_cache::find_active_code_hash;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::extract::{ApiState, PageLimit, Path, Query};
+use crate::extract::{PageLimit, Path, Query};
+use crate::request_scope::RequestScope;
 
 /// A page ends early once its stored values exceed this size.
 const MAX_PAGE_BYTES: usize = 256 << 10;
 
-pub async fn get_contract(
-    State(context): ApiState,
-    Path(name): Path<Name>,
-) -> ApiResult<Json<Value>> {
-    context
+pub async fn get_contract(scope: RequestScope, Path(name): Path<Name>) -> ApiResult<Json<Value>> {
+    scope
         .read_state(move |_, head| describe_contract(head, name))
         .await
         .map(Json)
@@ -57,7 +54,7 @@ pub struct VersionSelector {
 }
 
 pub async fn get_abi(
-    State(context): ApiState,
+    scope: RequestScope,
     Path(name): Path<Name>,
     Query(version): Query<VersionSelector>,
 ) -> ApiResult<Json<Arc<Abi>>> {
@@ -66,11 +63,11 @@ pub async fn get_abi(
             .abis
             .load_active_abi(&head.state, name, version.slot.unwrap_or(head.header.slot))
     };
-    context.read_state(read).await.map(Json)
+    scope.read_state(read).await.map(Json)
 }
 
 pub async fn get_code(
-    State(context): ApiState,
+    scope: RequestScope,
     Path(name): Path<Name>,
     Query(version): Query<VersionSelector>,
 ) -> ApiResult<impl IntoResponse> {
@@ -82,7 +79,7 @@ pub async fn get_code(
     };
     Ok((
         [(header::CONTENT_TYPE, "application/wasm")],
-        context.read_state(read).await?,
+        scope.read_state(read).await?,
     ))
 }
 
@@ -94,7 +91,7 @@ pub struct RowOptions {
 }
 
 pub async fn get_row(
-    State(context): ApiState,
+    scope: RequestScope,
     Path((contract, table_name, key)): Path<(Name, String, String)>,
     Query(options): Query<RowOptions>,
 ) -> ApiResult<Json<Value>> {
@@ -123,7 +120,7 @@ pub async fn get_row(
             .with_details(response)),
         }
     };
-    context.read_state(read).await
+    scope.read_state(read).await
 }
 
 #[derive(Deserialize)]
@@ -138,7 +135,7 @@ pub struct RowRange {
 }
 
 pub async fn list_rows(
-    State(context): ApiState,
+    scope: RequestScope,
     Path((contract, table_name)): Path<(Name, String)>,
     Query(range): Query<RowRange>,
 ) -> ApiResult<Json<Value>> {
@@ -174,7 +171,7 @@ pub async fn list_rows(
         response["rows"] = rows.into();
         Ok(Json(response))
     };
-    context.read_state(read).await
+    scope.read_state(read).await
 }
 
 /// A key or a value that does not match the current ABI is `null`, with its bytes in hex beside it.

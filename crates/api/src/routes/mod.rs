@@ -3,6 +3,7 @@
 mod accounts;
 mod blocks;
 mod contracts;
+mod epochs;
 mod node;
 mod proof;
 mod simulate;
@@ -16,19 +17,31 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::{HeaderName, HeaderValue, Method, StatusCode, Uri, header};
+use axum::body::Body;
+use axum::http::{HeaderValue, Method, Request, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use hyper::body::Incoming;
+use tower::ServiceExt;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
+use crate::connection::Connection;
+use crate::consistency::{
+    AGE_MS, CHAIN_ID, HEIGHT, MIN_HEIGHT, STALE, check_requirements, wait_for_head, write_headers,
+};
 use crate::context::Context;
 use crate::error::ApiError;
+use crate::extract::discard_body;
+use crate::request_scope::RequestScope;
 
 const CORS_PREFLIGHT_LIFETIME: Duration = Duration::from_secs(3_600);
 
-pub fn create_router(context: Arc<Context>) -> io::Result<Router> {
-    let mut router = Router::new()
+pub fn create_router(context: Arc<Context>) -> Router {
+    Router::new()
         .route("/v1/status", get(node::get_status))
         .route("/v1/chain", get(node::get_chain))
+        .route("/v1/epochs/{epoch}", get(epochs::get_epoch))
+        .route("/v1/producers", get(epochs::list_producers))
         .route("/v1/transactions", post(transactions::submit_transactions))
         .route("/v1/transactions/{id}", get(transactions::get_transaction))
         .route("/v1/simulate", post(simulate::simulate_transaction))
@@ -70,14 +83,47 @@ pub fn create_router(context: Arc<Context>) -> io::Result<Router> {
                 "method_not_allowed",
                 format!("{} does not accept {method}", uri.path()),
             )
-        });
-    if !context.config.cors_origins.is_empty() {
-        router = router.layer(create_cors_layer(&context.config.cors_origins)?);
-    }
-    Ok(router.with_state(context))
+        })
+        .with_state(context)
 }
 
-fn create_cors_layer(origins: &[String]) -> io::Result<CorsLayer> {
+pub async fn dispatch_request(
+    context: Arc<Context>,
+    connection: Arc<Connection>,
+    router: Router,
+    mut request: Request<Incoming>,
+) -> Response {
+    let min_height = (connection.permit.charge_requests(1))
+        .and_then(|()| check_requirements(&context, request.headers()));
+    let head = async { wait_for_head(&context, min_height?).await }.await;
+    let (mut response, freshness) = match head {
+        Ok(head) => {
+            // A transaction's status is read when its wait ends.
+            let is_wait = request.uri().path().starts_with("/v1/transactions");
+            let freshness = (!is_wait).then(|| head.get_freshness());
+            let context = context.clone();
+            request.extensions_mut().insert(RequestScope {
+                context,
+                connection,
+                head,
+            });
+            let Ok(response) = router.oneshot(request).await;
+            (response, freshness)
+        }
+        Err(error) => {
+            discard_body(Body::new(request.into_body()));
+            (error.into_response(), None)
+        }
+    };
+    let freshness = freshness.unwrap_or_else(|| context.get_head().get_freshness());
+    write_headers(&context, freshness, response.headers_mut());
+    response
+}
+
+pub fn create_cors_layer(origins: &[String]) -> io::Result<Option<CorsLayer>> {
+    if origins.is_empty() {
+        return Ok(None);
+    }
     let allowed_origins = if origins.iter().any(|origin| origin == "*") {
         AllowOrigin::any()
     } else {
@@ -88,14 +134,19 @@ fn create_cors_layer(origins: &[String]) -> io::Result<CorsLayer> {
                 .collect::<io::Result<Vec<_>>>()?,
         )
     };
-    Ok(CorsLayer::new()
-        .allow_origin(allowed_origins)
-        .allow_methods([Method::GET, Method::POST])
-        .allow_headers([
-            header::CONTENT_TYPE,
-            HeaderName::from_static(stream::LAST_EVENT_ID),
-        ])
-        .max_age(CORS_PREFLIGHT_LIFETIME))
+    Ok(Some(
+        CorsLayer::new()
+            .allow_origin(allowed_origins)
+            .allow_methods([Method::GET, Method::POST])
+            .allow_headers([
+                header::CONTENT_TYPE,
+                stream::LAST_EVENT_ID,
+                CHAIN_ID,
+                MIN_HEIGHT,
+            ])
+            .expose_headers([CHAIN_ID, HEIGHT, STALE, AGE_MS, header::RETRY_AFTER])
+            .max_age(CORS_PREFLIGHT_LIFETIME),
+    ))
 }
 
 /// Converts `origin` to the form that browsers send: lowercase, without a trailing slash.

@@ -4,21 +4,25 @@ use axum::Json;
 use axum::http::header;
 use axum::response::IntoResponse;
 use meterchain_chain::records::read_epoch;
-use meterchain_types::{MAX_LIFETIME_SLOTS, PRECISION, SLOT_DURATION_US, WINDOW_SLOTS};
+use meterchain_types::{
+    MAX_LIFETIME_SLOTS, PRECISION, PROTOCOL_VERSION, Refusal, SLOT_DURATION_US, WINDOW_SLOTS,
+};
 use serde_json::{Value, json};
 
-use crate::context::Context;
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
 use crate::extract::ApiState;
+use crate::request_scope::RequestScope;
 
-pub async fn get_status(context: ApiState) -> Json<Value> {
-    // Read first, so that `ready` never accompanies an older head.
-    let is_ready = context.is_ready();
-    let head = context.get_head();
-    let header = &head.chain_state.header;
-    let mempool = context.services.mempool.get_status();
-    Json(json!({
-        "ready": is_ready,
+pub async fn get_status(scope: RequestScope) -> ApiResult<Json<Value>> {
+    let (services, header) = (&scope.context.services, &scope.head.chain_state.header);
+    let (freshness, mempool) = (scope.head.get_freshness(), services.mempool.get_status());
+    Ok(Json(json!({
+        "ready": !freshness.stale,
+        "stale": freshness.stale,
+        "age_ms": freshness.age_ms,
+        "chain_id": services.chain.id(),
+        "first_height": services.history.get_first_height()?.unwrap_or(0),
+        "max_protocol_version": PROTOCOL_VERSION,
         "final_height": header.height,
         "final_slot": header.slot,
         "final_block_id": header.id(),
@@ -26,15 +30,14 @@ pub async fn get_status(context: ApiState) -> Json<Value> {
         "pending_count": mempool.pending_count,
         "pending_bill_us": mempool.pending_bill_us.to_string(),
         "version": env!("CARGO_PKG_VERSION"),
-    }))
+    })))
 }
 
-pub async fn get_chain(context: ApiState) -> ApiResult<Json<Value>> {
-    context.run_read(describe_chain).await.map(Json)
+pub async fn get_chain(scope: RequestScope) -> ApiResult<Json<Value>> {
+    scope.run_read(describe_chain).await.map(Json)
 }
 
-fn describe_chain(context: &Context) -> ApiResult<Value> {
-    let head = context.get_head();
+fn describe_chain(RequestScope { context, head, .. }: &RequestScope) -> ApiResult<Value> {
     let epoch = &head.chain_state.epoch;
     let mut parameters = json!(epoch.parameters);
     parameters["window_slots"] = WINDOW_SLOTS.into();
@@ -52,8 +55,11 @@ fn describe_chain(context: &Context) -> ApiResult<Value> {
     }))
 }
 
-pub async fn get_readiness(context: ApiState) -> ApiResult<Json<Value>> {
-    context.get_ready_head()?;
+pub async fn get_readiness(scope: RequestScope) -> ApiResult<Json<Value>> {
+    let freshness = scope.head.get_freshness();
+    if freshness.stale {
+        return Err(ApiError::from(Refusal::NotReady {}).with_details(json!(freshness)));
+    }
     Ok(Json(json!({ "ready": true })))
 }
 

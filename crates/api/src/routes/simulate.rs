@@ -1,18 +1,18 @@
 //! Runs a transaction against the final state without storing anything.
 
-use axum::extract::State;
 use meterchain_chain::ChainState;
 use meterchain_types::{
-    BlockEntry, Hash, Name, SignedTransaction, SystemAction, Transaction, Version, decimal,
+    BlockEntry, Hash, Name, Refusal, SignedTransaction, SystemAction, Transaction, Version, decimal,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::transactions::decode_transaction;
+use super::transactions::{decode_transaction, mask_stale_refusal};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::extract::{ApiState, RequestBody};
+use crate::extract::RequestBody;
 use crate::json::{JsonObject, JsonText, ReceiptDetail, ReceiptWriter};
+use crate::request_scope::RequestScope;
 
 /// A line of `tx sign`'s output. The signatures are not checked.
 #[derive(Deserialize)]
@@ -39,27 +39,34 @@ struct UnsignedRequest {
 #[derive(Deserialize)]
 struct Quantity(#[serde(with = "decimal")] u64);
 
-pub async fn simulate_transaction(
-    State(context): ApiState,
-    body: RequestBody,
-) -> ApiResult<JsonText> {
-    let job_context = context.clone();
-    context
-        .simulations
-        .run_job(move || run_simulation(&job_context, &body))
-        .await
+pub async fn simulate_transaction(scope: RequestScope, body: RequestBody) -> ApiResult<JsonText> {
+    scope.head.check_caught_up()?;
+    let (context, is_stale) = (scope.context.clone(), scope.head.get_freshness().stale);
+    let simulate = move || run_simulation(&scope.context, &scope.head.chain_state, &body, is_stale);
+    let result = context.simulations.run_job(simulate).await;
+    result.map_err(|error| match error.is_not_found() && is_stale {
+        true => Refusal::NotReady {}.into(),
+        false => error,
+    })
 }
 
-fn run_simulation(context: &Context, body: &RequestBody) -> ApiResult<JsonText> {
-    let head = &context.get_ready_head()?.chain_state;
+fn run_simulation(
+    context: &Context,
+    head: &ChainState,
+    body: &RequestBody,
+    is_stale: bool,
+) -> ApiResult<JsonText> {
     let transaction = parse_request(context, head, body)?;
     let services = &context.services;
-    let simulation = services.chain.simulate(
-        head,
-        &transaction,
-        services.clocks.clone(),
-        Hash(rand::random()),
-    )??;
+    let simulation = services
+        .chain
+        .simulate(
+            head,
+            &transaction,
+            services.clocks.clone(),
+            Hash(rand::random()),
+        )?
+        .map_err(|refusal| mask_stale_refusal(refusal, is_stale))?;
     let entry = BlockEntry {
         transaction: SignedTransaction::new(transaction, Vec::new()),
         receipt: simulation.receipt,
@@ -81,7 +88,7 @@ fn run_simulation(context: &Context, body: &RequestBody) -> ApiResult<JsonText> 
         head.header.height + 1,
         head.header.slot + 1,
         &entry,
-    )?;
+    );
     drop(object);
     Ok(JsonText(output))
 }

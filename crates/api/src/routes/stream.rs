@@ -6,10 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Extension;
 use axum::body::Body;
-use axum::extract::State;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, HeaderName, header};
 use axum::response::IntoResponse;
 use futures::{StreamExt, stream};
 use meterchain_types::Name;
@@ -20,12 +18,14 @@ use tokio::time::timeout;
 
 use super::blocks::load_block;
 use crate::connection::Connection;
+use crate::consistency::parse_header;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::extract::{ApiState, Query};
+use crate::extract::Query;
 use crate::json::{ReceiptDetail, TransactionFilter, write_block};
+use crate::request_scope::RequestScope;
 
-pub const LAST_EVENT_ID: &str = "last-event-id";
+pub const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Deserialize)]
@@ -53,14 +53,24 @@ struct Subscription {
 }
 
 pub async fn stream_blocks(
-    State(context): ApiState,
-    Extension(connection): Extension<Arc<Connection>>,
+    RequestScope {
+        context,
+        connection,
+        head,
+    }: RequestScope,
     Query(options): Query<StreamOptions>,
     headers: HeaderMap,
 ) -> ApiResult<impl IntoResponse> {
-    let start_height = match parse_resume_height(&headers)?.or(options.from_height) {
+    let last_event_id = parse_header::<u64>(&headers, &LAST_EVENT_ID, "a height")?;
+    let start_height = match last_event_id
+        .map(|height| height.saturating_add(1))
+        .or(options.from_height)
+    {
         Some(height) => height,
-        None => context.get_ready_head()?.chain_state.header.height + 1,
+        None => {
+            head.check_caught_up()?;
+            head.chain_state.header.height + 1
+        }
     };
     let slot = context
         .stream_slots
@@ -72,9 +82,7 @@ pub async fn stream_blocks(
                 context.config.max_streams
             ))
         })?;
-    let first_height = context
-        .run_read(|context| Ok(context.services.history.get_first_height()?.unwrap_or(0)))
-        .await?;
+    let first_height = context.services.history.get_first_height()?.unwrap_or(0);
     if start_height < first_height {
         return Err(ApiError::history_unavailable(
             &format!("height {start_height}"),
@@ -109,21 +117,11 @@ pub async fn stream_blocks(
         [
             (header::CONTENT_TYPE, "text/event-stream"),
             (header::CACHE_CONTROL, "no-cache"),
+            // Otherwise nginx holds events back until its buffer is full.
+            (HeaderName::from_static("x-accel-buffering"), "no"),
         ],
         Body::from_stream(messages.map(ApiResult::Ok)),
     ))
-}
-
-/// Returns the height after the one that a reconnecting `EventSource` has last received.
-fn parse_resume_height(headers: &HeaderMap) -> ApiResult<Option<u64>> {
-    let Some(value) = headers.get(LAST_EVENT_ID) else {
-        return Ok(None);
-    };
-    let height: Option<u64> = value.to_str().ok().and_then(|text| text.parse().ok());
-    let height = height.ok_or_else(|| {
-        ApiError::malformed(format!("Last-Event-ID: expected a height, got {value:?}"))
-    })?;
-    Ok(Some(height.saturating_add(1)))
 }
 
 impl Subscription {
@@ -135,7 +133,8 @@ impl Subscription {
             .await
             .is_err()
         {
-            return Some(b": keepalive\n\n".to_vec());
+            let status = json!(self.context.get_head().get_freshness());
+            return Some(format!("event: status\ndata: {status}\n\n").into_bytes());
         }
         let (context, filter, detail) = (self.context.clone(), self.filter, self.detail);
         let render = move || {
@@ -143,10 +142,10 @@ impl Subscription {
             write_block(
                 &context,
                 &mut message,
-                &load_block(&context, height)?,
+                &load_block(&context, &context.get_head(), height)?,
                 filter,
                 detail,
-            )?;
+            );
             message.extend_from_slice(b"\n\n");
             Ok(message)
         };

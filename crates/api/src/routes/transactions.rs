@@ -2,25 +2,23 @@
 
 use std::borrow::Cow;
 use std::cell::LazyCell;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use axum::Extension;
-use axum::extract::State;
 use axum::http::StatusCode;
 use base64::Engine;
 use base64::engine::{Simd, general_purpose};
 use meterchain_mempool::{AdmissionResult, Origin};
-use meterchain_types::{LocalFault, Refusal, SignedTransaction, TransactionId, decode};
+use meterchain_types::{Refusal, SignedTransaction, TransactionId, decode};
 use serde::Deserialize;
 use tokio::time::Instant;
 
 use crate::config::MAX_BATCH_SIZE;
-use crate::connection::Connection;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::extract::{ApiState, Path, Query, RequestBody};
+use crate::extract::{Path, Query, RequestBody};
 use crate::json::{JsonObject, JsonText, ReceiptDetail, ReceiptWriter};
+use crate::request_scope::RequestScope;
 use crate::transaction_status::{Status, StatusTracker, TransactionResult};
 
 /// Exceeds the longest lifetime, so it elapses only while no block becomes final.
@@ -59,14 +57,18 @@ struct Batch<'a> {
 struct Base64Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 pub async fn submit_transactions(
-    State(context): ApiState,
-    Extension(connection): Extension<Arc<Connection>>,
+    RequestScope {
+        context,
+        connection,
+        head,
+    }: RequestScope,
     options: ApiResult<Query<StatusOptions>>,
     body: RequestBody,
 ) -> ApiResult<JsonText> {
     // Reported only after the body is read, so that the client receives the error.
     let Query(options) = options?;
-    context.get_ready_head()?;
+    head.check_caught_up()?;
+    drop(head);
     let (budget, last_refusal) = (&context.refusal_budget, &connection.last_refusal);
     if budget.should_shed_request(last_refusal, Instant::now().into()) {
         (context.services.record_refusal)("overloaded");
@@ -99,12 +101,17 @@ pub async fn submit_transactions(
         Instant::now().into(),
     );
     let mut tracker = StatusTracker::new(context.clone(), results);
+    // From here on, an error would tell the client that nothing was admitted.
     if !search_indexes.is_empty() {
-        let _permits = context
-            .resubmissions
-            .acquire_permits(search_indexes.len())
-            .await?;
-        tracker.search_history(search_indexes).await?;
+        let search = async {
+            let _permits = context
+                .resubmissions
+                .acquire_permits(search_indexes.len())
+                .await?;
+            tracker.search_history(search_indexes).await
+        };
+        // The affected results stay `unknown`.
+        let _ = search.await;
     }
     for result in &tracker.results {
         if let Status::Refused(refusal) = &result.status {
@@ -112,23 +119,17 @@ pub async fn submit_transactions(
         }
     }
     if let Some(final_blocks) = final_blocks {
-        context
-            .wait_unless_lagging(tracker.wait_until_decided(
-                final_blocks,
-                deadline,
-                options.receipts,
-            ))
-            .await?;
+        tracker
+            .wait_until_decided(final_blocks, deadline, options.receipts)
+            .await;
     }
 
     let head = context.get_head();
     let mut receipts = ReceiptWriter::new(&context.abis, &head.chain_state.state, options.receipts);
     let mut output = Vec::with_capacity(tracker.results.len() * options.receipts.estimate_bytes());
-    JsonObject::open(&mut output).write_objects(
-        "results",
-        &tracker.results,
-        |object, result| write_result(object, result, &tracker.receipt_text, &mut receipts),
-    )?;
+    JsonObject::open(&mut output).write_objects("results", &tracker.results, |object, result| {
+        write_result(object, result, &tracker.receipt_text, &mut receipts);
+    });
     Ok(JsonText(output))
 }
 
@@ -173,6 +174,7 @@ async fn admit_transactions(
     // The mempool learns of a final block after the API does, so it can report a transaction of
     // this head as pending.
     let head = context.get_head();
+    let is_stale = head.get_freshness().stale;
     let admissions = context
         .services
         .admission
@@ -189,17 +191,30 @@ async fn admit_transactions(
             AdmissionResult::Final => true,
             AdmissionResult::Refused(refusal) => {
                 // Admission forgets an id at its expiry, and under overload does not look it up.
-                let is_past_expiry = matches!(refusal, Refusal::Expired { .. })
-                    || id.expiry_slot() <= head.chain_state.header.slot;
-                *status = Status::Refused(Box::new(refusal));
-                is_past_expiry || head.chain_state.history.contains(&id)
+                let may_be_final = matches!(refusal, Refusal::Expired { .. })
+                    || id.expiry_slot() <= head.chain_state.header.slot
+                    || head.chain_state.history.contains(&id);
+                *status = Status::Refused(Box::new(mask_stale_refusal(refusal, is_stale)));
+                may_be_final
             }
         };
         if may_be_final {
+            *status = Status::Unknown;
             search_indexes.push(index);
         }
     }
     (results, search_indexes)
+}
+
+/// Replaces a refusal that later blocks could reverse with `not_ready` if the state `is_stale`.
+pub fn mask_stale_refusal(refusal: Refusal, is_stale: bool) -> Refusal {
+    match refusal {
+        Refusal::Malformed { .. } | Refusal::InvalidSignature {} | Refusal::MempoolFull {} => {
+            refusal
+        }
+        _ if is_stale => Refusal::NotReady {},
+        _ => refusal,
+    }
 }
 
 pub fn decode_transaction(text: &str, buffer: &mut Vec<u8>) -> Result<SignedTransaction, Refusal> {
@@ -216,11 +231,12 @@ pub fn decode_transaction(text: &str, buffer: &mut Vec<u8>) -> Result<SignedTran
 }
 
 pub async fn get_transaction(
-    State(context): ApiState,
+    RequestScope { context, head, .. }: RequestScope,
     Path(id): Path<TransactionId>,
     Query(options): Query<StatusOptions>,
 ) -> ApiResult<JsonText> {
-    context.get_ready_head()?;
+    head.check_caught_up()?;
+    drop(head);
     let deadline = options.compute_deadline();
     let final_blocks = options.wait.map(|_| context.final_blocks.subscribe());
     // A transaction enters the history before it leaves the mempool, so this order cannot miss it.
@@ -238,13 +254,9 @@ pub async fn get_transaction(
     );
     tracker.search_history(vec![0]).await?;
     if let Some(final_blocks) = final_blocks {
-        context
-            .wait_unless_lagging(tracker.wait_until_decided(
-                final_blocks,
-                deadline,
-                options.receipts,
-            ))
-            .await?;
+        tracker
+            .wait_until_decided(final_blocks, deadline, options.receipts)
+            .await;
     }
 
     let result = tracker.results.remove(0);
@@ -259,7 +271,7 @@ pub async fn get_transaction(
         &result,
         &tracker.receipt_text,
         &mut receipts,
-    )?;
+    );
     Ok(JsonText(output))
 }
 
@@ -268,7 +280,7 @@ fn write_result(
     result: &TransactionResult,
     receipt_text: &[u8],
     receipts: &mut ReceiptWriter<'_>,
-) -> Result<(), LocalFault> {
+) {
     match &result.id {
         Some(id) => object.write_hex("id", &id.0),
         None => object.write_value("id", &()),
@@ -286,7 +298,7 @@ fn write_result(
                 stored.height,
                 stored.slot,
                 &stored.entry,
-            )?;
+            );
         }
         // Written without an `ApiError`, whose allocations would dominate the cost of a flood.
         Status::Refused(refusal) => {
@@ -302,5 +314,4 @@ fn write_result(
         }
         _ => {}
     }
-    Ok(())
 }

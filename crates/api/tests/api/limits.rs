@@ -6,8 +6,8 @@ use meterchain_mempool::MempoolConfig;
 use serde_json::json;
 
 use crate::server::{
-    create_client, encode_batch, get_error, run_test, run_with_config, run_with_mempool_config,
-    send_request,
+    create_client, create_config, encode_batch, get_error, run_test, run_with_config,
+    run_with_mempool_config, send_request,
 };
 
 fn create_batch(transaction_count: usize) -> String {
@@ -38,7 +38,7 @@ fn buffer_budget_is_enforced_and_released() {
     run_with_config(
         ApiConfig {
             max_buffered_bytes: 100,
-            ..ApiConfig::default()
+            ..create_config()
         },
         async |server| {
             for _ in 0..3 {
@@ -62,7 +62,7 @@ fn each_transaction_counts_against_the_rate() {
     run_with_config(
         ApiConfig {
             max_rate_per_client: 1,
-            ..ApiConfig::default()
+            ..create_config()
         },
         async |server| {
             let post = || server.build_post("/v1/transactions", create_batch(900));
@@ -76,7 +76,7 @@ fn each_transaction_counts_against_the_rate() {
 fn only_the_connection_that_floods_a_full_mempool_is_refused_before_parsing() {
     let config = ApiConfig {
         max_refusal_rate: NonZeroU32::MIN,
-        ..ApiConfig::default()
+        ..create_config()
     };
     let mempool_config = MempoolConfig {
         max_transactions: 100,
@@ -110,21 +110,21 @@ fn connection_and_stream_slots_are_limited_and_released() {
         (
             ApiConfig {
                 max_connections: 1,
-                ..ApiConfig::default()
+                ..create_config()
             },
             "503 overloaded",
         ),
         (
             ApiConfig {
                 max_connections_per_client: 1,
-                ..ApiConfig::default()
+                ..create_config()
             },
             "429 rate_limited",
         ),
         (
             ApiConfig {
                 max_streams: 1,
-                ..ApiConfig::default()
+                ..create_config()
             },
             "503 overloaded",
         ),
@@ -152,7 +152,7 @@ fn only_configured_origins_are_allowed() {
         run_with_config(
             ApiConfig {
                 cors_origins: origins,
-                ..ApiConfig::default()
+                ..create_config()
             },
             async |server| {
                 let response = server

@@ -3,5 +3,6 @@
 mod limits;
 mod reads;
 mod server;
+mod staleness;
 mod stream;
 mod transactions;

@@ -31,8 +31,16 @@ pub struct TestServer {
     pub url: String,
 }
 
+/// Returns the defaults, except that the time between a test's blocks does not make the node stale.
+pub fn create_config() -> ApiConfig {
+    ApiConfig {
+        max_age_ms: u64::MAX,
+        ..ApiConfig::default()
+    }
+}
+
 pub fn run_test(test: impl AsyncFnOnce(TestServer)) {
-    run_with_config(ApiConfig::for_devnet(), test);
+    run_with_config(create_config(), test);
 }
 
 pub fn run_with_config(config: ApiConfig, test: impl AsyncFnOnce(TestServer)) {

@@ -1,0 +1,72 @@
+//! The headers with which a client checks which chain and height an answer comes from.
+
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use meterchain_types::{Hash, Refusal};
+use serde_json::json;
+use tokio::time::timeout;
+
+use crate::context::Context;
+use crate::error::{ApiError, ApiResult};
+use crate::final_head::{FinalHead, Freshness};
+
+pub const CHAIN_ID: HeaderName = HeaderName::from_static("meterchain-chain-id");
+pub const MIN_HEIGHT: HeaderName = HeaderName::from_static("meterchain-min-height");
+pub const HEIGHT: HeaderName = HeaderName::from_static("meterchain-height");
+pub const STALE: HeaderName = HeaderName::from_static("meterchain-stale");
+pub const AGE_MS: HeaderName = HeaderName::from_static("meterchain-age-ms");
+
+/// Two slots, which covers the usual difference between two nodes.
+const MIN_HEIGHT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Returns the value of the header `name`, which must be what `expected` describes.
+pub fn parse_header<T: FromStr>(
+    headers: &HeaderMap,
+    name: &HeaderName,
+    expected: &str,
+) -> ApiResult<Option<T>> {
+    let parse = |value: &HeaderValue| {
+        let parsed = value.to_str().ok().and_then(|text| text.parse().ok());
+        parsed.ok_or_else(|| {
+            ApiError::malformed(format!("{name}: expected {expected}, got {value:?}"))
+        })
+    };
+    headers.get(name).map(parse).transpose()
+}
+
+/// Checks the chain id that `headers` require, and returns the height that they require.
+pub fn check_requirements(context: &Context, headers: &HeaderMap) -> ApiResult<u64> {
+    let chain_id = context.services.chain.id();
+    if let Some(expected) = parse_header::<Hash>(headers, &CHAIN_ID, "a chain id")?
+        && expected != chain_id
+    {
+        let message = format!("this node is on chain {chain_id}, not on chain {expected}");
+        return Err(ApiError::new(StatusCode::CONFLICT, "wrong_chain", message)
+            .with_details(json!({ "chain_id": chain_id })));
+    }
+    Ok(parse_header(headers, &MIN_HEIGHT, "a height")?.unwrap_or(0))
+}
+
+/// Returns a head at `min_height` or above, or `not_ready` if none arrives soon.
+pub async fn wait_for_head(context: &Context, min_height: u64) -> ApiResult<Arc<FinalHead>> {
+    let _ = timeout(MIN_HEIGHT_TIMEOUT, context.wait_for_height(min_height)).await;
+    let head = context.get_head();
+    let height = head.chain_state.header.height;
+    if height < min_height {
+        return Err(ApiError::from(Refusal::NotReady {})
+            .with_details(json!({ "height": height, "min_height": min_height })));
+    }
+    Ok(head)
+}
+
+pub fn write_headers(context: &Context, freshness: Freshness, headers: &mut HeaderMap) {
+    let is_stale = if freshness.stale { "true" } else { "false" };
+    headers.reserve(4);
+    headers.insert(CHAIN_ID, context.chain_id_text.clone());
+    headers.insert(HEIGHT, freshness.height.into());
+    headers.insert(STALE, HeaderValue::from_static(is_stale));
+    headers.insert(AGE_MS, freshness.age_ms.into());
+}

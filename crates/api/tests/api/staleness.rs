@@ -1,0 +1,140 @@
+use std::time::Duration;
+
+use meterchain_api::ApiConfig;
+use meterchain_types::Hash;
+use reqwest::RequestBuilder;
+use serde_json::json;
+
+use crate::server::{create_config, get_error, run_test, run_with_config, send_request};
+
+/// Returns the HTTP status, the height and the staleness, as in `200 7 false`.
+async fn describe_response(request: RequestBuilder) -> String {
+    let response = request.send().await.unwrap();
+    let get_header = |name: &str| response.headers()[name].to_str().unwrap();
+    assert!(get_header("meterchain-chain-id").parse::<Hash>().is_ok());
+    assert!(get_header("meterchain-age-ms").parse::<u64>().is_ok());
+    format!(
+        "{} {} {}",
+        response.status().as_u16(),
+        get_header("meterchain-height"),
+        get_header("meterchain-stale")
+    )
+}
+
+#[test]
+fn node_without_a_recent_block_fails_readiness_and_marks_every_answer() {
+    let config = ApiConfig {
+        max_age_ms: 1,
+        ..create_config()
+    };
+    run_with_config(config, async |mut server| {
+        server.finalize_block(&[]);
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        for (path, expected) in [
+            ("/health/ready", "503 1 true"),
+            ("/v1/accounts/player0", "200 1 true"),
+            ("/v1/accounts/nobody", "404 1 true"),
+            ("/v1/blocks/1", "200 1 true"),
+            ("/v1/stream", "200 1 true"),
+            ("/v2", "404 1 true"),
+        ] {
+            let actual = describe_response(server.build_get(path)).await;
+            assert_eq!(actual, expected, "{path}");
+        }
+        let status = server.get_json("/v1/status").await;
+        assert_eq!([&status["ready"], &status["stale"]], [false, true]);
+        assert!(status["age_ms"].as_u64().unwrap() >= 5);
+    });
+}
+
+#[test]
+fn stale_node_admits_and_makes_no_refusal_from_its_state() {
+    run_test(async |server| {
+        server.api.set_lagging(true);
+        let chain = &server.chain;
+        let unknown_key =
+            chain.sign_with_keys(chain.sign_roll("player1").body().clone(), &["player2"]);
+        let batch = [
+            chain.sign_roll("player0"),
+            chain.sign_roll("nobody"),
+            chain.sign_roll("player7"),
+            unknown_key,
+        ];
+        let results = server.submit_batch("", &batch).await.unwrap();
+        assert_eq!(results[0]["status"], "pending");
+        for result in results.as_array().unwrap() {
+            assert!(
+                result["status"] == "pending" || result["error"]["code"] == "not_ready",
+                "{result}"
+            );
+        }
+        for (sender, contract) in [("nobody", "arcade"), ("player0", "nothing")] {
+            let body = json!({ "sender": sender, "contract": contract, "action": "roll" });
+            let error = get_error(server.build_post("/v1/simulate", body)).await;
+            assert_eq!(error, "503 not_ready");
+        }
+    });
+}
+
+#[test]
+fn admitted_transaction_gets_no_error_while_the_node_lags() {
+    run_test(async |mut server| {
+        server.api.set_lagging(true);
+        let batch = [server.chain.sign_roll("player0")];
+        let timed_out = server.submit_batch("wait=final&timeout_ms=10", &batch);
+        assert_eq!(timed_out.await.unwrap()[0]["status"], "pending");
+        let submission = server.submit_batch("wait=final", &batch);
+        server.finalize_block(&batch);
+        assert_eq!(submission.await.unwrap()[0]["status"], "final");
+    });
+}
+
+#[test]
+fn required_chain_id_and_height_are_enforced() {
+    run_test(async |mut server| {
+        let path = "/v1/accounts/player0";
+        let request = server.build_get(path).header("Meterchain-Min-Height", 1);
+        let (status, body) = send_request(request.try_clone().unwrap()).await;
+        assert_eq!(status, 503);
+        assert_eq!(
+            body["error"]["details"],
+            json!({ "height": 0, "min_height": 1 })
+        );
+        server.finalize_block(&[]);
+        assert_eq!(describe_response(request).await, "200 1 false");
+
+        for (chain_id, expected) in [
+            (server.chain.chain.id().to_string(), "200 1 false"),
+            (Hash::ZERO.to_string(), "409 1 false"),
+            ("x".to_owned(), "400 1 false"),
+        ] {
+            let request = server
+                .build_get(path)
+                .header("Meterchain-Chain-Id", chain_id);
+            assert_eq!(describe_response(request).await, expected);
+        }
+    });
+}
+
+#[test]
+fn stale_node_blames_no_producer() {
+    run_test(async |mut server| {
+        let epoch = server.chain.head.epoch.clone();
+        assert_eq!(server.get_json("/v1/epochs/0").await, json!(epoch));
+        assert_eq!(
+            get_error(server.build_get("/v1/epochs/1")).await,
+            "404 not_found"
+        );
+        for _ in 0..2 * epoch.producers.len() {
+            let producers = server.get_json("/v1/producers").await;
+            assert_eq!(producers["producers"][0]["is_live"], json!(null));
+            server.finalize_block(&[]);
+        }
+        let producers = server.get_json("/v1/producers").await;
+        assert_eq!(producers["producers"][0]["is_live"], true);
+        server.api.set_lagging(true);
+        let producers = server.get_json("/v1/producers").await;
+        assert_eq!(producers["producers"][0]["is_live"], json!(null));
+        assert!(producers["producers"][0]["last_height"].is_u64());
+    });
+}
