@@ -13,4 +13,4 @@ pub use history::{
     StoredTransaction,
 };
 pub use key_value::{FjallStore, KeyValueStore, MemoryStore};
-pub use state_store::StateStore;
+pub use state_store::{PastState, StateStore};

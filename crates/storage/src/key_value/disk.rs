@@ -27,8 +27,10 @@ const BLOCK_CACHE_BYTES: u64 = 32 << 20;
 const MEMTABLE_BYTES: u64 = 8 << 20;
 /// fjall's minimum. It bounds the journal that a restart reads.
 const JOURNAL_BYTES: u64 = 64 << 20;
-/// fjall slows `write` down when compaction falls behind, but not `ingest`.
 const MAX_UNCOMPACTED_TABLES: usize = 24;
+const MAX_UNFLUSHED_MEMTABLES: usize = 3;
+/// The last bytes of each batch in fjall's journal.
+const BATCH_TRAILER: &[u8] = b"FJL\x03";
 /// The first level holds this many tables, and is rewritten after this many flushes.
 /// `journal/large-state.md` compares the compaction settings.
 const FIRST_LEVEL_TABLE_COUNT: u8 = 8;
@@ -67,7 +69,13 @@ impl FjallStore {
             fs::rename(&temporary_path, &path)?;
         }
         fs::File::open(directory)?.sync_all()?;
-        let database = open_database(&path)?;
+        let database = match open_database(&path) {
+            Err(fjall::Error::JournalRecovery(_)) => {
+                discard_last_batch(&path)?;
+                open_database(&path)?
+            }
+            result => result?,
+        };
         let banks = [Bank::First, Bank::Second].into_iter();
         let columns = banks.flat_map(|bank| [Column::Pages(bank), Column::Keys(bank)]);
         let keyspaces = (columns.chain([Column::Metadata]))
@@ -79,6 +87,20 @@ impl FjallStore {
             keyspaces: Mutex::new(keyspaces),
             database,
         })
+    }
+
+    /// Slows a writer to the speed of compaction. fjall's own write stall can last for ever, because
+    /// only a flush schedules a compaction, so the waiting thread compacts too.
+    fn wait_for_compaction(&self, keyspace: &Keyspace) -> fjall::Result<()> {
+        while keyspace.l0_table_count() > MAX_UNCOMPACTED_TABLES
+            || keyspace.sealed_memtable_count() > MAX_UNFLUSHED_MEMTABLES
+        {
+            // Fails if the worker has stopped with an error.
+            self.database.persist(PersistMode::Buffer)?;
+            keyspace.compact()?;
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        Ok(())
     }
 
     fn get_or_create_keyspace<'a>(
@@ -95,10 +117,29 @@ impl FjallStore {
     }
 }
 
+/// Removes the trailer of the newest batch, which a power loss can have torn before its sync. fjall
+/// discards a batch without a trailer. Damage in an earlier batch remains an error.
+fn discard_last_batch(path: &Path) -> std::io::Result<()> {
+    let journal_ids = fs::read_dir(path)?.filter_map(|entry| {
+        let name = entry.ok()?.file_name();
+        name.to_str()?.strip_suffix(".jnl")?.parse::<u64>().ok()
+    });
+    let journal_path = path.join(format!("{}.jnl", journal_ids.max().unwrap_or(0)));
+    let trailer_offset = (fs::read(&journal_path)?.windows(BATCH_TRAILER.len()))
+        .rposition(|bytes| bytes == BATCH_TRAILER);
+    if let Some(offset) = trailer_offset {
+        let journal = fs::File::options().write(true).open(journal_path)?;
+        journal.set_len(offset as u64)?;
+        journal.sync_all()?;
+    }
+    Ok(())
+}
+
 fn open_database(path: &Path) -> fjall::Result<Database> {
     // With more than one worker, fjall's first worker spins while compactions are queued.
     let builder = Database::builder(path)
         .worker_threads(1)
+        .disable_write_stalls(true)
         .cache_size(BLOCK_CACHE_BYTES)
         .max_journaling_size(JOURNAL_BYTES)
         .journal_compression(CompressionType::None);
@@ -180,6 +221,10 @@ impl KeyValueStore for FjallStore {
     }
 
     fn write(&self, batch: WriteBatch) -> Result<(), LocalFault> {
+        let keyspaces = self.keyspaces.lock().clone();
+        for keyspace in keyspaces.values() {
+            self.wait_for_compaction(keyspace).map_err(convert_error)?;
+        }
         // The lock also keeps views from being created while the batch is partly applied.
         let mut keyspaces = self.keyspaces.lock();
         let mut transaction = self.database.batch();
@@ -207,13 +252,7 @@ impl KeyValueStore for FjallStore {
         let keyspace = self
             .get_or_create_keyspace(&mut self.keyspaces.lock(), column)?
             .clone();
-        while keyspace.l0_table_count() > MAX_UNCOMPACTED_TABLES {
-            // Fails if the compaction worker has stopped with an error.
-            self.database
-                .persist(PersistMode::Buffer)
-                .map_err(convert_error)?;
-            std::thread::sleep(Duration::from_millis(20));
-        }
+        self.wait_for_compaction(&keyspace).map_err(convert_error)?;
         let mut ingestion = keyspace.start_ingestion().map_err(convert_error)?;
         for (key, value) in entries {
             ingestion.write(key, value).map_err(convert_error)?;
@@ -257,5 +296,48 @@ impl KeyValueView for FjallView {
                 Ok((Bytes::copy_from_slice(&key), Bytes::copy_from_slice(&value)))
             })
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    const COLUMN: Column = Column::Pages(Bank::First);
+
+    fn write_value(store: &FjallStore, value: u8) {
+        let batch = vec![(COLUMN, "key".into(), Some(vec![value; 4096].into()))];
+        store.write(batch).unwrap();
+        store.sync().unwrap();
+    }
+
+    #[test]
+    fn write_completes_with_a_full_first_level_and_an_idle_worker() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = FjallStore::open(&directory).unwrap();
+        write_value(&store, 0);
+        let keyspace = store.keyspaces.lock()[&COLUMN].clone();
+        for _ in 0..35 {
+            keyspace.insert("key", "value").unwrap();
+            keyspace.flush(true).unwrap();
+        }
+        write_value(&store, 1);
+        assert!(keyspace.l0_table_count() <= MAX_UNCOMPACTED_TABLES);
+    }
+
+    #[test]
+    fn torn_last_batch_is_discarded() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = FjallStore::open(&directory).unwrap();
+        write_value(&store, 1);
+        write_value(&store, 2);
+        drop(store);
+        let path = directory.path().join("fjall/0.jnl");
+        let journal = fs::File::options().write(true).open(path).unwrap();
+        journal.write_all_at(&[0; 512], 6144).unwrap();
+        let view = FjallStore::open(&directory).unwrap().create_view();
+        assert_eq!(view.get(COLUMN, b"key").unwrap().unwrap(), vec![1; 4096]);
     }
 }

@@ -16,6 +16,9 @@ pub(crate) use self::import::StateImport;
 use self::layout::{ACTIVE_RECORD, CheckpointRecord, check_markers, create_reader, encode_changes};
 use crate::key_value::{Bank, KeyValueStore};
 
+/// The contents after a recent final block. Use it only as a `StateReader`.
+pub type PastState = State;
+
 /// The durable state. After a crash, the node replays the blocks that follow the checkpoint.
 #[derive(Clone)]
 pub struct StateStore(Arc<Shared>);
@@ -104,6 +107,17 @@ impl StateStore {
             // The previous state is freed after the lock is released.
             std::mem::swap(&mut *latest, &mut replacement);
         }
+    }
+
+    /// Returns the contents after the final block `height`, or `None` if they are not retained.
+    pub fn read_state_at(&self, height: u64) -> Result<Option<PastState>, LocalFault> {
+        let latest = self.load_checkpoint()?;
+        Ok(latest.and_then(|(header, state)| (header.height == height).then_some(state)))
+    }
+
+    /// Returns the lowest height for which [`Self::read_state_at`] has a result.
+    pub fn get_first_readable_height(&self) -> Option<u64> {
+        Some(self.0.latest.lock().header.as_ref()?.height)
     }
 
     /// Estimates the memory of the final changes that no checkpoint holds. It does not wait for one.
