@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use meterchain_crypto::ProducerKeys;
-use meterchain_metering::{AbandonReason, Recorder, RecorderConfig, RunCost, TrialLimit, Watchdog};
+use meterchain_metering::{
+    AbandonReason, FuelBand, Recorder, RecorderConfig, RunCost, TrialLimit, Watchdog,
+};
 use meterchain_platform::Clocks;
 use meterchain_types::{
     Account, Block, BlockContext, BlockEntry, LocalFault, Name, Parameters, SLOT_DURATION_US,
@@ -85,7 +87,8 @@ impl Batch for RecordedBatch {
         let source = Recorder::new(&self.config, transaction.id(), transaction.max_cpu_us);
         let mut watchdog = Watchdog::new(is_cancelled);
         let stop_us = compute_stop_us(&environment.epoch.parameters);
-        watchdog.start_timer(&*self.config.get_clocks().cpu, self.trial, stop_us);
+        let band = FuelBand::new(&environment.epoch.parameters);
+        watchdog.start_timer(&*self.config.get_clocks().cpu, band, self.trial, stop_us);
         let source = watchdog.supervise_source(source);
         let result = run_transaction(environment, state, transaction, sender, source);
         Attempt::from_result(result, &watchdog, |error| match error {})
@@ -99,6 +102,8 @@ pub enum RunStatus {
     Included,
     /// It ran to its end, but the block has too little fuel or too few bytes left.
     DidNotFit,
+    /// It breaks R2 on this branch, so it did not run.
+    Invalid,
     /// It has no receipt and no effect. It can be offered to this block again.
     Abandoned(AbandonReason),
 }
@@ -119,7 +124,7 @@ pub struct RunReport {
 pub struct BatchReport<'block, 'batch> {
     /// The new entries.
     pub entries: &'block [BlockEntry],
-    /// Every run, in order. A transaction that breaks R2 or is deferred has none.
+    /// Every run, in order. A transaction that this block already holds has none.
     pub runs: Vec<RunReport>,
     /// The transactions that were not reached, unless the block is full.
     pub remaining: &'batch [SignedTransaction],
@@ -292,7 +297,11 @@ impl BlockBuilder {
                         cost,
                     });
                 }
-                Err(BlockError::Invalid(_)) => {}
+                Err(BlockError::Invalid(_)) => runs.push(RunReport {
+                    index,
+                    status: RunStatus::Invalid,
+                    cost: RunCost::default(),
+                }),
                 Err(BlockError::Fault(fault)) => return Err(fault),
             }
         }

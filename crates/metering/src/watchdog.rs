@@ -6,11 +6,12 @@
 use meterchain_platform::CpuClock;
 use meterchain_types::Input;
 
-use crate::{Checkpoint, CheckpointKind, InputSource, MeterValue};
+use crate::{Checkpoint, CheckpointKind, FuelBand, InputSource, MeterValue};
 
-/// What a run may use before its first draw.
+/// What a run may use before the caller decides whether it is worth more.
 ///
-/// Abandoning a run cancels its draws, so the limit applies only while nothing has been drawn.
+/// Abandoning a run cancels its draws. After a draw, the limit therefore applies only where the
+/// contract has outgrown its reservation so far that a low `max_cpu_us` could cancel the draw too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TrialLimit {
     /// The highest total fuel, used or reserved. It is compared at checkpoints and reservations.
@@ -32,9 +33,9 @@ impl TrialLimit {
 pub enum AbandonReason {
     /// Nobody needs the result any more.
     Cancelled,
-    /// The used or reserved fuel passed [`TrialLimit::fuel`]. Nothing was drawn.
+    /// The used or reserved fuel passed [`TrialLimit::fuel`].
     TrialFuel,
-    /// The run took longer than [`TrialLimit::elapsed_us`]. Nothing was drawn.
+    /// The run took longer than [`TrialLimit::elapsed_us`].
     TrialTime,
     /// The run took longer than any bill can be. A higher trial limit would not help it.
     RealTimeStop,
@@ -54,6 +55,7 @@ pub struct RunCost {
 /// The real-time limits of a producer's run.
 struct Timer<'a> {
     clock: &'a dyn CpuClock,
+    band: FuelBand,
     start_ns: u64,
     trial: TrialLimit,
     stop_us: u64,
@@ -85,9 +87,16 @@ impl<'a> Watchdog<'a> {
     }
 
     /// Starts timing the run, which also ends at `trial` and after `stop_us` of real time.
-    pub fn start_timer(&mut self, clock: &'a dyn CpuClock, trial: TrialLimit, stop_us: u64) {
+    pub fn start_timer(
+        &mut self,
+        clock: &'a dyn CpuClock,
+        band: FuelBand,
+        trial: TrialLimit,
+        stop_us: u64,
+    ) {
         self.timer = Some(Timer {
             clock,
+            band,
             start_ns: clock.monotonic_ns(),
             trial,
             stop_us,
@@ -118,8 +127,19 @@ impl<'a> Watchdog<'a> {
             return Ok(());
         };
         let elapsed_us = timer.get_elapsed_ns() / 1_000;
-        if !self.has_drawn {
-            if self.cost.fuel.max(self.cost.reserved_fuel) > timer.trial.fuel {
+        let RunCost {
+            fuel,
+            reserved_fuel,
+            ..
+        } = self.cost;
+        if reserved_fuel > timer.trial.fuel {
+            return Err(AbandonReason::TrialFuel);
+        }
+        let is_protected = self.has_drawn
+            && (fuel <= reserved_fuel
+                || elapsed_us <= timer.band.compute_ceiling_us(reserved_fuel));
+        if !is_protected {
+            if fuel > timer.trial.fuel {
                 return Err(AbandonReason::TrialFuel);
             }
             if elapsed_us > timer.trial.elapsed_us {

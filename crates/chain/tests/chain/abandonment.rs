@@ -108,21 +108,20 @@ fn trial_time_counts_the_wait_for_each_state_access() {
 }
 
 #[test]
-fn trial_limit_cancels_no_draw() {
+fn trial_limit_cancels_no_draw_within_its_reservation() {
     let trial = TrialLimit {
-        fuel: 500_000,
+        fuel: 5_000_000,
         elapsed_us: 2_500,
     };
-    let loss = [
-        Reserve(1_000),
-        Draw(1),
-        Loop(500_000),
-        Reserve(5_000_000),
-        SetRow(1),
+    let scripts: [&[Step]; 3] = [
+        &[Reserve(4_500_000), Draw(1), Loop(300_000), SetRow(1)],
+        &[Reserve(1_000), Draw(1), Loop(300_000)],
+        &[Reserve(1_000), Draw(1), Reserve(6_000_000)],
     ];
-    let runs = run_batch(&create_chain(1_000), trial, &[&loss]);
-    assert_eq!(list_statuses(&runs), [Included]);
-    assert!(runs[0].cost.fuel > trial.fuel && runs[0].cost.elapsed_ns > 2_500_000);
+    let runs = run_batch(&create_chain(1_000), trial, &scripts);
+    let expected = [Included, Abandoned(TrialTime), Abandoned(TrialFuel)];
+    assert_eq!(list_statuses(&runs), expected);
+    assert!(runs[0].cost.elapsed_ns > 2_500_000);
 }
 
 #[test]
