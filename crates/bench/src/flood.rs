@@ -11,7 +11,7 @@ use meterchain_client::{
 };
 use meterchain_crypto::{SecretKey, derive_devnet_key, sign_transaction};
 use meterchain_types::{
-    AccountKey, Authorization, Hash, Name, SignedTransaction, SystemAction, Transaction, Version,
+    AccountKey, Authorization, Hash, Name, SignedTransaction, SystemAction, Transaction,
 };
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -103,7 +103,6 @@ impl FloodGenerator {
     ) -> anyhow::Result<Self> {
         let expiry_slot = client.get_current_slot() + DEFAULT_LIFETIME_SLOTS;
         let create_body = |sender, contract, action, args| Transaction {
-            version: Version,
             sender,
             contract,
             action,
@@ -111,6 +110,7 @@ impl FloodGenerator {
             max_cpu_us: DEFAULT_MAX_CPU_US,
             expiry_slot,
             salt: rand::random(),
+            options: Default::default(),
         };
         let create_transfer = |sender: Name, recipient: Name| -> anyhow::Result<_> {
             let args = config

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use meterchain_abi::Abi;
 use meterchain_client::{Client, Simulation};
 use meterchain_crypto::{SecretKey, derive_devnet_key, sign_transaction};
-use meterchain_types::{Hash, Name, SLOT_DURATION_US, SignedTransaction, Transaction, Version};
+use meterchain_types::{Hash, Name, SLOT_DURATION_US, SignedTransaction, Transaction};
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -142,7 +142,6 @@ impl Generator {
             (name.clone(), value)
         });
         let body = Transaction {
-            version: Version,
             sender: *sender,
             contract: template.contract,
             action: template.action,
@@ -152,6 +151,7 @@ impl Generator {
             max_cpu_us: template.max_cpu_us.unwrap_or(DEFAULT_MAX_CPU_US),
             expiry_slot: run.get_expiry_slot(due_time),
             salt: run.first_salt.wrapping_add(index),
+            options: Default::default(),
         };
         let key = key.get_or_init(|| Box::new(derive_devnet_key(sender.as_str())));
         ScheduledTransaction {

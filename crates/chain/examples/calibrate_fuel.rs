@@ -97,7 +97,6 @@ fn build_workload_blocks() -> Result<(Parameters, Vec<BlockEntry>), Box<dyn Erro
                 _ => ("open_pack", json!({"count": 5})),
             };
             let transaction = Transaction {
-                version: Version,
                 sender: players[random.sample(&zipf)],
                 contract: genesis.contracts[0].name,
                 action: action.parse()?,
@@ -105,6 +104,7 @@ fn build_workload_blocks() -> Result<(Parameters, Vec<BlockEntry>), Box<dyn Erro
                 max_cpu_us: 5_000,
                 expiry_slot: slot,
                 salt: random.random(),
+                options: Default::default(),
             };
             transactions.push(sign_transaction(&chain_id, transaction, &[&player_key]));
         }

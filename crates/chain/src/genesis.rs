@@ -188,9 +188,9 @@ fn write_contract(
         writes,
         state_key::contract(&name),
         &ContractRecord {
-            version: Version,
             latest_deployment_slot: 0,
             versions,
+            ..Default::default()
         },
     );
     writes.insert(

@@ -238,7 +238,6 @@ impl PreparedTransaction {
             _ => bail!("expected args for a system action, and args_hex for any other"),
         };
         let body = Transaction {
-            version: Version,
             sender,
             contract,
             action,
@@ -246,6 +245,7 @@ impl PreparedTransaction {
             max_cpu_us,
             expiry_slot,
             salt,
+            options: Default::default(),
         };
         for (public_key, signature) in &signatures {
             ensure!(

@@ -45,7 +45,6 @@ impl Call {
             ..
         } = *self;
         Transaction {
-            version: Version,
             sender,
             contract,
             action,
@@ -53,6 +52,7 @@ impl Call {
             max_cpu_us,
             expiry_slot,
             salt: rand::random(),
+            options: Default::default(),
         }
     }
 

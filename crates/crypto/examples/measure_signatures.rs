@@ -6,7 +6,7 @@ use meterchain_crypto::{
     SignatureBackend, TransactionVerifier, derive_devnet_key, sign_transaction,
 };
 use meterchain_platform::{Clocks, WorkerPool};
-use meterchain_types::{Hash, Name, SignedTransaction, Transaction, Version};
+use meterchain_types::{Hash, Name, SignedTransaction, Transaction};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -21,7 +21,6 @@ fn sign_transactions(
     let sign_call = |index: usize| {
         let name = format!("player{}", choose_account(index));
         let body = Transaction {
-            version: Version,
             sender: name.parse().unwrap(),
             contract: Name::SYSTEM,
             action: Name::SYSTEM,
@@ -29,6 +28,7 @@ fn sign_transactions(
             max_cpu_us: 5_000,
             expiry_slot: 0,
             salt: index as u64,
+            options: Default::default(),
         };
         let is_valid = invalid_interval.is_none_or(|interval| !index.is_multiple_of(interval));
         let chain_id = if is_valid { Hash::ZERO } else { Hash([1; 32]) };

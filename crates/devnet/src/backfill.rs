@@ -13,7 +13,7 @@ use meterchain_platform::{Clocks, WorkerPool};
 use meterchain_state::State;
 use meterchain_types::{
     Block, BlockContext, FinalBlock, Name, SignedHeader, SignedTransaction, SystemAction,
-    Transaction, Version,
+    Transaction,
 };
 use rayon::prelude::*;
 use tracing::info;
@@ -161,7 +161,6 @@ impl Generator {
         let exponent = (number as f64 * std::f64::consts::SQRT_2).fract();
         let rank = ((self.senders.len() + 1) as f64).powf(exponent) as usize;
         Ok(self.sign_as_sender(Transaction {
-            version: Version,
             sender: self.senders[rank.min(self.senders.len()) - 1],
             contract: "arcade".parse()?,
             action: "roll".parse()?,
@@ -169,6 +168,7 @@ impl Generator {
             max_cpu_us: 5_000,
             expiry_slot: slot + number % 121,
             salt: number,
+            options: Default::default(),
         }))
     }
 
@@ -183,7 +183,6 @@ impl Generator {
             parameters: epoch.parameters.clone(),
         };
         self.sign_as_sender(Transaction {
-            version: Version,
             sender: Name::OPERATOR,
             contract: Name::SYSTEM,
             action: action.name(),
@@ -191,6 +190,7 @@ impl Generator {
             max_cpu_us: epoch.parameters.max_transaction_cpu_us,
             expiry_slot: slot,
             salt: 0,
+            options: Default::default(),
         })
     }
 

@@ -8,8 +8,7 @@ use meterchain_crypto::{SecretKey, derive_devnet_key, sign_transaction};
 use meterchain_mempool::AdmissionResult;
 use meterchain_testkit::{Step, create_producer, encode_script, parse_name};
 use meterchain_types::{
-    Hash, Name, Refusal, SignedTransaction, SystemAction, Transaction, TransactionId, Version,
-    encode,
+    Hash, Name, Refusal, SignedTransaction, SystemAction, Transaction, TransactionId, encode,
 };
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -147,7 +146,6 @@ impl TransactionGenerator {
     ) -> Transaction {
         let (contract, action) = (parse_name(contract), parse_name(action));
         Transaction {
-            version: Version,
             sender,
             contract,
             action,
@@ -155,6 +153,7 @@ impl TransactionGenerator {
             max_cpu_us,
             expiry_slot,
             salt: self.rng.random(),
+            options: Default::default(),
         }
     }
 }

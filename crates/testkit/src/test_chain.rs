@@ -9,7 +9,7 @@ use meterchain_platform::{Clocks, WorkerPool};
 use meterchain_state::State;
 use meterchain_types::{
     Account, Block, BlockContext, FinalBlock, Genesis, Receipt, Rules, SignedTransaction,
-    SystemAction, Transaction, Version,
+    SystemAction, Transaction,
 };
 
 use crate::{
@@ -73,7 +73,6 @@ impl TestChain {
         args: Vec<u8>,
     ) -> Transaction {
         Transaction {
-            version: Version,
             sender: parse_name(sender),
             contract: parse_name(contract),
             action: parse_name(action),
@@ -81,6 +80,7 @@ impl TestChain {
             max_cpu_us: 5_000,
             expiry_slot: self.next_slot + 120,
             salt: self.next_salt.fetch_add(1, Ordering::Relaxed),
+            options: Default::default(),
         }
     }
 

@@ -1,9 +1,12 @@
 //! The account and contract records in state.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Name, PublicKey, Version};
+use crate::encoding::{read_extended, write_extended};
+use crate::{Hash, Name, PublicKey, Version, decimal};
 
 /// What a key may authorize.
 #[derive(
@@ -70,11 +73,62 @@ pub struct UsageWindow {
     pub last_charged_slot: u64,
 }
 
+/// The operator's rights that another account may use.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Role {
+    /// Whether it may send `create_account`.
+    #[serde(default)]
+    pub can_create_accounts: bool,
+    /// The highest allowance of an account that it creates.
+    #[serde(default, with = "decimal")]
+    pub max_allowance_us: u64,
+    /// Whether it may send `set_banned`.
+    #[serde(default)]
+    pub can_ban: bool,
+    /// Whether it may send `set_paused`.
+    #[serde(default)]
+    pub can_pause: bool,
+    /// The limit on its successful uses of these rights, which decay like CPU usage.
+    pub actions_per_day: u32,
+}
+
+/// A role with its use so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RoleGrant {
+    /// The rights.
+    pub role: Role,
+    /// Counts one unit for each action, against an allowance of [`Role::actions_per_day`].
+    pub window: UsageWindow,
+}
+
+/// An account's offer to pay for other accounts' calls.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Sponsorship {
+    /// The only contract whose actions it pays for.
+    pub contract: Name,
+    /// The allowance of each player's window with this sponsor.
+    #[serde(with = "decimal")]
+    pub player_allowance_us: u64,
+}
+
 /// The value under [`state_key::account`](crate::state_key::account).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Account {
-    /// The format version.
-    pub version: Version<1>,
     /// The CPU allowance and usage.
     pub window: UsageWindow,
     /// The limit on the size of the code and rows of the account's contract.
@@ -85,6 +139,43 @@ pub struct Account {
     pub threshold: u8,
     /// The full and session keys.
     pub keys: Vec<AccountKey>,
+    /// Whether the account's transactions are refused. This field and the following need format 2.
+    pub is_banned: bool,
+    /// The resource charges that earlier bills could not cover, which the next bills collect.
+    pub unpaid_us: u64,
+    /// The rights that the operator has delegated to the account.
+    pub role: Option<Box<RoleGrant>>,
+    /// The calls that the account pays for.
+    pub sponsorship: Option<Sponsorship>,
+}
+
+impl BorshSerialize for Account {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let limits = (self.window, self.storage_quota_bytes, self.can_deploy);
+        let role = self.role.as_deref().copied();
+        let extension = (self.is_banned, self.unpaid_us, role, self.sponsorship);
+        write_extended(&(limits, self.threshold, &self.keys), &extension, writer)
+    }
+}
+
+impl BorshDeserialize for Account {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (
+            (window, storage_quota_bytes, can_deploy, threshold, keys),
+            (is_banned, unpaid_us, role, sponsorship),
+        ) = read_extended(reader)?;
+        Ok(Self {
+            window,
+            storage_quota_bytes,
+            can_deploy,
+            threshold,
+            keys,
+            is_banned,
+            unpaid_us,
+            role,
+            sponsorship,
+        })
+    }
 }
 
 /// One deployment of a contract.
@@ -102,14 +193,32 @@ impl ContractVersion {
 }
 
 /// The value under [`state_key::contract`](crate::state_key::contract).
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ContractRecord {
-    /// The format version.
-    pub version: Version<1>,
     /// The slot of the latest `deploy` action, or 0 if there was none.
     pub latest_deployment_slot: u64,
     /// The latest deployments, oldest first, so that old receipts decode with their own ABI.
     pub versions: Vec<ContractVersion>,
+    /// Whether calls are refused. It needs format 2.
+    pub is_paused: bool,
+}
+
+impl BorshSerialize for ContractRecord {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let fields = (self.latest_deployment_slot, &self.versions);
+        write_extended(&fields, &self.is_paused, writer)
+    }
+}
+
+impl BorshDeserialize for ContractRecord {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let ((latest_deployment_slot, versions), is_paused) = read_extended(reader)?;
+        Ok(Self {
+            latest_deployment_slot,
+            versions,
+            is_paused,
+        })
+    }
 }
 
 impl ContractRecord {

@@ -37,6 +37,44 @@ pub(crate) fn create_decode_error(message: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message.to_string())
 }
 
+/// Writes format 1, which is `fields`, or format 2, which appends an `extension` that differs from
+/// its default. A value that uses nothing new therefore keeps its bytes and its hash.
+pub(crate) fn write_extended<E: BorshSerialize + Default + PartialEq>(
+    fields: &impl BorshSerialize,
+    extension: &E,
+    writer: &mut impl Write,
+) -> io::Result<()> {
+    if *extension == E::default() {
+        (Version::<1>, fields).serialize(writer)
+    } else {
+        (Version::<2>, fields, extension).serialize(writer)
+    }
+}
+
+/// Reads what [`write_extended`] wrote.
+pub(crate) fn read_extended<F: BorshDeserialize, E: BorshDeserialize + Default + PartialEq>(
+    reader: &mut impl Read,
+) -> io::Result<(F, E)> {
+    match u8::deserialize_reader(reader)? {
+        1 => Ok((F::deserialize_reader(reader)?, E::default())),
+        2 => Ok((F::deserialize_reader(reader)?, read_extension(reader)?)),
+        actual => Err(create_decode_error(format!(
+            "unsupported format version {actual}, expected 1 or 2"
+        ))),
+    }
+}
+
+/// Refuses the default, so that each value has one encoding.
+pub(crate) fn read_extension<E: BorshDeserialize + Default + PartialEq>(
+    reader: &mut impl Read,
+) -> io::Result<E> {
+    Some(E::deserialize_reader(reader)?)
+        .filter(|extension| *extension != E::default())
+        .ok_or_else(|| {
+            create_decode_error("format version 2 sets none of its fields; use version 1")
+        })
+}
+
 /// A one-byte format version. Decoding fails for any value but `N`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(try_from = "u8", into = "u8")]

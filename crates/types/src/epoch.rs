@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{LocalFault, Name, PublicKey, Rules, SLOT_DURATION_US, SeedKey, Version, WINDOW_SLOTS};
+use crate::{
+    Hash, LocalFault, Name, PublicKey, Rules, SLOT_DURATION_US, SeedKey, Version, WINDOW_SLOTS,
+};
 
 /// The upper bound of [`Parameters::max_block_bytes`].
 pub const MAX_BLOCK_BYTES: u64 = 64 << 20;
@@ -226,4 +228,16 @@ impl EpochConfig {
             .iter()
             .find(|producer| producer.public_key == *public_key)
     }
+}
+
+/// Returns the hash of what an epoch change is derived from: the current epoch's `protocol_version`,
+/// `producers` and `parameters`, and the `scheduled` epoch that the change would replace.
+pub fn compute_epoch_base(
+    protocol_version: u32,
+    producers: &[Producer],
+    parameters: &Parameters,
+    scheduled: Option<&EpochConfig>,
+) -> Hash {
+    let content = (protocol_version, producers, parameters, scheduled);
+    Hash::of_value("meterchain/epoch-base/v1", &content)
 }

@@ -14,6 +14,7 @@ mod block;
 mod byte_array;
 mod certificate;
 mod commitment;
+mod cost;
 pub mod decimal;
 mod encoding;
 mod epoch;
@@ -30,18 +31,25 @@ pub mod state_key;
 mod system_action;
 mod transaction;
 
-pub use account::{Account, AccountKey, ContractRecord, ContractVersion, KeyScope, UsageWindow};
+pub use account::{
+    Account, AccountKey, ContractRecord, ContractVersion, KeyScope, Role, RoleGrant, Sponsorship,
+    UsageWindow,
+};
 pub use block::{Block, BlockContext, BlockEntry, BlockHeader, SignedHeader};
 pub use certificate::{Certificate, FinalBlock};
 pub use commitment::{BodyCommitments, BodyHasher};
+pub use cost::ResourceCost;
 pub use encoding::{DecodeError, Version, decode, encode, encode_into, get_encoded_length};
-pub use epoch::{EpochConfig, InvalidEpoch, MAX_BLOCK_BYTES, MAX_PRODUCERS, Parameters, Producer};
+pub use epoch::{
+    EpochConfig, InvalidEpoch, MAX_BLOCK_BYTES, MAX_PRODUCERS, Parameters, Producer,
+    compute_epoch_base,
+};
 pub use fault::LocalFault;
 pub use genesis::{Genesis, GenesisAccount, GenesisContract, GenesisRow};
 pub use hash::Hash;
 pub use keys::{PublicKey, SeedKey, SeedProof, Signature};
 pub use name::{InvalidName, Name};
-pub use receipt::{ErrorCode, Event, Input, Outcome, Receipt};
+pub use receipt::{ErrorCode, Event, FailedCall, Input, Outcome, Receipt};
 pub use refusal::Refusal;
 pub use rules::*;
 pub use slot::{
@@ -50,6 +58,6 @@ pub use slot::{
 };
 pub use system_action::SystemAction;
 pub use transaction::{
-    Authorization, MAX_AUTHORIZATIONS, MAX_TRANSACTION_BYTES, SignedTransaction, Transaction,
-    TransactionId,
+    AbiFingerprint, Authorization, MAX_AUTHORIZATIONS, MAX_TRANSACTION_BYTES, SignedTransaction,
+    Transaction, TransactionId, TransactionOptions,
 };

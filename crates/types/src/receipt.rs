@@ -1,8 +1,11 @@
 //! What a block records about the execution of one transaction.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Name;
+use crate::encoding::{create_decode_error, read_extension};
 
 /// One unpredictable value that the producer gave to a contract.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,7 +47,7 @@ pub enum Outcome {
 )]
 #[strum(serialize_all = "snake_case")]
 pub enum ErrorCode {
-    /// `max_cpu_us` exceeds the sender's available allowance.
+    /// `max_cpu_us` exceeds the payer's available allowance, or the player's with its sponsor.
     AllowanceExceeded,
     /// Arithmetic overflowed in the node or in the contract.
     ArithmeticOverflow,
@@ -110,6 +113,22 @@ pub enum ErrorCode {
     InvalidModule,
     /// The contract's previous deployment is too recent for this module's compile cost.
     DeploymentTooSoon,
+    /// The run took far more real time than its fuel stands for. The codes from here on occur only
+    /// in protocol version 2.
+    TimeExceeded {
+        /// The zero-based index of the checkpoint at which the producer stopped.
+        checkpoint_index: u32,
+    },
+    /// The charge for bytes, cold keys and compilation passed `max_cpu_us`.
+    ResourcesExceeded,
+    /// The arguments were encoded for an ABI under which they meant something else.
+    AbiMismatch,
+    /// The contract is paused.
+    ContractPaused,
+    /// The sender has used its role as often as it may for now.
+    RoleLimitExceeded,
+    /// The producers, the parameters or the schedule have changed since the action was prepared.
+    StaleEpochChange,
 }
 
 impl ErrorCode {
@@ -119,8 +138,17 @@ impl ErrorCode {
     }
 }
 
+/// A call after a draw that failed. Only its own effects were dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FailedCall {
+    /// Its zero-based index among the calls after the draw.
+    pub index: u8,
+    /// Why it failed.
+    pub error_code: ErrorCode,
+}
+
 /// The agreed result of one transaction.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Receipt {
     /// `None` if the transaction executed.
     pub error_code: Option<ErrorCode>,
@@ -128,7 +156,7 @@ pub struct Receipt {
     pub fuel: u64,
     /// The final bill.
     pub cpu_us: u64,
-    /// The sender's stored `scaled_usage` after the transaction.
+    /// The payer's stored `scaled_usage` after the transaction.
     pub scaled_usage: u128,
     /// The input log.
     pub inputs: Vec<Input>,
@@ -136,19 +164,91 @@ pub struct Receipt {
     pub return_value: Vec<u8>,
     /// The emitted events.
     pub events: Vec<Event>,
+    /// The charge for bytes, cold keys and compilation, which is the lowest bill. This field and the
+    /// following are empty in protocol version 1.
+    pub resource_us: u32,
+    /// The distinct keys that the contracts accessed, except one that differs from the key
+    /// accessed just before it only in its last byte.
+    pub cold_key_count: u32,
+    /// The calls after a draw that failed.
+    pub failed_calls: Vec<FailedCall>,
+}
+
+/// Format 1 starts with the tag of `error_code`, so that byte holds the format too.
+const HAS_ERROR: u8 = 1;
+const HAS_EXTENSION: u8 = 2;
+
+impl BorshSerialize for Receipt {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let has_extension = (
+            self.resource_us,
+            self.cold_key_count,
+            self.failed_calls.len(),
+        ) != (0, 0, 0);
+        let error_flag = self.error_code.map_or(0, |_| HAS_ERROR);
+        (error_flag | if has_extension { HAS_EXTENSION } else { 0 }).serialize(writer)?;
+        if let Some(error_code) = self.error_code {
+            error_code.serialize(writer)?;
+        }
+        (self.fuel, self.cpu_us, self.scaled_usage).serialize(writer)?;
+        (&self.inputs, &self.return_value, &self.events).serialize(writer)?;
+        if has_extension {
+            (self.resource_us, self.cold_key_count, &self.failed_calls).serialize(writer)?;
+        }
+        Ok(())
+    }
+}
+
+impl BorshDeserialize for Receipt {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let flags = u8::deserialize_reader(reader)?;
+        if flags > HAS_ERROR | HAS_EXTENSION {
+            return Err(create_decode_error(format!(
+                "unsupported receipt flags {flags}"
+            )));
+        }
+        let error_code = (flags & HAS_ERROR != 0)
+            .then(|| ErrorCode::deserialize_reader(reader))
+            .transpose()?;
+        let (fuel, cpu_us, scaled_usage, inputs, return_value, events) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (resource_us, cold_key_count, failed_calls) = match flags & HAS_EXTENSION {
+            0 => Default::default(),
+            _ => read_extension(reader)?,
+        };
+        Ok(Self {
+            error_code,
+            fuel,
+            cpu_us,
+            scaled_usage,
+            inputs,
+            return_value,
+            events,
+            resource_us,
+            cold_key_count,
+            failed_calls,
+        })
+    }
 }
 
 impl Receipt {
+    /// The encoded length in format 2 of a receipt with no error, inputs or outputs.
+    pub const EMPTY_BYTES: u64 = 57;
+
     /// Returns the outcome, which the error code determines.
     pub fn outcome(&self) -> Outcome {
         match self.error_code {
             None => Outcome::Executed,
-            Some(ErrorCode::AllowanceExceeded | ErrorCode::ArithmeticOverflow) => Outcome::Rejected,
+            Some(
+                ErrorCode::AllowanceExceeded
+                | ErrorCode::ArithmeticOverflow
+                | ErrorCode::AbiMismatch,
+            ) => Outcome::Rejected,
             Some(_) => Outcome::Failed,
         }
     }
 
-    /// Returns what entered the sender's usage window.
+    /// Returns what entered the payer's usage window.
     pub fn charged_us(&self) -> u64 {
         if self.outcome() == Outcome::Rejected {
             0

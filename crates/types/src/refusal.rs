@@ -44,6 +44,16 @@ pub enum Refusal {
         available_us: u64,
         retry_slot: Option<u64>,
     },
+    #[error("account {account} is banned")]
+    AccountBanned { account: Name },
+    #[error("contract {contract} is paused")]
+    ContractPaused { contract: Name },
+    #[error("account {sponsor} does not sponsor calls of contract {contract}")]
+    NotSponsored { sponsor: Name, contract: Name },
+    #[error(
+        "the arguments of {contract}.{action} were encoded for an incompatible ABI; load the contract's current ABI and build the transaction again"
+    )]
+    AbiMismatch { contract: Name, action: Name },
     #[error(
         "account {account} has reached its limit of pending transactions; retry once some are final"
     )]

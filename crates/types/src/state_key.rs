@@ -17,6 +17,8 @@ pub const ROW_PREFIX: u8 = 4;
 pub const STORAGE_USAGE_PREFIX: u8 = 5;
 /// The first byte of [`epoch`] keys.
 pub const EPOCH_PREFIX: u8 = 6;
+/// The first byte of [`sponsored_usage`] keys.
+pub const SPONSORED_USAGE_PREFIX: u8 = 7;
 
 /// Calls `visit` with the key that consists of `prefix` and `name`, without allocating.
 pub fn with_name_key<T>(prefix: u8, name: &Name, visit: impl FnOnce(&[u8]) -> T) -> T {
@@ -61,4 +63,9 @@ pub fn storage_usage(contract: &Name) -> Bytes {
 /// The key of an [`EpochConfig`](crate::EpochConfig).
 pub fn epoch(epoch: u64) -> Bytes {
     encode(&(EPOCH_PREFIX, epoch.to_be_bytes())).into()
+}
+
+/// The key of the [`UsageWindow`](crate::UsageWindow) of what `sponsor` has paid for `player`.
+pub fn sponsored_usage(sponsor: &Name, player: &Name) -> Bytes {
+    encode(&(SPONSORED_USAGE_PREFIX, sponsor, player)).into()
 }

@@ -6,7 +6,8 @@ use serde_json::Value;
 use strum::VariantNames;
 
 use crate::{
-    AccountKey, ErrorCode, Name, Parameters, Producer, PublicKey, decimal, decode, encode,
+    AccountKey, ErrorCode, Hash, Name, Parameters, Producer, PublicKey, Role, Rules, Sponsorship,
+    decimal, decode, encode,
 };
 
 /// A system action. Its name is the variant in snake case and its arguments are the Borsh-encoded fields.
@@ -99,6 +100,46 @@ pub enum SystemAction {
         /// Its parameters.
         parameters: Parameters,
     },
+    /// Like `schedule_epoch`, but fails if the configuration that it was derived from has changed.
+    /// The actions from here on exist only in protocol version 2.
+    ChangeEpoch {
+        /// See [`compute_epoch_base`](crate::compute_epoch_base).
+        base: Hash,
+        /// The height of the next epoch's first block.
+        activation_height: u64,
+        /// Its protocol version.
+        protocol_version: u32,
+        /// Its producers.
+        producers: Vec<Producer>,
+        /// Its parameters.
+        parameters: Parameters,
+    },
+    /// The operator delegates rights to an account, or revokes them.
+    SetRole {
+        /// The account.
+        account: Name,
+        /// Its rights from now on.
+        role: Option<Role>,
+    },
+    /// The operator, or an account with the right, bans an account or lifts the ban.
+    SetBanned {
+        /// The account.
+        account: Name,
+        /// Whether its transactions are refused.
+        is_banned: bool,
+    },
+    /// The operator, or an account with the right, pauses or resumes a contract.
+    SetPaused {
+        /// The contract.
+        contract: Name,
+        /// Whether its calls are refused.
+        is_paused: bool,
+    },
+    /// The sender starts, changes or ends its offer to pay for other accounts' calls.
+    SetSponsorship {
+        /// The offer from now on.
+        sponsorship: Option<Sponsorship>,
+    },
 }
 
 impl SystemAction {
@@ -114,10 +155,16 @@ impl SystemAction {
         encode(self).split_off(1)
     }
 
-    /// Decodes a transaction's `action` and `args` fields.
+    /// Decodes a transaction's `action` and `args` fields as an action of any protocol version.
     pub fn decode(action: &Name, args: &[u8]) -> Result<Self, ErrorCode> {
+        Self::decode_under(Rules::LATEST, action, args)
+    }
+
+    /// Like [`Self::decode`], but an action that `rules` lack is unknown.
+    pub fn decode_under(rules: &Rules, action: &Name, args: &[u8]) -> Result<Self, ErrorCode> {
         let (_, tag) = Self::VARIANTS
             .iter()
+            .take(rules.system_action_count)
             .zip(0..=u8::MAX)
             .find(|(name, _)| **name == action.as_str())
             .ok_or(ErrorCode::UnknownAction)?;

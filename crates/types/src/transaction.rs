@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
 use crate::byte_array::define_byte_array;
-use crate::encoding::create_decode_error;
+use crate::encoding::{create_decode_error, read_extended, write_extended};
 use crate::{Hash, Name, PublicKey, Signature, Version, encode, get_encoded_length};
 
 /// The maximum encoded size of a signed transaction. A deployment carries its module.
@@ -39,12 +39,24 @@ impl TransactionId {
     }
 }
 
+define_byte_array!(
+    /// Identifies the names, order and types of an action's arguments; see `docs/abi.md`.
+    AbiFingerprint, 8
+);
+
+/// The fields that transaction format 2 adds. A transaction that sets none has format 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TransactionOptions {
+    /// The account that pays in place of the sender, under its [`Sponsorship`](crate::Sponsorship).
+    pub sponsor: Option<Name>,
+    /// The fingerprint of the action that `args` were encoded for.
+    pub abi_fingerprint: Option<AbiFingerprint>,
+}
+
 /// One action that a sender asks the chain to run.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transaction {
-    /// The format version.
-    pub version: Version<1>,
-    /// The account that authorizes and pays for the action.
+    /// The account that authorizes the action, and pays for it unless there is a sponsor.
     pub sender: Name,
     /// The contract to call, or [`Name::SYSTEM`].
     pub contract: Name,
@@ -58,9 +70,41 @@ pub struct Transaction {
     pub expiry_slot: u64,
     /// Distinguishes transactions that are otherwise equal.
     pub salt: u64,
+    /// The sponsor and the ABI fingerprint.
+    pub options: TransactionOptions,
+}
+
+impl BorshSerialize for Transaction {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let call = (&self.sender, &self.contract, &self.action, &self.args);
+        let fields = (call, self.max_cpu_us, self.expiry_slot, self.salt);
+        write_extended(&fields, &self.options, writer)
+    }
+}
+
+impl BorshDeserialize for Transaction {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let ((sender, contract, action, args, max_cpu_us, expiry_slot, salt), options) =
+            read_extended(reader)?;
+        Ok(Self {
+            sender,
+            contract,
+            action,
+            args,
+            max_cpu_us,
+            expiry_slot,
+            salt,
+            options,
+        })
+    }
 }
 
 impl Transaction {
+    /// Returns the account whose usage window is charged: the sponsor, or else the sender.
+    pub fn get_payer(&self) -> Name {
+        self.options.sponsor.unwrap_or(self.sender)
+    }
+
     /// Returns the id, which does not depend on the signatures.
     pub fn compute_id(&self) -> TransactionId {
         TransactionId::new(self.expiry_slot, &compute_digest(&encode(self)))

@@ -2,7 +2,7 @@
 
 use meterchain_chain::ChainState;
 use meterchain_types::{
-    BlockEntry, Hash, Name, Refusal, SignedTransaction, SystemAction, Transaction, Version, decimal,
+    BlockEntry, Hash, Name, Refusal, SignedTransaction, SystemAction, Transaction, decimal,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -128,7 +128,6 @@ fn parse_request(
             .encode_args(action.as_str(), &args.into())?
     };
     Ok(Transaction {
-        version: Version,
         sender,
         contract,
         action,
@@ -137,5 +136,6 @@ fn parse_request(
         max_cpu_us: max_cpu_us.map_or(0, |quantity| quantity.0),
         expiry_slot: expiry_slot.map_or(slot, |quantity| quantity.0),
         salt: 0,
+        options: Default::default(),
     })
 }

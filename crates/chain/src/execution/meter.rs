@@ -77,6 +77,7 @@ impl<S: InputSource> Meter<S> {
             inputs: self.source.into_inputs()?,
             return_value: result.unwrap_or_default(),
             events: execution.events,
+            ..Receipt::default()
         })
     }
 }

@@ -31,12 +31,12 @@ pub(crate) fn create_account(
         used_us,
     )?;
     Ok(Account {
-        version: Version,
         window,
         storage_quota_bytes: 0,
         can_deploy: false,
         threshold,
         keys,
+        ..Default::default()
     })
 }
 
@@ -45,13 +45,15 @@ pub(super) fn run_system_action<S: InputSource>(
     transaction: &Transaction,
     initial_fuel: u64,
 ) -> Result<Execution, LocalFault> {
+    let rules = host.environment.rules;
     let mut call = SystemCall {
         host,
         sender: transaction.sender,
         fuel: initial_fuel,
     };
     let result = call.charge_fuel(SYSTEM_ACTION).and_then(|()| {
-        call.run_action(SystemAction::decode(
+        call.run_action(SystemAction::decode_under(
+            rules,
             &transaction.action,
             &transaction.args,
         )?)
@@ -158,6 +160,11 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
                     account.keys.retain(|key| key.public_key != public_key)
                 })
             }
+            SystemAction::ChangeEpoch { .. }
+            | SystemAction::SetRole { .. }
+            | SystemAction::SetBanned { .. }
+            | SystemAction::SetPaused { .. }
+            | SystemAction::SetSponsorship { .. } => Err(ErrorCode::UnknownAction.into()),
             SystemAction::Deploy { code } => self.deploy_code(code),
             SystemAction::ScheduleEpoch {
                 activation_height,

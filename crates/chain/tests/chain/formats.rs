@@ -116,6 +116,7 @@ fn transactions_blocks_and_certificates_are_stable() {
         inputs: vec![Input::Time(4), Input::Cpu(5), Input::Random(draw)],
         return_value: vec![6],
         events,
+        ..Receipt::default()
     };
     assert_encoding("receipt", &receipt);
     let header = BlockHeader {

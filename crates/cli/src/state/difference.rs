@@ -46,6 +46,7 @@ pub fn parse_key(key: &[u8]) -> Option<(&'static str, String, &[u8])> {
         state_key::CONTRACT_PREFIX => "contract",
         state_key::ROW_PREFIX => "row",
         state_key::STORAGE_USAGE_PREFIX => "storage_usage",
+        state_key::SPONSORED_USAGE_PREFIX => "sponsored_usage",
         state_key::CODE_PREFIX => return Some(("code", hex::encode(rest), &[])),
         state_key::EPOCH_PREFIX => {
             return Some((
@@ -65,12 +66,15 @@ pub fn decode_value(key: &[u8], value: &[u8]) -> Option<Value> {
     Some(match *key.first()? {
         state_key::ACCOUNT_PREFIX => {
             let Account {
-                version: _,
                 window,
                 storage_quota_bytes,
                 can_deploy,
                 threshold,
                 keys,
+                is_banned,
+                unpaid_us,
+                role,
+                sponsorship,
             } = decode(value).ok()?;
             json!({
                 "allowance_us": window.allowance_us.to_string(),
@@ -80,6 +84,11 @@ pub fn decode_value(key: &[u8], value: &[u8]) -> Option<Value> {
                 "can_deploy": can_deploy,
                 "threshold": threshold,
                 "keys": keys,
+                "is_banned": is_banned,
+                "unpaid_us": unpaid_us.to_string(),
+                "role": role.as_ref().map(|grant| grant.role),
+                "role_scaled_usage": role.map(|grant| grant.window.scaled_usage.to_string()),
+                "sponsorship": sponsorship,
             })
         }
         state_key::CODE_PREFIX => {

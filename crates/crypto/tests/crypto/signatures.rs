@@ -25,7 +25,6 @@ type Case = (SignedTransaction, bool);
 
 fn create_body(salt: u64) -> Transaction {
     Transaction {
-        version: Version,
         sender: Name::OPERATOR,
         contract: Name::SYSTEM,
         action: Name::SYSTEM,
@@ -33,6 +32,7 @@ fn create_body(salt: u64) -> Transaction {
         max_cpu_us: 1,
         expiry_slot: 1,
         salt,
+        options: Default::default(),
     }
 }
 

@@ -86,7 +86,6 @@ impl TestNode {
         modify: impl FnOnce(&mut Transaction),
     ) -> SignedTransaction {
         let mut body = Transaction {
-            version: Version,
             sender: get_player_name(player),
             contract: "probe".parse().unwrap(),
             action: "play".parse().unwrap(),
@@ -94,6 +93,7 @@ impl TestNode {
             max_cpu_us: MAX_CPU_US,
             expiry_slot: self.final_state.header.slot + 120,
             salt: self.next_salt.replace(self.next_salt.get() + 1),
+            options: Default::default(),
         };
         modify(&mut body);
         sign_transaction(&self.chain.id(), body, &[&self.player_keys[player]])

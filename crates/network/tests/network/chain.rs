@@ -74,7 +74,7 @@ impl TestChain {
             scaled_usage: 0,
             inputs: Vec::new(),
             return_value: Vec::new(),
-            events: Vec::new(),
+            ..Receipt::default()
         };
         let transaction = create_transaction(height, self.payload_bytes);
         let entries = vec![BlockEntry {
@@ -119,7 +119,6 @@ impl TestChain {
 pub fn create_transaction(salt: u64, payload_bytes: usize) -> SignedTransaction {
     let name = Name::from_bytes(b"player").unwrap();
     let body = Transaction {
-        version: Version,
         sender: name,
         contract: name,
         action: name,
@@ -127,6 +126,7 @@ pub fn create_transaction(salt: u64, payload_bytes: usize) -> SignedTransaction 
         max_cpu_us: 1,
         expiry_slot: u64::MAX,
         salt,
+        options: Default::default(),
     };
     sign_transaction(&CHAIN_ID, body, &[&derive_devnet_key("player")])
 }

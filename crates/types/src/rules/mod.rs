@@ -1,5 +1,8 @@
 //! Everything that differs between protocol versions. No other code compares version numbers.
 
+mod billing;
+
+pub use self::billing::{ResourceRules, TieredPrice};
 use crate::LocalFault;
 
 /// The newest protocol version that this build implements. New chains start on it.
@@ -11,14 +14,30 @@ pub struct Rules {
     /// The protocol version. It identifies the rules in headers, messages and cache keys; a rule
     /// that depends on it gets a field of its own.
     pub version: u32,
+    /// The prices and limits of bytes, cold keys, compilation and rejections, if there are any.
+    pub resources: Option<ResourceRules>,
+    /// Whether a transaction may name a sponsor or an ABI fingerprint.
+    pub has_transaction_options: bool,
+    /// How many variants of [`SystemAction`](crate::SystemAction) exist, counted from the first.
+    pub system_action_count: usize,
 }
 
 impl Rules {
     /// Protocol version 1. It is released, so no value may change.
-    pub const V1: &'static Self = &Self { version: 1 };
+    pub const V1: &'static Self = &Self {
+        version: 1,
+        resources: None,
+        has_transaction_options: false,
+        system_action_count: 9,
+    };
 
     /// Protocol version 2.
-    pub const V2: &'static Self = &Self { version: 2 };
+    pub const V2: &'static Self = &Self {
+        version: 2,
+        resources: Some(ResourceRules::V2),
+        has_transaction_options: true,
+        system_action_count: 14,
+    };
 
     /// The rules of [`PROTOCOL_VERSION`].
     pub const LATEST: &'static Self = Self::V2;

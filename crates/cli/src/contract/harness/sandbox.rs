@@ -63,8 +63,8 @@ impl Sandbox {
         validate_module(&code)?;
         self.abis.insert(contract, Abi::from_wasm(&code)?);
         let record = ContractRecord {
-            version: Version,
             latest_deployment_slot: 0,
+            is_paused: false,
             versions: vec![ContractVersion {
                 activation_slot: 0,
                 code_hash,
@@ -111,7 +111,6 @@ impl Sandbox {
         self.transaction_count += 1;
         let slot = get_slot(request.time_us);
         let transaction = Transaction {
-            version: Version,
             sender: request.sender.as_str().parse()?,
             contract: request.contract.as_str().parse()?,
             action: request.action.parse()?,
@@ -121,6 +120,7 @@ impl Sandbox {
                 .unwrap_or(self.epoch.parameters.max_transaction_cpu_us),
             expiry_slot: slot,
             salt: self.transaction_count,
+            options: Default::default(),
         };
         // The signature's bytes cost fuel.
         let transaction = sign_transaction(
@@ -213,7 +213,6 @@ fn derive_block_seed(seed: u64, height: u64) -> Hash {
 
 fn create_unlimited_account() -> Account {
     Account {
-        version: Version,
         window: UsageWindow {
             allowance_us: u64::MAX,
             ..UsageWindow::default()
@@ -222,5 +221,6 @@ fn create_unlimited_account() -> Account {
         can_deploy: true,
         threshold: 1,
         keys: Vec::new(),
+        ..Default::default()
     }
 }

@@ -15,7 +15,6 @@ pub fn get_sender(index: u64) -> Name {
 
 pub fn create_entry(sender: Name, expiry_slot: u64, salt: u64) -> BlockEntry {
     let body = Transaction {
-        version: Version,
         sender,
         contract: "arcade".parse().unwrap(),
         action: "roll".parse().unwrap(),
@@ -23,6 +22,7 @@ pub fn create_entry(sender: Name, expiry_slot: u64, salt: u64) -> BlockEntry {
         max_cpu_us: 5_000,
         expiry_slot,
         salt,
+        options: Default::default(),
     };
     let authorization = Authorization {
         scheme: Version,

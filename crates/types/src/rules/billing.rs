@@ -1,0 +1,84 @@
+//! What a transaction pays for besides CPU time, and how much unpaid work a block may hold.
+//! `docs/billing.md` is the specification, and `journal/resource-prices.md` has the alternatives.
+
+use serde::Serialize;
+
+use crate::ResourceCost;
+
+/// A price in microseconds of allowance, with a higher rate for what exceeds ordinary use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct TieredPrice {
+    /// The number of units in one transaction that cost `ordinary_ns` each.
+    pub ordinary_count: u64,
+    /// The price of an ordinary unit, in nanoseconds.
+    pub ordinary_ns: u64,
+    /// The price of each further unit, in nanoseconds.
+    pub excess_ns: u64,
+}
+
+impl TieredPrice {
+    /// Saturation would take petabytes.
+    fn compute_ns(&self, unit_count: u64) -> u64 {
+        let ordinary_ns = (unit_count.min(self.ordinary_count)).saturating_mul(self.ordinary_ns);
+        (unit_count.saturating_sub(self.ordinary_count))
+            .saturating_mul(self.excess_ns)
+            .saturating_add(ordinary_ns)
+    }
+}
+
+/// The prices and limits of the resources that the CPU meter does not see.
+#[derive(Debug, PartialEq, Eq, Serialize)]
+pub struct ResourceRules {
+    /// The price of an entry's bytes: the signed transaction and its receipt.
+    pub bytes: TieredPrice,
+    /// The price of cold keys.
+    pub cold_keys: TieredPrice,
+    /// What a `deploy` action pays for each byte of its arguments, whatever its outcome.
+    pub compile_us_per_byte: u64,
+    /// The estimated compile time, which fits the worst modules, is divided by this for the charge.
+    pub compile_estimate_divisor: u64,
+    /// How far a system action's `max_cpu_us` may exceed `max_transaction_cpu_us`. It covers the
+    /// largest deployment, and no system action can loop.
+    pub system_extra_us: u64,
+    /// This much of a reservation is checked at the middle of the fuel band instead of its ceiling.
+    pub discounted_reservation_fuel: u64,
+    /// A block may start one cold key for this much of `fuel_per_slot`.
+    pub refill_fuel_per_cold_key: u64,
+    /// What all rejections of a block may cost together.
+    pub rejection_share: ResourceCost,
+    /// At each multiple of this height, the block's first rejection may have any cost.
+    pub large_rejection_period: u64,
+}
+
+impl ResourceRules {
+    pub(super) const V2: Self = Self {
+        bytes: TieredPrice {
+            ordinary_count: 1_024,
+            ordinary_ns: 32,
+            excess_ns: 250,
+        },
+        cold_keys: TieredPrice {
+            ordinary_count: 8,
+            ordinary_ns: 500,
+            excess_ns: 20_000,
+        },
+        compile_us_per_byte: 1,
+        compile_estimate_divisor: 4,
+        system_extra_us: 4_000_000,
+        discounted_reservation_fuel: 400_000,
+        refill_fuel_per_cold_key: 40_000,
+        rejection_share: ResourceCost {
+            fuel: 40_000_000,
+            bytes: 64 << 10,
+            cold_keys: 1_024,
+        },
+        large_rejection_period: 32,
+    };
+
+    /// Returns the charge for an entry of `byte_count` bytes that accessed `cold_key_count` keys.
+    pub fn compute_charge_us(&self, byte_count: u64, cold_key_count: u64) -> u64 {
+        (self.bytes.compute_ns(byte_count))
+            .saturating_add(self.cold_keys.compute_ns(cold_key_count))
+            .div_ceil(1_000)
+    }
+}
