@@ -130,6 +130,19 @@ pub struct BatchReport<'block, 'batch> {
     pub remaining: &'batch [SignedTransaction],
 }
 
+/// What a block in progress has used, and what the validity rules leave to it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BlockUsage {
+    /// The fuel left in the bucket.
+    pub remaining_fuel: u64,
+    /// The bytes left below `max_block_bytes`.
+    pub remaining_bytes: u64,
+    /// The number of distinct keys written.
+    pub written_key_count: u64,
+    /// The number of writes since the last [`BlockBuilder::compute_root`].
+    pub unhashed_write_count: usize,
+}
+
 /// The leader's block in progress.
 pub struct BlockBuilder {
     block: OpenBlock,
@@ -198,9 +211,8 @@ impl BlockBuilder {
         self.block.contains(id)
     }
 
-    /// Returns whether a transaction did not fit, or the block has reached its limit of written
-    /// keys. The block then takes no more, and its unused fuel stays in the bucket, so small
-    /// transactions cannot starve a large one.
+    /// Returns whether a transaction did not fit. The block then takes no more, and its unused
+    /// fuel stays in the bucket, so small transactions cannot starve a large one.
     pub fn is_full(&self) -> bool {
         self.is_full
     }
@@ -233,7 +245,7 @@ impl BlockBuilder {
         &mut self,
         transactions: &[SignedTransaction],
     ) -> Result<&[BlockEntry], LocalFault> {
-        Ok(self.execute_until(transactions, || false)?.0)
+        Ok(self.execute_until(transactions, |_| false)?.0)
     }
 
     /// Like [`Self::execute`], but also stops after a transaction if `should_stop` returns true.
@@ -241,7 +253,7 @@ impl BlockBuilder {
     pub fn execute_until<'a>(
         &mut self,
         transactions: &'a [SignedTransaction],
-        should_stop: impl FnMut() -> bool,
+        should_stop: impl FnMut(BlockUsage) -> bool,
     ) -> Result<(&[BlockEntry], &'a [SignedTransaction]), LocalFault> {
         let report = self.execute_batch(transactions, TrialLimit::NONE, should_stop)?;
         Ok((report.entries, report.remaining))
@@ -255,7 +267,7 @@ impl BlockBuilder {
         &mut self,
         transactions: &'a [SignedTransaction],
         trial: TrialLimit,
-        mut should_stop: impl FnMut() -> bool,
+        mut should_stop: impl FnMut(BlockUsage) -> bool,
     ) -> Result<BatchReport<'_, 'a>, LocalFault> {
         let mut runs = Vec::with_capacity(transactions.len());
         let first_index = self.entries.len();
@@ -276,7 +288,7 @@ impl BlockBuilder {
             if self.is_full {
                 break;
             }
-            if index > 0 && should_stop() {
+            if index > 0 && should_stop(self.get_usage()) {
                 remaining = &transactions[index..];
                 break;
             }
@@ -343,7 +355,6 @@ impl BlockBuilder {
                 self.block.budget = budget;
                 self.block.append_entry(&entry, output.writes);
                 self.entries.push(entry);
-                self.is_full = self.block.is_at_key_limit();
                 RunStatus::Included
             }
             // A transaction that fits in no block must not close this one.
@@ -361,9 +372,14 @@ impl BlockBuilder {
         }
     }
 
-    /// Returns the number of writes since the last [`Self::compute_root`].
-    pub fn get_unhashed_write_count(&self) -> usize {
-        self.block.unhashed_write_count
+    /// Returns what the entries so far have used.
+    pub fn get_usage(&self) -> BlockUsage {
+        BlockUsage {
+            remaining_fuel: self.block.budget.fuel,
+            remaining_bytes: self.block.budget.bytes,
+            written_key_count: self.block.written_key_count,
+            unhashed_write_count: self.block.unhashed_write_count,
+        }
     }
 
     /// Folds the writes so far into the Merkle tree, so that [`Self::seal`] hashes only later ones.

@@ -12,8 +12,6 @@ use crate::{BlockError, BlockReplayer, ChainState, InvalidBlock, records};
 
 /// More workers mostly wait for dependencies.
 const MAX_SPECULATION_WORKERS: usize = 4;
-/// About twice what the default state cache holds.
-const LARGE_STATE_ENTRY_COUNT: usize = 3_000_000;
 
 /// The chain id with the caches and threads that execution uses. It holds no chain state.
 #[derive(Clone)]
@@ -22,7 +20,6 @@ pub struct Chain {
     pub(crate) workers: WorkerPool,
     pub(crate) engine: Engine,
     pub(crate) speculation_worker_count: usize,
-    pub(crate) large_state_entry_count: usize,
     verifier: TransactionVerifier,
 }
 
@@ -49,7 +46,6 @@ impl Chain {
                 0..4 => 0,
                 thread_count => (thread_count / 2).min(MAX_SPECULATION_WORKERS),
             },
-            large_state_entry_count: LARGE_STATE_ENTRY_COUNT,
             verifier: TransactionVerifier::new(chain_id, workers.clone()),
             workers,
             engine: Engine::shared(),
@@ -61,15 +57,6 @@ impl Chain {
     pub fn with_speculation_workers(self, worker_count: usize) -> Self {
         Self {
             speculation_worker_count: worker_count,
-            ..self
-        }
-    }
-
-    /// Limits the keys that a built block writes once the state has `entry_count` entries.
-    #[must_use]
-    pub fn with_large_state_entry_count(self, entry_count: usize) -> Self {
-        Self {
-            large_state_entry_count: entry_count,
             ..self
         }
     }

@@ -23,9 +23,9 @@ pub struct ChainState {
     pub history: RecentHistory,
     /// The epoch that governs the next block.
     pub epoch: Arc<EpochConfig>,
-    /// Whether the block reached a leader's limit of written keys. It is false after a restore, so
-    /// no verdict may depend on it.
-    pub is_at_key_limit: bool,
+    /// The number of distinct keys that the block wrote. It is 0 after a restore, so no verdict may
+    /// depend on it.
+    pub written_key_count: u64,
 }
 
 impl ChainState {
@@ -54,7 +54,7 @@ impl ChainState {
             state,
             history,
             epoch: Arc::new(config),
-            is_at_key_limit: false,
+            written_key_count: 0,
         })
     }
 

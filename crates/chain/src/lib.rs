@@ -35,7 +35,7 @@ mod transaction_state;
 mod versioned_map;
 
 pub use authorization::{InvalidKeys, MAX_ACCOUNT_KEYS, validate_keys};
-pub use builder::{BatchReport, BlockBuilder, RunReport, RunStatus};
+pub use builder::{BatchReport, BlockBuilder, BlockUsage, RunReport, RunStatus};
 pub use chain::{Chain, VerifiedEntries};
 pub use chain_state::ChainState;
 pub use error::{BlockError, InvalidBlock};

@@ -21,16 +21,12 @@ use crate::{BlockError, Chain, ChainState, InvalidBlock, records};
 
 /// The key table has at least this capacity, because a full block can follow an empty one.
 const MIN_EXPECTED_KEY_COUNT: usize = 2_048;
-/// On a large state, a leader writes one distinct key for this much of `fuel_per_slot`. Each key then
-/// costs a page on disk, which the price of a write does not cover. The limit does not grow after a
-/// missed slot, because the larger block would miss the next one (`journal/large-state.md`).
-const REFILL_FUEL_PER_KEY: u64 = 75_000;
 
 /// The fuel and the bytes that a block can still use.
 #[derive(Clone, Copy)]
 pub(crate) struct Budget {
     pub fuel: u64,
-    bytes: u64,
+    pub bytes: u64,
 }
 
 impl Budget {
@@ -155,7 +151,7 @@ pub(crate) struct OpenBlock {
     folded_version: WriteVersion,
     pub unhashed_write_count: usize,
     /// The number of distinct keys that the entries wrote.
-    written_key_count: u64,
+    pub written_key_count: u64,
 }
 
 impl OpenBlock {
@@ -251,13 +247,6 @@ impl OpenBlock {
         self.hasher.update(entry);
     }
 
-    /// Returns whether an honest leader adds no further entry. It is not a validity rule.
-    pub fn is_at_key_limit(&self) -> bool {
-        let SharedBlock { chain, parent, .. } = &*self.shared;
-        self.written_key_count >= parent.epoch.parameters.fuel_per_slot / REFILL_FUEL_PER_KEY
-            && parent.state.get_summary().entry_count >= chain.large_state_entry_count
-    }
-
     pub fn compute_root(&mut self) -> Result<(), LocalFault> {
         let map = &self.shared.writes.map;
         self.folded_state = self.folded_state.apply_entries(
@@ -282,7 +271,6 @@ impl OpenBlock {
             height,
             ..
         } = *self.shared;
-        let is_at_key_limit = self.is_at_key_limit();
         let state = self.folded_state;
         let scheduled_epoch = records::read_epoch(&state, context.epoch.saturating_add(1))?;
         let next_epoch = scheduled_epoch
@@ -314,7 +302,7 @@ impl OpenBlock {
             state,
             history,
             epoch: next_epoch.unwrap_or_else(|| parent.epoch.clone()),
-            is_at_key_limit,
+            written_key_count: self.written_key_count,
         })
     }
 }

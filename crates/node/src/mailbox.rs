@@ -28,10 +28,7 @@ pub(crate) struct Query {
 impl Query {
     pub fn round(&self) -> Option<Round> {
         match &self.question {
-            Question::Verify(view) => Some(Round {
-                epoch: view.epoch,
-                view: view.view,
-            }),
+            Question::Verify(view) => Some(Round::of_view(view)),
             Question::Certify(round) => Some(*round),
             Question::IsEpochBoundary => None,
         }
@@ -75,6 +72,10 @@ pub(crate) struct LedgerMessages {
 }
 
 impl LedgerMessages {
+    pub fn try_recv_local(&mut self) -> Option<LedgerMessage> {
+        self.local.try_recv().ok()
+    }
+
     pub async fn recv(&mut self) -> Option<LedgerMessage> {
         tokio::select! {
             biased;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use meterchain_chain::{ChainState, RecentHistory};
 use meterchain_types::EpochConfig;
 
+use crate::ledger::compute_key_limit;
 use crate::wire::{Round, StreamPosition};
 
 /// Streams are kept for this many views on either side of the current one.
@@ -29,7 +30,7 @@ pub(crate) struct Progress {
     pub has_spare_fuel: bool,
     /// Increases whenever the head moves to a block that does not extend the previous head.
     pub branch_generation: u64,
-    /// Whether several certificates wait for their blocks to be replayed.
+    /// Whether the node lacks several blocks that are proven final.
     pub is_far_behind: bool,
     /// The relevant rounds that were nullified without a notarization. Their streams are dropped.
     pub skipped_rounds: BTreeSet<Round>,
@@ -49,7 +50,7 @@ impl Progress {
             head_height: head.header.height,
             head_history: head.history.clone(),
             has_spare_fuel: head.header.fuel_bucket >= head.epoch.parameters.fuel_per_slot
-                && !head.is_at_key_limit,
+                && head.written_key_count < compute_key_limit(head),
             branch_generation: 0,
             is_far_behind: false,
             skipped_rounds: BTreeSet::new(),

@@ -1,32 +1,74 @@
 //! One-shot timers on the runtime's monotonic clock.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use commonware_runtime::Clock;
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
 
-/// Starts timers without making its owner generic over the runtime.
-pub(crate) struct TimerSource(Box<dyn Fn(Duration) -> BoxFuture<'static, ()> + Send>);
+/// A reading of the monotonic clock: the time since a [`TimerSource`] was created.
+pub(crate) type Uptime = Duration;
+
+trait DynamicClock: Send + Sync {
+    fn read_time(&self) -> SystemTime;
+    fn start_sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+}
+
+impl<C: Clock> DynamicClock for C {
+    fn read_time(&self) -> SystemTime {
+        self.current()
+    }
+
+    fn start_sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.sleep(duration).boxed()
+    }
+}
+
+/// Reads the clock and starts timers without making its owner generic over the runtime.
+#[derive(Clone)]
+pub(crate) struct TimerSource {
+    clock: Arc<dyn DynamicClock>,
+    origin: SystemTime,
+}
 
 impl TimerSource {
     pub fn new(clock: impl Clock) -> Self {
-        Self(Box::new(move |duration| clock.sleep(duration).boxed()))
+        Self {
+            origin: clock.current(),
+            clock: Arc::new(clock),
+        }
+    }
+
+    pub fn get_uptime(&self) -> Uptime {
+        let elapsed = self.clock.read_time().duration_since(self.origin);
+        elapsed.unwrap_or_default()
     }
 
     pub fn start(&self, duration: Duration) -> Timer {
         // The runtime rounds every sleep up to its next millisecond tick.
-        Timer(Some(if duration.is_zero() {
+        let sleep = if duration.is_zero() {
             future::ready(()).boxed()
         } else {
-            self.0(duration)
-        }))
+            self.clock.start_sleep(duration)
+        };
+        Timer(Some((self.get_uptime() + duration, sleep)))
+    }
+
+    /// Makes `timer` fire at `deadline`, or never. A timer with that deadline keeps running.
+    pub fn set_deadline(&self, timer: &mut Timer, deadline: Option<Uptime>) {
+        if timer.0.as_ref().map(|(deadline, _)| *deadline) != deadline {
+            timer.0 = deadline.and_then(|deadline| {
+                let (_, sleep) = self.start(deadline.saturating_sub(self.get_uptime())).0?;
+                Some((deadline, sleep))
+            });
+        }
     }
 }
 
 /// The default timer, and one that has fired, never fires.
 #[derive(Default)]
-pub(crate) struct Timer(Option<BoxFuture<'static, ()>>);
+pub(crate) struct Timer(Option<(Uptime, BoxFuture<'static, ()>)>);
 
 impl Timer {
     pub fn is_running(&self) -> bool {
@@ -36,7 +78,7 @@ impl Timer {
     /// Cancelling the wait leaves the timer running.
     pub async fn wait(&mut self) {
         match &mut self.0 {
-            Some(sleep) => sleep.await,
+            Some((_, sleep)) => sleep.await,
             None => future::pending().await,
         }
         self.0 = None;

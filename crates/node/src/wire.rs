@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use meterchain_consensus::ViewContext;
 use meterchain_crypto::SecretKey;
 use meterchain_types::{
     BlockContext, BlockEntry, BlockHeader, Certificate, DecodeError, Hash, Signature, SignedHeader,
@@ -123,6 +124,14 @@ impl Round {
         Self {
             epoch: header.epoch,
             view: header.view,
+        }
+    }
+
+    /// Returns the round of `view`.
+    pub(crate) fn of_view(view: &ViewContext) -> Self {
+        Self {
+            epoch: view.epoch,
+            view: view.view,
         }
     }
 

@@ -32,6 +32,7 @@ use crate::signature_stage::{SignatureStage, VerifiedRange};
 use crate::snapshots::{SnapshotImporter, SnapshotRequests, SnapshotServer, SnapshotWriter};
 use crate::stream::{StreamEvent, StreamReceiver};
 use crate::task_set::TaskSet;
+use crate::timer::TimerSource;
 use crate::wire::Round;
 
 /// The chunks that wait before each stage: several blocks' worth.
@@ -303,7 +304,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
     ) {
         let services = LedgerServices {
             history: self.resources.history.clone(),
-            chain_id: self.chain.id(),
+            timers: TimerSource::new(self.context.child("clock")),
             chain: self.chain.clone(),
             clocks: self.resources.clocks.clone(),
             mempool: self.mempool.clone(),
@@ -316,7 +317,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             network_round: self.status.network_round.clone(),
         };
         let task = run_ledger(
-            Ledger::new(self.context.child("clock"), services, recovered),
+            Ledger::new(services, recovered),
             self.chain.clone(),
             inputs,
             self.resources.evidence_directory.clone(),
@@ -337,7 +338,8 @@ impl<E: RuntimeContext> Wiring<'_, E> {
     }
 }
 
-/// After a divergence the process stays up, unready, so that its state can be compared with a peer's.
+/// After a divergence or a conflict the process stays up, unready, so that its state can be compared
+/// with a peer's.
 async fn run_ledger(
     ledger: Ledger,
     chain: Chain,
@@ -345,20 +347,26 @@ async fn run_ledger(
     evidence_directory: Option<PathBuf>,
     has_diverged: watch::Sender<bool>,
 ) -> anyhow::Result<()> {
-    let divergence = match ledger.run(inputs).await {
-        Err(LedgerStop::Fault(fault)) => return Err(fault.into()),
-        Err(LedgerStop::Diverged(divergence)) => divergence,
+    let Err(stop) = ledger.run(inputs).await;
+    let report_cause = |cause: anyhow::Error| {
+        has_diverged.send_replace(true);
+        error!("{cause}; this node applies no more blocks");
+        evidence_directory.ok_or(cause)
     };
-    has_diverged.send_replace(true);
-    let cause = anyhow!(
-        "replay disagrees with certified block {}: {}",
-        divergence.block.block.header.height,
-        divergence.reason
-    );
-    let Some(directory) = evidence_directory else {
-        return Err(cause);
+    let path = match stop {
+        LedgerStop::Fault(fault) => return Err(fault.into()),
+        LedgerStop::Diverged(divergence) => {
+            let directory = report_cause(anyhow!(
+                "replay disagrees with certified block {}: {}",
+                divergence.block.block.header.height,
+                divergence.reason
+            ))?;
+            divergence.save_evidence(&chain, &directory)?
+        }
+        LedgerStop::Conflict(conflict) => {
+            conflict.save_evidence(&report_cause(anyhow!("{conflict}"))?)?
+        }
     };
-    error!("{cause}; this node applies no more blocks");
-    error!(path = %divergence.save_evidence(&chain, &directory)?.display(), "saved the evidence");
+    error!(path = %path.display(), "saved the evidence");
     future::pending().await
 }

@@ -48,7 +48,7 @@ fn run_batch(chain: &TestChain, trial: TrialLimit, scripts: &[&[Step]]) -> Vec<R
     );
     let mut builder = chain.start_block();
     let runs = (builder
-        .execute_batch(&transactions, trial, || false)
+        .execute_batch(&transactions, trial, |_| false)
         .unwrap())
     .runs;
     let (block, _) = builder.seal().unwrap();

@@ -140,23 +140,17 @@ fn block_closes_before_the_byte_limit() {
 }
 
 #[test]
-fn only_a_large_state_limits_the_distinct_written_keys() {
-    let mut chain = TestChain::default();
-    // The default limit is 7,800 keys per block. All packs share the sender's keys.
-    for (is_large, missed_slot_count, expected_count) in
-        [(false, 0, 160), (true, 0, 156), (true, 1, 156)]
-    {
-        if is_large {
-            chain.chain = chain.chain.with_large_state_entry_count(0);
-        }
-        chain.next_slot += missed_slot_count;
-        let packs: Vec<_> = (0..160)
-            .map(|_| chain.create_transaction("player0", "arcade", "open_pack", encode(&50_u32)))
-            .map(|transaction| chain.sign_transaction(transaction))
-            .collect();
-        assert_eq!(chain.append_block(&packs).entries.len(), expected_count);
-        assert_eq!(chain.head.is_at_key_limit, is_large);
-    }
+fn usage_counts_each_written_key_once() {
+    let chain = TestChain::default();
+    let mut builder = chain.start_block();
+    let key_counts = [(); 2].map(|()| {
+        let pack = chain.create_transaction("player0", "arcade", "open_pack", encode(&50_u32));
+        builder.execute(&[chain.sign_transaction(pack)]).unwrap();
+        builder.get_usage().written_key_count
+    });
+    // Both packs write the sender's keys.
+    assert!(key_counts[0] > 50 && key_counts[1] == key_counts[0] + 50);
+    assert_eq!(builder.seal().unwrap().1.written_key_count, key_counts[1]);
 }
 
 #[test]
@@ -164,9 +158,9 @@ fn interrupted_batch_resumes_to_the_same_block() {
     let chain = TestChain::default();
     let transactions = ["player0", "player1", "player0"].map(|name| chain.sign_roll(name));
     let mut builder = chain.start_block();
-    let (entries, remaining) = builder.execute_until(&transactions, || true).unwrap();
+    let (entries, remaining) = builder.execute_until(&transactions, |_| true).unwrap();
     assert_eq!((entries.len(), remaining), (1, &transactions[1..]));
-    let (entries, remaining) = builder.execute_until(remaining, || false).unwrap();
+    let (entries, remaining) = builder.execute_until(remaining, |_| false).unwrap();
     assert_eq!((entries.len(), remaining.len()), (2, 0));
     assert_eq!(
         builder.seal().unwrap().0,

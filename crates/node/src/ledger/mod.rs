@@ -1,58 +1,59 @@
 //! The task that owns all speculative state.
 //!
-//! Each input only records a fact. [`Ledger::run_ready_work`] then does whatever the facts allow, so the
-//! order in which blocks, votes and certificates arrive does not matter.
+//! Three state machines without I/O make its decisions: [`ForkChoice`], [`Proposer`] and
+//! [`BlockSync`]. Each input only records a fact in one of them. [`Ledger::run_ready_work`] then
+//! does whatever the facts allow, so the order in which blocks, votes and certificates arrive does
+//! not matter.
 
-mod build;
-mod draft;
-mod fetch;
-mod finalization;
-mod pacing;
-mod proposal;
-mod query;
+mod block_sync;
+mod fork_choice;
+mod proposer;
 mod replay;
-mod root_budget;
-mod snapshot;
-mod tree;
+mod transfer;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
-use commonware_runtime::Clock;
-use futures::future::OptionFuture;
-use meterchain_chain::{Chain, VerifiedEntries};
-use meterchain_consensus::Event;
+use meterchain_chain::{BlockError, BlockReplayer, Chain, ChainState, VerifiedEntries};
+use meterchain_consensus::{Channel, Event};
 use meterchain_mempool::Mempool;
-use meterchain_network::Network;
+use meterchain_network::{Network, NetworkStatus};
 use meterchain_platform::Clocks;
 use meterchain_storage::HistoryStore;
-use meterchain_types::{Certificate, Hash, LocalFault};
-use tokio::sync::{mpsc, watch};
-use tracing::debug;
+use meterchain_storage::snapshot::StagedSnapshot;
+use meterchain_types::{Block, Certificate, Hash, LocalFault, Name, get_block_time_us};
+use tokio::sync::{mpsc, oneshot, watch};
+use tracing::{debug, warn};
 
-use self::draft::Draft;
-use self::fetch::{Fetcher, TICK_INTERVAL};
-use self::proposal::Proposal;
-use self::replay::StreamReplay;
-use self::tree::BlockTree;
+use self::block_sync::{BlockSync, SyncAction, SyncStatus};
+use self::fork_choice::{Conflict, Finalization, ForkChoice, HeaderReader, create_divergence};
+pub(crate) use self::proposer::compute_key_limit;
+use self::proposer::{Build, DeclineReason, Proposer, ProposerAction};
+use self::replay::Replays;
 use crate::committer::Commit;
 use crate::evidence::Divergence;
 use crate::forwarding::Inbox;
-use crate::mailbox::{LedgerMessage, LedgerMessages, Query};
+use crate::mailbox::{LedgerMessage, LedgerMessages};
 use crate::metrics::NodeMetrics;
 use crate::peers::Mesh;
 use crate::progress::Progress;
 use crate::recovery::RecoveredChain;
 use crate::signature_stage::VerifiedRange;
 use crate::stream::StreamEvent;
-use crate::timer::{Timer, TimerSource};
-use crate::wire::{BlockMessage, Round, encode_message};
+use crate::timer::{Timer, TimerSource, Uptime};
+use crate::wire::{BlockMessage, BlockPart, Round, encode_message};
+
+/// The wall clock can jump, so a long wait for it is divided into intervals of this length.
+const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A range's state changes can be hundreds of times its size, so it is committed in parts of this size.
+const MAX_DIRTIED_BYTES_PER_COMMIT: usize = 24 << 20;
 
 /// Why the ledger applies no more blocks.
 pub(crate) enum LedgerStop {
     Fault(LocalFault),
     Diverged(Box<Divergence>),
+    Conflict(Box<Conflict>),
 }
 
 impl From<LocalFault> for LedgerStop {
@@ -61,10 +62,29 @@ impl From<LocalFault> for LedgerStop {
     }
 }
 
+impl From<Box<Conflict>> for LedgerStop {
+    fn from(conflict: Box<Conflict>) -> Self {
+        Self::Conflict(conflict)
+    }
+}
+
+/// One reading of both clocks. The wall clock selects slots and may jump; deadlines use `uptime`.
+#[derive(Clone, Copy)]
+struct Now {
+    uptime: Uptime,
+    wall_us: u64,
+}
+
+/// Returns how far the block time of `slot` is ahead of `wall_us`.
+fn get_time_until_slot(slot: u64, wall_us: u64) -> Duration {
+    let block_time_us = get_block_time_us(slot).unwrap_or(u64::MAX);
+    Duration::from_micros(block_time_us.saturating_sub(wall_us))
+}
+
 pub(crate) struct LedgerServices {
-    pub chain_id: Hash,
     pub chain: Chain,
     pub clocks: Clocks,
+    pub timers: TimerSource,
     pub history: HistoryStore,
     pub mempool: Mempool,
     pub inbox: Inbox,
@@ -77,6 +97,19 @@ pub(crate) struct LedgerServices {
     pub network_round: watch::Sender<Option<Round>>,
 }
 
+impl LedgerServices {
+    fn read_clocks(&self) -> Now {
+        Now {
+            uptime: self.timers.get_uptime(),
+            wall_us: self.clocks.wall.now_us(),
+        }
+    }
+
+    fn create_header_reader(&self) -> impl HeaderReader {
+        |height| self.history.read_header(height)
+    }
+}
+
 pub(crate) struct LedgerInputs {
     pub messages: LedgerMessages,
     pub stream_events: mpsc::Receiver<StreamEvent<VerifiedEntries>>,
@@ -85,108 +118,87 @@ pub(crate) struct LedgerInputs {
 
 pub(crate) struct Ledger {
     services: LedgerServices,
-    timers: TimerSource,
-    tree: BlockTree,
-    /// The candidates stored before this start. Each stays on disk until it is needed.
-    stored_candidate_ids: BTreeSet<Hash>,
-    streams: BTreeMap<Round, StreamReplay>,
-    /// Complete streams of pending blocks in `tree`, by block id.
-    sealed_streams: BTreeMap<Hash, StreamReplay>,
-    queries: Vec<Query>,
-    proposal: Option<Proposal>,
-    draft: Option<Draft>,
-    certificates: BTreeMap<Round, Certificate>,
-    fetcher: Fetcher,
-    /// Work for the committer, in order.
-    commits: Vec<Commit>,
-    entered_round: Round,
-    nullified_rounds: BTreeSet<Round>,
-    notarized_rounds: BTreeSet<Round>,
-    head_id: Hash,
-    fetch_timer: Timer,
-    vote_timer: Timer,
+    network_status: watch::Receiver<NetworkStatus>,
+    fork_choice: ForkChoice,
+    proposer: Proposer,
+    block_sync: BlockSync,
+    replays: Replays,
+    build: Option<Build>,
 }
 
 impl Ledger {
-    pub fn new(clock: impl Clock, services: LedgerServices, recovered: RecoveredChain) -> Self {
-        let head_id = recovered.state.header.id();
-        let tree = BlockTree::new(recovered.state, recovered.final_headers);
+    pub fn new(services: LedgerServices, recovered: RecoveredChain) -> Self {
+        let public_key = (services.mesh.as_ref()).map(|mesh| mesh.keys.signing_key().public_key());
         Self {
+            network_status: services.network.subscribe(),
+            fork_choice: ForkChoice::new(recovered.state, recovered.final_headers),
+            proposer: Proposer::new(public_key),
+            block_sync: BlockSync::new(recovered.candidate_ids),
+            replays: Replays::new(services.chain.clone()),
+            build: None,
             services,
-            tree,
-            head_id,
-            stored_candidate_ids: recovered.candidate_ids,
-            timers: TimerSource::new(clock),
-            streams: BTreeMap::new(),
-            sealed_streams: BTreeMap::new(),
-            queries: Vec::new(),
-            proposal: None,
-            draft: None,
-            certificates: BTreeMap::new(),
-            fetcher: Fetcher::default(),
-            commits: Vec::new(),
-            entered_round: Round::default(),
-            nullified_rounds: BTreeSet::new(),
-            notarized_rounds: BTreeSet::new(),
-            fetch_timer: Timer::default(),
-            vote_timer: Timer::default(),
         }
     }
 
     pub async fn run(mut self, mut inputs: LedgerInputs) -> Result<Infallible, LedgerStop> {
+        let mut timer = Timer::default();
         loop {
-            self.run_ready_work().await?;
+            let deadline = self.run_ready_work().await?;
+            self.services.timers.set_deadline(&mut timer, deadline);
             tokio::select! {
                 biased;
                 Some(message) = inputs.messages.recv() => self.handle_message(message).await?,
-                Some(event) = async { Some(self.proposal.as_mut()?.wait_for_event().await) } => self.handle_proposal_event(event)?,
-                Some(event) = inputs.stream_events.recv() => self.handle_stream_event(event),
+                Some(event) = inputs.stream_events.recv() => self.handle_stream_event(event)?,
                 Some(range) = inputs.ranges.recv() => self.apply_range(range).await?,
-                () = self.fetch_timer.wait() => self.send_due_requests(),
-                () = self.vote_timer.wait() => {}
-                Some(()) = OptionFuture::from(self.draft.as_mut().map(Draft::wait_for_step)) => self.extend_draft()?,
+                () = timer.wait() => {}
+            }
+            // A build step is long, so everything that is queued is recorded before the next one.
+            while let Some(message) = inputs.messages.try_recv_local() {
+                self.handle_message(message).await?;
             }
         }
     }
 
-    async fn handle_message(&mut self, message: LedgerMessage) -> Result<(), LocalFault> {
+    async fn handle_message(&mut self, message: LedgerMessage) -> Result<(), LedgerStop> {
         match message {
-            LedgerMessage::Propose { view, reply } => self.begin_proposal(view, reply),
-            LedgerMessage::Query(query) => self.queries.push(query),
-            LedgerMessage::Consensus(event) => self.handle_consensus_event(event),
-            LedgerMessage::CandidateStored(block_id) => {
-                if let Some(node) = self.tree.get_node_mut(&block_id) {
-                    node.is_durable = true;
-                }
+            LedgerMessage::Propose { view, reply } => {
+                self.proposer
+                    .begin_turn(view, reply, self.services.read_clocks());
             }
-            LedgerMessage::CertificateRelayed(certificate) => self.add_certificate(certificate),
+            LedgerMessage::Query(query) => self.fork_choice.add_query(query),
+            LedgerMessage::Consensus(event) => self.handle_consensus_event(event)?,
+            LedgerMessage::CandidateStored(block_id) => {
+                self.fork_choice.record_stored_block(&block_id);
+            }
+            LedgerMessage::CertificateRelayed(certificate) => self.add_certificate(certificate)?,
             LedgerMessage::BlockRequested { peer, block_id } => self.serve_block(peer, block_id)?,
-            LedgerMessage::PartReceived { peer, part } => self.receive_part(peer, part),
+            LedgerMessage::PartReceived { peer, part } => self.receive_part(peer, part)?,
             LedgerMessage::SnapshotStaged { snapshot, reply } => {
                 self.install_snapshot(snapshot).await;
                 let _ = reply.send(());
             }
-            LedgerMessage::ImportFailed(fault) => return Err(fault),
+            LedgerMessage::ImportFailed(fault) => return Err(fault.into()),
         }
         Ok(())
     }
 
-    fn handle_consensus_event(&mut self, event: Event) {
+    fn handle_consensus_event(&mut self, event: Event) -> Result<(), LedgerStop> {
         match event {
             Event::ViewEntered { epoch, view } => {
                 debug!(epoch, view, "entered a view");
-                self.entered_round = self.entered_round.max(Round { epoch, view })
+                self.fork_choice.record_entry(Round { epoch, view });
+            }
+            Event::Notarized { epoch, view, .. } => {
+                debug!(epoch, view, "saw a notarization");
+                self.fork_choice.record_notarization(Round { epoch, view });
             }
             Event::Nullified { epoch, view } => {
-                self.nullified_rounds.insert(Round { epoch, view });
+                self.fork_choice.record_nullification(Round { epoch, view });
             }
             Event::Finalized(certificate) => {
-                self.services
-                    .network
-                    .publish_stream(encode_message(&BlockMessage::Certificate(
-                        certificate.clone(),
-                    )));
-                self.add_certificate(certificate);
+                let message = encode_message(&BlockMessage::Certificate(certificate.clone()));
+                self.services.network.publish_stream(message);
+                self.add_certificate(certificate)?;
             }
             Event::Synchronized { epoch, view } => {
                 self.services
@@ -195,84 +207,321 @@ impl Ledger {
             }
             Event::PeerAhead { .. } => self.services.network.request_catch_up(),
             Event::Equivocation { producer } => self.services.metrics.record_equivocation(producer),
-            Event::Notarized { epoch, view, .. } => {
-                debug!(epoch, view, "saw a notarization");
-                self.notarized_rounds.insert(Round { epoch, view });
-            }
-        }
-    }
-
-    /// Votes and finalizes after each replayed block, before starting on the next.
-    async fn run_ready_work(&mut self) -> Result<(), LedgerStop> {
-        loop {
-            self.apply_certificates()?;
-            // The wall clock can jump, so a long wait is divided into ticks.
-            self.vote_timer = self
-                .answer_queries()
-                .map(|delay| self.timers.start(delay.min(TICK_INTERVAL)))
-                .unwrap_or_default();
-            self.send_commits().await;
-            if !self.replay_sealed_block()? && !self.load_awaited_candidate()? {
-                break;
-            }
-        }
-        let previous_head_id = self.head_id;
-        self.publish_progress();
-        if self.head_id != previous_head_id {
-            self.start_draft()?;
-        }
-        self.update_proposal()?;
-        self.replay_open_streams()?;
-        self.update_fetches();
-        if !self.fetcher.is_idle() && !self.fetch_timer.is_running() {
-            self.fetch_timer = self.timers.start(TICK_INTERVAL);
         }
         Ok(())
     }
 
-    /// Publishes the head and the open round if they changed, and drops what they make irrelevant.
-    fn publish_progress(&mut self) {
-        let (final_state, head) = (
-            self.tree.final_state(),
-            self.tree.get_head(|round| {
-                // A leader can stream a valid block before its view; that block must not redirect forwarding.
-                round <= self.entered_round && !self.nullified_rounds.contains(&round)
-            }),
-        );
-        let previous = self.services.progress.borrow().clone();
-        let mut progress = Progress::new(final_state, head);
-        progress.open_round = progress.open_round.max(self.entered_round);
-        progress.is_far_behind = self.is_far_behind();
-        let previous_head_id = std::mem::replace(&mut self.head_id, head.header.id());
-        if (previous_head_id, previous.open_round, previous.final_round)
-            == (self.head_id, progress.open_round, progress.final_round)
-            && previous.is_far_behind == progress.is_far_behind
-        {
-            return;
+    fn add_certificate(&mut self, certificate: Certificate) -> Result<(), LedgerStop> {
+        let reader = self.services.create_header_reader();
+        self.fork_choice.add_certificate(certificate, reader)
+    }
+
+    fn handle_stream_event(
+        &mut self,
+        event: StreamEvent<VerifiedEntries>,
+    ) -> Result<(), Box<Conflict>> {
+        match event {
+            StreamEvent::Entries {
+                position,
+                offset,
+                entries,
+            } => {
+                let now = self.services.timers.get_uptime();
+                self.block_sync.record_chunk(position.round(), now);
+                self.replays.add_entries(position, offset, entries);
+                Ok(())
+            }
+            StreamEvent::Sealed(block) => {
+                self.replays.seal_stream(&block);
+                self.fork_choice.add_block(block, false)
+            }
         }
-        let is_same_branch = [self.head_id, head.header.parent_id].contains(&previous_head_id);
-        progress.branch_generation = previous.branch_generation + u64::from(!is_same_branch);
-        progress.skipped_rounds = self
-            .nullified_rounds
-            .difference(&self.notarized_rounds)
-            .copied()
-            .filter(|round| progress.is_round_relevant(*round))
-            .collect();
-        self.streams.retain(|round, _| {
-            progress.is_round_relevant(*round) && !progress.skipped_rounds.contains(round)
-        });
-        // Otherwise the tree gains a block and its state in each view while nothing becomes final.
-        self.tree.remove_leaves(|round| {
-            !progress.is_round_relevant(round)
-                && self.nullified_rounds.contains(&round)
-                && !self.notarized_rounds.contains(&round)
-        });
-        self.notarized_rounds
-            .retain(|round| *round > progress.final_round);
-        self.sealed_streams
-            .retain(|block_id, _| self.tree.get_node(block_id).is_some());
-        self.nullified_rounds
-            .retain(|round| *round > progress.final_round);
-        self.services.progress.send_replace(progress);
+    }
+
+    /// Votes and finalizes after each replayed block, before starting on the next. Returns when
+    /// there is more to do even without an input.
+    async fn run_ready_work(&mut self) -> Result<Option<Uptime>, LedgerStop> {
+        let vote_time = loop {
+            self.apply_certificates().await?;
+            let vote_time = self.answer_queries();
+            if self.replay_sealed_block().await? || self.load_stored_block()? {
+                continue;
+            }
+            self.publish_progress();
+            if !self.run_proposer().await? {
+                break vote_time;
+            }
+        };
+        self.replays.replay_open_streams(&self.fork_choice)?;
+        self.request_missing_blocks();
+        let deadlines = [
+            vote_time,
+            (self.proposer).get_deadline(self.services.timers.get_uptime()),
+            self.block_sync.get_deadline(),
+        ];
+        Ok(deadlines.into_iter().flatten().min())
+    }
+
+    /// Returns when a query that waits only for the wall clock must be evaluated again.
+    fn answer_queries(&mut self) -> Option<Uptime> {
+        let stored_height = self.services.history.get_final_height().ok().flatten();
+        let now = self.services.read_clocks();
+        let delay = (self.fork_choice).answer_queries(stored_height, now.wall_us)?;
+        Some(now.uptime + delay.min(CLOCK_POLL_INTERVAL))
+    }
+
+    fn publish_progress(&mut self) {
+        let certified_height = self.network_status.borrow().ready_height;
+        let final_height = self.fork_choice.get_final_state().header.height;
+        self.block_sync.set_lag(
+            (certified_height.unwrap_or(0).saturating_sub(final_height))
+                .max(self.fork_choice.get_unapplied_certificate_count() as u64),
+        );
+        let is_far_behind = self.block_sync.get_status() == SyncStatus::Behind;
+        let update =
+            (self.fork_choice).update_progress(&self.services.progress.borrow(), is_far_behind);
+        if let Some(progress) = update {
+            self.replays.remove_irrelevant(&progress, &self.fork_choice);
+            self.services.progress.send_replace(progress);
+        }
+    }
+
+    /// Performs the proposer's actions, up to one build step. Returns whether it sealed a block.
+    async fn run_proposer(&mut self) -> Result<bool, LocalFault> {
+        const HAS_BUILD: &str = "the proposer starts a build before it uses one";
+        while let Some(action) = self.proposer.poll_action(
+            &self.fork_choice,
+            self.block_sync.get_status(),
+            self.services.read_clocks(),
+        ) {
+            match action {
+                ProposerAction::Start(plan) => {
+                    let (mesh, parent) = (self.services.mesh.as_ref())
+                        .zip(self.fork_choice.get_state(&plan.view.parent_id))
+                        .expect("only a producer with a valid parent starts a build");
+                    let mut build = Build::start(&self.services, mesh, parent, plan)?;
+                    if let Some(draft) = self.build.take() {
+                        build.inherit_transactions(draft);
+                    }
+                    self.build = Some(build);
+                }
+                ProposerAction::Publish(plan) => {
+                    debug!(view = plan.view.view, slot = plan.slot, "started a block");
+                    self.build.as_mut().expect(HAS_BUILD).publish();
+                }
+                ProposerAction::Step { seal_time } => {
+                    let build = self.build.as_mut().expect(HAS_BUILD);
+                    self.proposer.schedule_step(build.execute_step(seal_time)?);
+                    break;
+                }
+                ProposerAction::Seal(reply) => {
+                    let (block, state) = self.build.take().expect(HAS_BUILD).seal()?;
+                    let _ = reply.send(block.id());
+                    debug!(
+                        height = block.header.height,
+                        view = block.header.view,
+                        entry_count = block.entries.len(),
+                        "sealed a block"
+                    );
+                    self.accept_block(block, state).await;
+                    return Ok(true);
+                }
+                ProposerAction::Discard => self.build = None,
+                ProposerAction::RepeatedBoundary(view) => {
+                    debug!(view = view.view, "proposing the epoch boundary again");
+                    self.build = None;
+                }
+                ProposerAction::Declined(view, reason) => {
+                    match reason {
+                        DeclineReason::Behind => {
+                            debug!(view = view.view, "declined to lead while catching up");
+                        }
+                        DeclineReason::ParentMissing => warn!(
+                            view = view.view,
+                            "declined to lead because the parent block is not replayed yet"
+                        ),
+                    }
+                    self.build = None;
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Gives a verdict to one block whose parent is valid. Returns false if there is none.
+    async fn replay_sealed_block(&mut self) -> Result<bool, LocalFault> {
+        let turn = self.proposer.get_turn();
+        let Some((block, parent)) = self.fork_choice.find_replayable_block(turn) else {
+            return Ok(false);
+        };
+        match self.replays.replay_block(&block, &parent) {
+            None => self.fork_choice.remove_block(&block.id()),
+            Some(Ok(state)) => self.accept_block(block, state).await,
+            Some(Err(BlockError::Fault(fault))) => return Err(fault),
+            Some(Err(BlockError::Invalid(error))) => {
+                warn!(block_id = %block.id(), producer = %block.header.producer, rule = error.rule(), %error, "rejected an invalid block");
+                self.services.metrics.record_invalid_block(error.rule());
+                self.fork_choice
+                    .record_invalid_block(&block.id(), error.to_string());
+            }
+        }
+        Ok(true)
+    }
+
+    /// Records `block` as valid and, on a producer, starts syncing it to disk.
+    async fn accept_block(&mut self, block: Block, state: ChainState) {
+        debug!(view = block.header.view, "accepted a block");
+        if self.fork_choice.record_valid_block(block.clone(), state) && self.services.mesh.is_some()
+        {
+            self.send_commit(Commit::Candidate(block)).await;
+        }
+    }
+
+    async fn apply_certificates(&mut self) -> Result<(), LedgerStop> {
+        loop {
+            let reader = self.services.create_header_reader();
+            let Some(finalization) = self.fork_choice.poll_finalization(reader)? else {
+                return Ok(());
+            };
+            let blocks = finalization.blocks.iter().map(|(block, _)| block.clone());
+            self.services.network.publish_final(&Vec::from_iter(blocks));
+            self.commit_final_blocks(finalization).await;
+        }
+    }
+
+    /// Replays and finalizes the blocks of `range` that are above the last final block.
+    async fn apply_range(&mut self, range: VerifiedRange) -> Result<(), LedgerStop> {
+        let certificate = (range.last()).and_then(|(block, _)| block.certificate.clone());
+        let mut parent = self.fork_choice.get_final_state().clone();
+        let mut blocks = Vec::new();
+        let mut range = range.into_iter().peekable();
+        while let Some((final_block, entries)) = range.next() {
+            let header = &final_block.block.header;
+            let certificate = final_block.certificate.as_ref().or(certificate.as_ref());
+            let reader = self.services.create_header_reader();
+            if !(self.fork_choice).is_next_certified_block(
+                &parent.header,
+                header,
+                certificate,
+                reader,
+            )? {
+                continue;
+            }
+            let replay_block = || {
+                let mut replayer =
+                    BlockReplayer::new(&self.services.chain, &parent, header.context())?;
+                replayer.replay(&entries?)?;
+                replayer.finish(header)
+            };
+            let state = self.fork_choice.get_state(&header.id()).cloned();
+            parent = (state.map_or_else(replay_block, Ok)).map_err(|error| match error {
+                BlockError::Fault(fault) => fault.into(),
+                BlockError::Invalid(error) => {
+                    create_divergence(&final_block.block, &parent, certificate, error.to_string())
+                }
+            })?;
+            let final_dirtied_bytes = self.fork_choice.get_final_state().state.get_dirtied_bytes();
+            let is_commit_due = range.peek().is_none()
+                || final_block.certificate.is_some()
+                    && parent.state.get_dirtied_bytes()
+                        > final_dirtied_bytes + MAX_DIRTIED_BYTES_PER_COMMIT;
+            blocks.push((final_block, parent.clone()));
+            if is_commit_due {
+                let blocks = std::mem::take(&mut blocks);
+                let finalization = self.fork_choice.finalize_blocks(blocks);
+                self.commit_final_blocks(finalization).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn commit_final_blocks(&mut self, finalization: Finalization) {
+        for depth in finalization.abandoned_depths {
+            self.services.metrics.record_fork_switch(depth);
+        }
+        self.send_commit(Commit::Final(finalization.blocks)).await;
+    }
+
+    /// Installs `snapshot` unless replay has reached its height meanwhile.
+    async fn install_snapshot(&mut self, snapshot: StagedSnapshot) {
+        if snapshot.block().block.header.height > self.fork_choice.get_final_state().header.height {
+            let (reply, installed) = oneshot::channel();
+            self.send_commit(Commit::Snapshot { snapshot, reply }).await;
+            if let Ok(state) = installed.await {
+                self.fork_choice.reset_final_state(state);
+            }
+        }
+    }
+
+    /// Waits while the committer's queue is full.
+    async fn send_commit(&mut self, commit: Commit) {
+        // A committer that has stopped reports its own fault, which ends this task.
+        let _ = self.services.committer.send(commit).await;
+    }
+
+    /// Loads one missing block from this node's disk. Returns false if none is stored.
+    fn load_stored_block(&mut self) -> Result<bool, LedgerStop> {
+        let missing = (self.fork_choice).list_missing_blocks(self.proposer.get_turn());
+        let Some(block_id) = missing.keys().find(|id| self.block_sync.is_stored(id)) else {
+            return Ok(false);
+        };
+        if let Some(block) = self.services.history.read_candidate(block_id)? {
+            self.fork_choice.add_block(block, true)?;
+        }
+        if !self.fork_choice.contains_block(block_id) {
+            self.block_sync.remove_stored_id(block_id);
+        }
+        Ok(true)
+    }
+
+    fn request_missing_blocks(&mut self) {
+        let (now, mesh) = (self.services.timers.get_uptime(), &self.services.mesh);
+        let missing = (self.fork_choice).list_missing_blocks(self.proposer.get_turn());
+        self.block_sync.set_missing_blocks(missing, now);
+        let epoch = &self.fork_choice.get_final_state().epoch;
+        let list_peers = |round| {
+            (mesh.as_ref()).map_or_else(Vec::new, |mesh| transfer::list_sources(mesh, epoch, round))
+        };
+        for action in self.block_sync.poll_requests(now, list_peers) {
+            match action {
+                SyncAction::RequestRange => self.services.network.request_catch_up(),
+                SyncAction::RequestBlock {
+                    peer,
+                    block_id,
+                    round,
+                } => {
+                    debug!(%block_id, %peer, view = round.view, "requested a missing block");
+                    self.services.metrics.block_requests.inc();
+                    if let Some(mesh) = mesh {
+                        let request = BlockMessage::Request { block_id };
+                        mesh.send_message(Channel::Blocks, &[peer], &request);
+                    }
+                }
+            }
+        }
+    }
+
+    fn serve_block(&mut self, peer: Name, block_id: Hash) -> Result<(), LocalFault> {
+        let checked = self.fork_choice.get_checked_block(&block_id);
+        if let Some(mesh) = &self.services.mesh
+            && (checked.is_some() || self.block_sync.is_stored(&block_id))
+            && (self.block_sync).try_serve(peer, self.services.timers.get_uptime())
+            && let Some(block) = match checked {
+                Some(block) => Some(block.clone()),
+                None => self.services.history.read_candidate(&block_id)?,
+            }
+        {
+            transfer::send_block(mesh, peer, &block);
+        }
+        Ok(())
+    }
+
+    fn receive_part(&mut self, peer: Name, part: BlockPart) -> Result<(), Box<Conflict>> {
+        let (block_id, chain_id) = (part.block_id, self.services.chain.id());
+        let epoch = &self.fork_choice.get_final_state().epoch;
+        (self.block_sync)
+            .add_part(peer, part, self.services.timers.get_uptime())
+            .and_then(|bytes| transfer::decode_authentic_block(&bytes, block_id, &chain_id, epoch))
+            .map_or(Ok(()), |block| self.fork_choice.add_block(block, false))
     }
 }

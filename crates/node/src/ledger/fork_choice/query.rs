@@ -3,47 +3,23 @@
 use std::time::Duration;
 
 use meterchain_consensus::ViewContext;
-use meterchain_types::{SignedHeader, get_block_time_us};
+use meterchain_types::SignedHeader;
 
-use super::Ledger;
 use super::tree::{BlockTree, Verdict};
+use crate::ledger::get_time_until_slot;
 use crate::mailbox::{Query, Question};
 
 /// A producer votes once its clock is at most this far before the block time.
 const EARLY_VOTE_US: u64 = 100_000;
 
-enum Answer {
+pub(super) enum Answer {
     Known(bool),
     AwaitingData,
     AwaitingClock(Duration),
 }
 
-impl Ledger {
-    /// Returns the shortest time for which an open query waits on the clock alone.
-    pub(super) fn answer_queries(&mut self) -> Option<Duration> {
-        let stored_height = self.services.history.get_final_height().ok().flatten();
-        let now_us = self.services.clocks.wall.now_us();
-        let mut clock_delays = Vec::new();
-        for query in std::mem::take(&mut self.queries)
-            .into_iter()
-            .filter(|query| !query.reply.is_closed())
-        {
-            match evaluate_query(&query, &self.tree, stored_height, now_us) {
-                Answer::Known(answer) => {
-                    let _ = query.reply.send(answer);
-                    continue;
-                }
-                Answer::AwaitingClock(delay) => clock_delays.push(delay),
-                Answer::AwaitingData => {}
-            }
-            self.queries.push(query);
-        }
-        clock_delays.into_iter().min()
-    }
-}
-
 /// `stored_height` is the last final height on disk. The tree finalizes a block before it is synced.
-fn evaluate_query(
+pub(super) fn evaluate_query(
     query: &Query,
     tree: &BlockTree,
     stored_height: Option<u64>,
@@ -79,12 +55,6 @@ fn evaluate_query(
         }
         _ => Answer::AwaitingData,
     }
-}
-
-/// Returns how far the block time of `slot` is ahead of `now_us`.
-pub(super) fn get_time_until_slot(slot: u64, now_us: u64) -> Duration {
-    let block_time_us = get_block_time_us(slot).unwrap_or(u64::MAX);
-    Duration::from_micros(block_time_us.saturating_sub(now_us))
 }
 
 fn is_built_for(header: &SignedHeader, view: &ViewContext) -> bool {

@@ -60,6 +60,22 @@ impl BlockTree {
             .map(Arc::as_ref)
     }
 
+    pub fn get_final_header_at(&self, height: u64) -> Option<&Arc<SignedHeader>> {
+        let mut headers = self.final_headers.iter().rev();
+        headers.find(|header| header.height == height)
+    }
+
+    /// Returns false if `header` is certain not to descend from the last final block.
+    pub fn can_extend(&self, header: &SignedHeader) -> bool {
+        can_extend(&self.final_state.header, header)
+    }
+
+    /// Returns the latest of `block_id` and its ancestors that is not in the tree.
+    pub fn find_root_id(&self, block_id: Hash) -> Hash {
+        let oldest = self.walk_ancestry(&block_id).last();
+        oldest.map_or(block_id, |node| node.block.header.parent_id)
+    }
+
     /// Returns the state after the last final block or after a valid block above it.
     pub fn get_state(&self, block_id: &Hash) -> Option<&ChainState> {
         match self.nodes.get(block_id) {
@@ -73,7 +89,7 @@ impl BlockTree {
 
     /// Adds `block` unless it is known or can no longer become final.
     pub fn insert(&mut self, block: Block, is_durable: bool) {
-        if can_extend(&self.final_state.header, &block.header) {
+        if self.can_extend(&block.header) {
             self.nodes.entry(block.id()).or_insert(TreeNode {
                 block,
                 verdict: Verdict::Pending,

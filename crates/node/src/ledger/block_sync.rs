@@ -1,0 +1,262 @@
+//! Decides how a node gets the blocks that it lacks, and whether it is behind.
+//!
+//! A missing block comes from the first of these that has it: its stream, this node's disk, another
+//! producer, or a range of final blocks from the relay network.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use meterchain_types::{Hash, MAX_BLOCK_BYTES, Name};
+
+use crate::timer::Uptime;
+use crate::wire::{BlockPart, Round};
+
+/// The time before the first request, in which the stream can still complete.
+const INITIAL_DELAY: Duration = Duration::from_millis(150);
+/// The time without a part before the next peer is asked.
+const RETRY_DELAY: Duration = Duration::from_millis(300);
+/// The time after which arriving chunks or parts no longer postpone the next request.
+const MAX_POSTPONEMENT: Duration = Duration::from_millis(600);
+/// The minimum time between two blocks sent to one peer.
+const SERVE_INTERVAL: Duration = Duration::from_millis(50);
+/// A node that lacks this many final blocks is [`SyncStatus::Behind`].
+const BEHIND_BLOCK_COUNT: u64 = 4;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum SyncStatus {
+    /// The node has applied every block that it knows to be final.
+    #[default]
+    Current,
+    /// It lacks a few final blocks.
+    Lagging,
+    /// It declines to lead, and catches up by ranges only.
+    Behind,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum SyncAction {
+    RequestBlock {
+        peer: Name,
+        block_id: Hash,
+        round: Round,
+    },
+    /// Peers serve a block over the mesh only until it is final on their side.
+    RequestRange,
+}
+
+#[derive(Default)]
+pub(super) struct BlockSync {
+    status: SyncStatus,
+    fetches: BTreeMap<Hash, Fetch>,
+    /// The candidates stored before this start. Each stays on disk until it is needed.
+    stored_ids: BTreeSet<Hash>,
+    serve_times: BTreeMap<Name, Uptime>,
+}
+
+struct Fetch {
+    round: Round,
+    /// When the last request was sent, or the block went missing.
+    start_time: Uptime,
+    due_time: Uptime,
+    request_count: usize,
+    /// The bytes received from each peer that was asked.
+    downloads: BTreeMap<Name, Vec<u8>>,
+}
+
+impl Fetch {
+    fn postpone_request(&mut self, due_time: Uptime) {
+        self.due_time = due_time.clamp(self.due_time, self.start_time + MAX_POSTPONEMENT);
+    }
+}
+
+impl BlockSync {
+    pub fn new(stored_ids: BTreeSet<Hash>) -> Self {
+        Self {
+            stored_ids,
+            ..Self::default()
+        }
+    }
+
+    pub fn get_status(&self) -> SyncStatus {
+        self.status
+    }
+
+    /// `lag_block_count` is the number of blocks that are proven final and not applied.
+    pub fn set_lag(&mut self, lag_block_count: u64) {
+        self.status = match lag_block_count {
+            0 => SyncStatus::Current,
+            1..BEHIND_BLOCK_COUNT => SyncStatus::Lagging,
+            BEHIND_BLOCK_COUNT.. => SyncStatus::Behind,
+        };
+    }
+
+    pub fn is_stored(&self, block_id: &Hash) -> bool {
+        self.stored_ids.contains(block_id)
+    }
+
+    /// Forgets a stored block that is final or can no longer become final.
+    pub fn remove_stored_id(&mut self, block_id: &Hash) {
+        self.stored_ids.remove(block_id);
+    }
+
+    /// Keeps one fetch for each block in `missing`.
+    pub fn set_missing_blocks(&mut self, missing: BTreeMap<Hash, Round>, now: Uptime) {
+        self.fetches
+            .retain(|block_id, _| missing.contains_key(block_id));
+        for (block_id, round) in missing {
+            self.fetches.entry(block_id).or_insert(Fetch {
+                round,
+                start_time: now,
+                due_time: now + INITIAL_DELAY,
+                request_count: 0,
+                downloads: BTreeMap::new(),
+            });
+        }
+    }
+
+    /// Notes that the stream of `round` is still arriving.
+    pub fn record_chunk(&mut self, round: Round, now: Uptime) {
+        (self.fetches.values_mut())
+            .filter(|fetch| fetch.round == round)
+            .for_each(|fetch| fetch.postpone_request(now + INITIAL_DELAY));
+    }
+
+    /// Returns the encoded block if `part` completes a download from `peer`.
+    pub fn add_part(&mut self, peer: Name, part: BlockPart, now: Uptime) -> Option<Vec<u8>> {
+        let fetch = self.fetches.get_mut(&part.block_id)?;
+        let download = fetch.downloads.get_mut(&peer)?;
+        if part.offset != download.len() as u64 || part.offset > MAX_BLOCK_BYTES {
+            return None;
+        }
+        download.extend(part.bytes);
+        fetch.postpone_request(now + RETRY_DELAY);
+        part.is_last.then(|| fetch.downloads.remove(&peer))?
+    }
+
+    /// Returns whether a block may be sent to `peer` now, and if so counts it as sent.
+    pub fn try_serve(&mut self, peer: Name, now: Uptime) -> bool {
+        self.serve_times
+            .retain(|_, time| *time + SERVE_INTERVAL > now);
+        !self.serve_times.contains_key(&peer) && self.serve_times.insert(peer, now).is_none()
+    }
+
+    pub fn get_deadline(&self) -> Option<Uptime> {
+        self.fetches.values().map(|fetch| fetch.due_time).min()
+    }
+
+    /// Returns the requests that are due. `list_peers` returns the producers to ask for a round's
+    /// block, best first.
+    pub fn poll_requests(
+        &mut self,
+        now: Uptime,
+        list_peers: impl Fn(Round) -> Vec<Name>,
+    ) -> Vec<SyncAction> {
+        let mut actions = Vec::new();
+        for (block_id, fetch) in &mut self.fetches {
+            if now < fetch.due_time {
+                continue;
+            }
+            (fetch.start_time, fetch.due_time) = (now, now + RETRY_DELAY);
+            if self.status != SyncStatus::Current || fetch.request_count > 0 {
+                actions.push(SyncAction::RequestRange);
+            }
+            let peers = list_peers(fetch.round);
+            if self.status == SyncStatus::Behind || peers.is_empty() {
+                continue;
+            }
+            let peer = peers[fetch.request_count % peers.len()];
+            fetch.request_count += 1;
+            fetch.downloads.insert(peer, Vec::new());
+            actions.push(SyncAction::RequestBlock {
+                peer,
+                block_id: *block_id,
+                round: fetch.round,
+            });
+        }
+        actions
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterchain_testkit::parse_name;
+
+    use super::*;
+
+    const ROUND: Round = Round { epoch: 0, view: 7 };
+    const BLOCK_ID: Hash = Hash([1; 32]);
+
+    fn create_sync(lag_block_count: u64) -> BlockSync {
+        let mut sync = BlockSync::default();
+        sync.set_lag(lag_block_count);
+        sync.set_missing_blocks([(BLOCK_ID, ROUND)].into(), Uptime::ZERO);
+        sync
+    }
+
+    fn poll_at_deadline(sync: &mut BlockSync) -> Vec<SyncAction> {
+        let (deadline, peers) = (sync.get_deadline().unwrap(), ["p1", "p2"].map(parse_name));
+        let early = sync.poll_requests(deadline - Duration::from_millis(1), |_| peers.into());
+        assert_eq!(early, []);
+        sync.poll_requests(deadline, |_| peers.into())
+    }
+
+    fn create_request(peer: &str) -> SyncAction {
+        SyncAction::RequestBlock {
+            peer: parse_name(peer),
+            block_id: BLOCK_ID,
+            round: ROUND,
+        }
+    }
+
+    #[test]
+    fn peers_are_asked_in_turn_until_the_block_arrives() {
+        let mut sync = create_sync(0);
+        assert_eq!(poll_at_deadline(&mut sync), [create_request("p1")]);
+        for peer in ["p2", "p1"] {
+            let expected = [SyncAction::RequestRange, create_request(peer)];
+            assert_eq!(poll_at_deadline(&mut sync), expected);
+        }
+        sync.set_missing_blocks(BTreeMap::new(), Uptime::ZERO);
+        assert_eq!(sync.get_deadline(), None);
+    }
+
+    #[test]
+    fn lag_selects_the_transport() {
+        let expected = [SyncAction::RequestRange, create_request("p1")];
+        assert_eq!(poll_at_deadline(&mut create_sync(3)), expected);
+        assert_eq!(poll_at_deadline(&mut create_sync(4)), expected[..1]);
+    }
+
+    #[test]
+    fn an_endless_stream_postpones_the_request_by_a_bounded_time() {
+        let mut sync = create_sync(0);
+        sync.record_chunk(ROUND, INITIAL_DELAY / 2);
+        assert_eq!(sync.get_deadline(), Some(INITIAL_DELAY * 3 / 2));
+        sync.record_chunk(ROUND, MAX_POSTPONEMENT);
+        assert_eq!(sync.get_deadline(), Some(MAX_POSTPONEMENT));
+    }
+
+    #[test]
+    fn only_consecutive_parts_from_an_asked_peer_give_a_block() {
+        let mut sync = create_sync(0);
+        poll_at_deadline(&mut sync);
+        let results = [("p2", 0), ("p1", 1), ("p1", 0), ("p1", 1)].map(|(peer, offset)| {
+            let part = BlockPart {
+                block_id: BLOCK_ID,
+                offset: offset.into(),
+                is_last: offset == 1,
+                bytes: vec![offset],
+            };
+            sync.add_part(parse_name(peer), part, INITIAL_DELAY)
+        });
+        assert_eq!(results, [None, None, None, Some(vec![0, 1])]);
+    }
+
+    #[test]
+    fn each_peer_is_served_once_per_interval() {
+        let mut sync = BlockSync::default();
+        let results = [("p1", 0), ("p1", 49), ("p2", 49), ("p1", 50)]
+            .map(|(peer, ms)| sync.try_serve(parse_name(peer), Uptime::from_millis(ms)));
+        assert_eq!(results, [true, false, true, true]);
+    }
+}

@@ -1,0 +1,213 @@
+use meterchain_testkit::TestChain;
+use tokio::sync::oneshot;
+
+use super::*;
+use crate::mailbox::Question;
+
+type Branch = Vec<(FinalBlock, ChainState)>;
+
+/// Returns `length` more blocks on `chain`. Each `missed_slot_count` gives another fork.
+fn extend_branch(mut chain: TestChain, missed_slot_count: u64, length: usize) -> Branch {
+    chain.next_slot += missed_slot_count;
+    let append_block = || (chain.append_final_block(&[]), chain.head.clone());
+    std::iter::repeat_with(append_block).take(length).collect()
+}
+
+fn build_branch(missed_slot_count: u64, length: usize) -> Branch {
+    extend_branch(TestChain::default(), missed_slot_count, length)
+}
+
+fn create_fork_choice(final_blocks: &[(FinalBlock, ChainState)]) -> ForkChoice {
+    let genesis = TestChain::default().head;
+    let mut fork_choice = ForkChoice::new(genesis.clone(), vec![genesis.header]);
+    fork_choice.finalize_blocks(final_blocks.to_vec());
+    fork_choice
+}
+
+/// Reads the headers of `branch`, of which those below `first_height` are pruned.
+fn create_reader(branch: &[(FinalBlock, ChainState)], first_height: u64) -> impl HeaderReader {
+    move |height| {
+        let mut headers = branch.iter().map(|(_, state)| (*state.header).clone());
+        Ok(headers.find(|header| header.height == height && height >= first_height))
+    }
+}
+
+fn get_certificate(branch: &Branch, index: usize) -> Certificate {
+    branch[index].0.certificate.clone().unwrap()
+}
+
+fn create_round(view: u64) -> Round {
+    Round { epoch: 0, view }
+}
+
+fn is_conflict<T>(result: Result<T, LedgerStop>) -> bool {
+    assert!(matches!(result, Ok(_) | Err(LedgerStop::Conflict(_))));
+    result.is_err()
+}
+
+fn poll_heights(fork_choice: &mut ForkChoice) -> Vec<u64> {
+    let finalization = fork_choice.poll_finalization(|_| Ok(None)).ok().unwrap();
+    let blocks = finalization.into_iter().flat_map(|result| result.blocks);
+    blocks.map(|(_, state)| state.header.height).collect()
+}
+
+#[test]
+fn certificate_finalizes_its_ancestors_once_all_are_valid() {
+    let (branch, mut fork_choice) = (build_branch(0, 3), create_fork_choice(&[]));
+    let result = fork_choice.add_certificate(get_certificate(&branch, 1), |_| Ok(None));
+    assert!(result.is_ok());
+    for (final_block, _) in branch[..2].iter().rev() {
+        let missing_ids = Vec::from_iter(fork_choice.list_missing_blocks(None).into_keys());
+        assert_eq!(missing_ids, [final_block.block.id()]);
+        (fork_choice.add_block(final_block.block.clone(), false)).unwrap();
+    }
+    for (final_block, state) in &branch[..2] {
+        assert!(poll_heights(&mut fork_choice).is_empty());
+        let (block, _) = fork_choice.find_replayable_block(None).unwrap();
+        assert_eq!(block, final_block.block);
+        assert!(fork_choice.record_valid_block(block, state.clone()));
+    }
+    assert_eq!(poll_heights(&mut fork_choice), [1, 2]);
+    assert_eq!(fork_choice.get_unapplied_certificate_count(), 0);
+}
+
+#[test]
+fn certificate_of_an_invalid_block_is_a_divergence() {
+    let (branch, mut fork_choice) = (build_branch(0, 1), create_fork_choice(&[]));
+    (fork_choice.add_block(branch[0].0.block.clone(), false)).unwrap();
+    fork_choice.record_invalid_block(&branch[0].0.block.id(), "R12".into());
+    let _ = fork_choice.add_certificate(get_certificate(&branch, 0), |_| Ok(None));
+    let result = fork_choice.poll_finalization(|_| Ok(None));
+    assert!(matches!(result, Err(LedgerStop::Diverged(_))));
+}
+
+#[test]
+fn certificate_at_any_stored_height_is_compared_with_the_final_chain() {
+    let (branch, fork) = (build_branch(0, 50), build_branch(1, 50));
+    let mut fork_choice = create_fork_choice(&branch);
+    for first_height in [1, 7] {
+        for index in 0..50 {
+            let reader = create_reader(&branch, first_height);
+            let results = [&branch, &fork].map(|blocks| {
+                is_conflict(fork_choice.add_certificate(get_certificate(blocks, index), &reader))
+            });
+            assert_eq!(results, [false, index as u64 + 1 >= first_height]);
+        }
+    }
+}
+
+#[test]
+fn certificates_conflict_if_they_share_a_view_or_one_skips_the_other() {
+    let (branch, fork) = (build_branch(0, 3), build_branch(1, 3));
+    let skipping = Certificate {
+        parent_view: 1,
+        ..get_certificate(&fork, 2)
+    };
+    for (other, expected) in [
+        (get_certificate(&branch, 1), false),
+        (get_certificate(&branch, 2), false),
+        (get_certificate(&fork, 1), true),
+        (skipping, true),
+    ] {
+        let own = get_certificate(&branch, 1);
+        for [first, second] in [[&own, &other], [&other, &own]] {
+            let mut fork_choice = create_fork_choice(&[]);
+            let mut add = |certificate: &Certificate| {
+                is_conflict(fork_choice.add_certificate(certificate.clone(), |_| Ok(None)))
+            };
+            assert_eq!([add(first), add(second)], [false, expected]);
+        }
+    }
+}
+
+#[test]
+fn repeated_certificate_of_an_epoch_boundary_is_no_conflict() {
+    let branch = build_branch(0, 1);
+    let repeated = Certificate {
+        view: 2,
+        parent_view: 1,
+        ..get_certificate(&branch, 0)
+    };
+    let mut fork_choice = create_fork_choice(&[]);
+    for certificate in [repeated, get_certificate(&branch, 0)] {
+        assert!((fork_choice.add_certificate(certificate, |_| Ok(None))).is_ok());
+    }
+}
+
+#[test]
+fn certified_fork_above_the_final_block_conflicts_once_its_blocks_arrive() {
+    let (branch, fork) = (build_branch(0, 2), build_branch(1, 4));
+    let mut fork_choice = create_fork_choice(&branch);
+    let _ = fork_choice.add_certificate(get_certificate(&fork, 3), |_| Ok(None));
+    (fork_choice.add_block(fork[3].0.block.clone(), false)).unwrap();
+    assert!(poll_heights(&mut fork_choice).is_empty());
+    let conflict = (fork_choice.add_block(fork[2].0.block.clone(), false)).unwrap_err();
+    let message = conflict.to_string();
+    for block_id in [fork[2].0.block.id(), branch[1].0.block.id()] {
+        assert!(message.contains(&block_id.to_string()), "{message}");
+    }
+}
+
+#[test]
+fn early_certificate_conflicts_with_a_range_that_passes_it() {
+    let (branch, fork) = (build_branch(0, 3), build_branch(1, 3));
+    let mut fork_choice = create_fork_choice(&[]);
+    let _ = fork_choice.add_certificate(get_certificate(&fork, 1), |_| Ok(None));
+    fork_choice.finalize_blocks(branch);
+    assert!(is_conflict(fork_choice.poll_finalization(|_| Ok(None))));
+}
+
+#[test]
+fn certified_range_from_another_chain_conflicts() {
+    let (branch, fork) = (build_branch(0, 42), build_branch(1, 42));
+    let fork_choice = create_fork_choice(&branch[..40]);
+    let parent = &fork_choice.get_final_state().header;
+    for index in 0..42 {
+        let [own, other] = [&branch, &fork].map(|blocks| {
+            let (header, reader) = (&blocks[index].1.header, create_reader(&branch[..40], 0));
+            fork_choice.is_next_certified_block(parent, header, None, reader)
+        });
+        assert_eq!(own.ok(), Some(index == 40));
+        assert_eq!(is_conflict(other), index <= 40);
+    }
+}
+
+#[test]
+fn block_of_a_skipped_view_is_replayed_only_when_needed() {
+    let branch = build_branch(0, 1);
+    let block = &branch[0].0.block;
+    let (reply, _receiver) = oneshot::channel();
+    let query = Query {
+        block_id: block.id(),
+        question: Question::Certify(create_round(1)),
+        reply,
+    };
+    let [mut queried, mut notarized] = [(); 2].map(|()| {
+        let mut fork_choice = create_fork_choice(&[]);
+        fork_choice.record_nullification(create_round(1));
+        fork_choice.add_block(block.clone(), false).unwrap();
+        assert!(fork_choice.find_replayable_block(None).is_none());
+        fork_choice
+    });
+    queried.add_query(query);
+    notarized.record_notarization(create_round(1));
+    for fork_choice in [queried, notarized] {
+        assert!(fork_choice.find_replayable_block(None).is_some());
+    }
+}
+
+#[test]
+fn skipping_the_head_starts_a_new_branch_generation() {
+    let (branch, mut fork_choice) = (build_branch(0, 1), create_fork_choice(&[]));
+    let initial = Progress::new(fork_choice.get_head(), fork_choice.get_head());
+    fork_choice.record_valid_block(branch[0].0.block.clone(), branch[0].1.clone());
+    assert!(fork_choice.update_progress(&initial, false).is_none());
+    fork_choice.record_entry(create_round(1));
+    let extended = fork_choice.update_progress(&initial, false).unwrap();
+    assert_eq!((extended.head_height, extended.branch_generation), (1, 0));
+    fork_choice.record_nullification(create_round(1));
+    fork_choice.record_entry(create_round(2));
+    let reverted = fork_choice.update_progress(&extended, false).unwrap();
+    assert_eq!((reverted.head_height, reverted.branch_generation), (0, 1));
+    assert_eq!(reverted.skipped_rounds, [create_round(1)].into());
+}

@@ -1,0 +1,164 @@
+use std::time::Duration;
+
+use meterchain_testkit::TestChain;
+use meterchain_types::{Block, get_block_time_us};
+use oneshot::error::TryRecvError;
+
+use super::*;
+
+/// The leader of view 2, shortly after the block time of view 1.
+struct Fixture {
+    proposer: Proposer,
+    fork_choice: ForkChoice,
+    sync_status: SyncStatus,
+    now: Now,
+    genesis_id: Hash,
+    parent: (Block, ChainState),
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut chain = TestChain::default();
+        let genesis = chain.head.clone();
+        let block = chain.append_block(&[]);
+        let mut fork_choice = ForkChoice::new(genesis.clone(), vec![genesis.header.clone()]);
+        fork_choice.record_entry(Round { epoch: 0, view: 1 });
+        Self {
+            proposer: Proposer::new(Some(chain.get_leader_keys().signing_key().public_key())),
+            fork_choice,
+            sync_status: SyncStatus::Current,
+            now: Now {
+                uptime: Uptime::ZERO,
+                wall_us: get_block_time_us(block.header.slot).unwrap() + 20_000,
+            },
+            genesis_id: genesis.header.id(),
+            parent: (block, chain.head),
+        }
+    }
+
+    fn accept_parent(&mut self) {
+        let (block, state) = self.parent.clone();
+        self.fork_choice.record_valid_block(block, state);
+    }
+
+    fn begin_turn(&mut self, parent_view: u64) -> oneshot::Receiver<Hash> {
+        let view = ViewContext {
+            epoch: 0,
+            view: 2,
+            parent_view,
+            parent_id: [self.genesis_id, self.parent.0.id()][parent_view as usize],
+        };
+        let (reply, receiver) = oneshot::channel();
+        self.fork_choice.record_entry(Round::of_view(&view));
+        self.proposer.begin_turn(view, reply, self.now);
+        receiver
+    }
+
+    /// Returns each action of the next `duration_ms` with its time. Steps are 200 ms apart.
+    fn run_for(&mut self, duration_ms: u64) -> Vec<String> {
+        let end_time = self.now.uptime + Duration::from_millis(duration_ms);
+        let mut actions = Vec::new();
+        loop {
+            while let Some(action) =
+                (self.proposer).poll_action(&self.fork_choice, self.sync_status, self.now)
+            {
+                let name = match action {
+                    ProposerAction::Start(_) => "start".into(),
+                    ProposerAction::Publish(_) => "publish".into(),
+                    ProposerAction::Seal(_) => "seal".into(),
+                    ProposerAction::Declined(_, reason) => format!("{reason:?}"),
+                    ProposerAction::Step { .. } => {
+                        let next_time = self.now.uptime + Duration::from_millis(200);
+                        self.proposer.schedule_step(next_time);
+                        "step".into()
+                    }
+                    _ => "discard".into(),
+                };
+                actions.push(format!("{name} {}", self.now.uptime.as_millis()));
+            }
+            if self.now.uptime == end_time {
+                return actions;
+            }
+            let deadline = self.proposer.get_deadline(self.now.uptime);
+            let time = deadline.unwrap_or(end_time).min(end_time);
+            self.now.wall_us += (time - self.now.uptime).as_micros() as u64;
+            self.now.uptime = time;
+        }
+    }
+}
+
+#[test]
+fn draft_is_published_with_the_turn_and_sealed_on_the_slot_boundary() {
+    let mut fixture = Fixture::new();
+    assert!(fixture.run_for(10).is_empty());
+    fixture.accept_parent();
+    assert_eq!(fixture.run_for(240), ["start 10", "step 10"]);
+    let _receiver = fixture.begin_turn(1);
+    let expected = ["publish 250", "step 250", "step 450", "seal 480"];
+    assert_eq!(fixture.run_for(1_000), expected);
+}
+
+#[test]
+fn draft_for_another_parent_or_slot_is_never_published() {
+    for (parent_view, delay_ms) in [(0, 50), (1, 500)] {
+        let mut fixture = Fixture::new();
+        fixture.accept_parent();
+        fixture.run_for(delay_ms);
+        let _receiver = fixture.begin_turn(parent_view);
+        let expected = ["start", "publish", "step"].map(|name| format!("{name} {delay_ms}"));
+        assert_eq!(fixture.run_for(0), expected);
+    }
+}
+
+#[test]
+fn draft_is_discarded_once_its_view_has_passed() {
+    let mut fixture = Fixture::new();
+    fixture.accept_parent();
+    fixture.run_for(0);
+    for (view, expected) in [(2, &[][..]), (3, &["discard 0"])] {
+        fixture.fork_choice.record_entry(Round { epoch: 0, view });
+        assert_eq!(fixture.run_for(0), expected);
+    }
+}
+
+#[test]
+fn turn_is_declined_without_the_parent_or_while_behind() {
+    for (sync_status, expected) in [
+        (SyncStatus::Lagging, "ParentMissing 100"),
+        (SyncStatus::Behind, "Behind 0"),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.sync_status = sync_status;
+        let mut receiver = fixture.begin_turn(1);
+        assert_eq!(fixture.run_for(1_000), [expected]);
+        assert_eq!(receiver.try_recv(), Err(TryRecvError::Closed));
+    }
+}
+
+#[test]
+fn ready_parent_wins_over_an_elapsed_timeout() {
+    let mut fixture = Fixture::new();
+    let _receiver = fixture.begin_turn(1);
+    fixture.now.uptime += 2 * PARENT_TIMEOUT;
+    fixture.accept_parent();
+    assert_eq!(fixture.run_for(0), ["start 200", "publish 200", "step 200"]);
+}
+
+#[test]
+fn leader_whose_clock_is_behind_seals_before_the_voters_time_out() {
+    let mut fixture = Fixture::new();
+    fixture.now.wall_us -= 5_000_000;
+    fixture.accept_parent();
+    let _receiver = fixture.begin_turn(1);
+    assert_eq!(fixture.run_for(5_000).last().unwrap(), "seal 600");
+}
+
+#[test]
+fn turn_that_the_engine_has_left_is_discarded() {
+    let mut fixture = Fixture::new();
+    fixture.accept_parent();
+    let receiver = fixture.begin_turn(1);
+    fixture.run_for(10);
+    drop(receiver);
+    assert_eq!(fixture.run_for(1_000), ["discard 10"]);
+}

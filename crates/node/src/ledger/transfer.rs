@@ -1,0 +1,52 @@
+//! Sends and authenticates whole blocks on the mesh.
+
+use meterchain_consensus::Channel;
+use meterchain_crypto::verify_signature;
+use meterchain_types::{Block, EpochConfig, Hash, Name, decode, encode};
+
+use crate::peers::Mesh;
+use crate::wire::{BlockMessage, BlockPart, Round};
+
+const PART_BYTES: usize = 1 << 20;
+
+/// Returns the producers to ask for the block of `round`: the active ones first, led by its leader.
+pub(super) fn list_sources(mesh: &Mesh, epoch: &EpochConfig, round: Round) -> Vec<Name> {
+    let leader = epoch.get_leader(round.view).map(|producer| producer.name);
+    let mut peers = mesh.list_peers(epoch);
+    peers.sort_by_key(|peer| (!mesh.status.is_peer_active(peer), Some(*peer) != leader));
+    peers
+}
+
+pub(super) fn send_block(mesh: &Mesh, peer: Name, block: &Block) {
+    let encoded = encode(block);
+    for (index, bytes) in encoded.chunks(PART_BYTES).enumerate() {
+        let offset = index * PART_BYTES;
+        let part = BlockPart {
+            block_id: block.id(),
+            offset: offset as u64,
+            is_last: offset + bytes.len() == encoded.len(),
+            bytes: bytes.to_vec(),
+        };
+        mesh.send_message(Channel::Blocks, &[peer], &BlockMessage::Part(part));
+    }
+}
+
+/// The id covers neither the body nor the signature, so a peer could replace them to get an
+/// honest block rejected.
+pub(super) fn decode_authentic_block(
+    encoded: &[u8],
+    block_id: Hash,
+    chain_id: &Hash,
+    epoch: &EpochConfig,
+) -> Option<Block> {
+    let block = decode::<Block>(encoded).ok()?;
+    let header = &block.header;
+    // A name can have another key in another epoch.
+    let producer = (epoch.producers.iter())
+        .find(|producer| (epoch.epoch, producer.name) == (header.epoch, header.producer))?;
+    let message = header.compute_signing_message(chain_id);
+    (block.id() == block_id
+        && verify_signature(&producer.public_key, &message, header.signature())
+        && block.has_matching_body())
+    .then_some(block)
+}
