@@ -5,6 +5,7 @@ mod account_file;
 mod allocator;
 mod backup;
 mod bench;
+mod chain;
 mod config;
 mod contract;
 mod demo;
@@ -93,6 +94,9 @@ enum Command {
     /// Assembles and checks the genesis of a real network
     #[command(subcommand)]
     Genesis(genesis::GenesisCommand),
+    /// Lets a producer vote on a new chain, or after the loss of too many disks
+    #[command(subcommand)]
+    Chain(chain::ChainCommand),
     /// Writes and checks a node's configuration
     #[command(subcommand)]
     Config(config::ConfigCommand),
@@ -153,6 +157,7 @@ fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Account(command) => block_on(command.run(output)),
         Command::Key(command) => command.run(output),
         Command::Genesis(command) => command.run(output),
+        Command::Chain(command) => command.run(output),
         Command::Config(command) => command.run(output),
         Command::Epoch(command) => block_on(command.run(output)),
         Command::Snapshot(command) => block_on(command.run(output)),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use meterchain_crypto::ProducerKeys;
 use meterchain_platform::{Clocks, PeerFilter};
-use meterchain_types::{Certificate, Hash, Name};
+use meterchain_types::{Hash, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::ConsensusError;
@@ -28,9 +28,6 @@ pub struct ConsensusConfig {
     pub clocks: Clocks,
     /// The engine's timeouts.
     pub timeouts: Timeouts,
-    /// The certificate of the last final block on disk. Consensus resumes above it even if every
-    /// producer has lost its consensus journal.
-    pub final_certificate: Option<Certificate>,
 }
 
 /// The engine's timeouts. They affect progress, never safety.

@@ -42,6 +42,11 @@ pub enum Body {
     },
     /// The answer to a request.
     PollReply(PollReply),
+    /// The answer of a producer that has lost its disk and has not caught up.
+    DiskLost {
+        /// The nonce of the request.
+        nonce: u128,
+    },
 }
 
 /// What a producer knows about the epoch. Only the certificates can be verified.
@@ -60,6 +65,9 @@ pub struct PollReply {
 /// What the control channel passes to the gate's poller.
 pub(crate) enum PollInput {
     Reply(PollReply),
+    DiskLost {
+        nonce: u128,
+    },
     /// The peer sent a request of its own, so it can now answer one. Asking it at once keeps the
     /// first producer that enters an epoch from being the last to vote in it.
     PeerStarted,
@@ -143,26 +151,31 @@ impl<A: Application> ControlActor<A> {
             }
             _ if epoch != self.sender.epoch => {}
             Body::PollRequest { nonce } => {
-                let gate = self.gate.lock();
-                let reply = PollReply {
-                    nonce,
-                    certificates: gate
-                        .get_certificates()
-                        .iter()
-                        .map(|value| value.encode().to_vec())
-                        .collect(),
-                    notarize_view: gate.notarize_view,
-                    current_view: gate.current_view,
-                };
-                drop(gate);
                 self.sender
-                    .send(&Recipients::One(key.clone()), Body::PollReply(reply));
+                    .send(&Recipients::One(key.clone()), self.answer_poll(nonce));
                 let _ = self.poll_inputs.try_send((key, PollInput::PeerStarted));
             }
             // A dropped reply is requested again.
             Body::PollReply(reply) => {
                 drop(self.poll_inputs.try_send((key, PollInput::Reply(reply))))
             }
+            Body::DiskLost { nonce } => {
+                let _ = self.poll_inputs.try_send((key, PollInput::DiskLost { nonce }));
+            }
         }
+    }
+
+    fn answer_poll(&self, nonce: u128) -> Body {
+        let gate = self.gate.lock();
+        if gate.is_disk_lost {
+            return Body::DiskLost { nonce };
+        }
+        let certificates = gate.get_certificates();
+        Body::PollReply(PollReply {
+            nonce,
+            certificates: certificates.iter().map(|value| value.encode().to_vec()).collect(),
+            notarize_view: gate.notarize_view,
+            current_view: gate.current_view,
+        })
     }
 }

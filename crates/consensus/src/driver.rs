@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use commonware_consensus::simplex::elector::RoundRobin;
@@ -13,26 +14,33 @@ use commonware_p2p::Message;
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_utils::{NZDuration, NZUsize};
-use meterchain_crypto::verify_certificate;
 use tokio::sync::{mpsc, watch};
 
 use crate::automaton::EngineAutomaton;
 use crate::control::{ControlActor, ControlSender};
 use crate::gate::journal::{self, BUFFER_BYTES};
-use crate::gate::poll::{BOOT_GRACE_PERIOD, Poller};
+use crate::gate::poll::Poller;
+use crate::gate::record::VotingRecord;
+use crate::gate::rules::{DiskState, PollResult, VoteLimits};
 use crate::mesh::Mesh;
 use crate::reporter::EngineReporter;
 use crate::scheme::{
-    GatedScheme, ViewCertificate, export_certificate, get_private_key, import_certificate,
+    GatedScheme, export_certificate, get_private_key,
 };
 use crate::{
-    Application, ConsensusConfig, ConsensusError, EpochStart, Event, GateState, RuntimeContext,
+    Application, ChainStatus, ConsensusConfig, ConsensusError, EpochStart, Event, GateState, RuntimeContext,
 };
+
+/// How often a producer with a lost disk checks whether it has started to vote.
+const RECOVERY_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Driver<A> {
     pub config: ConsensusConfig,
     pub application: A,
     pub mesh: Mesh,
+    pub chain_status: watch::Receiver<ChainStatus>,
+    /// Whether this process has opened the gate in some epoch.
+    pub has_polled: AtomicBool,
 }
 
 impl<A: Application> Driver<A> {
@@ -44,21 +52,29 @@ impl<A: Application> Driver<A> {
         mut epochs: watch::Receiver<EpochStart>,
     ) -> ConsensusError {
         let driver = Arc::new(self);
-        let mut grace_period = BOOT_GRACE_PERIOD;
+        let first_epoch = epochs.borrow().config.epoch;
+        let record = match VotingRecord::open(&context, first_epoch).await {
+            Ok(record) => Arc::new(record),
+            Err(error) => return error,
+        };
         loop {
             let start = epochs.borrow_and_update().clone();
             let epoch = start.config.epoch;
-            let driver = driver.clone();
-            let mut epoch_task = context.child("epoch").with_attribute("epoch", epoch).spawn(
-                move |context| async move { driver.run_epoch(context, start, grace_period).await },
-            );
+            let (task_driver, record) = (driver.clone(), record.clone());
+            let mut epoch_task = context
+                .child("epoch")
+                .with_attribute("epoch", epoch)
+                .spawn(move |context| async move { task_driver.run_epoch(context, start, &record).await });
+            // A certificate of a later epoch ends this one, before the node has the blocks.
+            let mut chain_status = driver.chain_status.clone();
+            let is_superseded = |status: &ChainStatus| {
+                let certificate = status.certificate.as_ref();
+                certificate.is_some_and(|certificate| certificate.epoch > epoch)
+            };
             tokio::select! {
                 biased;
-                is_open = async { epochs.wait_for(|start| start.config.epoch > epoch).await.is_ok() } => {
-                    if !is_open {
-                        return ConsensusError::Stopped("application");
-                    }
-                }
+                () = wait_for(&mut epochs, |start| start.config.epoch > epoch) => {}
+                () = wait_for(&mut chain_status, is_superseded) => {}
                 result = &mut epoch_task => return match result {
                     Ok(Err(error)) => error,
                     Err(_) => ConsensusError::Stopped("engine"),
@@ -68,7 +84,8 @@ impl<A: Application> Driver<A> {
             // The abort extends to every task that the epoch spawned.
             epoch_task.abort();
             let _ = epoch_task.await;
-            grace_period = Duration::ZERO;
+            driver.mesh.status.set_gate_state(GateState::Polling);
+            wait_for(&mut epochs, |start| start.config.epoch > epoch).await;
         }
     }
 
@@ -76,31 +93,91 @@ impl<A: Application> Driver<A> {
         &self,
         context: impl RuntimeContext,
         start: EpochStart,
-        grace_period: Duration,
+        record: &VotingRecord,
     ) -> Result<Infallible, ConsensusError> {
         self.config.timeouts.validate()?;
         let epoch = start.config.epoch;
-        let Some(scheme) = self.mesh.join_producer_set(&self.config, &start.config)? else {
+        let mut chain_status = self.chain_status.clone();
+        let scheme = self.mesh.join_producer_set(&self.config, &start.config)?;
+        let disk_state = record.get_disk_state(epoch);
+        if disk_state == DiskState::Superseded {
+            tracing::warn!(epoch, "not voting: the block log is older than the voting record");
+            return std::future::pending().await;
+        }
+        let Some(scheme) = scheme else {
             self.mesh.status.set_gate_state(GateState::NotProducer);
+            // A key that the current epoch does not list has not voted in any later one.
+            wait_for(&mut chain_status, |status| status.live_epoch == Some(epoch)).await;
+            record.store(epoch, 0).await?;
             return std::future::pending().await;
         };
         let scheme = GatedScheme {
             inner: Arc::new(scheme),
             gate: Arc::default(),
         };
-        self.mesh.status.set_gate_state(GateState::Polling);
+        scheme.gate.lock().is_disk_lost = disk_state == DiskState::Lost;
         journal::load_journal(&context, epoch, &scheme).await?;
-        if let Some(certificate) = &self.config.final_certificate
-            && verify_certificate(&self.config.chain_id, &start.config, certificate).is_ok()
-            && let Some(finalization) =
-                import_certificate(certificate, start.config.producers.len())
-        {
-            scheme
-                .gate
-                .lock()
-                .record_certificate(ViewCertificate::Finalization(finalization));
-        }
+        let (mut poller, polled_certificates) = self.start_control(&context, &start, &scheme).await;
+        let import = poller.import_certificates(chain_status);
+        context.child("certificates").spawn(|_| import);
 
+        let observed_view = record.get_observed_view(epoch);
+        let poll = if self.has_polled.load(Ordering::Relaxed) {
+            poller.poll_peers(Duration::ZERO).await
+        } else {
+            let is_launch = disk_state == DiskState::Intact && epoch == 0 && observed_view == 0;
+            poller.poll_after_start(&self.chain_status, is_launch).await
+        };
+        let limits = derive_limits(&poll, observed_view);
+        if disk_state == DiskState::Intact {
+            record.store(epoch, limits.observe_through).await?;
+        }
+        tracing::info!(epoch, limits.observe_through, "rejoin gate opened");
+        self.has_polled.store(true, Ordering::Relaxed);
+        let gate = scheme.gate.clone();
+        gate.lock().limits = limits;
+        let certificate = gate.lock().highest_finalization.as_ref().map(export_certificate);
+        if let Some(certificate) = certificate {
+            self.application.report(Event::Finalized(certificate));
+        }
+        let view = poll.certificate_view;
+        self.application.report(Event::Synchronized { epoch, view });
+
+        let engine_task = self
+            .start_engine(&context, &start, scheme, polled_certificates)
+            .await?;
+        poller.forward_certificates();
+        context.child("stalls").spawn(|_| poller.resolve_stalls());
+        // The previous engine may still be completing a write, so its journal stays for one epoch.
+        if let Some(old_epoch) = epoch.checked_sub(2) {
+            journal::remove_partition(&context, &journal::get_partition(old_epoch)).await?;
+        }
+        let recovery = async {
+            if disk_state == DiskState::Lost {
+                while gate.lock().engine_view <= limits.observe_through {
+                    context.sleep(RECOVERY_CHECK_INTERVAL).await;
+                }
+                record.store(epoch, limits.observe_through).await?;
+                gate.lock().is_disk_lost = false;
+                tracing::info!(epoch, "caught up with a new or restored disk");
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            _ = engine_task => Err(ConsensusError::Stopped("engine")),
+            result = recovery => result,
+        }
+    }
+
+    /// Starts answering polls. Returns the poller, and the certificates that it finds for the engine.
+    async fn start_control<E: RuntimeContext>(
+        &self,
+        context: &E,
+        start: &EpochStart,
+        scheme: &GatedScheme,
+    ) -> (Poller<E>, mpsc::Receiver<Message<PublicKey>>) {
+        let epoch = start.config.epoch;
         let control = ControlSender {
             epoch,
             sender: self.mesh.control.sender.clone(),
@@ -121,7 +198,7 @@ impl<A: Application> Driver<A> {
             .spawn(|context| control_actor.run(context));
 
         let (engine_certificates, polled_certificates) = mpsc::channel(8);
-        let mut poller = Poller {
+        let poller = Poller {
             context: context.child("gate"),
             scheme: scheme.clone(),
             control,
@@ -129,28 +206,7 @@ impl<A: Application> Driver<A> {
             engine_certificates,
             local_key: get_private_key(&self.config.keys).public_key(),
         };
-        let view = poller.open_gate(grace_period).await?;
-        let certificate = scheme
-            .gate
-            .lock()
-            .highest_finalization
-            .as_ref()
-            .map(export_certificate);
-        if let Some(certificate) = certificate {
-            self.application.report(Event::Finalized(certificate));
-        }
-        self.application.report(Event::Synchronized { epoch, view });
-
-        let engine_task = self
-            .start_engine(&context, &start, scheme, polled_certificates)
-            .await?;
-        context.child("stalls").spawn(|_| poller.resolve_stalls());
-        // The previous engine may still be completing a write, so its journal stays for one epoch.
-        if let Some(old_epoch) = epoch.checked_sub(2) {
-            journal::remove_partition(&context, &journal::get_partition(old_epoch)).await?;
-        }
-        let _ = engine_task.await;
-        Err(ConsensusError::Stopped("engine"))
+        (poller, polled_certificates)
     }
 
     async fn start_engine(
@@ -218,4 +274,23 @@ impl<A: Application> Driver<A> {
         let resolver = self.mesh.resolver.open_epoch(epoch, None).await;
         Ok(Engine::new(context.child("engine"), config).start(votes, certificates, resolver))
     }
+}
+
+/// Returns once `condition` holds. If the sender is gone, the node is stopping and it never returns.
+async fn wait_for<T>(receiver: &mut watch::Receiver<T>, condition: impl FnMut(&T) -> bool) {
+    if receiver.wait_for(condition).await.is_err() {
+        std::future::pending().await
+    }
+}
+
+/// Returns the limits for `poll`, which observe at least through the stored `observed_view`.
+fn derive_limits(poll: &PollResult, observed_view: u64) -> VoteLimits {
+    let mut limits = VoteLimits::from_poll(poll);
+    // Every producer observes the first views of an epoch, so none has voted to finalize them.
+    // Without this, one false claim would stall each new epoch until the release.
+    if limits.withhold_nullify_through <= VoteLimits::from_poll(&PollResult::default()).observe_through {
+        limits.withhold_nullify_through = 0;
+    }
+    limits.observe_through = limits.observe_through.max(observed_view);
+    limits
 }

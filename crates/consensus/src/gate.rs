@@ -6,5 +6,6 @@
 
 pub(crate) mod journal;
 pub(crate) mod poll;
+pub(crate) mod record;
 pub mod rules;
 pub(crate) mod state;

@@ -19,12 +19,13 @@ mod steady_context;
 use std::sync::Arc;
 
 use commonware_runtime::{Clock, Handle, Metrics, Network, Resolver, Spawner, Storage};
-use meterchain_types::{EpochConfig, Hash, Name};
+use meterchain_types::{Certificate, EpochConfig, Hash, Name};
 use rand::CryptoRng;
 use tokio::sync::watch;
 
 pub use application::{Application, Event, ViewContext};
 pub use config::{ConsensusConfig, Timeouts};
+pub use gate::record::{RECORD_PARTITION, authorize_voting};
 pub use mesh::{Channel, MAX_MESSAGE_BYTES, MeshReceiver, MeshSender};
 pub use status::{ConsensusStatus, GateState};
 pub use steady_context::SteadyContext;
@@ -45,6 +46,17 @@ pub struct EpochStart {
     /// The last block of the previous epoch, or the genesis block. It is needed only until the
     /// epoch has a final block, so it may be `None` after pruning or a snapshot.
     pub anchor_id: Option<Hash>,
+}
+
+/// What the node knows about the chain from outside the producers' mesh.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ChainStatus {
+    /// The highest verified certificate in the block log or from any other node, of any epoch.
+    pub certificate: Option<Certificate>,
+    /// Whether `certificate` includes the answer of every node that was reachable after the start.
+    pub is_surveyed: bool,
+    /// The node's epoch, if the node has caught up with a running chain.
+    pub live_epoch: Option<u64>,
 }
 
 /// The handles of a running consensus instance.
@@ -91,6 +103,7 @@ pub fn start<E: RuntimeContext>(
     config: ConsensusConfig,
     application: impl Application,
     epochs: watch::Receiver<EpochStart>,
+    chain_status: watch::Receiver<ChainStatus>,
 ) -> Consensus {
     let mesh::StartedMesh {
         mesh,
@@ -104,6 +117,8 @@ pub fn start<E: RuntimeContext>(
         config,
         application,
         mesh,
+        chain_status,
+        has_polled: Default::default(),
     };
     let failure = context
         .child("driver")

@@ -65,7 +65,7 @@ pub(crate) fn export_certificate(finalization: &EngineFinalization) -> Certifica
 }
 
 /// Converts `certificate` without verifying it. Returns `None` if its signers are out of range.
-pub(crate) fn import_certificate(
+fn import_certificate(
     certificate: &Certificate,
     producer_count: usize,
 ) -> Option<EngineFinalization> {
@@ -92,6 +92,25 @@ pub(crate) fn import_certificate(
 pub(crate) struct GatedScheme {
     pub inner: Arc<ed25519::Scheme>,
     pub gate: SharedGate,
+}
+
+impl GatedScheme {
+    /// Records the verified `certificate` and returns it, if it is the highest of `epoch` so far.
+    pub fn record_finalization(
+        &self,
+        epoch: u64,
+        certificate: &Certificate,
+    ) -> Option<ViewCertificate> {
+        let mut gate = self.gate.lock();
+        let final_view = gate.highest_finalization.as_ref().map(|value| value.proposal.round.view());
+        if certificate.epoch != epoch || final_view >= Some(View::new(certificate.view)) {
+            return None;
+        }
+        let finalization = import_certificate(certificate, self.participants().len())?;
+        let finalization = ViewCertificate::Finalization(finalization);
+        gate.record_certificate(finalization.clone());
+        Some(finalization)
+    }
 }
 
 fn convert_attestation<A, B>(attestation: Attestation<A>) -> Attestation<B>

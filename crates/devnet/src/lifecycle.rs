@@ -4,10 +4,11 @@ use std::fs;
 use std::process::Child;
 
 use anyhow::{Context, bail, ensure};
+use meterchain_node::DataDirectory;
 use nix::fcntl::{FcntlArg, FdFlag, fcntl};
 use tracing::warn;
 
-use crate::Devnet;
+use crate::{Devnet, NodeEntry, Role};
 use crate::control::ControlState;
 use crate::directory::get_node_directory;
 use crate::ports::{Reservation, reserve_ports};
@@ -77,6 +78,14 @@ impl Devnet {
         Ok(ControlState::load(&self.directory)?.has_supervisor())
     }
 
+    /// Does for `node` what `meterchain chain create` does, on the machine of its data directory.
+    pub(crate) fn create_chain(&self, node: &NodeEntry) -> anyhow::Result<()> {
+        if node.role == Role::Follower {
+            return Ok(());
+        }
+        DataDirectory::open(&node.data_directory, &self.chain_id())?.authorize_voting(0)
+    }
+
     fn list_names(&self) -> Vec<String> {
         self.nodes().iter().map(|node| node.name.clone()).collect()
     }
@@ -99,6 +108,10 @@ impl Devnet {
             fs::create_dir_all(data_directory).with_context(|| {
                 format!("cannot create data directory {}", data_directory.display())
             })?;
+            // A node has a log from its first start on, so an emptied disk is not a new chain.
+            if self.manifest.is_distributed && !self.get_log_path(name).exists() {
+                self.create_chain(self.get_node(name)?)?;
+            }
             let (child, process) = spawn_detached(
                 &["node", "--config"],
                 &self.get_config_path(name),
@@ -162,7 +175,11 @@ impl Devnet {
                 );
             }
             node.set_api_port(reservation.api_port);
-            node.data_directory = get_node_directory(&self.directory, &node.name).join("data");
+            let data_directory = get_node_directory(&self.directory, &node.name).join("data");
+            if node.data_directory != data_directory {
+                DataDirectory::accept_move(&data_directory)?;
+                node.data_directory = data_directory;
+            }
         }
         if self.manifest.nodes != previous_nodes {
             self.update_node_files()?;

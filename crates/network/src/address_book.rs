@@ -132,6 +132,10 @@ impl AddressBook {
             .map(|(address, _)| address.clone())
     }
 
+    pub(crate) fn list_addresses(&self) -> Vec<String> {
+        self.entries.keys().cloned().collect()
+    }
+
     pub(crate) fn is_suspended(&self, address: &str) -> bool {
         self.entries
             .get(address)

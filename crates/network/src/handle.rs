@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meterchain_storage::HistoryStore;
-use meterchain_types::{FinalBlock, SignedTransaction, get_encoded_length};
+use meterchain_types::{Certificate, FinalBlock, SignedTransaction, get_encoded_length};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::watch;
@@ -14,6 +14,7 @@ use crate::monitor::{maintain_tree, probe_peers};
 use crate::relay::{MAX_TRANSACTION_BATCH_BYTES, ParentCommand, follow_parents};
 use crate::server::accept_connections;
 use crate::shared::Shared;
+use crate::survey::survey_peers;
 use crate::sync::{deliver_blocks, relay_newest_blocks};
 use crate::{Host, LocalStatus, NetworkConfig, NetworkStatus, Runtime, StartError};
 
@@ -111,6 +112,17 @@ impl Network {
             .map(|batch| Message::Transactions(batch.to_vec()).to_frame())
             .collect();
         self.shared.tree.lock().send_to_parent(&frames)
+    }
+
+    /// Returns once every known node has been asked for its highest certificate, and followers
+    /// without a parent have had the time to connect. This is the one method that waits for peers.
+    pub async fn survey_peers(&self, context: &impl Runtime) {
+        survey_peers(context, &self.shared).await;
+    }
+
+    /// Returns the certificate of the highest block that is proven final.
+    pub fn get_highest_certificate(&self) -> Option<Certificate> {
+        Some(self.shared.verifier.get_highest_header()?.certificate)
     }
 
     /// Returns a receiver of the node's position in the tree and its catch-up progress.

@@ -18,6 +18,7 @@ mod runtime;
 mod server;
 mod shared;
 mod status;
+mod survey;
 mod sync;
 mod verifier;
 

@@ -6,10 +6,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
+use commonware_runtime::{Runner, tokio as runtime};
+use meterchain_consensus::{RECORD_PARTITION, authorize_voting};
 use meterchain_storage::{DiskFileSystem, FjallStore, HistoryConfig, HistoryStore, StateStore};
 use meterchain_types::{Hash, LocalFault};
 
-use crate::NodeConfig;
+use crate::{NodeConfig, copy_detection};
 
 const MIN_SEGMENT_BYTES: u64 = 64 << 10;
 
@@ -92,6 +94,38 @@ impl DataDirectory {
     /// Returns the directory of the consensus journals.
     pub fn get_consensus_path(&self) -> PathBuf {
         self.path.join("consensus")
+    }
+
+    /// Lets this node vote from `epoch` on, without the confirmation of other producers. It is the
+    /// operator's declaration that the node has signed nothing that this directory does not know.
+    pub fn authorize_voting(&self, epoch: u64) -> anyhow::Result<()> {
+        Self::accept_move(&self.path)?;
+        let config = runtime::Config::new().with_storage_directory(self.get_consensus_path());
+        // The runtime cannot start on a thread of another runtime.
+        let authorize = move || {
+            runtime::Runner::new(config)
+                .start(|context| async move { authorize_voting(&context, epoch).await })
+        };
+        let result = std::thread::spawn(authorize).join();
+        Ok(result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
+    }
+
+    /// Declares that the directory at `path` was moved there, and is not an older copy.
+    pub fn accept_move(path: &Path) -> std::io::Result<()> {
+        copy_detection::remove_stamp(path)
+    }
+
+    /// Deletes the voting record if this directory is a copy, which may lack its producer's latest
+    /// votes. Then keeps the stamp that reveals a copy current, until the process exits.
+    pub(crate) fn guard_against_copies(&self) -> anyhow::Result<()> {
+        let record_path = self.get_consensus_path().join(RECORD_PARTITION);
+        if copy_detection::is_copy(&self.path) && record_path.exists() {
+            tracing::warn!("the data directory is a copy, so it counts as a lost disk until it has caught up");
+            std::fs::remove_dir_all(&record_path)?;
+            File::open(self.get_consensus_path())?.sync_all()?;
+        }
+        copy_detection::start_stamping(self.path.clone())
+            .with_context(|| format!("cannot write to {}", self.path.display()))
     }
 
     /// Returns the directory of divergence records.

@@ -12,6 +12,7 @@
 mod committer;
 mod config;
 mod config_comments;
+mod copy_detection;
 mod data_directory;
 mod evidence;
 mod fault_controls;
@@ -28,6 +29,7 @@ mod process;
 mod progress;
 mod readiness;
 mod recovery;
+mod rejoin;
 mod relay_host;
 mod resources;
 mod signature_stage;

@@ -7,7 +7,7 @@ use meterchain_consensus::{ConsensusConfig, RuntimeContext};
 use meterchain_mempool::{Admission, Mempool};
 use meterchain_network::{NetworkConfig, NetworkLimits};
 use meterchain_storage::snapshot::TrustAnchor;
-use meterchain_types::{Genesis, LocalFault};
+use meterchain_types::Genesis;
 
 use crate::config::NodeConfig;
 use crate::ledger::LedgerInputs;
@@ -86,7 +86,7 @@ impl Node {
         context: impl RuntimeContext,
         listener: Arc<dyn NodeListener>,
     ) -> anyhow::Result<()> {
-        let consensus_config = self.create_consensus_config()?;
+        let consensus_config = self.create_consensus_config();
         let network_config = self.create_network_config();
         let min_free_bytes = self.config.storage.min_free_bytes.unwrap_or(0);
         let (mailbox, messages) = LedgerMailbox::new();
@@ -109,7 +109,7 @@ impl Node {
             .start_network(network_config, self.trust_anchor)
             .await?;
         let (mesh, mesh_inputs) = consensus_config
-            .map(|config| wiring.start_consensus(config))
+            .map(|config| wiring.start_consensus(config, &network))
             .unzip();
         let (block_messages, forward_messages) = mesh_inputs.unzip();
         let connections = Connections { network, mesh };
@@ -131,16 +131,10 @@ impl Node {
         wiring.join_tasks().await
     }
 
-    fn create_consensus_config(&self) -> Result<Option<ConsensusConfig>, LocalFault> {
-        let (Some(producer), Some(keys)) = (&self.config.producer, &self.resources.producer_keys)
-        else {
-            return Ok(None);
-        };
-        let final_block = self
-            .resources
-            .history
-            .read_block(self.recovered.state.header.height)?;
-        Ok(Some(ConsensusConfig {
+    fn create_consensus_config(&self) -> Option<ConsensusConfig> {
+        let producer = self.config.producer.as_ref()?;
+        let keys = self.resources.producer_keys.as_ref()?;
+        Some(ConsensusConfig {
             chain_id: self.chain.id(),
             keys: keys.clone(),
             listen_address: producer.listen_address,
@@ -148,8 +142,7 @@ impl Node {
             peer_filter: self.resources.peer_filter.clone(),
             clocks: self.resources.clocks.clone(),
             timeouts: self.config.timeouts,
-            final_certificate: final_block.and_then(|block| block.certificate),
-        }))
+        })
     }
 
     fn create_network_config(&self) -> NetworkConfig {

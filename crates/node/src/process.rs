@@ -52,6 +52,9 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     let genesis = load_genesis(&config.genesis_file)?;
     check_config(&config, &genesis)?;
     let directory = DataDirectory::open(&config.data_directory, &genesis.compute_chain_id())?;
+    if config.producer.is_some() {
+        directory.guard_against_copies()?;
+    }
     let thread_count = config.worker_threads.unwrap_or(
         std::thread::available_parallelism()?
             .get()

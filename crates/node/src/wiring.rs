@@ -8,7 +8,7 @@ use anyhow::anyhow;
 use bytes::Bytes;
 use futures::future::{self, FutureExt};
 use meterchain_chain::{Chain, ChainState, VerifiedEntries};
-use meterchain_consensus::{ConsensusConfig, EpochStart, MeshReceiver, RuntimeContext};
+use meterchain_consensus::{ChainStatus, ConsensusConfig, EpochStart, MeshReceiver, RuntimeContext};
 use meterchain_mempool::{Admission, Mempool};
 use meterchain_network::{LocalStatus, Network, NetworkConfig};
 use meterchain_storage::snapshot::TrustAnchor;
@@ -26,6 +26,7 @@ use crate::peers::Mesh;
 use crate::progress::Progress;
 use crate::readiness::{StatusPublisher, create_local_status, find_epoch_start};
 use crate::recovery::RecoveredChain;
+use crate::rejoin::publish_chain_status;
 use crate::relay_host::RelayHost;
 use crate::resources::{NodeListener, NodeResources};
 use crate::signature_stage::{SignatureStage, VerifiedRange};
@@ -146,13 +147,26 @@ impl<E: RuntimeContext> Wiring<'_, E> {
     pub fn start_consensus(
         &mut self,
         config: ConsensusConfig,
+        network: &Network,
     ) -> (Mesh, (MeshReceiver, MeshReceiver)) {
+        let (status_sender, chain_status) = watch::channel(ChainStatus {
+            certificate: network.get_highest_certificate(),
+            ..ChainStatus::default()
+        });
+        let task = publish_chain_status(
+            self.context.child("survey"),
+            network.clone(),
+            self.status.local_status.subscribe(),
+            status_sender,
+        );
+        self.tasks.spawn_shared("chain_status", task.map(Ok));
         let keys = config.keys.clone();
         let consensus = meterchain_consensus::start(
             self.context.child("consensus"),
             config,
             self.mailbox.clone(),
             self.status.epochs.subscribe(),
+            chain_status,
         );
         let mesh = Mesh {
             keys,

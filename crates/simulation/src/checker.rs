@@ -27,6 +27,7 @@ type VoterView = (usize, u64, u64);
 pub(crate) struct Checker {
     pub chain: Chain,
     pub counters: crate::Counters,
+    pub is_halt_expected: bool,
     /// The state after each final block, by height.
     states: Vec<ChainState>,
     final_transactions: BTreeSet<TransactionId>,
@@ -58,6 +59,7 @@ impl Checker {
         Self {
             chain,
             counters: BTreeMap::new(),
+            is_halt_expected: false,
             states: vec![state],
             final_transactions: BTreeSet::new(),
             candidates: BTreeMap::new(),
@@ -107,6 +109,7 @@ impl Checker {
         if height <= parent.header.height {
             return;
         }
+        assert!(!self.is_halt_expected, "block {height} became final during a halt");
         if let Some(certificate) = certificate {
             assert_eq!(
                 certificate.block_id,

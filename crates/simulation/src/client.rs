@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::checker::Checker;
 use crate::machine::Machine;
-use crate::scenario::{PLAYER_COUNT, Scenario};
+use crate::scenario::PLAYER_COUNT;
 
 /// Longer than any run, so that only a transaction with a deliberately short lifetime expires.
 const LIFETIME_SLOTS: u64 = 400;
@@ -90,13 +90,9 @@ impl TransactionGenerator {
     /// Returns the operator's transaction for the epoch after that of `head`.
     pub fn generate_epoch_change(
         &mut self,
-        scenario: &Scenario,
+        indexes: impl Iterator<Item = usize>,
         head: &ChainState,
     ) -> SignedTransaction {
-        let standby_offset =
-            usize::from(scenario.has_standby && head.epoch.epoch.is_multiple_of(2));
-        let last_index = scenario.producer_count - 1;
-        let indexes = (0..last_index).chain([last_index + standby_offset]);
         let action = SystemAction::ScheduleEpoch {
             activation_height: head.header.height + self.rng.random_range(0..5),
             protocol_version: head.epoch.protocol_version,

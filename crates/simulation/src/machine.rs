@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, SystemTime};
 
 use commonware_runtime::{Clock, deterministic};
@@ -22,6 +23,8 @@ pub(crate) struct Disk {
     pub history: MemoryFileSystem,
     pub consensus: MemoryFileSystem,
     pub state: MemoryStore,
+    /// Whether the operator runs `chain create` or `chain resume` before the next start.
+    pub is_authorization_pending: Arc<AtomicBool>,
 }
 
 impl Disk {
@@ -104,7 +107,10 @@ impl Machine {
             rng: Mutex::new(ChaCha8Rng::from_rng(&mut clock)),
             clock,
             wake_queue,
-            disk: Mutex::default(),
+            disk: Mutex::new(Disk {
+                is_authorization_pending: Arc::new(true.into()),
+                ..Disk::default()
+            }),
             conditions: Mutex::new(conditions.clone()),
             normal_conditions: conditions,
             cpu_time_ns: Mutex::default(),

@@ -40,7 +40,7 @@ fn is_connection_established(
                 wake_queue.clone(),
                 conditions,
             ));
-            let mut peer_addresses = Scenario::new(seed, 2, 0).list_mesh_addresses();
+            let mut peer_addresses = Scenario::new(seed, 2, 0).list_mesh_addresses(0);
             peer_addresses.retain(|_, _| has_peer_address[index]);
             let config = ConsensusConfig {
                 chain_id: Hash::ZERO,
@@ -50,7 +50,6 @@ fn is_connection_established(
                 peer_filter: machine.clone(),
                 clocks: machine.get_clocks(),
                 timeouts: Timeouts::default(),
-                final_certificate: None,
             };
             let process = context.child("process").with_attribute("index", index);
             let started = mesh::start(

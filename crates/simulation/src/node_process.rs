@@ -2,9 +2,11 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use meterchain_chain::ChainState;
+use meterchain_consensus::authorize_voting;
 use meterchain_mempool::{Admission, Mempool};
 use meterchain_node::{
     Node, NodeConfig, NodeListener, NodeMetrics, NodeResources, ProducerConfig, RelayConfig,
@@ -152,7 +154,13 @@ impl NodeProcess {
             node.metrics.clone(),
         );
         let request_context = context.child("api");
+        let is_authorization_pending = disk.is_authorization_pending;
         let task = context.spawn(|context| async move {
+            if is_authorization_pending.load(Ordering::Relaxed) {
+                let epoch = node.final_state().epoch.epoch;
+                authorize_voting(&context.child("operator"), epoch).await.unwrap();
+                is_authorization_pending.store(false, Ordering::Relaxed);
+            }
             let result = node.run(context.child("node"), listener.clone()).await;
             listener.status.lock().exit_error =
                 Some(result.map_or_else(|error| format!("{error:#}"), |()| "no error".to_owned()));
@@ -203,7 +211,7 @@ fn create_config(machine: &Machine, scenario: &Scenario) -> NodeConfig {
         .then(|| ProducerConfig {
             key_file: PathBuf::new(),
             listen_address: Machine::get_address(machine.index, MESH_PORT),
-            peers: scenario.list_mesh_addresses(),
+            peers: scenario.list_mesh_addresses(machine.index),
         });
     config.storage.snapshot_sync_min_height = scenario.uses_snapshots(machine.index).then_some(3);
     config.storage.archive = !scenario.uses_snapshots(machine.index);

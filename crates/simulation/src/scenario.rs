@@ -29,6 +29,12 @@ pub enum DiskFault {
     Wipe,
     /// The disk is replaced by an earlier backup.
     Rollback,
+    /// The disk is replaced by the last backup before this time.
+    #[strum(to_string = "rollback")]
+    RollbackTo {
+        /// The time since genesis.
+        time_ms: u64,
+    },
     /// The consensus files are damaged.
     CorruptJournal,
     /// The blocks and the state are deleted, and the consensus files are kept.
@@ -65,8 +71,14 @@ pub enum Fault {
     Pause,
     /// Each step of replay and each journal sync takes up to this long.
     SlowHardware { latency_ms: u64 },
-    /// The operator schedules a new epoch, which swaps the standby producer if there is one.
+    /// The operator schedules a new epoch, which swaps the last producer and the first standby.
     EpochChange,
+    /// The operator schedules an epoch whose producers are these machines.
+    ProducerChange,
+    /// The operator stops the nodes, runs `chain resume` and starts them when the fault ends.
+    OperatorResume,
+    /// No block may become final.
+    ExpectedHalt,
 }
 
 /// One entry of a schedule.
@@ -83,7 +95,7 @@ pub struct ScheduledFault {
 }
 
 /// The input of a run. Machines are numbered in this order: Byzantine producers, honest producers,
-/// the standby producer, followers.
+/// standby producers, followers.
 #[derive(Clone, Debug)]
 pub struct Scenario {
     /// Decides the task order, the latencies, the transactions and the torn writes.
@@ -94,8 +106,8 @@ pub struct Scenario {
     pub byzantine_styles: Vec<VotingStyle>,
     /// What Byzantine leaders propose, in rotation.
     pub attacks: Vec<Attack>,
-    /// Whether a further machine has producer keys, and alternates with the last producer.
-    pub has_standby: bool,
+    /// The number of further machines with producer keys.
+    pub standby_count: usize,
     /// The number of nodes without producer keys. The first one uses snapshots, and the rest are archives.
     pub follower_count: usize,
     /// Machines that lose power at the given time in milliseconds and never restart.
@@ -122,7 +134,7 @@ impl Scenario {
             producer_count,
             byzantine_styles: Vec::new(),
             attacks: Attack::list_all(),
-            has_standby: false,
+            standby_count: 0,
             follower_count: 0,
             permanent_failures: BTreeMap::new(),
             clock_skew_ms: 0,
@@ -171,7 +183,7 @@ impl Scenario {
                 ])
                 .collect(),
             backlog_count: if seed % 40 == 39 { 400 } else { 0 },
-            has_standby: rng.random_ratio(1, 3),
+            standby_count: rng.random_ratio(1, 3).into(),
             follower_count: rng.random_range(0..=2),
             clock_skew_ms: *[0, 0, 20, 150].choose(rng).unwrap(),
             network_latency_ms: *[1, 5, 20, 80].choose(rng).unwrap(),
@@ -247,7 +259,7 @@ impl Scenario {
     }
 
     pub(crate) fn list_key_holders(&self) -> Range<usize> {
-        0..self.producer_count + usize::from(self.has_standby)
+        0..self.producer_count + self.standby_count
     }
 
     pub(crate) fn list_honest_machines(&self) -> Range<usize> {
@@ -259,15 +271,15 @@ impl Scenario {
         index == self.list_key_holders().end
     }
 
-    /// Leaves out the standby, as configurations written before it joined would.
-    pub(crate) fn list_mesh_addresses(&self) -> BTreeMap<Name, String> {
+    /// Leaves out the standbys after `machine_index`, as a configuration written before them would.
+    pub(crate) fn list_mesh_addresses(&self, machine_index: usize) -> BTreeMap<Name, String> {
         let create_entry = |index| {
             (
                 parse_name(&Machine::get_name(index)),
                 Machine::get_address(index, MESH_PORT).to_string(),
             )
         };
-        (0..self.producer_count).map(create_entry).collect()
+        (0..self.producer_count.max(machine_index)).map(create_entry).collect()
     }
 }
 

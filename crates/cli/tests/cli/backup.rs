@@ -47,6 +47,11 @@ fn whole_network_recovers_from_backups() {
         ));
         import_blocks(node_name, "second.blocks");
     }
+    for node_name in ["p0", "p1", "p2", "p3"] {
+        devnet.run_json(&format!(
+            "chain resume --config net/nodes/{node_name}/config.toml --height {backup_height}"
+        ));
+    }
     devnet.run_verb("up --detach");
     devnet.wait_for_height("p0", backup_height + 8);
     for result in devnet.submit_signed("p2", &signed, "?wait=final") {

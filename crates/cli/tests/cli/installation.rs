@@ -47,6 +47,7 @@ fn a_network_starts_from_public_parts_and_obeys_two_of_three_operator_keys() {
         let (name, address, [alpha, beta]) = (PRODUCERS[index], &addresses[index], &addresses);
         let options = format!("--name {name} --genesis genesis.json --key-file {name}.key --data-directory {name} --address {address} --peer alpha={alpha} beta={beta}");
         assert_eq!(workspace.run_json(&format!("config init --output {name}.toml {options}"))["notes"], json!([]));
+        workspace.run_json(&format!("chain create --config {name}.toml"));
         workspace.spawn_command(&format!("node --config {name}.toml"))
     });
     wait_until("both nodes are ready", || {

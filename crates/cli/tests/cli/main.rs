@@ -14,6 +14,7 @@ mod followers;
 mod installation;
 mod interface;
 mod investigation;
+mod lost_disks;
 mod monitoring;
 mod snapshot_sync;
 mod support;

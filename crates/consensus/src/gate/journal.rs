@@ -1,4 +1,4 @@
-//! The gate's access to the disk: the engine's journal, and the record of the observed views.
+//! The gate's access to the engine's journal.
 
 use std::num::NonZeroUsize;
 
@@ -10,8 +10,6 @@ use commonware_runtime::buffer::paged::CacheRef;
 use commonware_runtime::{Error as RuntimeError, ReadOptions};
 use commonware_storage::journal::Error as JournalError;
 use commonware_storage::journal::segmented::variable::{Config, Journal};
-use commonware_storage::metadata::{self, Metadata};
-use commonware_utils::sequence::U64;
 use commonware_utils::{NZU16, NZUsize};
 
 use crate::scheme::{GatedScheme, ViewCertificate};
@@ -20,7 +18,6 @@ use crate::{ConsensusError, RuntimeContext};
 /// The size of the journal's read buffer, and of the write buffer of each view.
 pub(crate) const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
 pub(crate) const PARTITION_PREFIX: &str = "votes-";
-const GATE_PARTITION: &str = "gate";
 
 pub(crate) fn get_partition(epoch: u64) -> String {
     format!("{PARTITION_PREFIX}{epoch}")
@@ -41,7 +38,7 @@ pub(crate) async fn remove_partition(
     }
 }
 
-fn is_corruption(error: &RuntimeError) -> bool {
+pub(super) fn is_corruption(error: &RuntimeError) -> bool {
     matches!(
         error,
         RuntimeError::BlobCorrupt(..)
@@ -105,36 +102,4 @@ async fn replay_journal(
         }
     }
     Ok(())
-}
-
-/// Raises the stored `observe_through` of `epoch`, syncs it and returns it.
-///
-/// The engine journals a nullify vote only on its first attempt, so a vote that the gate releases
-/// later is not journaled. This record keeps later processes from finalizing such a view.
-pub(crate) async fn store_observed_view(
-    context: &impl RuntimeContext,
-    epoch: u64,
-    observe_through: u64,
-) -> Result<u64, ConsensusError> {
-    let open_record = || {
-        let config = metadata::Config {
-            partition: GATE_PARTITION.to_owned(),
-            codec_config: (),
-        };
-        Metadata::<_, U64, u64>::init(context.child("record"), config)
-    };
-    let mut record = match open_record().await {
-        Ok(record) => record,
-        Err(metadata::Error::Runtime(error)) if !is_corruption(&error) => return Err(error.into()),
-        Err(error) => {
-            tracing::warn!(%error, "deleting the corrupt rejoin gate record");
-            remove_partition(context, GATE_PARTITION).await?;
-            open_record().await?
-        }
-    };
-    let key = U64::new(epoch);
-    let view = observe_through.max(record.get(&key).copied().unwrap_or(0));
-    record.retain(|stored_key, _| *stored_key >= key);
-    record.put_sync(key, view).await?;
-    Ok(view)
 }

@@ -1,6 +1,6 @@
 //! Asks the peers how far the epoch has progressed, and applies the gate's rules to the replies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,19 +12,20 @@ use commonware_p2p::{Message, Recipients};
 use commonware_parallel::Sequential;
 use meterchain_crypto::get_quorum;
 use rand::RngExt;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
-use super::journal::store_observed_view;
-use super::rules::{PollResult, VoteKind, VoteLimits, may_release_nullify};
+use super::rules::{PollResult, VoteKind, is_poll_complete, may_release_nullify};
 use super::state::get_rank;
 use crate::control::{Body, ControlSender, PollInput, PollReply};
 use crate::scheme::{GatedScheme, ViewCertificate};
-use crate::{ConsensusError, RuntimeContext};
+use crate::{ChainStatus, RuntimeContext};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a new process waits for further replies once it has a quorum. If more disks are lost
 /// than the fault bound allows, the replies beyond the quorum still reveal the newest certificate.
-pub(crate) const BOOT_GRACE_PERIOD: Duration = Duration::from_secs(1);
+const BOOT_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// The retries between two warnings about a poll that cannot end.
+const WARNING_RETRY_COUNT: u32 = 200;
 /// The time in one view after which a withheld nullify vote may be released.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time in one view after which the unproven claims of up to `f` peers are ignored.
@@ -41,23 +42,58 @@ pub(crate) struct Poller<E> {
 }
 
 impl<E: RuntimeContext> Poller<E> {
-    /// Polls the peers and sets the gate's limits. Returns the highest view with a certificate.
-    pub async fn open_gate(&mut self, grace_period: Duration) -> Result<u64, ConsensusError> {
-        let epoch = self.control.epoch;
-        let poll = self.poll_peers(grace_period).await;
-        let mut limits = VoteLimits::from_poll(&poll);
-        // Every producer observes the first views of an epoch, so none has voted to finalize them.
-        // Without this, one false claim would stall each new epoch until the release.
-        if limits.withhold_nullify_through
-            <= VoteLimits::from_poll(&PollResult::default()).observe_through
-        {
-            limits.withhold_nullify_through = 0;
+    /// Polls for the first time in this process. If the chain stands still, every responder may be
+    /// rolled back, so the result waits for the survey of the other nodes, unless `is_launch`.
+    pub async fn poll_after_start(
+        &mut self,
+        chain_status: &watch::Receiver<ChainStatus>,
+        is_launch: bool,
+    ) -> PollResult {
+        let mut poll = self.poll_peers(BOOT_GRACE_PERIOD).await;
+        let producer_count = self.scheme.participants().len();
+        let open_view = poll.certificate_view + 1;
+        let is_chain_advancing = |poll: &PollResult| {
+            let advanced_views = poll.peer_views.iter().filter(|&&view| view > open_view);
+            advanced_views.count() > producer_count - get_quorum(producer_count)
+        };
+        let mut is_surveyed = false;
+        while !(is_surveyed || (is_launch && poll.certificate_view == 0) || is_chain_advancing(&poll)) {
+            self.context.sleep(2 * RETRY_INTERVAL).await;
+            let status = chain_status.borrow().clone();
+            is_surveyed = status.is_surveyed;
+            if let Some(certificate) = &status.certificate {
+                if certificate.epoch > self.control.epoch {
+                    return std::future::pending().await;
+                }
+                self.scheme.record_finalization(self.control.epoch, certificate);
+            }
+            poll = self.poll_peers(Duration::ZERO).await;
         }
-        limits.observe_through =
-            store_observed_view(&self.context, epoch, limits.observe_through).await?;
-        tracing::info!(epoch, limits.observe_through, "rejoin gate opened");
-        self.scheme.gate.lock().limits = limits;
-        Ok(poll.certificate_view)
+        poll
+    }
+
+    /// Returns a task that passes each higher certificate from outside the mesh to the gate and
+    /// the engine. The current one is recorded before this returns.
+    pub fn import_certificates(
+        &self,
+        mut chain_status: watch::Receiver<ChainStatus>,
+    ) -> impl Future<Output = ()> + use<E> {
+        let (scheme, epoch) = (self.scheme.clone(), self.control.epoch);
+        let (sender, local_key) = (self.engine_certificates.clone(), self.local_key.clone());
+        let import = move |status: &ChainStatus| {
+            if let Some(certificate) = &status.certificate
+                && let Some(finalization) = scheme.record_finalization(epoch, certificate)
+                && scheme.gate.lock().engine_view > 0
+            {
+                let _ = sender.try_send((local_key.clone(), finalization.encode().into()));
+            }
+        };
+        import(&chain_status.borrow_and_update());
+        async move {
+            while chain_status.changed().await.is_ok() {
+                import(&chain_status.borrow_and_update());
+            }
+        }
     }
 
     /// Releases the nullify vote of a stalled view. Returns once no such vote is withheld.
@@ -80,6 +116,7 @@ impl<E: RuntimeContext> Poller<E> {
                 continue;
             }
             let poll = self.poll_peers(RETRY_INTERVAL).await;
+            self.forward_certificates();
             let ignored_peer_count = if stall_duration < CLAIM_TIMEOUT {
                 0
             } else {
@@ -96,21 +133,30 @@ impl<E: RuntimeContext> Poller<E> {
         }
     }
 
-    /// Collects replies from all peers, or from `quorum - 1` and then for `grace_period` longer.
-    async fn poll_peers(&mut self, mut grace_period: Duration) -> PollResult {
+    /// Collects replies until [`is_poll_complete`], and then for up to `grace_period` longer.
+    pub async fn poll_peers(&mut self, mut grace_period: Duration) -> PollResult {
         // The nonce rejects replies to an earlier process, which may predate its votes.
         let nonce: u128 = self.context.random();
         let producer_count = self.scheme.participants().len();
         let mut replies = BTreeMap::new();
+        let mut lost_peers = BTreeSet::new();
         let mut retry_timer = Box::pin(self.context.sleep(Duration::ZERO));
+        let mut retry_count = 0_u32;
         loop {
-            let has_quorum = replies.len() + 1 >= get_quorum(producer_count);
-            if replies.len() + 1 == producer_count || (has_quorum && grace_period.is_zero()) {
+            let is_disk_lost = self.scheme.gate.lock().is_disk_lost;
+            let intact_count = replies.len() + usize::from(!is_disk_lost);
+            let lost_count = lost_peers.len() + usize::from(is_disk_lost);
+            let has_quorum = is_poll_complete(producer_count, intact_count, lost_count);
+            if has_quorum && (intact_count + lost_count == producer_count || grace_period.is_zero()) {
                 return self.summarize_replies(&replies);
             }
             tokio::select! {
                 biased;
                 () = &mut retry_timer => {
+                    retry_count += 1;
+                    if retry_count % WARNING_RETRY_COUNT == WARNING_RETRY_COUNT / 2 {
+                        warn_about_poll(producer_count, intact_count, lost_count);
+                    }
                     let pending = self.scheme.participants().iter().filter(|key| !replies.contains_key(*key));
                     self.control.send(&Recipients::Some(pending.cloned().collect()), Body::PollRequest { nonce });
                     if has_quorum {
@@ -123,7 +169,13 @@ impl<E: RuntimeContext> Poller<E> {
                     PollInput::PeerStarted => self.control.send(&Recipients::One(key), Body::PollRequest { nonce }),
                     PollInput::Reply(reply) => {
                         if reply.nonce == nonce && self.record_certificates(&reply) {
+                            lost_peers.remove(&key);
                             replies.insert(key, reply);
+                        }
+                    }
+                    PollInput::DiskLost { nonce: reply_nonce } => {
+                        if reply_nonce == nonce {
+                            lost_peers.insert(key);
                         }
                     }
                 },
@@ -152,15 +204,19 @@ impl<E: RuntimeContext> Poller<E> {
         })
     }
 
-    /// Combines `replies` with the local state, and passes the best certificates to the engine.
-    fn summarize_replies(&self, replies: &BTreeMap<PublicKey, PollReply>) -> PollResult {
-        let gate = self.scheme.gate.lock();
-        for certificate in gate.get_certificates() {
+    /// Passes the best certificates to the engine.
+    pub fn forward_certificates(&self) {
+        for certificate in self.scheme.gate.lock().get_certificates() {
             // The queue is full only while the engine has yet to read an earlier poll's result.
             let _ = self
                 .engine_certificates
                 .try_send((self.local_key.clone(), certificate.encode().into()));
         }
+    }
+
+    /// Combines `replies` with the local state.
+    fn summarize_replies(&self, replies: &BTreeMap<PublicKey, PollReply>) -> PollResult {
+        let gate = self.scheme.gate.lock();
         let (certificate_view, has_ended) = gate
             .highest_certificate
             .as_ref()
@@ -174,5 +230,22 @@ impl<E: RuntimeContext> Poller<E> {
                 .fold(gate.notarize_view, u64::max),
             peer_views: replies.values().map(|reply| reply.current_view).collect(),
         }
+    }
+}
+
+fn warn_about_poll(producer_count: usize, intact_count: usize, lost_count: usize) {
+    let quorum = get_quorum(producer_count);
+    if lost_count == 0 || is_poll_complete(producer_count, intact_count, producer_count) {
+        let reply_count = intact_count + lost_count;
+        tracing::warn!(reply_count, quorum, "not voting: too few producers are reachable");
+    } else {
+        tracing::error!(
+            intact_count,
+            required_intact_count = producer_count - quorum + 1,
+            lost_count,
+            "not voting: too few reachable producers have an intact disk. Start the others. \
+             For a new chain run `meterchain chain create`; if the disks are gone for good, see \
+             `meterchain chain resume --help`"
+        );
     }
 }

@@ -3,6 +3,40 @@
 //! They rest on one fact: the poller and its `quorum - 1` responders share an intact, honest
 //! producer with every quorum that voted before the poll.
 
+use meterchain_crypto::get_quorum;
+
+/// What a disk knows about its producer's votes in the epoch that follows its last final block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum DiskState {
+    /// It has a voting record. It may still be an older copy of itself.
+    Intact,
+    /// It has no voting record, so it is new, emptied or restored. It is no witness in a poll.
+    Lost,
+    /// Its voting record names a later epoch, so this epoch is over.
+    Superseded,
+}
+
+impl DiskState {
+    /// Returns the state in `epoch` of a disk whose voting record names `recorded_epoch`.
+    pub fn new(recorded_epoch: Option<u64>, epoch: u64) -> Self {
+        match recorded_epoch {
+            None => Self::Lost,
+            Some(recorded_epoch) if recorded_epoch > epoch => Self::Superseded,
+            Some(_) => Self::Intact,
+        }
+    }
+}
+
+/// Returns whether a poll may end. Both counts include the poller.
+///
+/// Lost disks use up the allowance of `f` faults, which a quorum has to spare, but they never
+/// replace the `f + 1` witnesses that intersect every earlier quorum. The fault bound says nothing
+/// about the producers of a past epoch, so all of them can be lost.
+pub fn is_poll_complete(producer_count: usize, intact_count: usize, lost_count: usize) -> bool {
+    let quorum = get_quorum(producer_count);
+    intact_count + lost_count >= quorum && intact_count + quorum > producer_count
+}
+
 /// The three votes of Simplex. Two votes in one view conflict if they notarize different
 /// proposals, or if one nullifies and the other finalizes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -13,6 +13,8 @@ pub(crate) type SharedGate = Arc<Mutex<Gate>>;
 #[derive(Debug)]
 pub(crate) struct Gate {
     pub limits: VoteLimits,
+    /// Whether the disk has no voting record. It gets one when the producer starts to vote.
+    pub is_disk_lost: bool,
     /// The verified certificate with the highest [`get_rank`].
     pub highest_certificate: Option<ViewCertificate>,
     pub highest_finalization: Option<EngineFinalization>,
@@ -36,6 +38,7 @@ impl Default for Gate {
     fn default() -> Self {
         Self {
             limits: VoteLimits::CLOSED,
+            is_disk_lost: true,
             highest_certificate: None,
             highest_finalization: None,
             notarize_view: 0,

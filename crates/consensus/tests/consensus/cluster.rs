@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use meterchain_consensus::{
-    Application, Consensus, ConsensusConfig, EpochStart, Event, SteadyContext, Timeouts,
+    Application, ChainStatus, authorize_voting, Consensus, ConsensusConfig, EpochStart, Event, SteadyContext, Timeouts,
     ViewContext,
 };
 use meterchain_crypto::{ProducerKeys, verify_certificate};
@@ -210,8 +210,19 @@ impl Cluster {
             }),
             epochs: Arc::new(epochs),
         };
-        indexes.for_each(|index| cluster.start_producer(index));
+        for index in indexes {
+            cluster.authorize_producer(index);
+            cluster.start_producer(index);
+        }
         cluster
+    }
+
+    /// Does what an operator does to create or resume the chain in epoch 0.
+    pub fn authorize_producer(&self, index: usize) {
+        let config = runtime::Config::new().with_storage_directory(self.directories[index].path());
+        runtime::Runner::new(config)
+            .start(|context| async move { authorize_voting(&context, 0).await })
+            .unwrap();
     }
 
     pub fn start_producer(&mut self, index: usize) {
@@ -233,8 +244,12 @@ impl Cluster {
             peer_filter: Arc::new(application.clone()),
             clocks: Clocks::system(),
             timeouts: Timeouts::default(),
-            final_certificate: application.record.lock().final_certificate.clone(),
         };
+        let chain_status = watch::Sender::new(ChainStatus {
+            certificate: application.record.lock().final_certificate.clone(),
+            is_surveyed: true,
+            live_epoch: None,
+        });
         let runner = runtime::Runner::new(
             runtime::Config::new().with_storage_directory(self.directories[index].path()),
         );
@@ -249,6 +264,7 @@ impl Cluster {
                     config,
                     application,
                     epochs,
+                    chain_status.subscribe(),
                 ));
                 let _ = stop_receiver.changed().await;
             });

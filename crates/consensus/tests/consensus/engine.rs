@@ -15,6 +15,7 @@ fn single_producer_resumes_above_its_final_block_without_a_journal() {
     let final_round = cluster.get_final_round(0);
     cluster.records[0].lock().proposals.clear();
     cluster.directories[0] = TempDir::new().unwrap();
+    cluster.authorize_producer(0);
     cluster.start_producer(0);
     cluster.wait_for_views(5);
     assert!(cluster.records[0].lock().proposals[0] > final_round);

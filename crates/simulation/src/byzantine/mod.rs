@@ -59,11 +59,10 @@ impl ByzantineProducer {
             chain_id: checker.lock().chain.id(),
             keys: derive_producer_keys(&machine.name),
             listen_address: Machine::get_address(machine.index, MESH_PORT),
-            peer_addresses: scenario.list_mesh_addresses(),
+            peer_addresses: scenario.list_mesh_addresses(0),
             peer_filter: machine.clone(),
             clocks: machine.get_clocks(),
             timeouts: Timeouts::default(),
-            final_certificate: None,
         };
         let style = scenario.byzantine_styles[machine.index];
         let accomplice_keys = (0..scenario.byzantine_styles.len())

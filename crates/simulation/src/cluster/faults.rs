@@ -1,12 +1,13 @@
 //! Starts and ends the scheduled faults.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use commonware_runtime::Clock;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::Cluster;
+use super::{BACKUP_INTERVAL_MS, Cluster};
 use crate::machine::{Disk, Machine};
 use crate::runtime::set_current_task;
 use crate::{DiskFault, Fault, ScheduledFault};
@@ -15,11 +16,20 @@ impl Cluster<'_> {
     pub(super) fn set_fault_active(&mut self, scheduled: &ScheduledFault, is_active: bool) {
         set_current_task(&self.machines[scheduled.machine_indexes.first().copied().unwrap_or(0)]);
         tracing::info!(is_active, "{scheduled:?}");
-        if scheduled.fault == Fault::EpochChange && is_active {
-            self.unsent.push(
-                self.generator
-                    .generate_epoch_change(self.scenario, self.checker.lock().get_head()),
-            );
+        let head = self.checker.lock().get_head().clone();
+        match scheduled.fault {
+            Fault::EpochChange if is_active => {
+                let is_swapped = self.scenario.standby_count > 0 && head.epoch.epoch.is_multiple_of(2);
+                let last_index = self.scenario.producer_count - 1;
+                let indexes = (0..last_index).chain([last_index + usize::from(is_swapped)]);
+                self.unsent.push(self.generator.generate_epoch_change(indexes, &head));
+            }
+            Fault::ProducerChange if is_active => {
+                let indexes = scheduled.machine_indexes.iter().copied();
+                self.unsent.push(self.generator.generate_epoch_change(indexes, &head));
+            }
+            Fault::ExpectedHalt => self.checker.lock().is_halt_expected = is_active,
+            _ => {}
         }
         let others: Vec<_> = (0..self.machines.len())
             .filter(|index| !scheduled.machine_indexes.contains(index))
@@ -28,6 +38,10 @@ impl Cluster<'_> {
             let machine = self.machines[index].clone();
             match scheduled.fault {
                 Fault::Crash(disk_fault) => self.set_crashed(index, disk_fault, is_active),
+                Fault::OperatorResume => {
+                    self.set_crashed(index, DiskFault::Kill, is_active);
+                    machine.get_disk().is_authorization_pending.store(true, Ordering::Relaxed);
+                }
                 Fault::InterruptedWrite { operation_count }
                 | Fault::InterruptedRecovery { operation_count } => {
                     if is_active && matches!(scheduled.fault, Fault::InterruptedRecovery { .. }) {
@@ -75,7 +89,7 @@ impl Cluster<'_> {
         let (mut disk, service) = (self.machines[index].disk.lock(), &mut self.services[index]);
         if matches!(
             disk_fault,
-            DiskFault::Wipe | DiskFault::Rollback | DiskFault::LostBlocks
+            DiskFault::Wipe | DiskFault::Rollback | DiskFault::RollbackTo { .. } | DiskFault::LostBlocks
         ) {
             service.reported_height = 0;
             self.checker.lock().record_disk_replacement(index);
@@ -86,6 +100,10 @@ impl Cluster<'_> {
             DiskFault::Wipe => *disk = Disk::default(),
             DiskFault::Rollback => {
                 let backup = service.backups.choose(&mut self.context).unwrap();
+                *disk = backup.create_backup().unwrap();
+            }
+            DiskFault::RollbackTo { time_ms } => {
+                let backup = &service.backups[time_ms as usize / BACKUP_INTERVAL_MS];
                 *disk = backup.create_backup().unwrap();
             }
             DiskFault::LostBlocks => (disk.history, disk.state) = Default::default(),

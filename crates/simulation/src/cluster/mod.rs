@@ -375,7 +375,7 @@ fn list_steps(scenario: &Scenario) -> Vec<(u64, Step<'_>)> {
     if scenario
         .faults
         .iter()
-        .any(|scheduled| scheduled.fault == Fault::Crash(DiskFault::Rollback))
+        .any(|scheduled| matches!(scheduled.fault, Fault::Crash(DiskFault::Rollback | DiskFault::RollbackTo { .. })))
     {
         steps.extend(
             (0..scenario.duration_ms)

@@ -41,7 +41,7 @@ fn healthy_producers_with_150_ms_of_clock_skew_fill_every_slot() {
 fn epoch_change_costs_no_slot() {
     (1..9_u64).into_par_iter().for_each(|seed| {
         let mut scenario = Scenario {
-            has_standby: seed > 4,
+            standby_count: (seed > 4).into(),
             ..Scenario::new(seed, 7, 12_000)
         };
         scenario.add_fault(3_000, 1, [], Fault::EpochChange);
@@ -183,7 +183,7 @@ fn producers_fetch_the_boundary_certificate_from_a_removed_producer() {
         let mut scenario = Scenario {
             byzantine_styles: vec![VotingStyle::Silent],
             attacks: vec![Attack::MismatchedChunks],
-            has_standby: true,
+            standby_count: 1,
             ..Scenario::new(1, 4, 8_000)
         };
         scenario.add_fault(3_100, 1, [], Fault::EpochChange);
@@ -211,7 +211,7 @@ fn follower_restarts_after_installing_a_snapshot() {
 #[test]
 fn producer_with_an_empty_disk_rejoins_across_epoch_changes() {
     let mut scenario = Scenario {
-        has_standby: true,
+        standby_count: 1,
         follower_count: 1,
         ..Scenario::new(1, 4, 20_000)
     };

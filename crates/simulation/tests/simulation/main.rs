@@ -4,6 +4,7 @@
 mod byzantine_producers;
 mod faults;
 mod generated;
+mod lost_disks;
 
 use meterchain_simulation::{Report, Scenario, run_scenario};
 

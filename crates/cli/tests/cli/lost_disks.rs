@@ -1,0 +1,83 @@
+//! Emptied and restored data directories never replace a final block.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::support::{TestDevnet, get_json, wait_until};
+
+fn copy_files(devnet: &TestDevnet, source: &str, destination: &str) {
+    let mut command = Command::new("cp");
+    command.arg("-aT").args([source, destination].map(|path| devnet.get_path(path)));
+    assert!(command.status().unwrap().success());
+}
+
+fn wait_for_log(devnet: &TestDevnet, node_name: &str, text: &str) {
+    wait_until(&format!("{node_name} logs {text:?}"), || {
+        devnet.read_file(&format!("net/nodes/{node_name}/node.log")).contains(text)
+    });
+}
+
+fn get_block_id(devnet: &TestDevnet, node_name: &str, height: u64) -> Value {
+    let id = devnet.get_json(node_name, &format!("/v1/blocks/{height}"))["id"].take();
+    assert!(id.is_string());
+    id
+}
+
+#[test]
+fn only_producer_of_a_past_epoch_restored_from_a_copy_waits_for_the_current_producers() {
+    let devnet = TestDevnet::start("--producers 1 --standbys 3 --accounts 10");
+    devnet.run_verb("kill p0");
+    copy_files(&devnet, "net/nodes/p0/data", "backup");
+    devnet.run_verb("up --detach");
+    for name in ["s0", "s1", "s2"] {
+        let record = devnet.run_json(&format!("key show net/nodes/{name}/producer.key --producer {name}"));
+        devnet.write_file(&format!("{name}.json"), record.to_string());
+    }
+    devnet.run_json("epoch schedule --devnet net --force --add-producer s0.json --add-producer s1.json --add-producer s2.json");
+    wait_until("epoch 1 has a final block", || {
+        let height = devnet.get_height("s0");
+        devnet.get_json("s0", &format!("/v1/blocks/{height}"))["epoch"] == 1
+    });
+    let height = devnet.get_height("s0");
+    let block_id = get_block_id(&devnet, "s0", height);
+
+    devnet.run_verb("kill p0 s0 s1 s2");
+    devnet.wipe_node("p0");
+    copy_files(&devnet, "backup", "net/nodes/p0/data");
+    devnet.run_verb("start p0");
+    wait_for_log(&devnet, "p0", "too few reachable producers have an intact disk");
+    devnet.run_verb("start s0 s1 s2");
+    devnet.wait_for_height("p0", height + 4);
+    assert_eq!(get_block_id(&devnet, "p0", height), block_id);
+}
+
+#[test]
+fn emptied_producers_halt_at_the_blocks_of_a_follower_until_the_operator_resumes() {
+    let devnet = TestDevnet::start("--producers 4 --followers 1 --accounts 10");
+    let producer_names = ["p0", "p1", "p2", "p3"];
+    devnet.wait_for_height("f0", 4);
+    devnet.run_verb("kill p0 p1 p2 p3");
+    producer_names.iter().for_each(|name| devnet.wipe_node(name));
+    devnet.run_verb("start p0 p1 p2 p3");
+    wait_for_log(&devnet, "p0", "too few reachable producers have an intact disk");
+    let height = devnet.get_height("f0");
+    let block_id = get_block_id(&devnet, "f0", height);
+    for name in producer_names {
+        wait_until("the producer has the follower's blocks", || {
+            get_json(&devnet.get_url(name), "/v1/status").is_ok_and(|status| status["final_height"] == height)
+        });
+    }
+
+    devnet.run_verb("kill p0 p1 p2 p3");
+    for name in producer_names {
+        let config = format!("--config net/nodes/{name}/config.toml");
+        devnet
+            .run_command(&format!("chain create {config}"))
+            .expect_failure(&format!("ends at block {height}, expected block 0"));
+        devnet.run_json(&format!("chain resume {config} --height {height}"));
+    }
+    devnet.run_verb("start p0 p1 p2 p3");
+    devnet.wait_for_height("f0", height + 4);
+    assert_eq!(get_block_id(&devnet, "p0", height), block_id);
+}

@@ -1,0 +1,113 @@
+//! The voting record: the highest epoch that this disk has taken part in, and its observed views.
+//!
+//! A disk without a record is lost. It may belong to a producer that voted in any epoch.
+
+use std::sync::Arc;
+
+use commonware_storage::metadata::{self, Metadata};
+use commonware_utils::sequence::U64;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use super::journal::{is_corruption, remove_partition};
+use super::rules::DiskState;
+use crate::{ConsensusError, RuntimeContext};
+
+/// The name of the record's subdirectory in the consensus directory.
+pub const RECORD_PARTITION: &str = "gate";
+
+/// An epoch and its `observe_through`.
+type Entry = (u64, u64);
+type Store<E> = Metadata<E, U64, u64>;
+
+/// The record, written by a task of its own so that the end of an epoch cannot interrupt a write.
+pub(crate) struct VotingRecord {
+    entry: Arc<Mutex<Option<Entry>>>,
+    writes: mpsc::UnboundedSender<(Entry, oneshot::Sender<Result<(), metadata::Error>>)>,
+}
+
+impl VotingRecord {
+    /// Opens the record. A corrupt one is replaced by that of `epoch`, the block log's epoch.
+    pub async fn open(context: &impl RuntimeContext, epoch: u64) -> Result<Self, ConsensusError> {
+        let mut store = open_store(context, epoch).await?;
+        let entry = Arc::new(Mutex::new(get_entry(&store)));
+        let (writes, mut requests) = mpsc::unbounded_channel();
+        let record = Self { entry: entry.clone(), writes };
+        context.child("record_writer").spawn(|_| async move {
+            while let Some((new_entry, reply)) = requests.recv().await {
+                store = match write_entry(store, new_entry).await {
+                    Ok(store) => store,
+                    Err(error) => return drop(reply.send(Err(error))),
+                };
+                *entry.lock() = get_entry(&store);
+                drop(reply.send(Ok(())));
+            }
+        });
+        Ok(record)
+    }
+
+    /// Returns what the record says about this disk's votes in `epoch`.
+    pub fn get_disk_state(&self, epoch: u64) -> DiskState {
+        DiskState::new(self.entry.lock().map(|(epoch, _)| epoch), epoch)
+    }
+
+    /// Returns the stored `observe_through` of `epoch`, or 0.
+    pub fn get_observed_view(&self, epoch: u64) -> u64 {
+        let entry = self.entry.lock().filter(|entry| entry.0 == epoch);
+        entry.map_or(0, |(_, view)| view)
+    }
+
+    /// Makes `epoch` the record's epoch, raises its `observe_through` and syncs.
+    ///
+    /// The engine journals a nullify vote only on its first attempt, so a vote that the gate
+    /// releases later is not journaled. The record keeps later processes from finalizing that view.
+    pub async fn store(&self, epoch: u64, observe_through: u64) -> Result<(), ConsensusError> {
+        let (reply, result) = oneshot::channel();
+        drop(self.writes.send(((epoch, observe_through), reply)));
+        Ok(result.await.map_err(|_| ConsensusError::Stopped("voting record"))??)
+    }
+}
+
+/// Declares that the disk of `context` holds everything that its producer has signed in `epoch` and
+/// later. Only an operator can know this: when a chain is created, or resumed beyond the fault bound.
+pub async fn authorize_voting(
+    context: &impl RuntimeContext,
+    epoch: u64,
+) -> Result<(), ConsensusError> {
+    write_entry(open_store(context, epoch).await?, (epoch, 0)).await?;
+    Ok(())
+}
+
+async fn open_store<E: RuntimeContext>(context: &E, epoch: u64) -> Result<Store<E>, ConsensusError> {
+    let open_metadata = || {
+        let config = metadata::Config {
+            partition: RECORD_PARTITION.to_owned(),
+            codec_config: (),
+        };
+        Metadata::init(context.child("record"), config)
+    };
+    match open_metadata().await {
+        Ok(store) => Ok(store),
+        Err(metadata::Error::Runtime(error)) if !is_corruption(&error) => Err(error.into()),
+        Err(error) => {
+            tracing::warn!(%error, "deleting the corrupt rejoin gate record");
+            remove_partition(context, RECORD_PARTITION).await?;
+            Ok(write_entry(open_metadata().await?, (epoch, 0)).await?)
+        }
+    }
+}
+
+fn get_entry<E: RuntimeContext>(store: &Store<E>) -> Option<Entry> {
+    let key = store.keys().last()?;
+    Some((key.into(), *store.get(key)?))
+}
+
+async fn write_entry<E: RuntimeContext>(
+    mut store: Store<E>,
+    (epoch, observe_through): Entry,
+) -> Result<Store<E>, metadata::Error> {
+    let key = U64::new(epoch);
+    let view = observe_through.max(store.get(&key).copied().unwrap_or(0));
+    store.clear();
+    store.put_sync(key, view).await
+}

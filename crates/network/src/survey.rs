@@ -1,0 +1,53 @@
+//! Asks every known peer for its highest certificate, before a restarted producer votes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::peer::Peer;
+use crate::runtime::{Runtime, run_with_timeout};
+use crate::shared::Shared;
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(250);
+/// A follower without a parent connects at least every 3 s, and only then is its address known.
+const ROUND_COUNT: usize = 14;
+
+/// Connects to each address until it has answered. The verifier records what the peers prove.
+pub(crate) async fn survey_peers<E: Runtime>(context: &E, shared: &Arc<Shared>) {
+    // Addresses that have answered or have an attempt in flight.
+    let mut covered_addresses = BTreeSet::new();
+    let mut failed_addresses = BTreeSet::new();
+    let mut attempts = FuturesUnordered::new();
+    let mut first_attempt_count = 0;
+    for round in 0.. {
+        if round <= ROUND_COUNT {
+            for address in shared.addresses.lock().list_addresses() {
+                if covered_addresses.insert(address.clone()) {
+                    let is_first_attempt = !failed_addresses.contains(&address);
+                    first_attempt_count += usize::from(is_first_attempt);
+                    attempts.push(async move {
+                        let has_answered = Peer::connect(context, shared, &address).await.is_ok();
+                        (address, is_first_attempt, has_answered)
+                    });
+                }
+            }
+        }
+        if round >= ROUND_COUNT && first_attempt_count == 0 {
+            return;
+        }
+        let collect_results = async {
+            while let Some((address, is_first_attempt, has_answered)) = attempts.next().await {
+                first_attempt_count -= usize::from(is_first_attempt);
+                if !has_answered {
+                    covered_addresses.remove(&address);
+                    failed_addresses.insert(address);
+                }
+            }
+            std::future::pending::<()>().await
+        };
+        let _ = run_with_timeout(context, ROUND_INTERVAL, collect_results).await;
+    }
+}
