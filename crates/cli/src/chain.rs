@@ -59,10 +59,15 @@ fn authorize_producer(config_path: &Path, height: u64, output: Output) -> anyhow
         config.data_directory.display()
     );
     let header = history.read_header(height)?;
-    let epoch = header.map_or(0, |header| header.epoch + u64::from(header.next_epoch.is_some()));
+    let epoch = header.map_or(0, |header| {
+        header.epoch + u64::from(header.next_epoch.is_some())
+    });
     directory.authorize_voting(epoch)?;
     output.print_result(
         &json!({ "chain_id": chain_id, "final_height": height, "epoch": epoch }),
-        format!("{} will vote on chain {chain_id} after block {height}", config.name),
+        format!(
+            "{} will vote on chain {chain_id} after block {height}",
+            config.name
+        ),
     )
 }

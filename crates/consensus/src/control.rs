@@ -160,7 +160,9 @@ impl<A: Application> ControlActor<A> {
                 drop(self.poll_inputs.try_send((key, PollInput::Reply(reply))))
             }
             Body::DiskLost { nonce } => {
-                let _ = self.poll_inputs.try_send((key, PollInput::DiskLost { nonce }));
+                let _ = self
+                    .poll_inputs
+                    .try_send((key, PollInput::DiskLost { nonce }));
             }
         }
     }
@@ -173,7 +175,10 @@ impl<A: Application> ControlActor<A> {
         let certificates = gate.get_certificates();
         Body::PollReply(PollReply {
             nonce,
-            certificates: certificates.iter().map(|value| value.encode().to_vec()).collect(),
+            certificates: certificates
+                .iter()
+                .map(|value| value.encode().to_vec())
+                .collect(),
             notarize_view: gate.notarize_view,
             current_view: gate.current_view,
         })

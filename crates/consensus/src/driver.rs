@@ -24,11 +24,10 @@ use crate::gate::record::VotingRecord;
 use crate::gate::rules::{DiskState, PollResult, VoteLimits};
 use crate::mesh::Mesh;
 use crate::reporter::EngineReporter;
-use crate::scheme::{
-    GatedScheme, export_certificate, get_private_key,
-};
+use crate::scheme::{GatedScheme, export_certificate, get_private_key};
 use crate::{
-    Application, ChainStatus, ConsensusConfig, ConsensusError, EpochStart, Event, GateState, RuntimeContext,
+    Application, ChainStatus, ConsensusConfig, ConsensusError, EpochStart, Event, GateState,
+    RuntimeContext,
 };
 
 /// How often a producer with a lost disk checks whether it has started to vote.
@@ -61,10 +60,9 @@ impl<A: Application> Driver<A> {
             let start = epochs.borrow_and_update().clone();
             let epoch = start.config.epoch;
             let (task_driver, record) = (driver.clone(), record.clone());
-            let mut epoch_task = context
-                .child("epoch")
-                .with_attribute("epoch", epoch)
-                .spawn(move |context| async move { task_driver.run_epoch(context, start, &record).await });
+            let mut epoch_task = context.child("epoch").with_attribute("epoch", epoch).spawn(
+                move |context| async move { task_driver.run_epoch(context, start, &record).await },
+            );
             // A certificate of a later epoch ends this one, before the node has the blocks.
             let mut chain_status = driver.chain_status.clone();
             let is_superseded = |status: &ChainStatus| {
@@ -101,7 +99,10 @@ impl<A: Application> Driver<A> {
         let scheme = self.mesh.join_producer_set(&self.config, &start.config)?;
         let disk_state = record.get_disk_state(epoch);
         if disk_state == DiskState::Superseded {
-            tracing::warn!(epoch, "not voting: the block log is older than the voting record");
+            tracing::warn!(
+                epoch,
+                "not voting: the block log is older than the voting record"
+            );
             return std::future::pending().await;
         }
         let Some(scheme) = scheme else {
@@ -136,7 +137,11 @@ impl<A: Application> Driver<A> {
         self.has_polled.store(true, Ordering::Relaxed);
         let gate = scheme.gate.clone();
         gate.lock().limits = limits;
-        let certificate = gate.lock().highest_finalization.as_ref().map(export_certificate);
+        let certificate = gate
+            .lock()
+            .highest_finalization
+            .as_ref()
+            .map(export_certificate);
         if let Some(certificate) = certificate {
             self.application.report(Event::Finalized(certificate));
         }
@@ -288,7 +293,9 @@ fn derive_limits(poll: &PollResult, observed_view: u64) -> VoteLimits {
     let mut limits = VoteLimits::from_poll(poll);
     // Every producer observes the first views of an epoch, so none has voted to finalize them.
     // Without this, one false claim would stall each new epoch until the release.
-    if limits.withhold_nullify_through <= VoteLimits::from_poll(&PollResult::default()).observe_through {
+    if limits.withhold_nullify_through
+        <= VoteLimits::from_poll(&PollResult::default()).observe_through
+    {
         limits.withhold_nullify_through = 0;
     }
     limits.observe_through = limits.observe_through.max(observed_view);

@@ -102,7 +102,10 @@ impl GatedScheme {
         certificate: &Certificate,
     ) -> Option<ViewCertificate> {
         let mut gate = self.gate.lock();
-        let final_view = gate.highest_finalization.as_ref().map(|value| value.proposal.round.view());
+        let final_view = gate
+            .highest_finalization
+            .as_ref()
+            .map(|value| value.proposal.round.view());
         if certificate.epoch != epoch || final_view >= Some(View::new(certificate.view)) {
             return None;
         }

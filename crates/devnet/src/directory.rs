@@ -116,7 +116,10 @@ impl Devnet {
         replace_file(&devnet.get_genesis_path(), &serde_json::to_vec(&genesis)?)?;
         devnet.create_node_files(topology.worker_threads)?;
         if !devnet.manifest.is_distributed {
-            devnet.nodes().iter().try_for_each(|node| devnet.create_chain(node))?;
+            devnet
+                .nodes()
+                .iter()
+                .try_for_each(|node| devnet.create_chain(node))?;
         }
         devnet.save_manifest()?;
         Ok(devnet)

@@ -8,11 +8,11 @@ use meterchain_node::DataDirectory;
 use nix::fcntl::{FcntlArg, FdFlag, fcntl};
 use tracing::warn;
 
-use crate::{Devnet, NodeEntry, Role};
 use crate::control::ControlState;
 use crate::directory::get_node_directory;
 use crate::ports::{Reservation, reserve_ports};
 use crate::process::{ProcessId, kill_processes, spawn_detached};
+use crate::{Devnet, NodeEntry, Role};
 
 const LOG_EXCERPT_LINES: usize = 5;
 

@@ -1,6 +1,7 @@
 //! Starts the network layer, and takes the node's calls.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use meterchain_storage::HistoryStore;
@@ -18,7 +19,7 @@ use crate::survey::survey_peers;
 use crate::sync::{deliver_blocks, relay_newest_blocks};
 use crate::{Host, LocalStatus, NetworkConfig, NetworkStatus, Runtime, StartError};
 
-/// The running network layer. No method waits for a peer.
+/// The running network layer. Only the async methods wait for a peer.
 #[derive(Clone)]
 pub struct Network {
     shared: Arc<Shared>,
@@ -114,10 +115,10 @@ impl Network {
         self.shared.tree.lock().send_to_parent(&frames)
     }
 
-    /// Returns once every known node has been asked for its highest certificate, and followers
-    /// without a parent have had the time to connect. This is the one method that waits for peers.
-    pub async fn survey_peers(&self, context: &impl Runtime) {
-        survey_peers(context, &self.shared).await;
+    /// Returns once every node that is known or connects within `window` has been asked for its
+    /// highest certificate.
+    pub async fn survey_peers(&self, context: &impl Runtime, window: Duration) {
+        survey_peers(context, &self.shared, window).await;
     }
 
     /// Returns the certificate of the highest block that is proven final.

@@ -11,19 +11,19 @@ use crate::peer::Peer;
 use crate::runtime::{Runtime, run_with_timeout};
 use crate::shared::Shared;
 
-const ROUND_INTERVAL: Duration = Duration::from_millis(250);
-/// A follower without a parent connects at least every 3 s, and only then is its address known.
-const ROUND_COUNT: usize = 14;
+const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Connects to each address until it has answered. The verifier records what the peers prove.
-pub(crate) async fn survey_peers<E: Runtime>(context: &E, shared: &Arc<Shared>) {
+/// Connects to each address that is known or learned within `window`, until it has answered. The
+/// verifier records what the peers prove.
+pub(crate) async fn survey_peers<E: Runtime>(context: &E, shared: &Arc<Shared>, window: Duration) {
+    let round_count = window.as_millis() / ROUND_INTERVAL.as_millis();
     // Addresses that have answered or have an attempt in flight.
     let mut covered_addresses = BTreeSet::new();
     let mut failed_addresses = BTreeSet::new();
     let mut attempts = FuturesUnordered::new();
     let mut first_attempt_count = 0;
     for round in 0.. {
-        if round <= ROUND_COUNT {
+        if round <= round_count {
             for address in shared.addresses.lock().list_addresses() {
                 if covered_addresses.insert(address.clone()) {
                     let is_first_attempt = !failed_addresses.contains(&address);
@@ -35,7 +35,7 @@ pub(crate) async fn survey_peers<E: Runtime>(context: &E, shared: &Arc<Shared>) 
                 }
             }
         }
-        if round >= ROUND_COUNT && first_attempt_count == 0 {
+        if round >= round_count && first_attempt_count == 0 {
             return;
         }
         let collect_results = async {

@@ -49,12 +49,14 @@ pub(crate) fn start_stamping(directory: PathBuf) -> io::Result<()> {
     write_stamp(&directory)?;
     // A power loss must not bring back the stamp of a copy that has since caught up.
     File::open(&directory)?.sync_all()?;
-    std::thread::Builder::new().name("stamp".to_owned()).spawn(move || {
-        loop {
-            std::thread::sleep(STAMP_INTERVAL);
-            // The previous stamp stays valid, and the block log reports a failing disk.
-            write_stamp(&directory).ok();
-        }
-    })?;
+    std::thread::Builder::new()
+        .name("stamp".to_owned())
+        .spawn(move || {
+            loop {
+                std::thread::sleep(STAMP_INTERVAL);
+                // The previous stamp stays valid, and the block log reports a failing disk.
+                write_stamp(&directory).ok();
+            }
+        })?;
     Ok(())
 }

@@ -120,7 +120,9 @@ impl DataDirectory {
     pub(crate) fn guard_against_copies(&self) -> anyhow::Result<()> {
         let record_path = self.get_consensus_path().join(RECORD_PARTITION);
         if copy_detection::is_copy(&self.path) && record_path.exists() {
-            tracing::warn!("the data directory is a copy, so it counts as a lost disk until it has caught up");
+            tracing::warn!(
+                "the data directory is a copy, so it counts as a lost disk until it has caught up"
+            );
             std::fs::remove_dir_all(&record_path)?;
             File::open(self.get_consensus_path())?.sync_all()?;
         }

@@ -1,20 +1,35 @@
 //! Tells the rejoin gate what the relay network and the block log know about the chain.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::FutureExt;
 use meterchain_consensus::ChainStatus;
 use meterchain_network::{LocalStatus, Network, Runtime};
+use meterchain_types::get_block_time_us;
 use tokio::sync::watch;
+
+/// A follower without a parent connects at least every 0.9 s, and only then is its address known.
+const SURVEY_WINDOW: Duration = Duration::from_secs(1);
+/// A disk with an old last block may be a backup, and a longer wait adds little to its outage.
+const OLD_BLOCK_SURVEY_WINDOW: Duration = Duration::from_secs(4);
+const OLD_BLOCK_AGE_US: u64 = 10_000_000;
 
 /// Keeps `chain_status` current until the node stops.
 pub(crate) async fn publish_chain_status(
     context: impl Runtime,
     network: Network,
+    start_time_us: u64,
     mut local_status: watch::Receiver<LocalStatus>,
     chain_status: watch::Sender<ChainStatus>,
 ) {
-    let mut survey = pin!(network.survey_peers(&context).fuse());
+    let block_time_us = get_block_time_us(local_status.borrow().header.slot).unwrap_or(u64::MAX);
+    let window = if start_time_us.saturating_sub(block_time_us) > OLD_BLOCK_AGE_US {
+        OLD_BLOCK_SURVEY_WINDOW
+    } else {
+        SURVEY_WINDOW
+    };
+    let mut survey = pin!(network.survey_peers(&context, window).fuse());
     let mut network_status = network.subscribe();
     let mut is_surveyed = false;
     loop {

@@ -8,7 +8,9 @@ use anyhow::anyhow;
 use bytes::Bytes;
 use futures::future::{self, FutureExt};
 use meterchain_chain::{Chain, ChainState, VerifiedEntries};
-use meterchain_consensus::{ChainStatus, ConsensusConfig, EpochStart, MeshReceiver, RuntimeContext};
+use meterchain_consensus::{
+    ChainStatus, ConsensusConfig, EpochStart, MeshReceiver, RuntimeContext,
+};
 use meterchain_mempool::{Admission, Mempool};
 use meterchain_network::{LocalStatus, Network, NetworkConfig};
 use meterchain_storage::snapshot::TrustAnchor;
@@ -156,6 +158,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
         let task = publish_chain_status(
             self.context.child("survey"),
             network.clone(),
+            self.resources.clocks.wall.now_us(),
             self.status.local_status.subscribe(),
             status_sender,
         );

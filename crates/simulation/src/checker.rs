@@ -109,7 +109,10 @@ impl Checker {
         if height <= parent.header.height {
             return;
         }
-        assert!(!self.is_halt_expected, "block {height} became final during a halt");
+        assert!(
+            !self.is_halt_expected,
+            "block {height} became final during a halt"
+        );
         if let Some(certificate) = certificate {
             assert_eq!(
                 certificate.block_id,

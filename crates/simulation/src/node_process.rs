@@ -158,7 +158,9 @@ impl NodeProcess {
         let task = context.spawn(|context| async move {
             if is_authorization_pending.load(Ordering::Relaxed) {
                 let epoch = node.final_state().epoch.epoch;
-                authorize_voting(&context.child("operator"), epoch).await.unwrap();
+                authorize_voting(&context.child("operator"), epoch)
+                    .await
+                    .unwrap();
                 is_authorization_pending.store(false, Ordering::Relaxed);
             }
             let result = node.run(context.child("node"), listener.clone()).await;

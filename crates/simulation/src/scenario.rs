@@ -279,7 +279,9 @@ impl Scenario {
                 Machine::get_address(index, MESH_PORT).to_string(),
             )
         };
-        (0..self.producer_count.max(machine_index)).map(create_entry).collect()
+        (0..self.producer_count.max(machine_index))
+            .map(create_entry)
+            .collect()
     }
 }
 

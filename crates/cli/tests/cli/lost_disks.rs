@@ -8,13 +8,17 @@ use crate::support::{TestDevnet, get_json, wait_until};
 
 fn copy_files(devnet: &TestDevnet, source: &str, destination: &str) {
     let mut command = Command::new("cp");
-    command.arg("-aT").args([source, destination].map(|path| devnet.get_path(path)));
+    command
+        .arg("-aT")
+        .args([source, destination].map(|path| devnet.get_path(path)));
     assert!(command.status().unwrap().success());
 }
 
 fn wait_for_log(devnet: &TestDevnet, node_name: &str, text: &str) {
     wait_until(&format!("{node_name} logs {text:?}"), || {
-        devnet.read_file(&format!("net/nodes/{node_name}/node.log")).contains(text)
+        devnet
+            .read_file(&format!("net/nodes/{node_name}/node.log"))
+            .contains(text)
     });
 }
 
@@ -31,7 +35,9 @@ fn only_producer_of_a_past_epoch_restored_from_a_copy_waits_for_the_current_prod
     copy_files(&devnet, "net/nodes/p0/data", "backup");
     devnet.run_verb("up --detach");
     for name in ["s0", "s1", "s2"] {
-        let record = devnet.run_json(&format!("key show net/nodes/{name}/producer.key --producer {name}"));
+        let record = devnet.run_json(&format!(
+            "key show net/nodes/{name}/producer.key --producer {name}"
+        ));
         devnet.write_file(&format!("{name}.json"), record.to_string());
     }
     devnet.run_json("epoch schedule --devnet net --force --add-producer s0.json --add-producer s1.json --add-producer s2.json");
@@ -46,7 +52,11 @@ fn only_producer_of_a_past_epoch_restored_from_a_copy_waits_for_the_current_prod
     devnet.wipe_node("p0");
     copy_files(&devnet, "backup", "net/nodes/p0/data");
     devnet.run_verb("start p0");
-    wait_for_log(&devnet, "p0", "too few reachable producers have an intact disk");
+    wait_for_log(
+        &devnet,
+        "p0",
+        "too few reachable producers have an intact disk",
+    );
     devnet.run_verb("start s0 s1 s2");
     devnet.wait_for_height("p0", height + 4);
     assert_eq!(get_block_id(&devnet, "p0", height), block_id);
@@ -58,14 +68,21 @@ fn emptied_producers_halt_at_the_blocks_of_a_follower_until_the_operator_resumes
     let producer_names = ["p0", "p1", "p2", "p3"];
     devnet.wait_for_height("f0", 4);
     devnet.run_verb("kill p0 p1 p2 p3");
-    producer_names.iter().for_each(|name| devnet.wipe_node(name));
+    producer_names
+        .iter()
+        .for_each(|name| devnet.wipe_node(name));
     devnet.run_verb("start p0 p1 p2 p3");
-    wait_for_log(&devnet, "p0", "too few reachable producers have an intact disk");
+    wait_for_log(
+        &devnet,
+        "p0",
+        "too few reachable producers have an intact disk",
+    );
     let height = devnet.get_height("f0");
     let block_id = get_block_id(&devnet, "f0", height);
     for name in producer_names {
         wait_until("the producer has the follower's blocks", || {
-            get_json(&devnet.get_url(name), "/v1/status").is_ok_and(|status| status["final_height"] == height)
+            get_json(&devnet.get_url(name), "/v1/status")
+                .is_ok_and(|status| status["final_height"] == height)
         });
     }
 

@@ -57,7 +57,10 @@ impl<E: RuntimeContext> Poller<E> {
             advanced_views.count() > producer_count - get_quorum(producer_count)
         };
         let mut is_surveyed = false;
-        while !(is_surveyed || (is_launch && poll.certificate_view == 0) || is_chain_advancing(&poll)) {
+        while !(is_surveyed
+            || (is_launch && poll.certificate_view == 0)
+            || is_chain_advancing(&poll))
+        {
             self.context.sleep(2 * RETRY_INTERVAL).await;
             let status = chain_status.borrow().clone();
             is_surveyed = status.is_surveyed;
@@ -65,7 +68,8 @@ impl<E: RuntimeContext> Poller<E> {
                 if certificate.epoch > self.control.epoch {
                     return std::future::pending().await;
                 }
-                self.scheme.record_finalization(self.control.epoch, certificate);
+                self.scheme
+                    .record_finalization(self.control.epoch, certificate);
             }
             poll = self.poll_peers(Duration::ZERO).await;
         }
@@ -147,7 +151,8 @@ impl<E: RuntimeContext> Poller<E> {
             let intact_count = replies.len() + usize::from(!is_disk_lost);
             let lost_count = lost_peers.len() + usize::from(is_disk_lost);
             let has_quorum = is_poll_complete(producer_count, intact_count, lost_count);
-            if has_quorum && (intact_count + lost_count == producer_count || grace_period.is_zero()) {
+            if has_quorum && (intact_count + lost_count == producer_count || grace_period.is_zero())
+            {
                 return self.summarize_replies(&replies);
             }
             tokio::select! {
@@ -237,7 +242,11 @@ fn warn_about_poll(producer_count: usize, intact_count: usize, lost_count: usize
     let quorum = get_quorum(producer_count);
     if lost_count == 0 || is_poll_complete(producer_count, intact_count, producer_count) {
         let reply_count = intact_count + lost_count;
-        tracing::warn!(reply_count, quorum, "not voting: too few producers are reachable");
+        tracing::warn!(
+            reply_count,
+            quorum,
+            "not voting: too few producers are reachable"
+        );
     } else {
         tracing::error!(
             intact_count,

@@ -32,7 +32,10 @@ impl VotingRecord {
         let mut store = open_store(context, epoch).await?;
         let entry = Arc::new(Mutex::new(get_entry(&store)));
         let (writes, mut requests) = mpsc::unbounded_channel();
-        let record = Self { entry: entry.clone(), writes };
+        let record = Self {
+            entry: entry.clone(),
+            writes,
+        };
         context.child("record_writer").spawn(|_| async move {
             while let Some((new_entry, reply)) = requests.recv().await {
                 store = match write_entry(store, new_entry).await {
@@ -64,7 +67,9 @@ impl VotingRecord {
     pub async fn store(&self, epoch: u64, observe_through: u64) -> Result<(), ConsensusError> {
         let (reply, result) = oneshot::channel();
         drop(self.writes.send(((epoch, observe_through), reply)));
-        Ok(result.await.map_err(|_| ConsensusError::Stopped("voting record"))??)
+        Ok(result
+            .await
+            .map_err(|_| ConsensusError::Stopped("voting record"))??)
     }
 }
 
@@ -78,7 +83,10 @@ pub async fn authorize_voting(
     Ok(())
 }
 
-async fn open_store<E: RuntimeContext>(context: &E, epoch: u64) -> Result<Store<E>, ConsensusError> {
+async fn open_store<E: RuntimeContext>(
+    context: &E,
+    epoch: u64,
+) -> Result<Store<E>, ConsensusError> {
     let open_metadata = || {
         let config = metadata::Config {
             partition: RECORD_PARTITION.to_owned(),

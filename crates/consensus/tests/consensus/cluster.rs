@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use meterchain_consensus::{
-    Application, ChainStatus, authorize_voting, Consensus, ConsensusConfig, EpochStart, Event, SteadyContext, Timeouts,
-    ViewContext,
+    Application, ChainStatus, Consensus, ConsensusConfig, EpochStart, Event, SteadyContext,
+    Timeouts, ViewContext, authorize_voting,
 };
 use meterchain_crypto::{ProducerKeys, verify_certificate};
 use meterchain_platform::{Clocks, PeerFilter};

@@ -21,7 +21,8 @@ const MAX_CONNECTIONS_PER_SEARCH: usize = 8;
 /// Limits how much of a search one peer can direct.
 const MAX_REFERRALS_PER_PEER: usize = 2;
 const MIN_BACKOFF: Duration = Duration::from_millis(200);
-const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// With its jitter it stays below the time for which a restarted producer waits for followers.
+const MAX_BACKOFF: Duration = Duration::from_millis(600);
 const MAX_HEARTBEAT_BYTES: usize = 1 << 10;
 
 /// Returns whether a child of the node with `path` is free of cycles and within the depth limit.
@@ -47,7 +48,7 @@ pub(super) async fn find_parent<E: Runtime>(context: &E, shared: &Arc<Shared>) -
     let mut backoff = MIN_BACKOFF;
     loop {
         // Suspended peers become candidates once the others have failed repeatedly.
-        if let Some(peer) = search_parent(context, shared, backoff >= MAX_BACKOFF / 4).await {
+        if let Some(peer) = search_parent(context, shared, backoff >= MAX_BACKOFF).await {
             return peer;
         }
         context.sleep(shared.add_jitter(backoff)).await;

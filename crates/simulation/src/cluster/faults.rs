@@ -19,14 +19,17 @@ impl Cluster<'_> {
         let head = self.checker.lock().get_head().clone();
         match scheduled.fault {
             Fault::EpochChange if is_active => {
-                let is_swapped = self.scenario.standby_count > 0 && head.epoch.epoch.is_multiple_of(2);
+                let is_swapped =
+                    self.scenario.standby_count > 0 && head.epoch.epoch.is_multiple_of(2);
                 let last_index = self.scenario.producer_count - 1;
                 let indexes = (0..last_index).chain([last_index + usize::from(is_swapped)]);
-                self.unsent.push(self.generator.generate_epoch_change(indexes, &head));
+                self.unsent
+                    .push(self.generator.generate_epoch_change(indexes, &head));
             }
             Fault::ProducerChange if is_active => {
                 let indexes = scheduled.machine_indexes.iter().copied();
-                self.unsent.push(self.generator.generate_epoch_change(indexes, &head));
+                self.unsent
+                    .push(self.generator.generate_epoch_change(indexes, &head));
             }
             Fault::ExpectedHalt => self.checker.lock().is_halt_expected = is_active,
             _ => {}
@@ -40,7 +43,10 @@ impl Cluster<'_> {
                 Fault::Crash(disk_fault) => self.set_crashed(index, disk_fault, is_active),
                 Fault::OperatorResume => {
                     self.set_crashed(index, DiskFault::Kill, is_active);
-                    machine.get_disk().is_authorization_pending.store(true, Ordering::Relaxed);
+                    machine
+                        .get_disk()
+                        .is_authorization_pending
+                        .store(true, Ordering::Relaxed);
                 }
                 Fault::InterruptedWrite { operation_count }
                 | Fault::InterruptedRecovery { operation_count } => {
@@ -89,7 +95,10 @@ impl Cluster<'_> {
         let (mut disk, service) = (self.machines[index].disk.lock(), &mut self.services[index]);
         if matches!(
             disk_fault,
-            DiskFault::Wipe | DiskFault::Rollback | DiskFault::RollbackTo { .. } | DiskFault::LostBlocks
+            DiskFault::Wipe
+                | DiskFault::Rollback
+                | DiskFault::RollbackTo { .. }
+                | DiskFault::LostBlocks
         ) {
             service.reported_height = 0;
             self.checker.lock().record_disk_replacement(index);

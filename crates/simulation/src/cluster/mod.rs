@@ -372,11 +372,12 @@ impl<'a> Cluster<'a> {
 
 fn list_steps(scenario: &Scenario) -> Vec<(u64, Step<'_>)> {
     let mut steps = Vec::new();
-    if scenario
-        .faults
-        .iter()
-        .any(|scheduled| matches!(scheduled.fault, Fault::Crash(DiskFault::Rollback | DiskFault::RollbackTo { .. })))
-    {
+    if scenario.faults.iter().any(|scheduled| {
+        matches!(
+            scheduled.fault,
+            Fault::Crash(DiskFault::Rollback | DiskFault::RollbackTo { .. })
+        )
+    }) {
         steps.extend(
             (0..scenario.duration_ms)
                 .step_by(BACKUP_INTERVAL_MS)

@@ -13,10 +13,7 @@ const ROLLBACK: Fault = Fault::Crash(DiskFault::RollbackTo { time_ms: 2_500 });
 
 /// Returns a network of `machine_count` key holders whose producers are `first_count` at genesis
 /// and `last_set` from 5 s on.
-fn create_changed_network(
-    first_count: usize,
-    last_set: std::ops::Range<usize>,
-) -> Scenario {
+fn create_changed_network(first_count: usize, last_set: std::ops::Range<usize>) -> Scenario {
     let mut scenario = Scenario {
         standby_count: last_set.end - first_count,
         ..Scenario::new(1, first_count, 22_000)
@@ -33,22 +30,26 @@ fn list_histories() -> [(usize, std::ops::Range<usize>, std::ops::Range<usize>);
 
 #[test]
 fn emptied_quorum_of_a_past_epoch_that_starts_first_creates_no_chain() {
-    list_histories().into_par_iter().for_each(|(first_count, last_set, lost)| {
-        let mut scenario = create_changed_network(first_count, last_set.clone());
-        scenario.add_fault(9_000, 9_000, lost.end..last_set.end, KILL);
-        scenario.add_fault(9_000, 1_000, lost, WIPE);
-        assert_reached(&run_checked(&scenario), "chain.epoch_changes", 1);
-    });
+    list_histories()
+        .into_par_iter()
+        .for_each(|(first_count, last_set, lost)| {
+            let mut scenario = create_changed_network(first_count, last_set.clone());
+            scenario.add_fault(9_000, 9_000, lost.end..last_set.end, KILL);
+            scenario.add_fault(9_000, 1_000, lost, WIPE);
+            assert_reached(&run_checked(&scenario), "chain.epoch_changes", 1);
+        });
 }
 
 #[test]
 fn emptied_quorum_of_a_past_epoch_in_a_partition_creates_no_chain() {
-    list_histories().into_par_iter().for_each(|(first_count, last_set, lost)| {
-        let mut scenario = create_changed_network(first_count, last_set);
-        scenario.add_fault(9_000, 10_000, lost.clone(), Fault::Partition);
-        scenario.add_fault(9_000, 1_000, lost, WIPE);
-        assert_reached(&run_checked(&scenario), "chain.epoch_changes", 1);
-    });
+    list_histories()
+        .into_par_iter()
+        .for_each(|(first_count, last_set, lost)| {
+            let mut scenario = create_changed_network(first_count, last_set);
+            scenario.add_fault(9_000, 10_000, lost.clone(), Fault::Partition);
+            scenario.add_fault(9_000, 1_000, lost, WIPE);
+            assert_reached(&run_checked(&scenario), "chain.epoch_changes", 1);
+        });
 }
 
 #[test]
@@ -77,16 +78,18 @@ fn emptied_quorum_does_not_continue_from_a_stale_follower() {
 
 #[test]
 fn rolled_back_quorum_of_a_past_epoch_yields_to_any_reachable_node() {
-    list_histories().into_par_iter().for_each(|(first_count, last_set, lost)| {
-        let follower_index = last_set.end;
-        let mut scenario = Scenario {
-            follower_count: 1,
-            ..create_changed_network(first_count, last_set)
-        };
-        scenario.add_fault(9_000, 9_000, lost.end..follower_index, KILL);
-        scenario.add_fault(9_000, 1_000, lost, ROLLBACK);
-        assert_reached(&run_checked(&scenario), "chain.epoch_changes", 1);
-    });
+    list_histories()
+        .into_par_iter()
+        .for_each(|(first_count, last_set, lost)| {
+            let follower_index = last_set.end;
+            let mut scenario = Scenario {
+                follower_count: 1,
+                ..create_changed_network(first_count, last_set)
+            };
+            scenario.add_fault(9_000, 9_000, lost.end..follower_index, KILL);
+            scenario.add_fault(9_000, 1_000, lost, ROLLBACK);
+            assert_reached(&run_checked(&scenario), "chain.epoch_changes", 1);
+        });
 }
 
 /// The outage varies, so that the producers start in different phases of the follower's backoff.
