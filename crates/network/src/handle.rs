@@ -121,6 +121,11 @@ impl Network {
         survey_peers(context, &self.shared, window).await;
     }
 
+    /// Returns a receiver of verified headers at whose heights the block log has other blocks.
+    pub fn subscribe_to_conflicts(&self) -> watch::Receiver<Option<CertifiedHeader>> {
+        self.shared.conflict.subscribe()
+    }
+
     /// Returns the certificate of the highest block that is proven final.
     pub fn get_highest_certificate(&self) -> Option<Certificate> {
         Some(self.shared.verifier.get_highest_header()?.certificate)

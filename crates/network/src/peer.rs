@@ -10,7 +10,7 @@ use commonware_runtime::{SinkOf, StreamOf};
 use crate::address_book::Role;
 use crate::connection::{FrameReader, FrameWriter};
 use crate::error::PeerError;
-use crate::message::{Message, PeerStatus};
+use crate::message::{CertifiedHeader, Message, PeerStatus};
 use crate::runtime::{Runtime, run_blocking, run_with_timeout};
 use crate::shared::Shared;
 
@@ -107,17 +107,27 @@ impl<E: Runtime> Peer<E> {
 
     /// Verifies the peer's certified header if it is new, fetching the epoch proofs that it needs.
     async fn verify_status(&mut self, context: &E, shared: &Arc<Shared>) -> Result<(), PeerError> {
-        let certified_height = shared.verifier.get_certified_height();
-        let certified = self.status.certified.clone();
-        let Some(certified) = certified.filter(|tip| tip.header.height > certified_height) else {
+        let Some(certified) = self.status.certified.clone() else {
             return Ok(());
         };
+        let relation = compare_tip(shared, &certified);
+        match relation {
+            TipRelation::Known => return Ok(()),
+            // Retired keys must not be able to stop or mislead a node of a later epoch.
+            TipRelation::RetiredBranch => {
+                return Err(PeerError::Unexpected("a block of this chain"));
+            }
+            TipRelation::Higher | TipRelation::OtherBranch => {}
+        }
         while shared.verifier.get_latest_epoch() < certified.header.epoch {
             self.fetch_boundaries(context, shared).await?;
         }
         shared
             .verifier
             .verify_header(&certified.header, Some(&certified.certificate))?;
+        if relation == TipRelation::OtherBranch {
+            shared.conflict.send_replace(Some(certified));
+        }
         shared.delivery_signal.notify_one();
         Ok(())
     }
@@ -158,6 +168,37 @@ impl<E: Runtime> Peer<E> {
         }
         Ok(())
     }
+}
+
+/// How a peer's unverified highest block relates to this node's chain.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TipRelation {
+    /// This node has it, or cannot compare it.
+    Known,
+    Higher,
+    /// The block log has another block at its height.
+    OtherBranch,
+    /// It is not on this chain, and belongs to an epoch that has ended.
+    RetiredBranch,
+}
+
+fn compare_tip(shared: &Shared, tip: &CertifiedHeader) -> TipRelation {
+    let (height, tip_id) = (tip.header.height, tip.header.id());
+    let highest = shared.verifier.get_highest_header().map(|own| own.header);
+    if highest.as_ref().is_some_and(|own| own.id() == tip_id) {
+        return TipRelation::Known;
+    }
+    let relation = if highest.as_ref().is_none_or(|own| height > own.height) {
+        TipRelation::Higher
+    } else if matches!(shared.history.read_header(height), Ok(Some(own)) if own.id() != tip_id) {
+        TipRelation::OtherBranch
+    } else {
+        return TipRelation::Known;
+    };
+    if highest.is_some_and(|own| tip.header.epoch < own.epoch) {
+        return TipRelation::RetiredBranch;
+    }
+    relation
 }
 
 /// Dials an IP address with a port, or each address of a host name in turn.

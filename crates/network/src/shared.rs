@@ -33,6 +33,8 @@ pub(crate) struct Shared {
     pub tree: Mutex<Tree>,
     /// The highest height that the parent has supplied, or that was final when it became the parent.
     pub relayed_height: watch::Sender<u64>,
+    /// A verified header from a peer, at whose height the block log has another block.
+    pub conflict: watch::Sender<Option<CertifiedHeader>>,
     /// Signals that the delivery task may have work.
     pub delivery_signal: Notify,
     pub is_catch_up_requested: AtomicBool,
@@ -85,6 +87,7 @@ impl Shared {
             verifier,
             addresses: Mutex::new(addresses),
             relayed_height: watch::Sender::new(0),
+            conflict: watch::Sender::new(None),
             delivery_signal: Notify::new(),
             is_catch_up_requested: AtomicBool::new(false),
             delivered_height: AtomicU64::new(0),

@@ -18,6 +18,18 @@ use meterchain_types::{
 const RECORD_FILE: &str = "record.bin";
 const PARENT_FILE: &str = "parent.snapshot";
 
+/// Returns a record of conflicting certificates in `directory`. Only an operator removes one.
+pub(crate) fn find_conflict_evidence(directory: &Path) -> Option<PathBuf> {
+    let mut entries = fs::read_dir(directory).ok()?.flatten();
+    let entry = entries.find(|entry| {
+        entry
+            .file_name()
+            .as_encoded_bytes()
+            .starts_with(b"conflict-")
+    });
+    Some(entry?.path())
+}
+
 /// A block that a quorum finalized and this node found invalid.
 pub(crate) struct Divergence {
     /// The block, with its own certificate or that of a descendant.

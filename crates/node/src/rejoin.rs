@@ -1,4 +1,4 @@
-//! Tells the rejoin gate what the relay network and the block log know about the chain.
+//! Tells the rejoin gate and the ledger what other nodes have proven about the chain.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -8,6 +8,8 @@ use meterchain_consensus::ChainStatus;
 use meterchain_network::{LocalStatus, Network, Runtime};
 use meterchain_types::get_block_time_us;
 use tokio::sync::watch;
+
+use crate::mailbox::{LedgerMailbox, LedgerMessage};
 
 /// A follower without a parent connects at least every 0.9 s, and only then is its address known.
 const SURVEY_WINDOW: Duration = Duration::from_secs(1);
@@ -46,5 +48,18 @@ pub(crate) async fn publish_chain_status(
             live_epoch: local.is_ready.then_some(local.epoch.epoch),
         };
         chain_status.send_if_modified(|previous| std::mem::replace(previous, status) != *previous);
+    }
+}
+
+/// Passes each conflicting block that the relay network finds to the ledger.
+pub(crate) async fn forward_conflicts(network: Network, ledger: LedgerMailbox) {
+    let mut conflicts = network.subscribe_to_conflicts();
+    loop {
+        if let Some(header) = conflicts.borrow_and_update().clone() {
+            ledger.send(LedgerMessage::ConflictFound(header));
+        }
+        if conflicts.changed().await.is_err() {
+            return;
+        }
     }
 }

@@ -19,6 +19,7 @@ use tokio::sync::{mpsc, watch};
 use tracing::error;
 
 use crate::committer::{Commit, Committer};
+use crate::evidence::find_conflict_evidence;
 use crate::forwarding::{Forwarder, Inbox};
 use crate::ledger::{Ledger, LedgerInputs, LedgerServices, LedgerStop};
 use crate::mailbox::LedgerMailbox;
@@ -28,7 +29,7 @@ use crate::peers::Mesh;
 use crate::progress::Progress;
 use crate::readiness::{StatusPublisher, create_local_status, find_epoch_start};
 use crate::recovery::RecoveredChain;
-use crate::rejoin::publish_chain_status;
+use crate::rejoin::{forward_conflicts, publish_chain_status};
 use crate::relay_host::RelayHost;
 use crate::resources::{NodeListener, NodeResources};
 use crate::signature_stage::{SignatureStage, VerifiedRange};
@@ -142,6 +143,8 @@ impl<E: RuntimeContext> Wiring<'_, E> {
         .await?;
         let task = self.metrics.relay.clone().track_status(network.subscribe());
         self.tasks.spawn_shared("relay_metrics", task.map(Ok));
+        let task = forward_conflicts(network.clone(), self.mailbox.clone());
+        self.tasks.spawn_shared("conflicts", task.map(Ok));
         Ok((network, RelayInputs { messages, ranges }))
     }
 
@@ -364,6 +367,15 @@ async fn run_ledger(
     evidence_directory: Option<PathBuf>,
     has_diverged: watch::Sender<bool>,
 ) -> anyhow::Result<()> {
+    if let Some(path) = evidence_directory
+        .as_deref()
+        .and_then(find_conflict_evidence)
+    {
+        has_diverged.send_replace(true);
+        error!(path = %path.display(), "this node has seen conflicting certificates and applies no blocks; move the evidence away to continue on this node's branch");
+        drop((ledger, inputs));
+        return future::pending().await;
+    }
     let Err(stop) = ledger.run(inputs).await;
     let report_cause = |cause: anyhow::Error| {
         has_diverged.send_replace(true);

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::support::{TestDevnet, get_json, wait_until};
+use crate::support::{TestDevnet, get_json, is_ready, wait_until};
 
 fn copy_files(devnet: &TestDevnet, source: &str, destination: &str) {
     let mut command = Command::new("cp");
@@ -97,4 +97,32 @@ fn emptied_producers_halt_at_the_blocks_of_a_follower_until_the_operator_resumes
     devnet.run_verb("start p0 p1 p2 p3");
     devnet.wait_for_height("f0", height + 4);
     assert_eq!(get_block_id(&devnet, "p0", height), block_id);
+}
+
+/// The operator resumes from an empty disk while the follower, which knows better, is stopped.
+#[test]
+fn conflicting_certificates_stop_a_node_with_evidence_and_across_a_restart() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 10");
+    devnet.wait_for_height("f0", 4);
+    devnet.run_verb("kill p0 f0");
+    devnet.wipe_node("p0");
+    devnet.run_json("chain create --config net/nodes/p0/config.toml");
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 1);
+    devnet.run_verb("start f0");
+    wait_for_log(&devnet, "f0", "saved the evidence");
+    let mut records = std::fs::read_dir(devnet.get_path("net/nodes/f0/data/evidence")).unwrap();
+    let record = records.next().unwrap().unwrap();
+    assert!(
+        record
+            .file_name()
+            .to_string_lossy()
+            .starts_with("conflict-")
+    );
+    assert!(std::fs::read_dir(record.path()).unwrap().count() > 0);
+    assert!(!is_ready(&devnet.get_url("f0")));
+
+    devnet.run_verb("kill p0 f0");
+    devnet.run_verb("start f0");
+    wait_for_log(&devnet, "f0", "this node has seen conflicting certificates");
 }

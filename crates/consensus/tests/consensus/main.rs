@@ -3,4 +3,5 @@
 mod certificates;
 mod cluster;
 mod engine;
+mod epoch_model;
 mod gate_model;
