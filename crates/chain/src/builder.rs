@@ -22,10 +22,7 @@ use crate::open_block::OpenBlock;
 use crate::sender_spacing::compute_spaced_order;
 use crate::speculation::MIN_HEAVY_FUEL;
 use crate::transaction_state::{PendingWrites, TransactionState};
-use crate::{BlockError, Chain, ChainState, records};
-
-/// How long after its activation a contract's calls can be deferred.
-const MAX_DEFERRAL_SLOTS: u64 = 60;
+use crate::{BlockError, Chain, ChainState};
 
 /// An upper bound on an encoded receipt. The added constants cover names, tags and lengths.
 const MAX_RECEIPT_BYTES: usize = MAX_EVENTS * (MAX_EVENT_DATA_BYTES + 70)
@@ -153,7 +150,6 @@ pub struct BlockBuilder {
     heavy_actions: HeavyActions,
     entries: Vec<BlockEntry>,
     is_full: bool,
-    deferred_contracts: Vec<Name>,
 }
 
 impl BlockBuilder {
@@ -187,23 +183,7 @@ impl BlockBuilder {
             heavy_actions: HeavyActions::default(),
             entries: Vec::with_capacity(parent.history.latest_id_count),
             is_full: false,
-            deferred_contracts: Vec::new(),
         })
-    }
-
-    /// Leaves out calls to newly active contracts that [`Chain::prepare_contracts`] has not yet
-    /// compiled, so that they wait for a later block instead of delaying this one.
-    pub fn defer_uncompiled_contracts(mut self) -> Result<Self, LocalFault> {
-        let (shared, slot) = (&self.block.shared, self.block.shared.context.slot);
-        for (name, record) in records::list_contracts(&shared.parent.state)? {
-            if let Some(version) = record.get_active_version(slot)
-                && slot.abs_diff(version.activation_slot) < MAX_DEFERRAL_SLOTS
-                && !shared.chain.engine.is_prepared(&version.code_hash)
-            {
-                self.deferred_contracts.push(name);
-            }
-        }
-        Ok(self)
     }
 
     /// Returns whether this block or its branch holds the transaction `id`.
@@ -278,11 +258,7 @@ impl BlockBuilder {
             trial,
             heavy_actions: self.heavy_actions.clone(),
         };
-        // A worker would compile a deferred contract.
-        let worker_count = match self.deferred_contracts[..] {
-            [] => self.block.shared.chain.speculation_worker_count,
-            _ => 0,
-        };
+        let worker_count = self.block.shared.chain.speculation_worker_count;
         let mut executor = Executor::new(&self.block.shared, batch, worker_count);
         for (index, transaction) in transactions.iter().enumerate() {
             if self.is_full {
@@ -292,9 +268,7 @@ impl BlockBuilder {
                 remaining = &transactions[index..];
                 break;
             }
-            if self.deferred_contracts.contains(&transaction.contract)
-                || self.block.check_duplicate(transaction.id()).is_err()
-            {
+            if self.block.check_duplicate(transaction.id()).is_err() {
                 continue;
             }
             match executor.execute_transaction(index, &|| false) {

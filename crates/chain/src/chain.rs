@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use meterchain_crypto::TransactionVerifier;
 use meterchain_platform::WorkerPool;
-use meterchain_types::{Block, BlockEntry, Hash, LocalFault, Refusal, SignedTransaction};
-use meterchain_vm::Engine;
+use meterchain_types::{
+    Block, BlockEntry, Hash, LocalFault, Name, Refusal, Rules, SignedTransaction, SystemAction,
+};
+use meterchain_vm::{Engine, MAX_PREFETCH_COUNT};
 
 use crate::{BlockError, BlockReplayer, ChainState, InvalidBlock, records};
 
@@ -123,23 +125,34 @@ impl Chain {
         (replayer.map(|replayer| replayer.finish(&block.header))).transpose()
     }
 
-    /// Compiles the active and the scheduled code of every contract, so that no block waits for
-    /// the compiler. It blocks, and is cheap once the code is cached.
+    /// Hints the code of the first few contracts to the engine, which saves a small chain the
+    /// interpreter after a start. Its time does not depend on the number of contracts.
     pub fn prepare_contracts(&self, head: &ChainState) -> Result<(), LocalFault> {
-        let slot = head.header.slot;
-        for (_, record) in records::list_contracts(&head.state)? {
-            for version in [record.get_active_version(slot), record.versions.last()]
-                .into_iter()
-                .flatten()
-            {
-                if !self.engine.is_prepared(&version.code_hash) {
-                    self.engine.prepare(
-                        &version.code_hash,
-                        &records::read_code(&head.state, &version.code_hash)?,
-                    )?;
-                }
+        let Ok(rules) = head.epoch.get_rules() else {
+            return Ok(());
+        };
+        // The engine takes the latest hint first.
+        for (_, record) in records::list_contracts(&head.state, MAX_PREFETCH_COUNT)?
+            .iter()
+            .rev()
+        {
+            if let Some(version) = record.versions.last() {
+                let code = records::read_code(&head.state, &version.code_hash)?;
+                self.engine.prefetch_code(rules, version.code_hash, code);
             }
         }
         Ok(())
+    }
+
+    /// If `entry` deploys code, hints it to the engine, which compiles it before its activation.
+    pub(crate) fn prefetch_deployment(&self, rules: &'static Rules, entry: &BlockEntry) {
+        let transaction = &entry.transaction;
+        if transaction.contract == Name::SYSTEM
+            && entry.receipt.error_code.is_none()
+            && let Ok(SystemAction::Deploy { code }) =
+                SystemAction::decode_under(rules, &transaction.action, &transaction.args)
+        {
+            (self.engine).prefetch_code(rules, Hash::of_bytes(&code), code.into());
+        }
     }
 }

@@ -245,6 +245,7 @@ impl OpenBlock {
         self.written_key_count = self.written_key_count.saturating_add(first_write_count);
         self.ids.insert(entry.transaction.id());
         self.hasher.update(entry);
+        (self.shared.chain).prefetch_deployment(self.shared.rules, entry);
     }
 
     pub fn compute_root(&mut self) -> Result<(), LocalFault> {

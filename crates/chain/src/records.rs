@@ -47,9 +47,12 @@ pub(crate) fn read_active_code_hash(
     })
 }
 
-/// Returns every contract's name and deployments.
-pub fn list_contracts(state: &impl StateReader) -> Result<Vec<(Name, ContractRecord)>, LocalFault> {
-    let entries = state.scan(&[CONTRACT_PREFIX], None, usize::MAX)?;
+/// Returns the name and deployments of the first `limit` contracts.
+pub fn list_contracts(
+    state: &impl StateReader,
+    limit: usize,
+) -> Result<Vec<(Name, ContractRecord)>, LocalFault> {
+    let entries = state.scan(&[CONTRACT_PREFIX], None, limit)?;
     entries
         .iter()
         .map(|(key, value)| Ok((decode_record(key, &key[1..])?, decode_record(key, value)?)))

@@ -117,6 +117,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    meterchain_vm::Engine::isolate_compiler();
     let Arguments {
         json,
         log_format,

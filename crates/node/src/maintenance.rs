@@ -1,10 +1,10 @@
-//! Background work that follows finalization: checkpoints, pruning and contract compilation.
+//! Background work that follows finalization: checkpoints and pruning.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use commonware_runtime::Clock;
-use meterchain_chain::{Chain, ChainState};
+use meterchain_chain::ChainState;
 use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::LocalFault;
 use rand::{Rng, RngExt};
@@ -52,18 +52,6 @@ pub(crate) async fn run_checkpoints(
         if let Some(height) = state_store.checkpoint()? {
             history.maintain(height)?;
         }
-    }
-    Ok(())
-}
-
-/// Compiles each deployed contract during its activation delay, off the block path.
-pub(crate) async fn run_compiler(
-    chain: Chain,
-    mut final_state: watch::Receiver<ChainState>,
-) -> Result<(), LocalFault> {
-    while final_state.changed().await.is_ok() {
-        let state = final_state.borrow_and_update().clone();
-        chain.prepare_contracts(&state)?;
     }
     Ok(())
 }

@@ -23,7 +23,7 @@ use crate::evidence::find_conflict_evidence;
 use crate::forwarding::{Forwarder, Inbox};
 use crate::ledger::{Ledger, LedgerInputs, LedgerServices, LedgerStop};
 use crate::mailbox::LedgerMailbox;
-use crate::maintenance::{run_checkpoints, run_compiler};
+use crate::maintenance::run_checkpoints;
 use crate::metrics::{NodeMetrics, StatusSampler};
 use crate::peers::Mesh;
 use crate::progress::Progress;
@@ -291,9 +291,6 @@ impl<E: RuntimeContext> Wiring<'_, E> {
         );
         self.tasks
             .spawn_dedicated("checkpoints", async { Ok(checkpoints.await?) });
-        let compiler = run_compiler(self.chain.clone(), self.status.final_state.subscribe());
-        self.tasks
-            .spawn_dedicated("compiler", async { Ok(compiler.await?) });
     }
 
     pub fn start_committer(&mut self) -> mpsc::Sender<Commit> {

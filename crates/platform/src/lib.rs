@@ -3,10 +3,12 @@
 mod clock;
 mod cpu_meter;
 mod peer_filter;
+mod process;
 mod thread_priority;
 mod worker_pool;
 
 pub use clock::{Clocks, CpuClock, SystemClock, WallClock};
 pub use peer_filter::{AllowAllPeers, PeerFilter};
+pub use process::{ProcessUsage, has_large_address_space, make_process_expendable};
 pub use thread_priority::lower_thread_priority;
 pub use worker_pool::WorkerPool;

@@ -9,12 +9,12 @@ use serde_json::json;
 
 /// Returns the median µs and the fuel of a call.
 fn measure_call(host: &mut TestHost, action: &str, args: &[u8]) -> (f64, u64) {
-    let fuel = host.call_action(action, args).unwrap().fuel;
+    let fuel = host.call_engine(action, args).unwrap().fuel;
     let rows = host.rows.clone();
     let mut measure_batch = |repeat_count| {
         host.rows = rows.clone();
         measure_us(repeat_count, || {
-            drop(host.call_action(action, args).unwrap().result.unwrap())
+            drop(host.call_engine(action, args).unwrap().result.unwrap())
         })
     };
     let repeat_count = (3_000.0 / measure_batch(3)).ceil() as u32;

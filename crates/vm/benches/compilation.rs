@@ -4,7 +4,7 @@ mod common;
 
 use common::support::build_module;
 use common::{ARCADE, measure_us};
-use meterchain_types::Hash;
+use meterchain_types::{Hash, Rules};
 use meterchain_vm::{Engine, compute_deployment_interval, validate_module};
 
 /// Each statement is repeated with `#` replaced by a local's index.
@@ -59,7 +59,7 @@ fn find_largest_count(limit: u32, build: impl Fn(u32) -> Vec<u8>) -> u32 {
 fn print_times(label: &str, code: &[u8]) {
     let validate_ms = measure_us(3, || validate_module(code).unwrap()) / 1e3;
     let compile_ms = measure_us(1, || {
-        Engine::new().prepare(&Hash::of_bytes(code), code).unwrap()
+        Engine::default().prefetch_code(Rules::V1, Hash::of_bytes(code), code.to_vec().into())
     }) / 1e3;
     println!(
         "{label:<18} {:>6} bytes, validate {validate_ms:>5.2} ms, compile {compile_ms:>5.0} ms, interval {} slots",

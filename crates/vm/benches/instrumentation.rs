@@ -47,7 +47,7 @@ fn compare_times(code: &[u8], action: &str, args: &[u8]) -> wasmtime::Result<()>
     linker.define_unknown_imports_as_default_values(&mut store, &module)?;
 
     let mut host = TestHost::new(code.to_vec());
-    let fuel = host.call_action(action, args)?.fuel;
+    let fuel = host.call_engine(action, args)?.fuel;
     let samples = [(); 101].map(|()| {
         // A contract's allocator relies on a fresh instance, so one cannot serve every sample.
         let instance = linker.instantiate(&mut store, &module).unwrap();
@@ -57,7 +57,7 @@ fn compare_times(code: &[u8], action: &str, args: &[u8]) -> wasmtime::Result<()>
         plain.call(&mut store, ()).unwrap();
         let plain_us = measure_us(10, || plain.call(&mut store, ()).unwrap());
         let metered_us = measure_us(10, || {
-            drop(host.call_action(action, args).unwrap().result.unwrap())
+            drop(host.call_engine(action, args).unwrap().result.unwrap())
         });
         (plain_us, metered_us)
     });

@@ -1,76 +1,105 @@
-//! The entry point for calls, and the cache of compiled contracts.
+//! The entry point for calls, and the choice between the interpreter and native code.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, OnceLock};
 
-use meterchain_types::{ErrorCode, Hash, LocalFault, Name};
-use parking_lot::{Mutex, RwLock};
+use bytes::Bytes;
+use meterchain_types::{ErrorCode, Hash, LocalFault, Name, Rules};
+use parking_lot::Mutex;
 
-use crate::compiler::{CompiledContract, compile_contract};
+use crate::code_cache::CodeCache;
+use crate::compile_queue::CompileQueue;
+use crate::contract::{Code, CodeKey, Contract, PreparedModule};
 use crate::frame::Frame;
-use crate::instance::LoadedContract;
+use crate::interpreter::InterpretedCode;
+use crate::native::compiler::compile_artifact;
+use crate::native::{LoadedContract, NativeCode};
 use crate::native_stack::run_on_stack;
 use crate::session::Session;
-use crate::{Call, Execution, Halt, Host};
+use crate::{Call, CompilerProcess, Execution, Halt, Host};
 
-const DEFAULT_CACHE_BYTES: usize = 256 << 20;
+/// The default capacity of the code cache.
+pub const DEFAULT_CACHE_BYTES: usize = 256 << 20;
 
-/// Runs contracts on any number of threads at once. Clones share one compile cache, whose
+static SHARED_ENGINE: OnceLock<Engine> = OnceLock::new();
+
+/// When and where an [`Engine`] compiles. A contract without native code is interpreted.
+#[derive(Clone, Debug)]
+pub enum Compilation {
+    /// In child processes, while calls go on. No call waits for the compiler. A node uses this.
+    Background(CompilerProcess),
+    /// In this process at a contract's first call, unless the module is expensive to compile. It
+    /// starts no thread and no process, so tests and simulations are reproducible.
+    Inline,
+    /// Never.
+    Disabled,
+}
+
+enum Compiler {
+    Background(Arc<CompileQueue>),
+    /// The lock makes concurrent misses compile once.
+    Inline(Mutex<()>),
+    Disabled,
+}
+
+/// Runs contracts on any number of threads at once. Clones share one code cache, whose
 /// contents never affect a result.
 #[derive(Clone)]
 pub struct Engine {
-    cache: Arc<CompileCache>,
-}
-
-struct CompileCache {
-    capacity_bytes: usize,
-    entries: RwLock<BTreeMap<Hash, Arc<CompiledContract>>>,
-    /// One lock for each compilation in progress, so that concurrent misses compile once.
-    compile_locks: Mutex<BTreeMap<Hash, Arc<Mutex<()>>>>,
-    /// Counts insertions, which is precise enough to order entries for eviction.
-    generation: AtomicU64,
+    cache: Arc<CodeCache>,
+    compiler: Arc<Compiler>,
 }
 
 impl Default for Engine {
+    /// Returns an engine with [`Compilation::Inline`] and its own cache.
     fn default() -> Self {
-        Self::new()
+        Self::new(Compilation::Inline, DEFAULT_CACHE_BYTES)
     }
 }
 
 impl Engine {
-    /// Creates an engine with its own cache of up to 256 MiB of compiled code.
-    pub fn new() -> Self {
-        Self::with_cache_capacity(DEFAULT_CACHE_BYTES)
+    /// Creates an engine that evicts the least recently used code above `cache_bytes`.
+    pub fn new(compilation: Compilation, cache_bytes: usize) -> Self {
+        let cache = Arc::new(CodeCache::new(cache_bytes));
+        let compiler = Arc::new(match compilation {
+            Compilation::Background(process) => {
+                Compiler::Background(Arc::new(CompileQueue::new(process, Arc::clone(&cache))))
+            }
+            Compilation::Inline => Compiler::Inline(Mutex::default()),
+            Compilation::Disabled => Compiler::Disabled,
+        });
+        Self { cache, compiler }
     }
 
-    /// Creates an engine that evicts the least recently used code above `capacity_bytes`.
-    pub fn with_cache_capacity(capacity_bytes: usize) -> Self {
-        let cache = CompileCache {
-            capacity_bytes,
-            entries: RwLock::default(),
-            compile_locks: Mutex::default(),
-            generation: AtomicU64::new(0),
-        };
-        Self {
-            cache: Arc::new(cache),
-        }
-    }
-
-    /// Returns the process-wide engine, with which all nodes of a simulation compile a module once.
+    /// Returns the process-wide engine: the default one, unless [`Self::isolate_compiler`] came first.
     pub fn shared() -> Self {
-        static SHARED: LazyLock<Engine> = LazyLock::new(Engine::new);
-        SHARED.clone()
+        SHARED_ENGINE.get_or_init(Self::default).clone()
     }
 
-    /// Returns whether a call to the code with `code_hash` would run without compiling.
-    pub fn is_prepared(&self, code_hash: &Hash) -> bool {
-        self.cache.entries.read().contains_key(code_hash)
+    /// Makes the process-wide engine compile in child processes of this executable. It must be the
+    /// first call in `main`, where it does not return in such a child.
+    pub fn isolate_compiler() {
+        crate::compiler_process::serve_compile_request();
+        let compilation = Compilation::Background(CompilerProcess::from_current_executable());
+        SHARED_ENGINE.get_or_init(|| Self::new(compilation, DEFAULT_CACHE_BYTES));
     }
 
-    /// Compiles `code` unless it is cached. `code` must have passed [`crate::validate_module`].
-    pub fn prepare(&self, code_hash: &Hash, code: &[u8]) -> Result<(), LocalFault> {
-        self.cache.find_or_compile(code_hash, code).map(drop)
+    /// Returns whether a call to the code with `code_hash` would run as native code at once.
+    pub fn is_compiled(&self, rules: &Rules, code_hash: &Hash) -> bool {
+        self.cache.has_native_code(&CodeKey::new(rules, *code_hash))
+    }
+
+    /// Returns whether the background compiler has work.
+    pub fn is_compiling(&self) -> bool {
+        matches!(&*self.compiler, Compiler::Background(queue) if queue.is_busy())
+    }
+
+    /// Hints that the deployed `code` will be called soon. A background compiler returns at once.
+    pub fn prefetch_code(&self, rules: &'static Rules, code_hash: Hash, code: Bytes) {
+        match &*self.compiler {
+            Compiler::Background(queue) => queue.add_prefetch(rules, code_hash, code),
+            // The first call meets a failure again, and reports it.
+            _ => drop(self.prepare_contract(rules, code_hash, &code)),
+        }
     }
 
     /// Runs the action of one transaction. An `Err` says nothing about the transaction.
@@ -83,81 +112,81 @@ impl Engine {
 
     pub(crate) fn load_contract(
         &self,
-        host: &mut dyn Host,
+        session: &mut Session<'_>,
         name: &Name,
     ) -> Result<LoadedContract, Halt> {
-        let code_hash = host
-            .find_code_hash(name)?
-            .ok_or(ErrorCode::UnknownContract)?;
-        let contract = if let Some(contract) = LoadedContract::take_idle(&code_hash) {
-            contract
-        } else if let Some(compiled) = self.cache.find_contract(&code_hash) {
-            LoadedContract::new(code_hash, compiled)
+        let code_hash = (session.host.find_code_hash(name)?).ok_or(ErrorCode::UnknownContract)?;
+        let rules = session.call.rules;
+        let key = CodeKey::new(rules, code_hash);
+        let idle = match *self.compiler {
+            Compiler::Disabled => None,
+            _ => LoadedContract::take_idle(&key),
+        };
+        let loaded = if let Some(loaded) = idle {
+            loaded
+        } else if let Some(contract) = self.cache.find_contract(&key) {
+            LoadedContract::new(contract)
         } else {
-            host.set_meter_paused(true);
-            let compiled = host
-                .load_code(name, &code_hash)
-                .and_then(|code| self.cache.find_or_compile(&code_hash, &code));
-            host.set_meter_paused(false);
-            LoadedContract::new(code_hash, compiled?)
+            let was_paused = session.set_meter_paused(true);
+            let contract = (session.host.load_code(name, &code_hash))
+                .and_then(|code| self.prepare_contract(rules, code_hash, &code));
+            session.set_meter_paused(was_paused);
+            LoadedContract::new(contract?)
         };
-        self.cache.record_use(&contract.compiled);
-        Ok(contract)
-    }
-}
-
-impl CompileCache {
-    fn find_contract(&self, code_hash: &Hash) -> Option<Arc<CompiledContract>> {
-        self.entries.read().get(code_hash).cloned()
+        self.cache.record_use(&loaded.contract);
+        Ok(loaded)
     }
 
-    /// Writes only after an insertion, so that threads which call one contract do not contend.
-    fn record_use(&self, contract: &CompiledContract) {
-        let generation = self.generation.load(Ordering::Relaxed);
-        if contract.last_used_generation.load(Ordering::Relaxed) != generation {
-            contract
-                .last_used_generation
-                .store(generation, Ordering::Relaxed);
-        }
-    }
-
-    fn find_or_compile(
+    /// Runs an action of a contract that [`Self::load_contract`] returned.
+    pub(crate) fn run_action(
         &self,
-        code_hash: &Hash,
-        code: &[u8],
-    ) -> Result<Arc<CompiledContract>, LocalFault> {
-        let compile_lock = Arc::clone(self.compile_locks.lock().entry(*code_hash).or_default());
-        let _guard = compile_lock.lock();
-        let result = match self.find_contract(code_hash) {
-            Some(contract) => Ok(contract),
-            None => {
-                compile_contract(code).map(|contract| self.insert_contract(code_hash, contract))
-            }
+        loaded: LoadedContract,
+        action_index: usize,
+        frame: &mut Frame<'_, '_>,
+    ) -> Result<(), Halt> {
+        let Contract {
+            module,
+            code: Code::Interpreted(code),
+            ..
+        } = &*loaded.contract
+        else {
+            return loaded.run_action(action_index, frame);
         };
-        self.compile_locks.lock().remove(code_hash);
+        let Compiler::Background(queue) = &*self.compiler else {
+            return code.run_action(action_index, module.maximum_pages, frame);
+        };
+        // A sender does not pay for this node's delay in compiling.
+        let was_paused = frame.session.set_meter_paused(code.is_awaiting_compiler());
+        let start_fuel = frame.session.get_fuel();
+        let result = code.run_action(action_index, module.maximum_pages, frame);
+        frame.session.set_meter_paused(was_paused);
+        if code.record_fuel(frame.session.get_fuel().saturating_sub(start_fuel)) {
+            queue.add_hot_contract(module.key);
+        }
         result
     }
 
-    fn insert_contract(
+    /// Returns the cached contract for `code`, which it creates if necessary.
+    fn prepare_contract(
         &self,
-        code_hash: &Hash,
-        contract: CompiledContract,
-    ) -> Arc<CompiledContract> {
-        let contract = Arc::new(contract);
-        let mut entries = self.entries.write();
-        let sizes = entries.values().map(|entry| entry.size_bytes);
-        let mut total_bytes = sizes.fold(contract.size_bytes, usize::saturating_add);
-        while total_bytes > self.capacity_bytes
-            && let Some((&oldest_hash, oldest)) = entries
-                .iter()
-                .min_by_key(|(_, entry)| entry.last_used_generation.load(Ordering::Relaxed))
-        {
-            total_bytes = total_bytes.saturating_sub(oldest.size_bytes);
-            entries.remove(&oldest_hash);
+        rules: &'static Rules,
+        code_hash: Hash,
+        code: &[u8],
+    ) -> Result<Arc<Contract>, LocalFault> {
+        let inline_guard = match &*self.compiler {
+            Compiler::Inline(lock) => Some(lock.lock()),
+            _ => None,
+        };
+        if let Some(contract) = self.cache.find_contract(&CodeKey::new(rules, code_hash)) {
+            return Ok(contract);
         }
-        self.generation.fetch_add(1, Ordering::Relaxed);
-        self.record_use(&contract);
-        entries.insert(*code_hash, Arc::clone(&contract));
-        contract
+        let module = PreparedModule::new(rules, code_hash, code)?;
+        let code = if inline_guard.is_some() && module.is_cheap_to_compile {
+            let artifact = compile_artifact(&module.instrumented)?;
+            Code::Native(NativeCode::load_artifact(&artifact)?)
+        } else {
+            Code::Interpreted(InterpretedCode::new(&module)?)
+        };
+        Ok(self.cache.insert_contract(Arc::new(module), code))
     }
 }

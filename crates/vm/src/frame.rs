@@ -72,7 +72,6 @@ impl<'a, 'session> Frame<'a, 'session> {
     pub fn new(session: &'a mut Session<'session>, contract: &'a Name, args: &'a [u8]) -> Self {
         Self {
             session,
-
             contract,
             args,
             return_value: Vec::new(),
@@ -82,18 +81,27 @@ impl<'a, 'session> Frame<'a, 'session> {
 
     /// Runs `action` and returns its return value.
     pub fn run_action(mut self, action: &str) -> Result<Vec<u8>, Halt> {
-        let contract = self
-            .session
-            .engine
-            .load_contract(self.session.host, self.contract)?;
-        let compiled = &contract.compiled;
-        let action_index = *compiled
-            .action_indices
-            .get(action)
-            .ok_or(ErrorCode::UnknownAction)?;
-        self.charge_cost(fuel::INSTANTIATE, to_usize(compiled.initial_pages))?;
-        contract.run_action(action_index, &mut self)?;
+        let engine = self.session.engine;
+        let loaded = engine.load_contract(self.session, self.contract)?;
+        let module = &loaded.contract.module;
+        let action_index = *(module.action_indices.get(action)).ok_or(ErrorCode::UnknownAction)?;
+        self.charge_cost(fuel::INSTANTIATE, to_usize(module.initial_pages))?;
+        engine.run_action(loaded, action_index, &mut self)?;
         Ok(self.return_value)
+    }
+
+    /// Runs a function of the host interface; returns its result and the updated counter.
+    #[inline]
+    pub fn call_host<R>(
+        &mut self,
+        memory: GuestMemory<'_>,
+        counter: i64,
+        function: impl FnOnce(&mut Self, GuestMemory<'_>) -> Result<R, Halt>,
+    ) -> Result<(R, i64), Halt> {
+        self.session.set_counter(counter)?;
+        self.session.charge_fuel(fuel::HOST_CALL)?;
+        let result = function(self, memory)?;
+        Ok((result, self.session.get_counter()?))
     }
 
     fn charge_cost(&mut self, cost: Cost, unit_count: usize) -> Result<(), Halt> {

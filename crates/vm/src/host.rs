@@ -1,11 +1,13 @@
 //! The boundary between the engine and the chain.
 
 use bytes::Bytes;
-use meterchain_types::{ErrorCode, Event, Hash, LocalFault, Name};
+use meterchain_types::{ErrorCode, Event, Hash, LocalFault, Name, Rules};
 
 /// The top-level action of a transaction.
 #[derive(Clone, Copy, Debug)]
 pub struct Call<'a> {
+    /// The rules of the block.
+    pub rules: &'static Rules,
     /// The account that signed the transaction.
     pub sender: &'a Name,
     /// The contract to run.
@@ -64,10 +66,11 @@ pub trait Host {
     /// Returns the hash of the code that is active for `contract`.
     fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, LocalFault>;
 
-    /// Returns the module with `code_hash`. Called only when it is not in the compile cache.
+    /// Returns the module with `code_hash`. Called only when it is not in the code cache.
     fn load_code(&mut self, contract: &Name, code_hash: &Hash) -> Result<Bytes, LocalFault>;
 
-    /// Called with `true` before and `false` after loading and compiling, which are not billed.
+    /// Called with `true` before and `false` after work that is not billed: loading code, and
+    /// interpreting a contract that this node has yet to compile.
     fn set_meter_paused(&mut self, is_paused: bool);
 
     /// Returns whether the account `name` exists.

@@ -1,9 +1,6 @@
-//! The table of host functions, from which both validation and linking are generated.
+//! The table of host functions, from which validation and both engines' imports are generated.
 
 use wasmparser::{FuncType, ValType};
-use wasmtime::{Caller, Linker};
-
-use crate::bridge::{StoreData, call_host, check_counter, grow_memory};
 
 /// The only module that a contract may import from.
 pub(crate) const HOST_MODULE: &str = "meterchain";
@@ -29,8 +26,46 @@ macro_rules! flatten_results {
     };
 }
 
-/// Each entry is implemented by the method of [`crate::frame::Frame`] with the same name.
-macro_rules! define_host_functions {
+pub(crate) use flatten_results;
+
+/// Passes the table to the macro `$callback`. Each entry is implemented by the method of
+/// [`crate::frame::Frame`] with the same name.
+macro_rules! list_host_functions {
+    ($callback:ident) => {
+        $callback! {
+            read_args(output: u32, capacity: u32) -> i32;
+            set_return_value(value: u32, value_len: u32);
+            get_sender(output: u32, capacity: u32) -> i32;
+            get_caller(output: u32, capacity: u32) -> i32;
+            get_contract(output: u32, capacity: u32) -> i32;
+            has_account(name: u32, name_len: u32) -> i32;
+            get_height() -> u64;
+            get_slot() -> u64;
+            get_time_us() -> u64;
+            get_cpu_us() -> u64;
+            reserve_fuel(fuel: u64);
+            draw_random(output: u32, length: u32);
+            get_block_seed(height: u64, output: u32);
+            get_row(key: u32, key_len: u32, output: u32, capacity: u32) -> i32;
+            set_row(key: u32, key_len: u32, value: u32, value_len: u32);
+            remove_row(key: u32, key_len: u32);
+            get_next_key(
+                prefix: u32, prefix_len: u32, after: u32, after_len: u32, output: u32, capacity: u32
+            ) -> i32;
+            emit_event(name: u32, name_len: u32, data: u32, data_len: u32);
+            abort(code: u32);
+            abort_overflow();
+            call_contract(
+                contract: u32, contract_len: u32, action: u32, action_len: u32, args: u32, args_len: u32
+            ) -> i32;
+            read_call_result(output: u32, capacity: u32) -> i32;
+        }
+    };
+}
+
+pub(crate) use list_host_functions;
+
+macro_rules! define_find_host_signature {
     ($($name:ident($($parameter:ident: $type:ty),*) $(-> $result:ty)?;)*) => {
         pub(crate) fn find_host_signature(name: &str) -> Option<FuncType> {
             match name {
@@ -41,54 +76,7 @@ macro_rules! define_host_functions {
                 _ => None,
             }
         }
-
-        fn link_host_functions(linker: &mut Linker<StoreData>) -> wasmtime::Result<()> {
-            $(linker.func_wrap(
-                HOST_MODULE,
-                stringify!($name),
-                |caller: Caller<'_, StoreData>, $($parameter: $type,)* counter: i64| {
-                    call_host(caller, counter, |frame, memory| frame.$name(memory, $($parameter),*))
-                        .map(flatten_results!($($result)?))
-                },
-            )?;)*
-            Ok(())
-        }
     };
 }
 
-define_host_functions! {
-    read_args(output: u32, capacity: u32) -> i32;
-    set_return_value(value: u32, value_len: u32);
-    get_sender(output: u32, capacity: u32) -> i32;
-    get_caller(output: u32, capacity: u32) -> i32;
-    get_contract(output: u32, capacity: u32) -> i32;
-    has_account(name: u32, name_len: u32) -> i32;
-    get_height() -> u64;
-    get_slot() -> u64;
-    get_time_us() -> u64;
-    get_cpu_us() -> u64;
-    reserve_fuel(fuel: u64);
-    draw_random(output: u32, length: u32);
-    get_block_seed(height: u64, output: u32);
-    get_row(key: u32, key_len: u32, output: u32, capacity: u32) -> i32;
-    set_row(key: u32, key_len: u32, value: u32, value_len: u32);
-    remove_row(key: u32, key_len: u32);
-    get_next_key(
-        prefix: u32, prefix_len: u32, after: u32, after_len: u32, output: u32, capacity: u32
-    ) -> i32;
-    emit_event(name: u32, name_len: u32, data: u32, data_len: u32);
-    abort(code: u32);
-    abort_overflow();
-    call_contract(
-        contract: u32, contract_len: u32, action: u32, action_len: u32, args: u32, args_len: u32
-    ) -> i32;
-    read_call_result(output: u32, capacity: u32) -> i32;
-}
-
-pub(crate) fn create_linker(engine: &wasmtime::Engine) -> wasmtime::Result<Linker<StoreData>> {
-    let mut linker = Linker::new(engine);
-    linker.func_wrap(METER_MODULE, "check_counter", check_counter)?;
-    linker.func_wrap(METER_MODULE, "grow_memory", grow_memory)?;
-    link_host_functions(&mut linker)?;
-    Ok(linker)
-}
+list_host_functions!(define_find_host_signature);

@@ -1,8 +1,9 @@
 //! Deterministic, metered execution of WebAssembly contracts.
 //!
 //! A module is validated against fixed limits, rewritten to count its own fuel and stack use, and
-//! compiled with wasmtime. No result depends on wasmtime's own limits or messages, so results are
-//! equal across builds and machines. `docs/contract-engine.md` is the specification.
+//! then interpreted with wasmi or compiled with wasmtime. No result depends on either one's limits
+//! or messages, so results are equal across builds and machines.
+//! `docs/contract-engine.md` is the specification.
 
 #![cfg_attr(
     not(test),
@@ -14,27 +15,32 @@
     )
 )]
 
-mod bridge;
-mod compiler;
+mod code_cache;
+mod compile_queue;
+mod compiler_process;
+mod contract;
 mod counter;
 mod engine;
 mod frame;
 pub mod fuel;
 mod host;
 mod imports;
-mod instance;
 pub mod instrument;
+mod interpreter;
 pub mod limits;
 mod memory_image;
+mod native;
 mod native_stack;
 mod session;
 mod validate;
 
-pub use engine::Engine;
+pub use compile_queue::MAX_PREFETCH_COUNT;
+pub use compiler_process::CompilerProcess;
+pub use engine::{Compilation, DEFAULT_CACHE_BYTES, Engine};
 pub use host::{Call, Execution, Halt, Host};
 pub use validate::{ValidationError, compute_deployment_interval, validate_module};
 
-/// Converts a failure of wasmtime or the operating system into a local fault.
+/// Converts a failure of wasmtime, wasmi or the operating system into a local fault.
 fn to_fault(error: impl std::fmt::Display) -> meterchain_types::LocalFault {
     meterchain_types::LocalFault::Engine(format!("{error:#}"))
 }

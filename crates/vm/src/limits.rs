@@ -31,6 +31,8 @@ pub const MAX_OPERAND_STACK_HEIGHT: usize = 256;
 /// Bounds compile time: the sum over all functions of
 /// `branches × (branches / 8 + locals + operand stack height)`.
 pub const MAX_COMPLEXITY: usize = 4_000_000;
+/// Bounds the compiler's memory: `branches × (locals + operand stack height)` of one function.
+pub const MAX_FUNCTION_MERGES: usize = 150_000;
 /// Estimated compile time for each byte of a function body. A unit of complexity adds 1 µs.
 pub const COMPILE_US_PER_BYTE: usize = 8;
 /// Estimated compile time of an empty function.

@@ -1,42 +1,59 @@
 //! The initial contents of a contract's memory.
 
+use std::ops::Range;
+
 use crate::to_usize;
 
-/// The bytes from the first to the last data segment. All other bytes are zero.
+/// Segments with a smaller gap between them are restored with one copy.
+const MIN_GAP_BYTES: usize = 256;
+
+/// Disjoint runs of data in ascending order. All other bytes are zero.
 pub(crate) struct MemoryImage {
-    offset: usize,
-    bytes: Vec<u8>,
+    runs: Vec<(usize, Vec<u8>)>,
 }
 
 impl MemoryImage {
     /// Applies validated `(offset, bytes)` segments in order, as instantiation does.
     pub fn new(segments: &[(u32, &[u8])]) -> Self {
-        let offset = segments
-            .iter()
-            .map(|(offset, _)| to_usize(*offset))
-            .min()
-            .unwrap_or(0);
-        let mut bytes = Vec::new();
-        for (segment_offset, segment) in segments {
-            let start = to_usize(*segment_offset).saturating_sub(offset);
-            let end = start.saturating_add(segment.len());
-            bytes.resize(bytes.len().max(end), 0);
-            bytes[start..end].copy_from_slice(segment);
+        let to_range = |(offset, bytes): &(u32, &[u8])| {
+            to_usize(*offset)..to_usize(*offset).saturating_add(bytes.len())
+        };
+        let mut ranges: Vec<Range<usize>> = segments.iter().map(to_range).collect();
+        ranges.sort_by_key(|range| range.start);
+        ranges.dedup_by(|next, run| {
+            let is_near = next.start < run.end.saturating_add(MIN_GAP_BYTES);
+            if is_near {
+                run.end = run.end.max(next.end);
+            }
+            is_near
+        });
+        let mut runs = Vec::from_iter(ranges.iter().map(|run| (run.start, vec![0; run.len()])));
+        for (offset, segment) in segments {
+            let offset = to_usize(*offset);
+            let index = runs
+                .partition_point(|run| run.0 <= offset)
+                .saturating_sub(1);
+            let (start, bytes) = &mut runs[index];
+            bytes[offset.saturating_sub(*start)..][..segment.len()].copy_from_slice(segment);
         }
-        Self { offset, bytes }
+        Self { runs }
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.bytes.len()
+        let sizes = self.runs.iter().map(|(_, bytes)| bytes.len());
+        sizes.fold(0, usize::saturating_add)
     }
 
     /// Overwrites every byte of `memory`, which has the module's initial size.
-    pub fn restore_memory(&self, memory: &mut [u8]) {
-        let (prefix, rest) = memory.split_at_mut(self.offset);
-        let (data, suffix) = rest.split_at_mut(self.bytes.len());
+    pub fn restore_memory(&self, mut memory: &mut [u8]) {
         // Compilers put the stack just below the data, so this order leaves both in the L1 cache.
-        suffix.fill(0);
-        prefix.fill(0);
-        data.copy_from_slice(&self.bytes);
+        for (offset, bytes) in self.runs.iter().rev() {
+            let (prefix, rest) = memory.split_at_mut(*offset);
+            let (data, gap) = rest.split_at_mut(bytes.len());
+            gap.fill(0);
+            data.copy_from_slice(bytes);
+            memory = prefix;
+        }
+        memory.fill(0);
     }
 }

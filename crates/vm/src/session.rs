@@ -2,10 +2,10 @@
 
 use meterchain_types::{ErrorCode, Event, LocalFault, Name};
 
-use crate::counter::Counter;
-use crate::fuel::CHECKPOINT_INTERVAL;
+use crate::counter::{Counter, STACK_OVERFLOW_BIT};
+use crate::fuel::{self, CHECKPOINT_INTERVAL};
 use crate::limits::MAX_INPUTS;
-use crate::{Call, Engine, Execution, Halt, Host};
+use crate::{Call, Engine, Execution, Halt, Host, to_fault, to_usize};
 
 pub(crate) struct Session<'a> {
     pub engine: &'a Engine,
@@ -16,6 +16,7 @@ pub(crate) struct Session<'a> {
     pub events: Vec<Event>,
     pub has_drawn: bool,
     pub reserved_fuel: Option<u64>,
+    is_meter_paused: bool,
     remaining_input_count: usize,
     stack_units: i64,
     /// Total fuel when the host last had control.
@@ -34,6 +35,7 @@ impl<'a> Session<'a> {
             events: Vec::new(),
             has_drawn: false,
             reserved_fuel: None,
+            is_meter_paused: false,
             remaining_input_count: MAX_INPUTS,
             stack_units: 0,
             fuel: call.initial_fuel,
@@ -91,6 +93,48 @@ impl<'a> Session<'a> {
             .checked_sub_signed(counter.remaining_fuel)
             .ok_or(ErrorCode::ArithmeticOverflow)?;
         Ok(())
+    }
+
+    /// Called by instrumented code whose counter is negative or exceeds the stack limit, which is
+    /// charged like a trap. `counter_bits` is not a number but the counter's bit pattern.
+    pub fn check_counter(&mut self, counter_bits: f64) -> Result<i64, Halt> {
+        let counter = counter_bits.to_bits().cast_signed();
+        if counter & STACK_OVERFLOW_BIT != 0 {
+            self.round_up_fuel();
+            return Err(ErrorCode::StackOverflow.into());
+        }
+        self.set_counter(counter)?;
+        self.charge_fuel(0)?;
+        Ok(self.get_counter()?)
+    }
+
+    /// Returns the result of `memory.grow` and the counter. Unless the result is -1, the caller
+    /// grows the memory. The instruction itself would report a failed allocation to the contract.
+    pub fn charge_growth(
+        &mut self,
+        previous_pages: u64,
+        maximum_pages: u64,
+        page_count: u32,
+        counter: i64,
+    ) -> Result<(i32, i64), Halt> {
+        if previous_pages.saturating_add(page_count.into()) > maximum_pages {
+            return Ok((-1, counter));
+        }
+        self.set_counter(counter)?;
+        if page_count > 0 {
+            self.charge_fuel(fuel::GROW_MEMORY.compute_fuel(to_usize(page_count)))?;
+        }
+        let previous_pages = i32::try_from(previous_pages).map_err(to_fault)?;
+        Ok((previous_pages, self.get_counter()?))
+    }
+
+    /// Returns whether the meter was paused before.
+    pub fn set_meter_paused(&mut self, is_paused: bool) -> bool {
+        let was_paused = std::mem::replace(&mut self.is_meter_paused, is_paused);
+        if was_paused != is_paused {
+            self.host.set_meter_paused(is_paused);
+        }
+        was_paused
     }
 
     /// Charges up to the next checkpoint, for a trap that lost the contract's counter. No total

@@ -123,6 +123,8 @@ pub(crate) struct ValidFunction<'a> {
     pub instruction_count: usize,
     pub has_calls: bool,
     complexity: usize,
+    /// An upper bound on the values that the compiler merges where control flow joins.
+    merge_count: usize,
 }
 
 impl<'a> ValidModule<'a> {
@@ -150,6 +152,10 @@ impl<'a> ValidModule<'a> {
         let complexity = complexities.fold(0, usize::saturating_add);
         check_limit("control flow complexity", complexity, MAX_COMPLEXITY)?;
         Ok(module)
+    }
+
+    pub fn is_cheap_to_compile(&self) -> bool {
+        (self.functions.iter()).all(|function| function.merge_count <= MAX_FUNCTION_MERGES)
     }
 
     /// Returns the type of a function whose index has been validated.
@@ -323,6 +329,7 @@ fn validate_function<'a>(
         instruction_count,
         has_calls,
         complexity: branch_count.saturating_mul(value_count.saturating_add(branch_count / 8)),
+        merge_count: branch_count.saturating_mul(value_count),
     })
 }
 

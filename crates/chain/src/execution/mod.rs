@@ -199,6 +199,7 @@ fn run_action<S: InputSource>(
     source: S,
 ) -> Result<(Receipt, Option<u64>), ExecutionError<S::Error>> {
     let call = Call {
+        rules: environment.rules,
         sender: &transaction.sender,
         contract: &transaction.contract,
         action: transaction.action.as_str(),

@@ -1,8 +1,8 @@
 //! What the builder includes, and the fuel bucket.
 
 use meterchain_testkit::Step::*;
-use meterchain_testkit::{Forgery, TestChain, compile_probe, forge_block};
-use meterchain_types::{ErrorCode, Parameters, SystemAction, encode};
+use meterchain_testkit::{Forgery, TestChain, forge_block};
+use meterchain_types::{ErrorCode, Parameters, encode};
 
 use crate::support::*;
 
@@ -166,23 +166,4 @@ fn interrupted_batch_resumes_to_the_same_block() {
         builder.seal().unwrap().0,
         chain.build_block(&transactions).0
     );
-}
-
-#[test]
-fn calls_to_new_code_wait_until_it_is_compiled() {
-    let mut chain = TestChain::default();
-    chain.chain.prepare_contracts(&chain.head).unwrap();
-    // The custom section gives the module a hash that no other test compiles.
-    let code = [&compile_probe()[..], b"\0\x09\x08deferred"].concat();
-    chain.run_system_action("probe", &SystemAction::Deploy { code });
-    chain.next_slot += chain.head.epoch.parameters.deployment_delay_slots;
-    let transactions = [sign_script(&chain, &[], 5_000), chain.sign_roll("player1")];
-    for expected_count in [1, 2] {
-        let mut builder = chain.start_block().defer_uncompiled_contracts().unwrap();
-        assert_eq!(
-            builder.execute(&transactions).unwrap().len(),
-            expected_count
-        );
-        chain.chain.prepare_contracts(&chain.head).unwrap();
-    }
 }

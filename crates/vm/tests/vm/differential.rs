@@ -317,3 +317,80 @@ fn mutated_modules_are_refused_or_run_equally_on_both_engines() {
     println!("compared {valid_count} mutated modules; {refused_count} were refused");
     assert!(valid_count > 0 && refused_count > 0);
 }
+
+/// Each operand is once loaded and once a constant, which either engine may fold.
+#[test]
+fn floating_point_edge_cases_are_equal_on_both_engines() {
+    const VALUES: [&str; 14] = [
+        "0",
+        "-0",
+        "1.5",
+        "-2.5",
+        "-0.5",
+        "0x1p-149",
+        "0x1p31",
+        "0x1p63",
+        "inf",
+        "-inf",
+        "nan",
+        "-nan",
+        "nan:0x1234",
+        "-nan:0x400001",
+    ];
+    let mut expressions = Vec::new();
+    for (float, other, conversion) in [("f32", "f64", "promote"), ("f64", "f32", "demote")] {
+        for name in ["abs", "neg", "sqrt", "ceil", "floor", "trunc", "nearest"] {
+            expressions.push((float, float, format!("({float}.{name} A)")));
+        }
+        for name in ["add", "sub", "mul", "div", "min", "max", "copysign"] {
+            expressions.push((float, float, format!("({float}.{name} A B)")));
+        }
+        for name in ["eq", "ne", "lt", "le", "gt", "ge"] {
+            expressions.push((float, "i32", format!("({float}.{name} A B)")));
+        }
+        for (integer, sign) in [("i32", "s"), ("i32", "u"), ("i64", "s"), ("i64", "u")] {
+            expressions.push((
+                float,
+                integer,
+                format!("({integer}.trunc_sat_{float}_{sign} A)"),
+            ));
+        }
+        expressions.push((float, other, format!("({other}.{conversion}_{float} A)")));
+        expressions.push((float, float, format!("(select A B ({float}.lt A B))")));
+        expressions.push((
+            float,
+            float,
+            format!("({float}.mul ({float}.neg A) ({float}.neg B))"),
+        ));
+    }
+    for (float, result, expression) in expressions {
+        let mut body = String::new();
+        let list_operands = || {
+            (VALUES.iter().enumerate()).flat_map(|(index, value)| {
+                [
+                    format!("({float}.const {value})"),
+                    format!("(global.get {index})"),
+                ]
+            })
+        };
+        let right_count = if expression.contains('B') {
+            usize::MAX
+        } else {
+            1
+        };
+        let mut address = 0;
+        for left in list_operands() {
+            for right in list_operands().take(right_count) {
+                let value = expression.replace('A', &left).replace('B', &right);
+                body += &format!("({result}.store (i32.const {address}) {value})");
+                address += 8;
+            }
+        }
+        let globals = VALUES.map(|value| format!("(global (mut {float}) ({float}.const {value}))"));
+        body += &format_call("set_return_value", &[0, address]);
+        assert!(
+            run_action(&globals.concat(), &body).result.is_ok(),
+            "{expression}"
+        );
+    }
+}

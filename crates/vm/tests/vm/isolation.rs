@@ -1,6 +1,6 @@
 //! No earlier call, concurrent call or cache state affects a call.
 
-use meterchain_vm::Engine;
+use meterchain_vm::{Compilation, Engine};
 
 use crate::support::*;
 
@@ -52,7 +52,7 @@ fn every_call_sees_a_fresh_instance_on_every_thread() {
             .join()
             .unwrap()
     });
-    let engine = Engine::new();
+    let engine = Engine::default();
     std::thread::scope(|scope| {
         for _ in 0..4 {
             scope.spawn(|| {
@@ -77,18 +77,19 @@ fn every_call_sees_a_fresh_instance_on_every_thread() {
 fn prepared_code_is_not_loaded_again() {
     let mut host = TestHost::new(build_action("", "(call $return (i64.const -77))"));
     let (code_hash, code) = host.contracts[&parse_name("game")].clone();
-    assert!(!host.engine.is_prepared(&code_hash));
-    host.engine.prepare(&code_hash, &code).unwrap();
-    assert!(host.engine.is_prepared(&code_hash));
+    assert!(!host.engine.is_compiled(host.rules, &code_hash));
+    host.engine.prefetch_code(host.rules, code_hash, code);
+    assert!(host.engine.is_compiled(host.rules, &code_hash));
     assert_eq!(decode_integer(&host.run_action("run")), -77);
     assert_eq!(host.load_count, 0);
 }
 
 #[test]
 fn redeployment_and_eviction_do_not_change_results() {
-    for (engine, expected_load_count) in
-        [(Engine::new(), 80), (Engine::with_cache_capacity(0), 160)]
-    {
+    for (engine, expected_load_count) in [
+        (Engine::default(), 80),
+        (Engine::new(Compilation::Inline, 0), 160),
+    ] {
         let mut host = TestHost::new(Vec::new());
         host.engine = engine;
         // There are more versions than a thread keeps instances of.
@@ -101,4 +102,28 @@ fn redeployment_and_eviction_do_not_change_results() {
         }
         assert_eq!(host.load_count, expected_load_count);
     }
+}
+
+#[test]
+fn scattered_and_overlapping_segments_are_restored() {
+    let segments = r#"(data (i32.const 9000) "abcd") (data (i32.const 8) "ef") (data (i32.const 9002) "XYZ")
+        (data (i32.const 65535) "g") (data (i32.const 200) "") (data (i32.const 8999) "12")"#;
+    let body = "(call $set_return_value (i32.const 0) (i32.const 10000))
+        (memory.fill (i32.const 0) (i32.const 1) (i32.const 65536))";
+    let mut host = TestHost::new(build_action(segments, body));
+    let first = host.run_action("run");
+    assert_eq!(&first.result.as_ref().unwrap()[8998..9006], b"\x0012bXYZ\0");
+    assert_eq!(host.run_action("run"), first);
+}
+
+#[test]
+fn expensive_module_is_never_compiled_in_this_process() {
+    let mut host = TestHost::new(build_nested_merges(
+        3_900,
+        509,
+        "(call $return (i64.const 7))",
+    ));
+    assert_eq!(decode_integer(&host.run_action("run")), 7);
+    let (code_hash, _) = host.contracts[&parse_name("game")];
+    assert!(!host.engine.is_compiled(host.rules, &code_hash));
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use meterchain_types::{ErrorCode, Hash, LocalFault, Name};
-use meterchain_vm::{Call, Engine, Execution, Halt, Host};
+use meterchain_types::{ErrorCode, Hash, LocalFault, Name, Rules};
+use meterchain_vm::{Call, Compilation, DEFAULT_CACHE_BYTES, Engine, Execution, Halt, Host};
 
 pub const HEIGHT: u64 = 70;
 pub const SLOT: u64 = 900;
@@ -63,6 +63,29 @@ pub fn build_action(fields: &str, body: &str) -> Vec<u8> {
     build_module(&format!(r#"{fields} (func (export "run") {body})"#))
 }
 
+/// Builds a module with the action `run`, and a function whose nests of `if` each assign all its
+/// locals, so that every one of the `if_count` joins merges `local_count` values.
+pub fn build_nested_merges(if_count: usize, local_count: usize, body: &str) -> Vec<u8> {
+    const NEST_DEPTH: usize = 487;
+    let locals = 0..local_count;
+    let assignments = String::from_iter(
+        (locals.clone()).map(|index| format!("(local.set {index} (i32.load (local.get {index})))")),
+    );
+    let uses = String::from_iter(locals.map(|index| format!("(local.get {index}) i32.xor ")));
+    let depth = NEST_DEPTH.min(if_count);
+    let nest = format!(
+        "{}{assignments}{}",
+        "local.get 0 if ".repeat(depth),
+        "end ".repeat(depth)
+    );
+    let function = format!(
+        "(func (param i32) (result i32) (local {}) {} (i32.const 0) {uses})",
+        "i32 ".repeat(local_count - 1),
+        nest.repeat(if_count / depth)
+    );
+    build_action(&function, body)
+}
+
 /// Formats a call with constant `i32` arguments.
 pub fn format_call(function: &str, arguments: &[i32]) -> String {
     let arguments: Vec<_> = arguments
@@ -81,7 +104,9 @@ pub fn decode_integer(execution: &Execution) -> i64 {
     i64::from_le_bytes(execution.result.clone().unwrap().try_into().unwrap())
 }
 
+#[derive(Clone)]
 pub struct TestHost {
+    pub rules: &'static Rules,
     pub engine: Engine,
     pub contracts: BTreeMap<Name, (Hash, Bytes)>,
     pub rows: BTreeMap<Name, BTreeMap<Bytes, Bytes>>,
@@ -90,6 +115,9 @@ pub struct TestHost {
     pub max_fuel: u64,
     pub load_count: usize,
     pub has_storage_fault: bool,
+    /// The interval checkpoints at which the meter was running.
+    pub billed_checkpoint_count: usize,
+    interpreter: Engine,
     is_meter_paused: bool,
 }
 
@@ -97,13 +125,16 @@ impl TestHost {
     /// Creates a host with `code` deployed as `game`.
     pub fn new(code: Vec<u8>) -> Self {
         let mut host = Self {
-            engine: Engine::new(),
+            rules: Rules::V1,
+            engine: Engine::default(),
             contracts: BTreeMap::new(),
             rows: BTreeMap::new(),
             checkpoints: Vec::new(),
             max_fuel: 100_000_000,
             load_count: 0,
             has_storage_fault: false,
+            billed_checkpoint_count: 0,
+            interpreter: Engine::new(Compilation::Disabled, DEFAULT_CACHE_BYTES),
             is_meter_paused: false,
         };
         host.deploy_contract("game", code);
@@ -115,9 +146,22 @@ impl TestHost {
             .insert(parse_name(name), (Hash::of_bytes(&code), code.into()));
     }
 
+    /// Runs the action on `engine`, and checks that the interpreter does exactly the same.
     pub fn call_action(&mut self, action: &str, args: &[u8]) -> Result<Execution, LocalFault> {
+        let mut twin = self.clone();
+        twin.engine = self.interpreter.clone();
+        let result = self.call_engine(action, args);
+        assert_eq!(result, twin.call_engine(action, args));
+        assert_eq!(self.checkpoints, twin.checkpoints);
+        assert_eq!(self.rows, twin.rows);
+        result
+    }
+
+    pub fn call_engine(&mut self, action: &str, args: &[u8]) -> Result<Execution, LocalFault> {
         self.checkpoints.clear();
+        self.billed_checkpoint_count = 0;
         let call = Call {
+            rules: self.rules,
             sender: &parse_name("alice"),
             contract: &parse_name("game"),
             action,
@@ -193,8 +237,8 @@ impl Host for TestHost {
     }
 
     fn check_meter(&mut self, fuel: u64) -> Result<(), Halt> {
-        assert!(!self.is_meter_paused);
         self.checkpoints.push(fuel);
+        self.billed_checkpoint_count += usize::from(!self.is_meter_paused);
         if fuel > self.max_fuel {
             Err(CPU_EXCEEDED.into())
         } else {

@@ -54,8 +54,7 @@ impl Build {
                 context,
                 &mesh.keys,
                 services.clocks.clone(),
-            )?
-            .defer_uncompiled_contracts()?,
+            )?,
             stream: StreamSender::new(
                 ChunkSigner::new(services.chain.id(), position),
                 mesh.clone(),

@@ -3,11 +3,11 @@
 use std::ptr::NonNull;
 
 use meterchain_types::{ErrorCode, LocalFault};
-use wasmtime::{Caller, Memory, Store, Trap, TypedFunc};
+use wasmtime::{Caller, Linker, Memory, Store, Trap, TypedFunc};
 
-use crate::counter::STACK_OVERFLOW_BIT;
 use crate::frame::{Frame, GuestMemory};
-use crate::{Halt, fuel, to_fault, to_usize};
+use crate::imports::{HOST_MODULE, METER_MODULE, flatten_results, list_host_functions};
+use crate::{Halt, to_fault};
 
 /// What host functions reach through their `Caller`.
 #[derive(Default)]
@@ -89,60 +89,60 @@ fn access_frame<R>(
     Ok(function(&mut caller, &call, frame)?)
 }
 
-/// Runs a function of the host interface; returns its result and the updated counter.
 #[inline]
-pub(crate) fn call_host<R>(
+fn call_host<R>(
     caller: Caller<'_, StoreData>,
     counter: i64,
     function: impl FnOnce(&mut Frame<'_, '_>, GuestMemory<'_>) -> Result<R, Halt>,
 ) -> wasmtime::Result<(R, i64)> {
     access_frame(caller, |caller, call, frame| {
-        frame.session.set_counter(counter)?;
-        frame.session.charge_fuel(fuel::HOST_CALL)?;
-        let result = function(frame, GuestMemory(call.memory.data_mut(caller)))?;
-        Ok((result, frame.session.get_counter()?))
+        frame.call_host(GuestMemory(call.memory.data_mut(caller)), counter, function)
     })
 }
 
-/// Called by instrumented code whose counter is negative or exceeds the stack limit, which is
-/// charged like a trap. `counter_bits` is not a number but the counter's bit pattern.
-pub(crate) fn check_counter(
-    caller: Caller<'_, StoreData>,
-    counter_bits: f64,
-) -> wasmtime::Result<i64> {
-    let counter = counter_bits.to_bits().cast_signed();
+fn check_counter(caller: Caller<'_, StoreData>, counter_bits: f64) -> wasmtime::Result<i64> {
     access_frame(caller, |_, _, frame| {
-        if counter & STACK_OVERFLOW_BIT != 0 {
-            frame.session.round_up_fuel();
-            return Err(ErrorCode::StackOverflow.into());
-        }
-        frame.session.set_counter(counter)?;
-        frame.session.charge_fuel(0)?;
-        Ok(frame.session.get_counter()?)
+        frame.session.check_counter(counter_bits)
     })
 }
 
-/// Replaces `memory.grow`, which would report a failed allocation to the contract as -1.
-pub(crate) fn grow_memory(
+fn grow_memory(
     caller: Caller<'_, StoreData>,
     page_count: u32,
     counter: i64,
 ) -> wasmtime::Result<(i32, i64)> {
     access_frame(caller, |caller, call, frame| {
         let previous_pages = call.memory.size(&*caller);
-        if previous_pages.saturating_add(page_count.into()) > call.maximum_pages {
-            return Ok((-1, counter));
+        let (result, counter) = (frame.session).charge_growth(
+            previous_pages,
+            call.maximum_pages,
+            page_count,
+            counter,
+        )?;
+        if result >= 0 {
+            (call.memory.grow(caller, page_count.into())).map_err(to_fault)?;
         }
-        frame.session.set_counter(counter)?;
-        if page_count > 0 {
-            frame
-                .session
-                .charge_fuel(fuel::GROW_MEMORY.compute_fuel(to_usize(page_count)))?;
-            call.memory
-                .grow(caller, page_count.into())
-                .map_err(to_fault)?;
-        }
-        let previous_pages = i32::try_from(previous_pages).map_err(to_fault)?;
-        Ok((previous_pages, frame.session.get_counter()?))
+        Ok((result, counter))
     })
 }
+
+macro_rules! define_create_linker {
+    ($($name:ident($($parameter:ident: $type:ty),*) $(-> $result:ty)?;)*) => {
+        pub(super) fn create_linker(engine: &wasmtime::Engine) -> wasmtime::Result<Linker<StoreData>> {
+            let mut linker = Linker::new(engine);
+            linker.func_wrap(METER_MODULE, "check_counter", check_counter)?;
+            linker.func_wrap(METER_MODULE, "grow_memory", grow_memory)?;
+            $(linker.func_wrap(
+                HOST_MODULE,
+                stringify!($name),
+                |caller: Caller<'_, StoreData>, $($parameter: $type,)* counter: i64| {
+                    call_host(caller, counter, |frame, memory| frame.$name(memory, $($parameter),*))
+                        .map(flatten_results!($($result)?))
+                },
+            )?;)*
+            Ok(linker)
+        }
+    };
+}
+
+list_host_functions!(define_create_linker);

@@ -7,18 +7,18 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use meterchain_types::{Hash, LocalFault};
+use meterchain_types::LocalFault;
 use wasmtime::{Global, Memory, Store, TypedFunc, Val};
 
-use crate::bridge::{StoreData, call_action};
-use crate::compiler::CompiledContract;
+use super::bridge::{StoreData, call_action};
+use crate::contract::{Code, CodeKey, Contract, PreparedModule};
 use crate::frame::Frame;
 use crate::instrument::MEMORY_EXPORT;
 use crate::{Halt, to_fault};
 
 /// The idle instances of a thread have at most this many pages (16 MiB).
 const MAX_IDLE_PAGES: u64 = 256;
-/// Counted for each idle instance, to bound their number: each reserves 4 GiB of address space.
+/// Counted for each idle instance, to bound their number: each can reserve 4 GiB of address space.
 const INSTANCE_OVERHEAD_PAGES: u64 = 4;
 
 thread_local! {
@@ -26,28 +26,26 @@ thread_local! {
     static IDLE_CONTRACTS: RefCell<Vec<LoadedContract>> = const { RefCell::new(Vec::new()) };
 }
 
-/// Compiled code with the instance, if any, in which this thread last ran it.
+/// A contract with the instance, if any, in which this thread last ran its native code.
 pub(crate) struct LoadedContract {
-    code_hash: Hash,
-    pub compiled: Arc<CompiledContract>,
+    pub contract: Arc<Contract>,
     instance: Option<Instance>,
 }
 
 impl LoadedContract {
-    pub fn new(code_hash: Hash, compiled: Arc<CompiledContract>) -> Self {
+    pub fn new(contract: Arc<Contract>) -> Self {
         Self {
-            code_hash,
-            compiled,
+            contract,
             instance: None,
         }
     }
 
-    /// Removes the contract with `code_hash` from this thread's idle list.
-    pub fn take_idle(code_hash: &Hash) -> Option<Self> {
+    /// Removes the contract with `key` from this thread's idle list.
+    pub fn take_idle(key: &CodeKey) -> Option<Self> {
         IDLE_CONTRACTS.with_borrow_mut(|idle| {
             let index = idle
                 .iter()
-                .rposition(|contract| contract.code_hash == *code_hash)?;
+                .rposition(|loaded| loaded.contract.module.key == *key)?;
             Some(idle.remove(index))
         })
     }
@@ -58,15 +56,16 @@ impl LoadedContract {
         action_index: usize,
         frame: &mut Frame<'_, '_>,
     ) -> Result<(), Halt> {
+        let module = &*self.contract.module;
         let instance = match &mut self.instance {
             Some(instance) => {
-                instance.reset_state(&self.compiled)?;
+                instance.reset_state(module)?;
                 instance
             }
-            None => self.instance.insert(Instance::new(&self.compiled)?),
+            None => self.instance.insert(Instance::new(&self.contract)?),
         };
-        let result = instance.run_action(action_index, self.compiled.maximum_pages, frame);
-        let has_grown = instance.memory.size(&instance.store) != self.compiled.initial_pages;
+        let result = instance.run_action(action_index, module.maximum_pages, frame);
+        let has_grown = instance.memory.size(&instance.store) != module.initial_pages;
         if !has_grown && !matches!(result, Err(Halt::Fault(_))) {
             self.store_idle();
         }
@@ -75,9 +74,10 @@ impl LoadedContract {
 
     fn store_idle(self) {
         let count_pages = |idle: &[Self]| {
-            let page_counts = idle.iter().map(|contract| {
-                contract
-                    .compiled
+            let page_counts = idle.iter().map(|loaded| {
+                loaded
+                    .contract
+                    .module
                     .initial_pages
                     .saturating_add(INSTANCE_OVERHEAD_PAGES)
             });
@@ -103,8 +103,11 @@ struct Instance {
 }
 
 impl Instance {
-    fn new(compiled: &CompiledContract) -> Result<Self, LocalFault> {
-        let module = &compiled.linked_module;
+    fn new(contract: &Contract) -> Result<Self, LocalFault> {
+        let Code::Native(code) = &contract.code else {
+            return Err(to_fault("the contract has no native code"));
+        };
+        let module = &code.linked_module;
         let mut store = Store::new(module.module().engine(), StoreData::default());
         let exports = module.instantiate(&mut store).map_err(to_fault)?;
         let memory = exports
@@ -123,12 +126,12 @@ impl Instance {
             exports,
             memory,
             globals,
-            actions: vec![None; compiled.action_indices.len()],
+            actions: vec![None; contract.module.action_indices.len()],
         })
     }
 
-    fn reset_state(&mut self, compiled: &CompiledContract) -> Result<(), LocalFault> {
-        compiled
+    fn reset_state(&mut self, module: &PreparedModule) -> Result<(), LocalFault> {
+        module
             .memory_image
             .restore_memory(self.memory.data_mut(&mut self.store));
         for (global, initial_value) in &self.globals {

@@ -1,0 +1,159 @@
+//! Decides which contracts are compiled in the background, and in which order.
+//!
+//! All work follows from a call or a deployment, so an idle chain compiles nothing, however many
+//! contracts it has.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meterchain_types::{Hash, LocalFault, Rules};
+use parking_lot::Mutex;
+
+use crate::code_cache::CodeCache;
+use crate::compiler_process::CompilerProcess;
+use crate::contract::{Code, CodeKey, Contract, PreparedModule};
+use crate::native::NativeCode;
+use crate::to_fault;
+
+/// How many modules can wait that no call has needed yet. A newer one displaces the oldest.
+pub const MAX_PREFETCH_COUNT: usize = 16;
+
+struct Prefetch {
+    rules: &'static Rules,
+    code_hash: Hash,
+    code: Bytes,
+}
+
+enum Job {
+    Hot(Arc<PreparedModule>),
+    Prefetch(Prefetch),
+}
+
+#[derive(Default)]
+struct Jobs {
+    /// Contracts whose interpretation has paid for compiling them.
+    hot_keys: Vec<CodeKey>,
+    prefetches: VecDeque<Prefetch>,
+    has_thread: bool,
+}
+
+/// Compiles one module at a time, on a thread that exists while there is work.
+pub(crate) struct CompileQueue {
+    process: CompilerProcess,
+    cache: Arc<CodeCache>,
+    jobs: Mutex<Jobs>,
+}
+
+impl CompileQueue {
+    pub fn new(process: CompilerProcess, cache: Arc<CodeCache>) -> Self {
+        Self {
+            process,
+            cache,
+            jobs: Mutex::default(),
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.jobs.lock().has_thread
+    }
+
+    pub fn add_hot_contract(self: &Arc<Self>, key: CodeKey) {
+        self.add_job(|jobs| {
+            if !jobs.hot_keys.contains(&key) {
+                jobs.hot_keys.push(key);
+            }
+        });
+    }
+
+    pub fn add_prefetch(self: &Arc<Self>, rules: &'static Rules, code_hash: Hash, code: Bytes) {
+        self.add_job(|jobs| {
+            jobs.prefetches.truncate(MAX_PREFETCH_COUNT - 1);
+            jobs.prefetches.push_front(Prefetch {
+                rules,
+                code_hash,
+                code,
+            });
+        });
+    }
+
+    fn add_job(self: &Arc<Self>, add: impl FnOnce(&mut Jobs)) {
+        let mut jobs = self.jobs.lock();
+        add(&mut jobs);
+        if !jobs.has_thread {
+            let queue = Arc::clone(self);
+            let builder = std::thread::Builder::new().name("compiler".into());
+            // After a failure the next job tries again, and contracts are interpreted meanwhile.
+            jobs.has_thread = builder.spawn(move || queue.run_jobs()).is_ok();
+        }
+    }
+
+    fn run_jobs(&self) {
+        while let Some(job) = self.take_job() {
+            let result = match job {
+                Job::Hot(module) => self.compile_module(module),
+                Job::Prefetch(prefetch) => self.prefetch_module(&prefetch),
+            };
+            if let Err(error) = result {
+                tracing::warn!(%error, "a contract runs in the interpreter");
+            }
+        }
+    }
+
+    /// Prefers the contract on which the interpreter has spent the most fuel.
+    fn take_job(&self) -> Option<Job> {
+        let mut jobs = self.jobs.lock();
+        let mut hottest: Option<(u64, Arc<Contract>)> = None;
+        jobs.hot_keys.retain(|key| {
+            let Some(contract) = self.cache.find_contract(key) else {
+                return false;
+            };
+            let fuel = match &contract.code {
+                Code::Interpreted(code) if code.is_awaiting_compiler() => code.get_total_fuel(),
+                _ => return false,
+            };
+            if hottest.as_ref().is_none_or(|(most, _)| fuel > *most) {
+                hottest = Some((fuel, contract));
+            }
+            true
+        });
+        let job = match hottest {
+            Some((_, contract)) => Some(Job::Hot(Arc::clone(&contract.module))),
+            None => jobs.prefetches.pop_front().map(Job::Prefetch),
+        };
+        jobs.has_thread = job.is_some();
+        job
+    }
+
+    fn prefetch_module(&self, prefetch: &Prefetch) -> Result<(), LocalFault> {
+        let key = CodeKey::new(prefetch.rules, prefetch.code_hash);
+        if self.cache.has_native_code(&key) {
+            return Ok(());
+        }
+        let module = PreparedModule::new(prefetch.rules, prefetch.code_hash, &prefetch.code)?;
+        // An expensive module would delay contracts that are in use.
+        if module.is_cheap_to_compile {
+            self.compile_module(Arc::new(module))?;
+        }
+        Ok(())
+    }
+
+    fn compile_module(&self, module: Arc<PreparedModule>) -> Result<(), LocalFault> {
+        let key = module.key;
+        let artifact = self.process.compile_artifact(&module.instrumented);
+        match artifact.and_then(|artifact| NativeCode::load_artifact(&artifact)) {
+            Ok(code) => {
+                self.cache.insert_contract(module, Code::Native(code));
+                Ok(())
+            }
+            Err(error) => {
+                if let Some(contract) = self.cache.find_contract(&key)
+                    && let Code::Interpreted(code) = &contract.code
+                {
+                    code.record_compiler_failure();
+                }
+                Err(to_fault(format!("module {}: {error}", key.code_hash)))
+            }
+        }
+    }
+}
