@@ -112,7 +112,7 @@ impl TrafficOptions {
             self.resolve_targets(network)?,
         );
         // The run starts even while no node answers, and reports what happened.
-        network.client.select_node().await.ok();
+        network.select_node_if_reachable().await?;
         let mut abis = BTreeMap::new();
         for contract in workload.list_contracts() {
             abis.insert(contract, network.get_abi(contract).await?);

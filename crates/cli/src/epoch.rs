@@ -2,16 +2,16 @@
 
 use std::path::PathBuf;
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use meterchain_client::ChainInfo;
-use meterchain_crypto::get_quorum;
-use meterchain_types::{EpochConfig, Name, PROTOCOL_VERSION, Producer, SystemAction, Version};
+use meterchain_types::{EpochConfig, Name, Producer, SystemAction, Version};
 
-use crate::files::read_json_file;
 use crate::options::NetworkOptions;
 use crate::output::{Output, print_json};
 use crate::parameters::ParameterOptions;
-use crate::submit::{Call, SubmitOptions};
+use crate::preflight::replaced_state::describe_epochs;
+use crate::public_key::ProducerRecord;
+use crate::submit::{Call, Checks, SubmitOptions};
 
 #[derive(clap::Subcommand)]
 pub enum EpochCommand {
@@ -40,12 +40,12 @@ pub struct EpochChanges {
     #[arg(long, value_name = "N", requires = "activation_height")]
     protocol_version: Option<u32>,
     /// The height of the new epoch's first block [default: the block after this transaction's]
-    #[arg(long, value_name = "HEIGHT")]
+    #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
     activation_height: Option<u64>,
     /// Discards a change that is already scheduled
     #[arg(long)]
     replace: bool,
-    /// Allows a change after which the present nodes alone cannot continue the chain
+    /// Allows a change that can halt the chain or make it unusable
     #[arg(long)]
     force: bool,
 }
@@ -53,15 +53,18 @@ pub struct EpochChanges {
 impl EpochCommand {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
-            Self::Show(network) => print_json(&network.connect().await?.client.get_chain().await?),
+            Self::Show(network) => {
+                let network = network.connect().await?;
+                print_json(
+                    &network.mark_staleness(serde_json::json!(network.client.get_chain().await?)),
+                )
+            }
             Self::Schedule { changes, submit } => {
                 let network = submit.network.connect().await?;
-                let (chain, final_height) = (
-                    network.client.get_chain().await?,
-                    network.client.select_node().await?.final_height,
-                );
+                network.wait_for_fresh_node().await?;
+                let chain = network.client.get_chain().await?;
                 let next = changes.create_epoch(&chain)?;
-                changes.check_transition(&chain, &next, final_height)?;
+                changes.check_transition(&chain, &next)?;
                 let EpochConfig {
                     activation_height,
                     protocol_version,
@@ -75,8 +78,17 @@ impl EpochCommand {
                     producers,
                     parameters,
                 };
+                let checks = Checks {
+                    is_forced: changes.force,
+                    replaced_state: Some(describe_epochs(&chain)),
+                };
                 submit
-                    .execute_call_on(&network, Call::system(Name::OPERATOR, &action), output)
+                    .execute_call(
+                        &network,
+                        Call::system(Name::OPERATOR, &action),
+                        checks,
+                        output,
+                    )
                     .await
             }
         }
@@ -97,7 +109,7 @@ impl EpochChanges {
         let added: Vec<Producer> = self
             .added_producers
             .iter()
-            .map(|path| read_json_file(path, "producer record"))
+            .map(|path| ProducerRecord::load(path))
             .collect::<Result<_, _>>()?;
         for producer in added.iter().filter(|_| !chain.is_devnet) {
             meterchain_node::check_key_is_private(producer.name, &producer.public_key)?;
@@ -121,13 +133,7 @@ impl EpochChanges {
         Ok(epoch)
     }
 
-    /// A halted chain accepts no correction, so changes that can halt it need `--force`.
-    fn check_transition(
-        &self,
-        chain: &ChainInfo,
-        next: &EpochConfig,
-        final_height: u64,
-    ) -> anyhow::Result<()> {
+    fn check_transition(&self, chain: &ChainInfo, next: &EpochConfig) -> anyhow::Result<()> {
         match &chain.next_epoch {
             Some(scheduled) => ensure!(
                 self.replace,
@@ -141,36 +147,11 @@ impl EpochChanges {
                 "the options change nothing"
             ),
         }
-        if let Some(height) = self
-            .activation_height
-            .filter(|height| *height <= final_height)
-        {
-            bail!("--activation-height {height} is not above the final height {final_height}");
-        }
         ensure!(
             next.protocol_version >= chain.protocol_version,
             "--protocol-version {} is below the current version {}",
             next.protocol_version,
             chain.protocol_version
-        );
-        if self.force {
-            return Ok(());
-        }
-        ensure!(
-            next.protocol_version <= PROTOCOL_VERSION,
-            "this build implements protocol versions up to {PROTOCOL_VERSION}, not {}; schedule it with the new build, or use --force",
-            next.protocol_version
-        );
-        let (retained_count, quorum) = (
-            next.producers
-                .iter()
-                .filter(|producer| chain.producers.contains(producer))
-                .count(),
-            get_quorum(next.producers.len()),
-        );
-        ensure!(
-            retained_count >= quorum,
-            "the new quorum is {quorum}, but only {retained_count} current producers remain, so the chain halts unless the new ones work; change fewer at a time, or use --force"
         );
         Ok(())
     }

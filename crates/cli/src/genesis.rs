@@ -10,16 +10,19 @@ use meterchain_platform::{SystemClock, WallClock, WorkerPool};
 use meterchain_state::State;
 use meterchain_types::{
     AccountKey, Genesis, GenesisAccount, GenesisContract, Name, PROTOCOL_VERSION, Parameters,
-    PublicKey, Version, get_slot,
+    PublicKey, Version, WINDOW_SLOTS, get_slot,
 };
 use rayon::prelude::*;
 use serde_json::json;
 
 use crate::account_file::{AccountFile, AccountRow, Column};
-use crate::files::{create_new_file, read_json_file};
+use crate::contract::check_overflow_protection;
+use crate::files::create_new_file;
 use crate::options::{get_majority, parse_assignment};
 use crate::output::Output;
-use crate::parameters::ParameterOptions;
+use crate::parameters::{ParameterOptions, check_usability};
+use crate::public_key::{KeyText, ProducerRecord, check_not_secret, check_point};
+use crate::time::format_slot_time;
 
 #[derive(clap::Subcommand)]
 pub enum GenesisCommand {
@@ -41,9 +44,9 @@ pub struct CreateOptions {
     /// The producers' records, from `key generate --producer NAME`
     #[arg(long = "producer", value_name = "FILE", required = true, num_args = 1..)]
     producer_files: Vec<PathBuf>,
-    /// The public keys of the operator account
+    /// The public keys of the operator account, from `key generate`
     #[arg(long = "operator-key", value_name = "PUBLIC_KEY", required = true, num_args = 1..)]
-    operator_keys: Vec<PublicKey>,
+    operator_keys: Vec<KeyText>,
     /// How many of the operator's keys must sign [default: a majority]
     #[arg(long, value_name = "M")]
     operator_threshold: Option<u8>,
@@ -61,6 +64,9 @@ pub struct CreateOptions {
     slot: Option<u64>,
     #[command(flatten)]
     parameters: ParameterOptions,
+    /// Allows parameters that make the chain unusable, and a slot more than a day ahead
+    #[arg(long)]
+    force: bool,
 }
 
 impl GenesisCommand {
@@ -70,6 +76,10 @@ impl GenesisCommand {
             Self::Check { path } => load_genesis(path)?,
         };
         check_all_keys(&genesis)?;
+        for contract in &genesis.contracts {
+            check_overflow_protection(&contract.code)
+                .with_context(|| format!("contract {}", contract.name))?;
+        }
         let chain_id = genesis.compute_chain_id();
         let state_root = Chain::new(chain_id, WorkerPool::inline())
             .create_genesis(&genesis, State::empty())?
@@ -77,6 +87,18 @@ impl GenesisCommand {
             .header
             .state_root;
         if let Self::Create(options) = &self {
+            if !options.force {
+                check_usability(
+                    &genesis.parameters,
+                    &Parameters::for_capacity(DEFAULT_CAPACITY),
+                )?;
+                ensure!(
+                    genesis.slot <= get_slot(SystemClock.now_us()) + WINDOW_SLOTS,
+                    "with --slot {}, the chain would make no block until {}; use --force if that is intended",
+                    genesis.slot,
+                    format_slot_time(genesis.slot)
+                );
+            }
             create_new_file(&options.output, &serde_json::to_string_pretty(&genesis)?)?;
         }
         let (producer_count, account_count, contract_count) = (
@@ -97,15 +119,25 @@ fn check_all_keys(genesis: &Genesis) -> anyhow::Result<()> {
     if genesis.is_devnet {
         return Ok(());
     }
-    genesis
-        .producers
+    let operator = genesis
+        .accounts
         .iter()
-        .try_for_each(|producer| check_key_is_private(producer.name, &producer.public_key))?;
+        .find(|account| account.name == Name::OPERATOR);
+    let operator_keys = operator
+        .into_iter()
+        .flat_map(|account| &account.keys)
+        .map(|key| key.public_key);
+    let producer_keys = genesis.producers.iter().map(|producer| producer.public_key);
+    let known_keys = Vec::from_iter(operator_keys.chain(producer_keys));
+    let check_key = |owner: Name, key: &PublicKey| {
+        check_key_is_private(owner, key)?;
+        (check_not_secret(key, &known_keys).and(check_point(key)))
+            .with_context(|| format!("a key of {owner}"))
+    };
+    (genesis.producers.iter())
+        .try_for_each(|producer| check_key(producer.name, &producer.public_key))?;
     genesis.accounts.par_iter().try_for_each(|account| {
-        account
-            .keys
-            .iter()
-            .try_for_each(|key| check_key_is_private(account.name, &key.public_key))
+        (account.keys.iter()).try_for_each(|key| check_key(account.name, &key.public_key))
     })
 }
 
@@ -117,14 +149,18 @@ impl CreateOptions {
             .map(|path| AccountFile::read_valid_rows(path, &[Column::PublicKey]))
             .transpose()?
             .unwrap_or_default();
+        let accounts: Vec<_> =
+            (rows.par_iter().map(|row| self.create_account(row))).collect::<Result<_, _>>()?;
         let operator = GenesisAccount {
             name: Name::OPERATOR,
             keys: self
                 .operator_keys
                 .iter()
-                .copied()
-                .map(AccountKey::full)
-                .collect(),
+                .map(|key| {
+                    check_key_is_private(Name::OPERATOR, &key.unverified_key)?;
+                    key.verify_possession().map(AccountKey::full)
+                })
+                .collect::<Result<_, _>>()?,
             threshold: self
                 .operator_threshold
                 .unwrap_or(get_majority(self.operator_keys.len())),
@@ -141,23 +177,23 @@ impl CreateOptions {
             producers: self
                 .producer_files
                 .iter()
-                .map(|path| read_json_file(path, "producer record"))
+                .map(|path| ProducerRecord::load(path))
                 .collect::<Result<_, _>>()?,
             parameters: self
                 .parameters
                 .apply_changes(Parameters::for_capacity(DEFAULT_CAPACITY))?,
-            accounts: std::iter::once(operator)
-                .chain(rows.iter().map(|row| self.create_account(row)))
-                .collect(),
+            accounts: std::iter::once(operator).chain(accounts).collect(),
             contracts: self.create_contracts(&rows)?,
         })
     }
 
-    fn create_account(&self, row: &AccountRow) -> GenesisAccount {
+    fn create_account(&self, row: &AccountRow) -> anyhow::Result<GenesisAccount> {
+        let public_key = (row.public_key.map(|key| key.verify()).transpose())
+            .with_context(|| format!("line {} of the account list", row.line))?;
         let has_contract = self.contracts.iter().any(|(name, _)| *name == row.name);
-        GenesisAccount {
+        Ok(GenesisAccount {
             name: row.name,
-            keys: row.public_key.map(AccountKey::full).into_iter().collect(),
+            keys: public_key.map(AccountKey::full).into_iter().collect(),
             threshold: 1,
             allowance_us: row.allowance_us,
             used_us: row.used_us,
@@ -167,7 +203,7 @@ impl CreateOptions {
                 0
             },
             can_deploy: has_contract,
-        }
+        })
     }
 
     fn create_contracts(&self, rows: &[AccountRow]) -> anyhow::Result<Vec<GenesisContract>> {

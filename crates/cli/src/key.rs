@@ -8,6 +8,7 @@ use meterchain_types::Name;
 use serde_json::json;
 
 use crate::output::{Output, print_json};
+use crate::public_key::{KeyText, ProducerRecord, generate_seed};
 
 #[derive(clap::Subcommand)]
 pub enum KeyCommand {
@@ -25,24 +26,24 @@ pub struct KeyFile {
     /// Prints the public record of a producer with this name, for `genesis create` and `epoch schedule`
     #[arg(long, value_name = "NAME")]
     producer: Option<Name>,
+    /// Appends a proof of possession, with which every command detects a mistyped key
+    #[arg(long, conflicts_with = "producer")]
+    proof: bool,
 }
 
 impl KeyCommand {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         if let Self::Generate(file) = &self {
             // The thread's generator is ChaCha12, seeded by the operating system.
-            write_key_file(&file.path, &rand::random())?;
+            write_key_file(&file.path, &generate_seed(&mut rand::rng()))?;
         }
         let (Self::Generate(file) | Self::Show(file)) = self;
         let keys = ProducerKeys::from_seed(read_key_file(&file.path)?);
-        let public_key = keys.signing_key().public_key();
-        match file.producer {
-            Some(name) => print_json(&meterchain_types::Producer {
-                name,
-                public_key,
-                seed_key: keys.seed_key(),
-            }),
-            None => output.print_result(&json!({ "public_key": public_key }), public_key),
-        }
+        let text = match file.producer {
+            Some(name) => return print_json(&ProducerRecord::new(name, &keys)),
+            None if file.proof => KeyText::from_secret_key(keys.signing_key()).to_string(),
+            None => keys.signing_key().public_key().to_string(),
+        };
+        output.print_result(&json!({ "public_key": text }), &text)
     }
 }

@@ -6,44 +6,46 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use meterchain_abi::Abi;
-use meterchain_client::{AccountInfo, Client, NodeClient, NodeStatus};
+use meterchain_client::{AccountInfo, Client, ClientError, NodeClient, NodeStatus};
 use meterchain_crypto::{SecretKey, derive_devnet_key};
 use meterchain_devnet::{ARCADE_CODE, Devnet};
 use meterchain_node::read_key_file;
 use meterchain_types::{Hash, Name, SignedTransaction, Transaction};
+use serde_json::Value;
 
 /// Selects the chain that a command talks to.
 #[derive(Clone, clap::Args)]
 pub struct NetworkOptions {
-    /// The directory of a devnet
-    #[arg(long, value_name = "DIRECTORY", env = "METERCHAIN_DEVNET")]
-    pub devnet: Option<PathBuf>,
+    /// The directory of a devnet [env: METERCHAIN_DEVNET]
+    #[arg(long, value_name = "DIRECTORY")]
+    devnet: Option<PathBuf>,
     /// The API of a node, instead of the devnet's nodes; repeat it or separate URLs by commas
-    #[arg(
-        long = "url",
-        value_name = "URL",
-        value_delimiter = ',',
-        env = "METERCHAIN_URL"
-    )]
-    pub urls: Vec<String>,
+    /// [env: METERCHAIN_URL, unless --devnet is given]
+    #[arg(long = "url", value_name = "URL", value_delimiter = ',')]
+    urls: Vec<String>,
 }
 
 impl NetworkOptions {
     /// Resolves the options without contacting a node.
     pub fn open(&self) -> anyhow::Result<Network> {
-        match self.devnet.as_deref().map(Devnet::open).transpose()? {
-            Some(devnet) if self.urls.is_empty() => Network::from_devnet(devnet),
-            devnet => {
-                ensure!(
-                    !self.urls.is_empty(),
-                    "expected --devnet DIRECTORY or --url URL"
-                );
-                Ok(Network {
-                    client: Client::new(&self.urls)?,
-                    devnet,
-                })
+        let get_variable = |name| std::env::var_os(name).filter(|value| !value.is_empty());
+        let urls = match get_variable("METERCHAIN_URL") {
+            Some(value) if self.urls.is_empty() && self.devnet.is_none() => {
+                Vec::from_iter(value.to_string_lossy().split(',').map(str::to_owned))
             }
-        }
+            _ => self.urls.clone(),
+        };
+        let directory = (self.devnet.clone()).or(get_variable("METERCHAIN_DEVNET").map(Into::into));
+        let devnet = directory.as_deref().map(Devnet::open).transpose()?;
+        let client = match devnet {
+            Some(devnet) if urls.is_empty() => return Network::from_devnet(devnet),
+            Some(ref devnet) => Client::for_chain(devnet.chain_id(), urls)?,
+            None => {
+                ensure!(!urls.is_empty(), "expected --devnet DIRECTORY or --url URL");
+                Client::new(urls)?
+            }
+        };
+        Ok(Network { client, devnet })
     }
 
     /// Resolves the options and selects the most advanced node.
@@ -63,14 +65,42 @@ pub struct Network {
 impl Network {
     pub fn from_devnet(devnet: Devnet) -> anyhow::Result<Self> {
         Ok(Self {
-            client: Client::new(devnet.nodes().iter().map(|node| &node.api_url))?,
+            client: Client::for_chain(
+                devnet.chain_id(),
+                devnet.nodes().iter().map(|node| &node.api_url),
+            )?,
             devnet: Some(devnet),
         })
     }
 
     /// Directs later requests to the most advanced node, and returns its status.
     pub async fn select_node(&self) -> anyhow::Result<NodeStatus> {
-        self.client.select_node().await.context("no node answers")
+        match self.client.select_node().await {
+            Err(error @ ClientError::WrongChain { .. }) => Err(error.into()),
+            result => result.context("no node answers"),
+        }
+    }
+
+    /// Selects a node if one answers. Nodes of another chain are an error all the same.
+    pub async fn select_node_if_reachable(&self) -> anyhow::Result<()> {
+        match self.client.select_node().await {
+            Err(error @ ClientError::WrongChain { .. }) => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Selects a node with a recent final block, for a decision that stale state would falsify.
+    pub async fn wait_for_fresh_node(&self) -> anyhow::Result<NodeStatus> {
+        (self.client.wait_for_fresh_node().await)
+            .context("no node has a recent final block; nothing was sent")
+    }
+
+    /// Returns `answer` with `"stale": true` if only stale nodes could be read.
+    pub fn mark_staleness(&self, mut answer: Value) -> Value {
+        if self.client.has_stale_answer() {
+            answer["stale"] = true.into();
+        }
+        answer
     }
 
     /// Returns the path given with `--genesis`, or else the devnet's genesis file.
@@ -103,13 +133,17 @@ impl Network {
                 group
             });
         }
-        Ok(Client::new(urls)?.nodes().to_vec())
+        let client = match self.client.get_chain_id() {
+            Some(chain_id) => Client::for_chain(chain_id, urls)?,
+            None => Client::new(urls)?,
+        };
+        Ok(client.nodes().to_vec())
     }
 
     /// Needs no running node on a devnet.
     pub async fn get_chain_id(&self) -> anyhow::Result<Hash> {
-        match &self.devnet {
-            Some(devnet) => Ok(devnet.chain_id()),
+        match self.client.get_chain_id() {
+            Some(chain_id) => Ok(chain_id),
             None => Ok(self.client.get_chain().await?.chain_id),
         }
     }
@@ -129,7 +163,7 @@ impl Network {
     pub async fn get_abi(&self, contract: Name) -> anyhow::Result<Abi> {
         match self.client.get_abi(contract).await {
             Err(error)
-                if error.is_node_specific()
+                if error.is_transient()
                     && self.devnet.is_some()
                     && contract.as_str() == "arcade" =>
             {

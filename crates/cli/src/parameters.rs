@@ -37,3 +37,106 @@ impl ParameterOptions {
         Ok(parameters)
     }
 }
+
+/// What the smallest `--capacity` gives a transaction.
+const MIN_USABLE_TRANSACTION_FUEL: u64 = 10_000_000;
+/// What a fast core executes in one slot.
+const MAX_USABLE_TRANSACTION_FUEL: u64 = 4_000_000_000;
+/// The `max_cpu_us` with which ordinary clients send a light action.
+const ORDINARY_MAX_CPU_US: u64 = 5_000;
+/// The fuel of a light action.
+const ORDINARY_ACTION_FUEL: u64 = 500_000;
+/// Five times the highest rate that any producer is designed for.
+const MAX_USABLE_CAPACITY: u64 = 500_000;
+
+/// Fails if `parameters` are valid but make the chain unusable in a way that `previous` do not.
+pub fn check_usability(parameters: &Parameters, previous: &Parameters) -> anyhow::Result<()> {
+    let problems = list_problems(parameters)
+        .into_iter()
+        .zip(list_problems(previous));
+    for ((is_present, problem), (was_present, _)) in problems {
+        ensure!(
+            !is_present || was_present,
+            "{problem}; use --force if that is intended"
+        );
+    }
+    Ok(())
+}
+
+fn list_problems(parameters: &Parameters) -> [(bool, String); 5] {
+    let Parameters {
+        min_fuel_per_us,
+        min_transaction_cpu_us,
+        max_transaction_cpu_us,
+        fuel_per_slot,
+        ..
+    } = *parameters;
+    let transaction_fuel = max_transaction_cpu_us.saturating_mul(min_fuel_per_us);
+    let describe_transaction_fuel = format!(
+        "max_transaction_cpu_us {max_transaction_cpu_us} at min_fuel_per_us {min_fuel_per_us} gives a transaction {transaction_fuel} fuel"
+    );
+    [
+        (
+            transaction_fuel < MIN_USABLE_TRANSACTION_FUEL,
+            format!("{describe_transaction_fuel}, so ordinary actions and deployments would fail"),
+        ),
+        (
+            transaction_fuel > MAX_USABLE_TRANSACTION_FUEL,
+            format!("{describe_transaction_fuel}, so one transaction could outlast a slot"),
+        ),
+        (
+            min_transaction_cpu_us > ORDINARY_MAX_CPU_US,
+            format!(
+                "min_transaction_cpu_us {min_transaction_cpu_us} would refuse ordinary transactions"
+            ),
+        ),
+        (
+            min_fuel_per_us < ORDINARY_ACTION_FUEL / ORDINARY_MAX_CPU_US,
+            format!(
+                "min_fuel_per_us {min_fuel_per_us} would make light actions exceed a max_cpu_us of {ORDINARY_MAX_CPU_US}"
+            ),
+        ),
+        (
+            fuel_per_slot > Parameters::for_capacity(MAX_USABLE_CAPACITY).fuel_per_slot,
+            format!("fuel_per_slot {fuel_per_slot} is more than any producer can replay in a slot"),
+        ),
+    ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_new_usability_problems_are_refused() {
+        let defaults = Parameters::for_capacity(6_000);
+        for capacity in [1, 100, 12_000, 100_000] {
+            check_usability(&Parameters::for_capacity(capacity), &defaults).unwrap();
+        }
+        for parameters in [
+            Parameters {
+                max_transaction_cpu_us: 1_000,
+                ..defaults
+            },
+            Parameters {
+                min_fuel_per_us: 200_000,
+                ..defaults
+            },
+            Parameters {
+                min_fuel_per_us: 60,
+                ..defaults
+            },
+            Parameters {
+                min_transaction_cpu_us: 100_000,
+                ..defaults
+            },
+            Parameters::for_capacity(12_000_000),
+        ] {
+            assert!(
+                check_usability(&parameters, &defaults).is_err(),
+                "{parameters:?}"
+            );
+            check_usability(&parameters, &parameters).unwrap();
+        }
+    }
+}

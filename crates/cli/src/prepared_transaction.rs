@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use meterchain_crypto::{SecretKey, verify_signature};
 use meterchain_types::{
-    Authorization, Hash, KeyScope, MAX_LIFETIME_SLOTS, Name, PublicKey, SLOT_DURATION_US,
+    AccountKey, Authorization, Hash, MAX_LIFETIME_SLOTS, Name, PublicKey, SLOT_DURATION_US,
     Signature, SignedTransaction, SystemAction, Transaction, Version,
 };
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,10 @@ use serde_json::{Value, json};
 use crate::files::{create_new_file, read_json_file};
 use crate::options::Network;
 use crate::output::Output;
+use crate::preflight::check_call;
+use crate::preflight::replaced_state::{ReplacedState, check_unchanged};
 use crate::receipt::submit_transaction;
+use crate::submit::Call;
 use crate::time::format_slot_time;
 
 /// The longest lifetime, less a margin for the nodes' final slot lagging behind the clock.
@@ -39,6 +42,10 @@ struct Document {
     expiry_slot: u64,
     #[serde(with = "meterchain_types::decimal")]
     salt: u64,
+    #[serde(default)]
+    replaced_state: ReplacedState,
+    #[serde(default)]
+    is_forced: bool,
     signatures: BTreeMap<PublicKey, Signature>,
 }
 
@@ -46,14 +53,25 @@ struct Document {
 pub struct PreparedTransaction {
     chain_id: Hash,
     body: Transaction,
+    /// What the transaction overwrites, as it was at the preparation.
+    replaced_state: ReplacedState,
+    /// Whether it was prepared with `--force`.
+    is_forced: bool,
     signatures: BTreeMap<PublicKey, Signature>,
 }
 
 impl PreparedTransaction {
-    pub fn new(chain_id: Hash, body: Transaction) -> Self {
+    pub fn new(
+        chain_id: Hash,
+        body: Transaction,
+        replaced_state: ReplacedState,
+        is_forced: bool,
+    ) -> Self {
         Self {
             chain_id,
             body,
+            replaced_state,
+            is_forced,
             signatures: BTreeMap::new(),
         }
     }
@@ -79,7 +97,8 @@ impl PreparedTransaction {
         for path in other_paths {
             let copy = Self::load(path)?;
             ensure!(
-                (copy.chain_id, &copy.body) == (merged.chain_id, &merged.body),
+                (copy.chain_id, &copy.body, &copy.replaced_state)
+                    == (merged.chain_id, &merged.body, &merged.replaced_state),
                 "{} and {} hold different transactions",
                 first_path.display(),
                 path.display()
@@ -131,44 +150,37 @@ impl PreparedTransaction {
         )
     }
 
-    /// Checks the signatures against the sender's keys, waits until the transaction is valid, and sends it.
-    pub async fn submit(mut self, network: &Network, output: Output) -> anyhow::Result<()> {
-        let (client, sender) = (&network.client, self.body.sender);
+    /// Waits until the transaction is valid, checks it against the chain's state then, and sends it.
+    pub async fn submit(
+        mut self,
+        network: &Network,
+        is_forced: bool,
+        output: Output,
+    ) -> anyhow::Result<()> {
+        let client = &network.client;
         let chain_id = network.get_chain_id().await?;
         ensure!(
             chain_id == self.chain_id,
             "the transaction is for chain {}, but the nodes run chain {chain_id}",
             self.chain_id
         );
-        // After it has executed, the sender can have other keys, and sending it again only reports its receipt.
-        let is_final = client
-            .get_json::<Value>(&format!("/v1/transactions/{}", self.body.compute_id()))
-            .await?["status"]
-            == "final";
-        if !is_final {
-            let account = network.get_account(sender).await?;
-            self.signatures.retain(|public_key, _| {
-                let is_listed = account.keys.iter().any(|key| key.public_key == *public_key && key.scope == KeyScope::Full);
-                if !is_listed {
-                    tracing::warn!("omitting the signature of {public_key}, which is not a full key of {sender}");
-                }
-                is_listed
-            });
-            ensure!(
-                self.signatures.len() >= account.threshold.into(),
-                "the transaction has {} of the {} signatures that {sender} requires",
-                self.signatures.len(),
-                account.threshold
-            );
-        }
-        if client.get_current_slot() < self.get_first_valid_slot() {
+        let first_valid_slot = self.get_first_valid_slot();
+        if client.get_current_slot() < first_valid_slot {
+            self.check_against_chain(network, is_forced).await?;
             tracing::info!(
                 "waiting until the transaction becomes valid at {}",
-                format_slot_time(self.get_first_valid_slot())
+                format_slot_time(first_valid_slot)
             );
         }
-        while client.get_current_slot() < self.get_first_valid_slot() {
+        while client.get_current_slot() < first_valid_slot {
             tokio::time::sleep(Duration::from_micros(SLOT_DURATION_US)).await;
+        }
+        if let Err(error) = self.check_against_chain(network, is_forced).await {
+            // Its own execution changes what is checked. Sending it again then only reports its receipt.
+            let path = format!("/v1/transactions/{}", self.body.compute_id());
+            if client.get_json::<Value>(&path).await?["status"] != "final" {
+                return Err(error);
+            }
         }
         let authorizations =
             self.signatures
@@ -184,6 +196,38 @@ impl PreparedTransaction {
             output,
         )
         .await
+    }
+
+    /// Drops the signatures of keys that the sender does not have, if enough remain.
+    async fn check_against_chain(
+        &mut self,
+        network: &Network,
+        is_forced: bool,
+    ) -> anyhow::Result<()> {
+        let call = Call::from_transaction(&self.body);
+        // The comparison is repeated, because `check_call` can take many seconds.
+        check_unchanged(network, &call, &self.replaced_state).await?;
+        let (sender, account) = (call.sender, network.get_account(call.sender).await?);
+        let mut signatures = self.signatures.clone();
+        signatures.retain(|public_key, _| {
+            let is_listed = account.keys.contains(&AccountKey::full(*public_key));
+            if !is_listed {
+                tracing::warn!(
+                    "omitting the signature of {public_key}, which is not a full key of {sender}"
+                );
+            }
+            is_listed
+        });
+        ensure!(
+            signatures.len() >= account.threshold.into(),
+            "the transaction has {} of the {} signatures that {sender} requires",
+            signatures.len(),
+            account.threshold
+        );
+        check_call(network, &call, is_forced || self.is_forced).await?;
+        check_unchanged(network, &call, &self.replaced_state).await?;
+        self.signatures = signatures;
+        Ok(())
     }
 
     fn to_document(&self) -> Document {
@@ -212,6 +256,8 @@ impl PreparedTransaction {
             max_cpu_us,
             expiry_slot,
             salt,
+            replaced_state: self.replaced_state.clone(),
+            is_forced: self.is_forced,
             signatures: self.signatures.clone(),
         }
     }
@@ -227,6 +273,8 @@ impl PreparedTransaction {
             max_cpu_us,
             expiry_slot,
             salt,
+            replaced_state,
+            is_forced,
             signatures,
             ..
         } = document;
@@ -260,6 +308,8 @@ impl PreparedTransaction {
         Ok(Self {
             chain_id,
             body,
+            replaced_state,
+            is_forced,
             signatures,
         })
     }

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, bail};
 use meterchain_client::{Client, ReceiptSummary, TransactionResult, TransactionStatus};
+use meterchain_sdk::testing::STACK_OVERFLOW_HINT;
 use meterchain_types::SignedTransaction;
 use serde::Deserialize;
 use serde_json::Value;
@@ -15,26 +16,28 @@ pub async fn submit_transaction(
     output: Output,
 ) -> anyhow::Result<()> {
     let id = transaction.id();
-    let undecided_message = || {
-        format!(
-            "the status of the transaction is unknown; run `meterchain tx get {id}` before sending a replacement"
-        )
-    };
     let result: TransactionResult = client
         .submit_until_final(&[transaction])
         .await
-        .with_context(undecided_message)?
+        .context("no node accepted the transaction")?
         .remove(0);
     output.print_result(
         &result,
         format_args!("transaction {id}\n{}", describe_result(&result)?),
     )?;
     match (result.status, result.error, result.receipt) {
-        (_, Some(error), _) => bail!("the transaction was refused: {error}"),
         (_, _, Some(receipt)) => describe_error(&receipt)
             .map_or(Ok(()), |error| bail!("the transaction ended with {error}")),
+        (TransactionStatus::Final, ..) => bail!(
+            "the transaction is final, so do not repeat it; this node lacks its receipt, which `meterchain tx get {id}` gets from a node with older blocks"
+        ),
+        (TransactionStatus::Refused, Some(error), _) => {
+            bail!("the transaction was refused: {error}")
+        }
         (TransactionStatus::Expired, ..) => bail!("the transaction expired without effect"),
-        _ => bail!(undecided_message()),
+        _ => bail!(
+            "the status of the transaction is unknown; run `meterchain tx get {id}` before sending a replacement"
+        ),
     }
 }
 
@@ -72,6 +75,9 @@ pub fn describe_receipt(receipt: &Value) -> anyhow::Result<String> {
 /// Returns a receipt's error code, with the contract's own error if it aborted.
 pub fn describe_error(receipt: &Value) -> Option<String> {
     let code = receipt["error_code"].as_str()?;
+    if code == "memory_out_of_bounds" {
+        return Some(format!("{code} ({STACK_OVERFLOW_HINT})"));
+    }
     Some(
         receipt
             .get("error_details")

@@ -14,9 +14,11 @@ use serde_json::{Value, json};
 
 use crate::options::{KeyOptions, Network, NetworkOptions};
 use crate::output::Output;
+use crate::preflight::check_call;
+use crate::preflight::replaced_state::{ReplacedState, check_unchanged, read_replaced_state};
 use crate::prepared_transaction::PreparedTransaction;
 use crate::receipt::{describe_error, submit_transaction};
-use crate::time::parse_time_as_slot;
+use crate::time::FutureTime;
 
 /// An action with encoded arguments.
 pub struct Call {
@@ -34,6 +36,20 @@ impl Call {
             action: action.name(),
             args: action.encode_args(),
         }
+    }
+
+    pub fn from_transaction(transaction: &Transaction) -> Self {
+        Self {
+            sender: transaction.sender,
+            contract: transaction.contract,
+            action: transaction.action,
+            args: transaction.args.clone(),
+        }
+    }
+
+    pub fn decode_system_action(&self) -> Option<SystemAction> {
+        (self.contract == Name::SYSTEM)
+            .then(|| SystemAction::decode(&self.action, &self.args).ok())?
     }
 
     /// Returns the transaction with a fresh salt.
@@ -84,6 +100,15 @@ impl Call {
     }
 }
 
+/// How a call is checked before it is sent.
+#[derive(Default)]
+pub struct Checks {
+    /// See [`check_call`].
+    pub is_forced: bool,
+    /// The state from which the command computed the call, if it read any.
+    pub replaced_state: Option<ReplacedState>,
+}
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Submission options")]
 pub struct SubmitOptions {
@@ -99,37 +124,43 @@ pub struct SubmitOptions {
     pub prepare: Option<PathBuf>,
     /// The start of the five minutes in which the prepared transaction is valid: a delay such as
     /// 2h, or a time such as 2027-03-01T09:00:00Z [default: now]
-    #[arg(long, value_name = "TIME", requires = "prepare", value_parser = parse_time_as_slot)]
-    valid_from: Option<u64>,
+    #[arg(long, value_name = "TIME", requires = "prepare")]
+    valid_from: Option<FutureTime>,
 }
 
 impl SubmitOptions {
-    /// Sends `call`, prints the result, and fails unless it executes.
-    pub async fn execute_call(&self, call: Call, output: Output) -> anyhow::Result<()> {
-        self.execute_call_on(&self.network.connect().await?, call, output)
-            .await
-    }
-
-    /// Like [`Self::execute_call`], for a command that has connected already.
-    pub async fn execute_call_on(
+    /// Checks and sends `call`, prints the result, and fails unless it executes.
+    pub async fn execute_call(
         &self,
         network: &Network,
         call: Call,
+        checks: Checks,
         output: Output,
     ) -> anyhow::Result<()> {
+        check_call(network, &call, checks.is_forced).await?;
         let (client, chain_id) = (&network.client, network.get_chain_id().await?);
         let max_cpu_us = match self.max_cpu_us {
             Some(max_cpu_us) => max_cpu_us,
             None => call.estimate_max_cpu_us(client).await?,
         };
         if let Some(path) = &self.prepare {
+            let current_slot = client.get_current_slot();
             let expiry_slot = PreparedTransaction::compute_expiry_slot(
-                self.valid_from.unwrap_or(0).max(client.get_current_slot()),
+                (self.valid_from)
+                    .map_or(Ok(current_slot), |time| time.resolve_slot(current_slot))?,
             );
+            let replaced_state = match checks.replaced_state {
+                Some(state) => state,
+                None => read_replaced_state(network, &call).await?,
+            };
+            let body = call.to_transaction(max_cpu_us, expiry_slot);
             let prepared =
-                PreparedTransaction::new(chain_id, call.to_transaction(max_cpu_us, expiry_slot));
+                PreparedTransaction::new(chain_id, body, replaced_state, checks.is_forced);
             prepared.create_file(path)?;
             return prepared.print_summary(output);
+        }
+        if let Some(expected) = &checks.replaced_state {
+            check_unchanged(network, &call, expected).await?;
         }
         let keys = self.keys.load_keys(network).await?;
         let transaction = keys.sign_transaction(

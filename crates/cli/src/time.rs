@@ -8,21 +8,47 @@ use meterchain_types::{get_block_time_us, get_slot};
 /// RFC 3339 has no year after 9999.
 const MAX_TIME: Duration = Duration::from_secs(253_402_300_799);
 
-/// Parses a delay from now, such as `90min`, or a future UTC time.
-pub fn parse_time_as_slot(text: &str) -> anyhow::Result<u64> {
-    let now = SystemTime::UNIX_EPOCH.elapsed()?;
-    let time = match humantime::parse_duration(text) {
-        Ok(delay) => now.saturating_add(delay),
-        Err(_) => humantime::parse_rfc3339(text)
+/// A time on the command line. It is resolved with the chain's clock, not with the local one.
+#[derive(Clone, Copy, Debug)]
+pub enum FutureTime {
+    Delay { slot_count: u64 },
+    Absolute { slot: u64 },
+}
+
+impl std::str::FromStr for FutureTime {
+    type Err = anyhow::Error;
+
+    /// Parses a delay from now, such as `90min`, or a UTC time.
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let convert_to_slots = |time: Duration| {
+            ensure!(time <= MAX_TIME, "expected a time before the year 9999");
+            Ok(get_slot(time.as_micros().try_into()?))
+        };
+        if let Ok(delay) = humantime::parse_duration(text) {
+            return convert_to_slots(delay).map(|slot_count| Self::Delay { slot_count });
+        }
+        let time = humantime::parse_rfc3339(text)
             .ok()
-            .context("expected a delay such as 2h, or a UTC time such as 2027-03-01T09:00:00Z")?
-            .duration_since(SystemTime::UNIX_EPOCH)?,
-    };
-    ensure!(
-        (now..=MAX_TIME).contains(&time),
-        "expected a time between now and the year 9999"
-    );
-    Ok(get_slot(time.as_micros().try_into()?))
+            .context("expected a delay such as 2h, or a UTC time such as 2027-03-01T09:00:00Z")?;
+        convert_to_slots(time.duration_since(SystemTime::UNIX_EPOCH)?)
+            .map(|slot| Self::Absolute { slot })
+    }
+}
+
+impl FutureTime {
+    pub fn resolve_slot(self, current_slot: u64) -> anyhow::Result<u64> {
+        let slot = match self {
+            Self::Delay { slot_count } => current_slot + slot_count,
+            Self::Absolute { slot } => slot,
+        };
+        ensure!(
+            slot >= current_slot,
+            "expected a time after the chain's time {}, got {}",
+            format_slot_time(current_slot),
+            format_slot_time(slot)
+        );
+        Ok(slot)
+    }
 }
 
 /// Returns the block time of `slot` in UTC.
@@ -39,6 +65,17 @@ pub fn format_slot_time(slot: u64) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const CURRENT_SLOT: u64 = 3_600_000_000;
+
+    fn parse_time_as_slot(text: &str) -> anyhow::Result<u64> {
+        text.parse::<FutureTime>()?.resolve_slot(CURRENT_SLOT)
+    }
+
+    #[test]
+    fn a_delay_starts_at_the_chain_time() {
+        assert_eq!(parse_time_as_slot("1min").unwrap(), CURRENT_SLOT + 120);
+    }
 
     #[test]
     fn times_round_trip_and_ambiguous_ones_are_refused() {

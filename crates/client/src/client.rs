@@ -1,17 +1,20 @@
 //! Requests that fail over between the nodes of one chain.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use meterchain_abi::Abi;
 use meterchain_platform::{SystemClock, WallClock};
-use meterchain_types::{Name, SLOT_DURATION_US, SignedTransaction, get_slot};
+use meterchain_types::{Hash, Name, SLOT_DURATION_US, get_slot};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::{ChainInfo, ClientError, NodeClient, NodeStatus, TransactionResult, TransactionStatus};
+use crate::consistency::{ChainView, Consistency};
+use crate::{ChainInfo, ClientError, ContractInfo, NodeClient, NodeStatus};
 
 /// The lifetime that clients give a transaction: 60 seconds.
 pub const DEFAULT_LIFETIME_SLOTS: u64 = 120;
@@ -19,110 +22,231 @@ const STATUS_CONCURRENCY: usize = 32;
 const SELECTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long other nodes may still answer after the first ready one.
 const SELECTION_WINDOW: Duration = Duration::from_millis(200);
-const WAIT_QUERY: &str = "wait=final&timeout_ms=4000";
-const WAIT_TIMEOUT: Duration = Duration::from_secs(8);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// Covers the finalization of a block in the expiry slot.
-const EXPIRY_MARGIN: Duration = Duration::from_secs(10);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A final block's age does not include the time that it took to become final.
+const CLOCK_TOLERANCE_SLOTS: i64 = 4;
 
-/// A client of one chain.
+/// A client of one chain. It never uses a node of another chain, and never reads from a lower
+/// height than that of an earlier answer.
 #[derive(Debug)]
 pub struct Client {
+    view: Arc<ChainView>,
     nodes: Vec<NodeClient>,
-    preferred_index: AtomicUsize,
-    /// How far the chain's time is known to be ahead of the local clock.
-    clock_lag_slots: AtomicU64,
+    /// The same nodes, with [`Consistency::Fresh`].
+    fresh_readers: Vec<NodeClient>,
+    /// The same nodes, with [`Consistency::Monotonic`].
+    stale_readers: Vec<NodeClient>,
+    selected_index: AtomicUsize,
+    /// The chain's time less the local clock.
+    clock_offset_slots: AtomicI64,
+    has_stale_answer: AtomicBool,
 }
 
 impl Client {
-    /// Creates a client for the nodes at `urls`, without connecting.
+    /// Creates a client for the nodes at `urls`, without connecting. Its chain is that of the
+    /// first URL that answers.
     pub fn new(urls: impl IntoIterator<Item: AsRef<str>>) -> Result<Self, ClientError> {
+        let view = Arc::<ChainView>::default();
         let nodes = urls
             .into_iter()
-            .map(|url| NodeClient::new(url.as_ref()))
+            .map(|url| NodeClient::with_view(url.as_ref(), view.clone()))
             .collect::<Result<Vec<_>, _>>()?;
         if nodes.is_empty() {
             return Err(ClientError::NoNodes);
         }
+        let create_readers = |consistency| {
+            Vec::from_iter(nodes.iter().map(|node| node.with_consistency(consistency)))
+        };
         Ok(Self {
+            view,
+            fresh_readers: create_readers(Consistency::Fresh),
+            stale_readers: create_readers(Consistency::Monotonic),
             nodes,
-            preferred_index: AtomicUsize::new(0),
-            clock_lag_slots: AtomicU64::new(0),
+            selected_index: AtomicUsize::new(0),
+            clock_offset_slots: AtomicI64::new(0),
+            has_stale_answer: AtomicBool::new(false),
         })
     }
 
-    /// Returns the nodes in the order of their URLs.
+    /// Creates a client that uses only those of `urls` that run the chain `chain_id`.
+    pub fn for_chain(
+        chain_id: Hash,
+        urls: impl IntoIterator<Item: AsRef<str>>,
+    ) -> Result<Self, ClientError> {
+        let client = Self::new(urls)?;
+        client.view.check_chain_id("", chain_id)?;
+        Ok(client)
+    }
+
+    /// Returns the client's chain id, once it is known.
+    pub fn get_chain_id(&self) -> Option<Hash> {
+        self.view.get_chain_id()
+    }
+
+    /// Returns the nodes in the order of their URLs. Their answers can have any height.
     pub fn nodes(&self) -> &[NodeClient] {
         &self.nodes
     }
 
     /// Directs later requests to the ready node with the highest final block, or to the highest
     /// node if none is ready, and returns its status.
+    ///
+    /// Fails if the client has no chain yet and the nodes run different ones.
     pub async fn select_node(&self) -> Result<NodeStatus, ClientError> {
+        let expected_chain_id = self.view.get_chain_id();
         let mut responses = stream::iter(0..self.nodes.len())
-            .map(|index| async move { (index, self.nodes[index].get_status().await) })
+            .map(|index| async move { (index, self.nodes[index].identify_chain().await) })
             .buffer_unordered(STATUS_CONCURRENCY);
         let mut deadline = Instant::now() + SELECTION_TIMEOUT;
-        let (mut statuses, mut last_error) = (Vec::new(), ClientError::NoNodes);
+        let mut results = Vec::from_iter(self.nodes.iter().map(|_| None));
+        let mut has_ready_node = false;
         while let Ok(Some((index, response))) = timeout_at(deadline, responses.next()).await {
-            match response {
-                Ok(status) => {
-                    if status.ready {
-                        deadline = deadline.min(Instant::now() + SELECTION_WINDOW);
-                    }
+            has_ready_node |= response.as_ref().is_ok_and(|(_, status)| status.ready);
+            results[index] = Some(response);
+            // The order of the URLs decides the chain, and not the speed of the nodes.
+            let is_chain_known = expected_chain_id.is_some()
+                || results.iter().map_while(Option::as_ref).any(Result::is_ok);
+            if has_ready_node && is_chain_known {
+                deadline = deadline.min(Instant::now() + SELECTION_WINDOW);
+            }
+        }
+        let (mut statuses, mut reported_error) = (Vec::new(), ClientError::NoNodes);
+        for (index, result) in results.into_iter().enumerate() {
+            match result {
+                Some(Ok((chain_id, status))) => {
+                    (self.view).check_chain_id(self.nodes[index].url(), chain_id)?;
                     statuses.push((index, status));
                 }
-                Err(error) => last_error = error,
+                Some(Err(error)) => reported_error.keep_more_specific(error),
+                None => {}
             }
         }
         let (index, status) = statuses
             .into_iter()
             .rev()
             .max_by_key(|(_, status)| (status.ready, status.final_height))
-            .ok_or(last_error)?;
-        self.preferred_index.store(index, Ordering::Relaxed);
-        self.clock_lag_slots.store(
-            status
-                .final_slot
-                .saturating_sub(get_slot(SystemClock.now_us())),
-            Ordering::Relaxed,
-        );
+            .ok_or(reported_error)?;
+        self.select_index(index);
+        self.view.record_height(status.final_height);
+        self.adjust_clock(&status);
         Ok(status)
+    }
+
+    /// Repeats [`Self::select_node`] until a node is ready. Later reads include its final block.
+    pub async fn wait_for_fresh_node(&self) -> Result<NodeStatus, ClientError> {
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        loop {
+            let error = match self.select_node().await {
+                Ok(status) if status.ready => return Ok(status),
+                Ok(status) => ClientError::Stale {
+                    url: self.get_selected_node().url().to_owned(),
+                    height: status.final_height,
+                },
+                Err(error) => error,
+            };
+            if !error.is_transient() || Instant::now() >= deadline {
+                return Err(error);
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// A stale node's final slot is only a lower bound of the chain's time.
+    fn adjust_clock(&self, status: &NodeStatus) {
+        let age_ms = status.age_ms.filter(|_| status.ready);
+        let age_slots = age_ms.unwrap_or(0) / (SLOT_DURATION_US / 1_000);
+        let offset_slots = (status.final_slot.saturating_add(age_slots))
+            .checked_signed_diff(get_slot(SystemClock.now_us()))
+            .filter(|offset| *offset > 0 || age_ms.is_some() && *offset < -CLOCK_TOLERANCE_SLOTS);
+        self.clock_offset_slots
+            .store(offset_slots.unwrap_or(0), Ordering::Relaxed);
     }
 
     /// Returns the node that the next request goes to first.
     pub fn get_selected_node(&self) -> &NodeClient {
-        &self.nodes[self.preferred_index.load(Ordering::Relaxed)]
+        &self.nodes[self.get_selected_index()]
     }
 
-    /// Returns the slot by the local clock, advanced if [`Self::select_node`] found the chain ahead of it.
+    pub(crate) fn get_selected_index(&self) -> usize {
+        self.selected_index.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn select_index(&self, index: usize) {
+        self.selected_index.store(index, Ordering::Relaxed);
+    }
+
+    /// Returns the slot by the local clock, corrected by the chain's time at [`Self::select_node`].
     pub fn get_current_slot(&self) -> u64 {
-        get_slot(SystemClock.now_us()).saturating_add(self.clock_lag_slots.load(Ordering::Relaxed))
+        get_slot(SystemClock.now_us())
+            .saturating_add_signed(self.clock_offset_slots.load(Ordering::Relaxed))
+    }
+
+    /// Returns whether any read was answered by a stale node, because no other could answer.
+    pub fn has_stale_answer(&self) -> bool {
+        self.has_stale_answer.load(Ordering::Relaxed)
     }
 
     /// Runs `request` on one node after another until the result does not depend on the node.
+    /// Stale nodes come last; see [`Self::has_stale_answer`].
     pub async fn request_any<'a, T, F: Future<Output = Result<T, ClientError>>>(
         &'a self,
         request: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
-        let first_index = self.preferred_index.load(Ordering::Relaxed);
+        if self.view.get_chain_id().is_none() {
+            self.select_node().await?;
+        }
+        let first_index = self.get_selected_index();
+        let mut attempts: VecDeque<_> = (first_index..self.nodes.len())
+            .chain(0..first_index)
+            .map(|index| (index, &self.fresh_readers[index], false))
+            .collect();
         let mut reported_error = ClientError::NoNodes;
-        for index in (first_index..self.nodes.len()).chain(0..first_index) {
-            match request(&self.nodes[index]).await {
-                Err(error) if error.is_node_specific() => {
-                    // A node's answer explains more than a connection failure.
-                    if reported_error.code().is_none() {
-                        reported_error = error;
-                    }
+        while let Some((index, node, is_stale)) = attempts.pop_front() {
+            let result = match self.check_failover(index, self.view.get_min_height()).await {
+                Ok(()) => request(node).await,
+                Err(error) => Err(error),
+            };
+            match result {
+                Err(ClientError::Stale { .. }) if !is_stale => {
+                    attempts.push_back((index, &self.stale_readers[index], true));
                 }
+                Err(error) if error.is_node_specific() => reported_error.keep_more_specific(error),
                 result => {
-                    self.preferred_index.store(index, Ordering::Relaxed);
+                    self.select_index(index);
+                    if is_stale && !self.has_stale_answer.swap(true, Ordering::Relaxed) {
+                        let (url, height) = (node.url(), self.view.get_min_height());
+                        tracing::warn!(
+                            "no node has a recent final block; this answer is stale, from {url} at height {height}"
+                        );
+                    }
                     return result;
                 }
             }
         }
         Err(reported_error)
+    }
+
+    /// Checks a node's chain and height before it replaces the selected one, because a node of the
+    /// first release ignores the request headers.
+    pub(crate) async fn check_failover(
+        &self,
+        index: usize,
+        min_height: u64,
+    ) -> Result<(), ClientError> {
+        if index == self.get_selected_index() {
+            return Ok(());
+        }
+        let node = &self.nodes[index];
+        let (chain_id, status) = node.identify_chain().await?;
+        self.view.check_chain_id(node.url(), chain_id)?;
+        if status.chain_id.is_none() && status.final_height < min_height {
+            return Err(ClientError::Stale {
+                url: node.url().to_owned(),
+                height: status.final_height,
+            });
+        }
+        Ok(())
     }
 
     /// Repeats [`Self::request_any`] while the nodes restart or limit the request rate, so that a
@@ -152,6 +276,31 @@ impl Client {
         self.get_json("/v1/chain").await
     }
 
+    /// Returns a page of `GET /v1/accounts/{name}/history?{query}`. If every node's history starts
+    /// within the page, it comes from the node with the lowest `first_height`.
+    pub async fn get_history_page(&self, name: Name, query: &str) -> Result<Value, ClientError> {
+        let path = format!("/v1/accounts/{name}/history?{query}");
+        let get_first_height = |page: &Value| page["first_height"].as_u64().unwrap_or(0);
+        let truncated_pages = Mutex::new(Vec::new());
+        let get_complete_page = async |node: &NodeClient| {
+            let page: Value = node.get_json(&path).await?;
+            if page["next_cursor"].is_string() || get_first_height(&page) == 0 {
+                return Ok(page);
+            }
+            (truncated_pages
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner))
+            .push(page);
+            Err(node.create_response_error("its history starts within the page"))
+        };
+        self.request_any(&get_complete_page).await.or_else(|error| {
+            let mut pages = truncated_pages
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner);
+            pages.drain(..).min_by_key(get_first_height).ok_or(error)
+        })
+    }
+
     /// Returns the ABI of the active version of `contract`.
     pub async fn get_abi(&self, contract: Name) -> Result<Abi, ClientError> {
         self.request_any(|node| node.get_abi(contract)).await
@@ -169,6 +318,15 @@ impl Client {
         }
     }
 
+    /// Returns the deployments of the contract `name`, or `None` if it has none.
+    pub async fn find_contract(&self, name: Name) -> Result<Option<ContractInfo>, ClientError> {
+        let path = format!("/v1/contracts/{name}");
+        match self.request_with_retries(|node| node.get_json(&path)).await {
+            Err(error) if error.code() == Some("unknown_contract") => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
     /// Runs `request`, either `{sender, contract, action, args}` or `{transaction}`, without storing anything.
     pub async fn simulate_transaction<T: DeserializeOwned>(
         &self,
@@ -177,76 +335,4 @@ impl Client {
         self.request_any(|node| node.post_json("/v1/simulate", request.to_string().into()))
             .await
     }
-
-    /// Submits up to [`MAX_BATCH_SIZE`](crate::MAX_BATCH_SIZE) transactions and waits until each is
-    /// final, expired or refused. After a timeout, a connection failure or an overload it sends
-    /// the same bytes to the next node, which cannot execute them twice.
-    ///
-    /// The status is `pending` or `unknown` only if no block became final around the expiry.
-    pub async fn submit_until_final<R: DeserializeOwned>(
-        &self,
-        transactions: &[SignedTransaction],
-    ) -> Result<Vec<TransactionResult<R>>, ClientError> {
-        let expiry_slot = transactions
-            .iter()
-            .map(|transaction| transaction.expiry_slot)
-            .max()
-            .unwrap_or(0);
-        let lifetime_slots = expiry_slot
-            .saturating_sub(self.get_current_slot())
-            .min(meterchain_types::MAX_LIFETIME_SLOTS);
-        let deadline = Instant::now()
-            + Duration::from_micros(lifetime_slots * SLOT_DURATION_US)
-            + EXPIRY_MARGIN;
-        let mut results: Vec<_> = transactions
-            .iter()
-            .map(|transaction| TransactionResult {
-                id: Some(transaction.id()),
-                status: TransactionStatus::Unknown,
-                error: None,
-                receipt: None,
-            })
-            .collect();
-        loop {
-            let (open_results, batch): (Vec<_>, Vec<_>) = results
-                .iter_mut()
-                .zip(transactions)
-                .filter(|(result, _)| is_undecided(result))
-                .unzip();
-            let batch = &batch;
-            match self
-                .request_any(|node| async move {
-                    node.with_timeout(WAIT_TIMEOUT)
-                        .submit_batch(batch, WAIT_QUERY)
-                        .await
-                })
-                .await
-            {
-                Ok(responses) => open_results
-                    .into_iter()
-                    .zip(responses)
-                    .for_each(|(result, response)| *result = response),
-                Err(error) if error.is_node_specific() && Instant::now() < deadline => {}
-                Err(error) => return Err(error),
-            }
-            if !results.iter().any(is_undecided) || Instant::now() >= deadline {
-                return Ok(results);
-            }
-            self.preferred_index.store(
-                (self.preferred_index.load(Ordering::Relaxed) + 1) % self.nodes.len(),
-                Ordering::Relaxed,
-            );
-            sleep(RETRY_DELAY).await;
-        }
-    }
-}
-
-fn is_undecided<R>(result: &TransactionResult<R>) -> bool {
-    matches!(
-        result.status,
-        TransactionStatus::Unknown | TransactionStatus::Pending
-    ) || result
-        .error
-        .as_ref()
-        .is_some_and(|error| error.is_local_refusal())
 }

@@ -1,5 +1,6 @@
 //! Failures of a request.
 
+use meterchain_types::Hash;
 use serde::{Deserialize, Serialize};
 
 /// An error that a node reports for a request or for one transaction.
@@ -34,6 +35,14 @@ pub enum ClientError {
     Api { status: u16, error: ApiError },
     #[error("unexpected response from {url}: {reason}")]
     InvalidResponse { url: String, reason: String },
+    #[error("{url} runs chain {actual}, expected chain {expected}")]
+    WrongChain {
+        url: String,
+        expected: Hash,
+        actual: Hash,
+    },
+    #[error("{url} is behind the chain, at height {height}")]
+    Stale { url: String, height: u64 },
 }
 
 impl ClientError {
@@ -50,6 +59,7 @@ impl ClientError {
         matches!(
             self,
             Self::Transport { .. }
+                | Self::Stale { .. }
                 | Self::Api {
                     error: ApiError {
                         retryable: true,
@@ -69,9 +79,32 @@ impl ClientError {
             _ => true,
         }
     }
+
+    /// Returns whether the failed submission certainly admitted no transaction. A node of the first
+    /// release can answer with a 5xx status after admission.
+    pub fn excludes_admission(&self) -> bool {
+        match self {
+            Self::Transport { source, .. } => source.is_connect(),
+            Self::Api { status, .. } => *status < 500,
+            Self::InvalidResponse { .. } => false,
+            _ => true,
+        }
+    }
+
+    /// Keeps the first of the two errors that came from a node's answer, or else the later one.
+    pub(crate) fn keep_more_specific(&mut self, other: Self) {
+        if matches!(self, Self::NoNodes | Self::Transport { .. }) {
+            *self = other;
+        }
+    }
 }
 
 impl ApiError {
+    /// Returns whether the node refused a transaction that can be in a final block all the same.
+    pub fn leaves_outcome_unknown(&self) -> bool {
+        matches!(self.code.as_str(), "expired" | "history_unavailable")
+    }
+
     /// Returns whether the node refused a transaction because of its own load or lag, so that
     /// another node can hold the same transaction as pending.
     pub fn is_local_refusal(&self) -> bool {

@@ -1,14 +1,16 @@
 //! A client for the HTTP API. [`NodeClient`] talks to one node, and [`Client`] fails over between several.
 
 mod client;
+mod consistency;
 mod error;
 mod models;
 mod node_client;
+mod submission;
 
 pub use client::{Client, DEFAULT_LIFETIME_SLOTS};
 pub use error::{ApiError, ClientError};
 pub use models::{
-    AccountInfo, ChainInfo, CpuUsage, HeaderPage, HeaderSummary, NodeStatus, ReceiptSummary,
-    Simulation, TransactionResult, TransactionStatus,
+    AccountInfo, ChainInfo, ContractInfo, CpuUsage, Deployment, HeaderPage, HeaderSummary,
+    NodeStatus, ReceiptSummary, Simulation, TransactionResult, TransactionStatus,
 };
 pub use node_client::{MAX_BATCH_SIZE, NodeClient, Protocol, encode_transaction};

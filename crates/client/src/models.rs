@@ -1,17 +1,18 @@
 //! The API's response bodies.
 
 use meterchain_types::{
-    AccountKey, EpochConfig, Hash, Name, Outcome, Parameters, Producer, TransactionId, decimal,
+    AccountKey, EpochConfig, Hash, Name, Outcome, Parameters, Producer, PublicKey, TransactionId,
+    decimal,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 
 use crate::ApiError;
 
-/// The response of `GET /v1/status`.
+/// The response of `GET /v1/status`. A node of the first release omits the optional fields.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
-    /// Whether the node has caught up since it started.
+    /// Whether the node has caught up and has a recent final block.
     pub ready: bool,
     /// The height of the latest final block.
     pub final_height: u64,
@@ -23,6 +24,14 @@ pub struct NodeStatus {
     pub state_root: Hash,
     /// The number of transactions in the mempool.
     pub pending_count: u64,
+    /// The id of the node's chain.
+    pub chain_id: Option<Hash>,
+    /// The age of the latest final block.
+    pub age_ms: Option<u64>,
+    /// The public key that the node votes with, if it has one.
+    pub producer_key: Option<PublicKey>,
+    /// The newest protocol version that the node implements.
+    pub max_protocol_version: Option<u32>,
 }
 
 /// The response of `GET /v1/chain`.
@@ -173,4 +182,22 @@ pub struct CpuUsage {
     pub available_us: u64,
     /// The first slot in which the request's `required_us` is available.
     pub retry_slot: Option<u64>,
+}
+
+/// The main fields of the response of `GET /v1/contracts/{name}`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct ContractInfo {
+    /// The slot of the block that the answer comes from.
+    pub slot: u64,
+    /// The latest deployments, oldest first. The last one can be pending.
+    pub versions: Vec<Deployment>,
+}
+
+/// One deployment of a contract.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Deployment {
+    /// The first slot in which calls run this code.
+    pub activation_slot: u64,
+    /// The SHA-256 digest of the module.
+    pub code_hash: Hash,
 }

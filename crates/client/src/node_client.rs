@@ -1,6 +1,7 @@
 //! Requests to one node.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use base64::Engine;
@@ -9,13 +10,16 @@ use bytes::Bytes;
 use eventsource_stream::Eventsource;
 use futures::{Stream, StreamExt, stream};
 use meterchain_abi::Abi;
-use meterchain_types::{FinalBlock, Name, SignedTransaction, decode};
+use meterchain_types::{FinalBlock, Hash, Name, SignedTransaction, decode};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{RequestBuilder, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use crate::{ApiError, ClientError, HeaderPage, HeaderSummary, NodeStatus, TransactionResult};
+use crate::consistency::{ChainView, Consistency};
+use crate::{
+    ApiError, ChainInfo, ClientError, HeaderPage, HeaderSummary, NodeStatus, TransactionResult,
+};
 
 /// The most transactions that one request may carry.
 pub const MAX_BATCH_SIZE: usize = 1_000;
@@ -39,11 +43,17 @@ pub struct NodeClient {
     url: String,
     http: reqwest::Client,
     timeout: Duration,
+    view: Arc<ChainView>,
+    consistency: Consistency,
 }
 
 impl NodeClient {
     /// Creates an HTTP/1.1 client for `url`, in which `http://` is optional.
     pub fn new(url: &str) -> Result<Self, ClientError> {
+        Self::with_view(url, Arc::default())
+    }
+
+    pub(crate) fn with_view(url: &str, view: Arc<ChainView>) -> Result<Self, ClientError> {
         let url = url.trim();
         let parsed = if url.contains("://") {
             Url::parse(url)
@@ -60,7 +70,16 @@ impl NodeClient {
             url: parsed.as_str().trim_end_matches('/').to_owned(),
             http: create_http_client(Protocol::Http1),
             timeout: DEFAULT_TIMEOUT,
+            view,
+            consistency: Consistency::Unconstrained,
         })
+    }
+
+    pub(crate) fn with_consistency(&self, consistency: Consistency) -> Self {
+        Self {
+            consistency,
+            ..self.clone()
+        }
     }
 
     /// Returns a client of the same node that shares no connection with this one.
@@ -116,6 +135,19 @@ impl NodeClient {
             .await
     }
 
+    /// Returns the node's chain id and status. Fails if its client has another chain.
+    pub async fn identify_chain(&self) -> Result<(Hash, NodeStatus), ClientError> {
+        let status = self.get_status().await?;
+        let chain_id = match status.chain_id {
+            Some(chain_id) => chain_id,
+            None => self.get_json::<ChainInfo>("/v1/chain").await?.chain_id,
+        };
+        if self.view.get_chain_id().is_some() {
+            self.view.check_chain_id(&self.url, chain_id)?;
+        }
+        Ok((chain_id, status))
+    }
+
     /// Returns the ABI of the active version of `contract`.
     pub async fn get_abi(&self, contract: Name) -> Result<Abi, ClientError> {
         Abi::from_json(
@@ -127,7 +159,12 @@ impl NodeClient {
 
     /// Returns the final block at `height` with its certificate, both unverified.
     pub async fn get_final_block(&self, height: u64) -> Result<FinalBlock, ClientError> {
-        decode(&self.get_bytes(&format!("/v1/blocks/{height}/raw")).await?)
+        // A final block does not change, so a stale node serves it as well as any other.
+        let node = self.with_consistency(match self.consistency {
+            Consistency::Fresh => Consistency::Monotonic,
+            consistency => consistency,
+        });
+        decode(&node.get_bytes(&format!("/v1/blocks/{height}/raw")).await?)
             .map_err(|error| self.create_response_error(error))
     }
 
@@ -172,6 +209,7 @@ impl NodeClient {
             results: Vec<TransactionResult<R>>,
         }
         let Response { results } = self
+            .with_consistency(Consistency::Submission)
             .post_json(
                 &format!("/v1/transactions?{query}"),
                 encode_batch(transactions),
@@ -225,7 +263,9 @@ impl NodeClient {
             error: ApiError,
         }
         let convert_error = |error| self.create_transport_error(error);
+        let request = self.view.add_headers(request, self.consistency);
         let response = request.send().await.map_err(convert_error)?;
+        (self.view).check_headers(&self.url, response.headers(), self.consistency)?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);
@@ -251,7 +291,7 @@ impl NodeClient {
         }
     }
 
-    fn create_response_error(&self, reason: impl ToString) -> ClientError {
+    pub(crate) fn create_response_error(&self, reason: impl ToString) -> ClientError {
         ClientError::InvalidResponse {
             url: self.url.clone(),
             reason: reason.to_string(),

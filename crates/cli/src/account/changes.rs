@@ -5,10 +5,11 @@ use meterchain_crypto::derive_devnet_key;
 use meterchain_node::check_key_is_private;
 use meterchain_types::{AccountKey, KeyScope, Name, PublicKey, SystemAction};
 
-use crate::options::get_majority;
+use crate::options::{Network, get_majority};
 use crate::output::Output;
-use crate::submit::{Call, SubmitOptions};
-use crate::time::parse_time_as_slot;
+use crate::public_key::KeyText;
+use crate::submit::{Call, Checks, SubmitOptions};
+use crate::time::FutureTime;
 
 #[derive(clap::Subcommand)]
 pub enum ChangeCommand {
@@ -53,7 +54,7 @@ pub struct Creation {
 pub struct KeyList {
     /// A full key, from `key generate`; repeat it for an M-of-N account [default on a devnet: the derived key]
     #[arg(long = "public-key", value_name = "PUBLIC_KEY")]
-    public_keys: Vec<PublicKey>,
+    public_keys: Vec<KeyText>,
     /// How many of the keys must sign [default: a majority]
     #[arg(long, value_name = "M")]
     threshold: Option<u8>,
@@ -82,49 +83,63 @@ pub struct DeployPermission {
 pub struct SessionKey {
     /// The session's key, from `key generate`
     #[arg(long)]
-    public_key: PublicKey,
+    public_key: KeyText,
     /// The only contract that the key may call
     #[arg(long, value_name = "NAME")]
     contract: Name,
     /// A delay such as 8h, or a time such as 2027-03-01T09:00:00Z
-    #[arg(long = "expires", value_name = "TIME", default_value = "1h", value_parser = parse_time_as_slot)]
-    expiry_slot: u64,
+    #[arg(long = "expires", value_name = "TIME", default_value = "1h")]
+    expiry: FutureTime,
 }
 
 #[derive(clap::Args)]
 pub struct RemovedKey {
     /// The key
     #[arg(long)]
-    public_key: PublicKey,
+    public_key: KeyText,
 }
 
 impl ChangeCommand {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let (submit, sender, action) = match &self {
-            Self::Create(change) => (&change.submit, Name::OPERATOR, change.to_action().await?),
-            Self::SetAllowance(change) => (&change.submit, Name::OPERATOR, change.to_action()?),
-            Self::SetQuota(change) => (&change.submit, Name::OPERATOR, change.to_action()),
-            Self::AllowDeploy(change) => (&change.submit, Name::OPERATOR, change.to_action()),
-            Self::AddSessionKey(change) => (&change.submit, change.name, change.to_action().await?),
-            Self::RemoveKey(change) => (&change.submit, change.name, change.to_action()),
-            Self::RotateKeys(change) => (&change.submit, change.name, change.to_action().await?),
-            Self::Recover(change) => (&change.submit, Name::OPERATOR, change.to_action().await?),
+        let submit = self.get_submit_options();
+        let network = &submit.network.connect().await?;
+        let (sender, action) = match &self {
+            Self::Create(change) => (Name::OPERATOR, change.to_action(network).await?),
+            Self::SetAllowance(change) => (Name::OPERATOR, change.to_action()?),
+            Self::SetQuota(change) => (Name::OPERATOR, change.to_action()),
+            Self::AllowDeploy(change) => (Name::OPERATOR, change.to_action()),
+            Self::AddSessionKey(change) => (change.name, change.to_action(network).await?),
+            Self::RemoveKey(change) => (change.name, change.to_action()),
+            Self::RotateKeys(change) => (change.name, change.to_action(network).await?),
+            Self::Recover(change) => (Name::OPERATOR, change.to_action(network).await?),
         };
         submit
-            .execute_call(Call::system(sender, &action), output)
+            .execute_call(
+                network,
+                Call::system(sender, &action),
+                Checks::default(),
+                output,
+            )
             .await
     }
-}
 
-impl<T: clap::Args> Change<T> {
-    async fn is_devnet(&self) -> anyhow::Result<bool> {
-        self.submit.network.open()?.is_devnet().await
+    fn get_submit_options(&self) -> &SubmitOptions {
+        match self {
+            Self::Create(Change { submit, .. })
+            | Self::SetAllowance(Change { submit, .. })
+            | Self::SetQuota(Change { submit, .. })
+            | Self::AllowDeploy(Change { submit, .. })
+            | Self::AddSessionKey(Change { submit, .. })
+            | Self::RemoveKey(Change { submit, .. })
+            | Self::RotateKeys(Change { submit, .. })
+            | Self::Recover(Change { submit, .. }) => submit,
+        }
     }
 }
 
 impl Change<Creation> {
-    async fn to_action(&self) -> anyhow::Result<SystemAction> {
-        let is_devnet = self.is_devnet().await?;
+    async fn to_action(&self, network: &Network) -> anyhow::Result<SystemAction> {
+        let is_devnet = network.is_devnet().await?;
         let (keys, threshold) = self.details.keys.resolve_keys(self.name, is_devnet)?;
         Ok(SystemAction::CreateAccount {
             name: self.name,
@@ -168,17 +183,30 @@ impl Change<DeployPermission> {
 }
 
 impl Change<SessionKey> {
-    async fn to_action(&self) -> anyhow::Result<SystemAction> {
+    async fn to_action(&self, network: &Network) -> anyhow::Result<SystemAction> {
         let SessionKey {
             public_key,
             contract,
-            expiry_slot,
+            expiry,
         } = self.details;
+        let expiry_slot = expiry.resolve_slot(network.client.get_current_slot())?;
         anyhow::ensure!(
             contract != Name::SYSTEM,
             "a session key cannot call the system contract"
         );
-        let public_key = resolve_key(self.name, Some(public_key), self.is_devnet().await?)?;
+        let public_key = resolve_key(self.name, Some(public_key), network.is_devnet().await?)?;
+        let keys = network.get_account(self.name).await?.keys;
+        let existing = keys.iter().find(|key| key.public_key == public_key);
+        if let Some(KeyScope::Session {
+            contract: other,
+            expiry_slot,
+        }) = existing.map(|key| key.scope)
+        {
+            anyhow::ensure!(
+                other == contract || expiry_slot < network.client.get_current_slot(),
+                "the key has a session for {other}, which this would end; use a new key, or remove that one first"
+            );
+        }
         let key = AccountKey {
             scope: KeyScope::Session {
                 contract,
@@ -193,15 +221,23 @@ impl Change<SessionKey> {
 impl Change<RemovedKey> {
     fn to_action(&self) -> SystemAction {
         SystemAction::RemoveKey {
-            public_key: self.details.public_key,
+            public_key: self.details.public_key.unverified_key,
         }
     }
 }
 
 impl Change<KeyList> {
-    async fn to_action(&self) -> anyhow::Result<SystemAction> {
-        let is_devnet = self.is_devnet().await?;
+    async fn to_action(&self, network: &Network) -> anyhow::Result<SystemAction> {
+        let is_devnet = network.is_devnet().await?;
         let (keys, threshold) = self.details.resolve_keys(self.name, is_devnet)?;
+        if self.name == Name::OPERATOR {
+            let current_keys = network.get_account(self.name).await?.keys;
+            for key in &self.details.public_keys {
+                if !current_keys.contains(&AccountKey::full(key.unverified_key)) {
+                    key.verify_possession()?;
+                }
+            }
+        }
         Ok(SystemAction::SetKeys {
             account: self.name,
             keys,
@@ -230,9 +266,10 @@ impl KeyList {
 /// A devnet derives a missing key. A real network needs a key that is not derived.
 pub fn resolve_key(
     name: Name,
-    public_key: Option<PublicKey>,
+    public_key: Option<KeyText>,
     is_devnet: bool,
 ) -> anyhow::Result<PublicKey> {
+    let public_key = public_key.map(|key| key.verify()).transpose()?;
     match public_key {
         _ if is_devnet => {
             Ok(public_key.unwrap_or_else(|| derive_devnet_key(name.as_str()).public_key()))

@@ -12,7 +12,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use meterchain_client::{
     AccountInfo, Client, DEFAULT_LIFETIME_SLOTS, ReceiptSummary, TransactionResult,
 };
-use meterchain_types::{AccountKey, Hash, Name, SystemAction};
+use meterchain_types::{AccountKey, Hash, Name, PublicKey, SystemAction};
+use rayon::prelude::*;
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
 use tracing::info;
@@ -21,6 +22,7 @@ use super::changes::resolve_key;
 use crate::account_file::{AccountFile, AccountRow, Column, RowError, check_row_errors};
 use crate::options::{KeyOptions, Keys, Network, NetworkOptions};
 use crate::output::Output;
+use crate::public_key::has_secret_key;
 use crate::submit::Call;
 
 const LOOKUP_CONCURRENCY: usize = 16;
@@ -140,8 +142,13 @@ impl ImportOptions {
             report.ignored_balance_count = rows.iter().filter(|row| row.balance > 0).count();
         }
         let mut accounts = Vec::new();
-        for row in rows {
-            match resolve_key(row.name, row.public_key, is_devnet) {
+        let keys: Vec<_> = (rows
+            .par_iter()
+            .map(|row| resolve_key(row.name, row.public_key, is_devnet)))
+        .collect();
+        check_key_column(&rows, &keys)?;
+        for (row, key) in rows.into_iter().zip(keys) {
+            match key {
                 _ if row.name == Name::SYSTEM => report.add_error(&row, "the name is reserved"),
                 _ if row.balance > 0 && !self.ignore_balances => report.add_error(
                     &row,
@@ -235,6 +242,20 @@ impl ImportOptions {
         }
         Ok(())
     }
+}
+
+/// One in 16 secret keys of other tools is also a valid public key, which `--skip-invalid` would publish.
+fn check_key_column(rows: &[AccountRow], keys: &[anyhow::Result<PublicKey>]) -> anyhow::Result<()> {
+    let key_count = rows.iter().filter(|row| row.public_key.is_some()).count();
+    let invalid_count = (rows.iter().zip(keys))
+        .filter_map(|(row, key)| row.public_key.filter(|_| key.is_err()))
+        .filter(|key| !has_secret_key(&key.unverified_key))
+        .count();
+    anyhow::ensure!(
+        invalid_count < 2 || 2 * invalid_count <= key_count,
+        "{invalid_count} of the {key_count} values of public_key are not public keys, so the column seems to hold secret keys; nothing was imported"
+    );
+    Ok(())
 }
 
 struct BatchSender<'a> {

@@ -24,7 +24,7 @@ pub enum AccountCommand {
     /// Lists an account's transactions, newest first, with each charge and the usage after it
     History(queries::HistoryOptions),
     #[command(flatten)]
-    Change(changes::ChangeCommand),
+    Change(Box<changes::ChangeCommand>),
     /// Creates the accounts of a CSV file on a running chain; run it again to resume. The operator signs
     Import(import::ImportOptions),
 }
@@ -36,10 +36,7 @@ impl AccountCommand {
                 name,
                 required_us,
                 network,
-            } => {
-                queries::show_account(&network.connect().await?.client, name, required_us, output)
-                    .await
-            }
+            } => queries::show_account(&network.connect().await?, name, required_us, output).await,
             Self::History(options) => options.run(output).await,
             Self::Change(command) => command.run(output).await,
             Self::Import(options) => options.run(output).await,

@@ -1,16 +1,16 @@
 //! The account commands that only read.
 
-use meterchain_client::{AccountInfo, Client};
+use meterchain_client::AccountInfo;
 use meterchain_types::{KeyScope, Name};
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::options::NetworkOptions;
+use crate::options::{Network, NetworkOptions};
 use crate::output::{Output, format_table};
 use crate::time::format_slot_time;
 
 pub async fn show_account(
-    client: &Client,
+    network: &Network,
     name: Name,
     required_us: Option<u64>,
     output: Output,
@@ -18,7 +18,8 @@ pub async fn show_account(
     let query = required_us
         .map(|required_us| format!("?required_us={required_us}"))
         .unwrap_or_default();
-    let response: Value = client
+    let response: Value = network
+        .client
         .get_json(&format!("/v1/accounts/{name}{query}"))
         .await?;
     let AccountInfo {
@@ -70,7 +71,7 @@ pub async fn show_account(
             format_slot_time(expiry_slot)
         ),
     }));
-    output.print_result(&response, lines.join("\n"))
+    output.print_result(&network.mark_staleness(response), lines.join("\n"))
 }
 
 #[derive(clap::Args)]
@@ -98,12 +99,8 @@ impl HistoryOptions {
         let query = form_urlencoded::Serializer::new(format!("limit={limit}"))
             .extend_pairs(cursor.map(|cursor| ("cursor", cursor)))
             .finish();
-        let page: Value = network
-            .connect()
-            .await?
-            .client
-            .get_json(&format!("/v1/accounts/{name}/history?{query}"))
-            .await?;
+        let network = network.connect().await?;
+        let page = network.client.get_history_page(name, &query).await?;
         let rows = page["transactions"]
             .as_array()
             .into_iter()
@@ -123,8 +120,12 @@ impl HistoryOptions {
         );
         if let Some(cursor) = page["next_cursor"].as_str() {
             text += &format!("\nolder transactions: --cursor {cursor}");
+        } else if let Some(height @ 1..) = page["first_height"].as_u64() {
+            text += &format!(
+                "\nthe history of these nodes starts at height {height}; older transactions need a node with earlier blocks"
+            );
         }
-        output.print_result(&page, text)
+        output.print_result(&network.mark_staleness(page), text)
     }
 }
 

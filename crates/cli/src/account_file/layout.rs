@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, bail, ensure};
 use csv::StringRecord;
-use meterchain_types::{Name, PublicKey};
+use meterchain_types::Name;
 use strum::IntoEnumIterator;
 
 use super::quantity::parse_quantity;
+use crate::public_key::KeyText;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display, strum::EnumIter)]
 #[strum(serialize_all = "snake_case")]
@@ -26,7 +27,7 @@ pub struct AccountRow {
     pub allowance_us: u64,
     pub used_us: u64,
     pub balance: u64,
-    pub public_key: Option<PublicKey>,
+    pub public_key: Option<KeyText>,
 }
 
 /// Matches `Allowance (µs)`, `ALLOWANCE_US` and the like.
@@ -127,11 +128,7 @@ impl Layout {
                 allowance_us: read_quantity(Column::AllowanceUs)?,
                 used_us: read_quantity(Column::UsedUs)?,
                 balance: read_quantity(Column::Balance)?,
-                public_key: self.parse_cell(record, Column::PublicKey, |text| {
-                    text.parse()
-                        .ok()
-                        .with_context(|| format!("expected 64 hex digits, got {text:?}"))
-                })?,
+                public_key: self.parse_cell(record, Column::PublicKey, str::parse)?,
             })
         };
         parse_columns().with_context(|| format!("account {name}"))

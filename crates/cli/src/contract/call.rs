@@ -1,11 +1,12 @@
 //! `contract call`: sends or simulates one action with JSON arguments.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use meterchain_types::{Name, SystemAction};
 use serde_json::Value;
 
 use crate::output::{Output, print_json};
-use crate::submit::{Call, SubmitOptions};
+use crate::preflight::check_new_points;
+use crate::submit::{Call, Checks, SubmitOptions};
 
 #[derive(clap::Args)]
 pub struct CallOptions {
@@ -38,7 +39,20 @@ impl CallOptions {
             .context(r#"the arguments are not JSON, such as '{"amount": 5}'"#)?;
         let network = self.submit.network.connect().await?;
         let args = if contract == Name::SYSTEM {
-            SystemAction::from_json(action.as_str(), &args)?.encode_args()
+            let action = SystemAction::from_json(action.as_str(), &args)?;
+            check_new_points(&action)?;
+            ensure!(
+                self.simulate
+                    || !matches!(
+                        action,
+                        SystemAction::SetKeys {
+                            account: Name::OPERATOR,
+                            ..
+                        }
+                    ),
+                "the operator's new keys need proofs of possession; use `meterchain account rotate-keys operator`"
+            );
+            action.encode_args()
         } else {
             network
                 .get_abi(contract)
@@ -54,6 +68,8 @@ impl CallOptions {
         if self.simulate {
             return print_json(&call.simulate::<Value>(&network.client).await?);
         }
-        self.submit.execute_call_on(&network, call, output).await
+        self.submit
+            .execute_call(&network, call, Checks::default(), output)
+            .await
     }
 }

@@ -10,10 +10,11 @@ use meterchain_types::{AccountKey, Hash, Name, SLOT_DURATION_US, SystemAction, d
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::project::{Project, read_module};
+use super::module::read_module;
+use super::project::Project;
 use crate::options::Network;
 use crate::output::Output;
-use crate::submit::{Call, SubmitOptions};
+use crate::submit::{Call, Checks, SubmitOptions};
 
 const DEVNET_QUOTA_BYTES: u64 = 1 << 30;
 const SETUP_MAX_CPU_US: u64 = 5_000;
@@ -28,6 +29,9 @@ pub struct DeployOptions {
     /// The contract's account; on a devnet it is created if missing [default: the module's name]
     #[arg(long, value_name = "NAME")]
     account: Option<Name>,
+    /// Allows an upgrade that reinterprets stored rows or pending arguments
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     submit: SubmitOptions,
 }
@@ -59,9 +63,13 @@ impl DeployOptions {
             set_up_devnet_account(&network, account).await?;
         }
         self.submit
-            .execute_call_on(
+            .execute_call(
                 &network,
                 Call::system(account, &SystemAction::Deploy { code }),
+                Checks {
+                    is_forced: self.force,
+                    ..Checks::default()
+                },
                 output,
             )
             .await?;

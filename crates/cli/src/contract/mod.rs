@@ -3,6 +3,7 @@
 mod call;
 mod deploy;
 mod harness;
+mod module;
 mod project;
 mod query;
 mod scaffold;
@@ -14,6 +15,7 @@ use std::path::PathBuf;
 use meterchain_types::{Hash, Name};
 use serde_json::json;
 
+pub use self::module::check_overflow_protection;
 use self::project::Project;
 use crate::output::Output;
 use crate::runtime::block_on;

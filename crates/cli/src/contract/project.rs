@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use meterchain_abi::Abi;
 use meterchain_sdk::testing::protocol::{BINARY_VARIABLE, CONTRACT_VARIABLE, MODULE_VARIABLE};
 use meterchain_types::Name;
 use serde::Deserialize;
 
+use super::module::read_module;
 use super::toolchain::{CONTRACT_FLAGS, WASM_TARGET, create_wasm_cargo_command};
 use crate::output::Output;
 
@@ -108,13 +108,4 @@ impl Project {
         ensure!(status.success(), "the tests of {} failed", self.name);
         Ok(())
     }
-}
-
-/// Reads a module, and checks that a node accepts it and that it has a valid ABI.
-pub fn read_module(path: &Path) -> Result<Vec<u8>> {
-    let code = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let describe_failure = || format!("{} is not a valid contract", path.display());
-    meterchain_vm::validate_module(&code).with_context(describe_failure)?;
-    Abi::from_wasm(&code).with_context(describe_failure)?;
-    Ok(code)
 }

@@ -50,7 +50,8 @@ impl QueryOptions {
         let path = format!("/v1/contracts/{}/tables/{table_name}/rows", self.contract);
         if !key_parts.is_empty() && key_parts.len() == table.key.len() {
             let row: Value = network.client.get_json(&format!("{path}/{key}")).await?;
-            return output.print_result(&row, format!("{:#}", get_field(&row, "value")));
+            let text = format!("{:#}", get_field(&row, "value"));
+            return output.print_result(&network.mark_staleness(row), text);
         }
 
         let (mut rows, mut next_cursor) = (Vec::new(), Some(String::new()));
@@ -78,7 +79,7 @@ impl QueryOptions {
             .map(|row| ["key", "value"].map(|field| get_field(row, field).to_string()));
         let text = format_table(["KEY", "VALUE"], cells);
         output.print_result(
-            &json!({ "rows": rows, "has_more": next_cursor.is_some() }),
+            &network.mark_staleness(json!({ "rows": rows, "has_more": next_cursor.is_some() })),
             text,
         )
     }

@@ -12,6 +12,9 @@ pub const WASM_TARGET: &str = "wasm32-unknown-unknown";
 /// size keeps a small contract in one memory page. `scripts/build-contracts` has the same flags.
 pub const CONTRACT_FLAGS: [&str; 2] = ["-Coverflow-checks=on", "-Clink-arg=-zstack-size=32768"];
 
+/// The stack size in [`CONTRACT_FLAGS`].
+pub const STACK_BYTES: i32 = 32_768;
+
 /// The version that `scripts/build-contracts` installs.
 const PINNED_RUST_VERSION: &str = "1.96.0";
 

@@ -10,7 +10,6 @@ use std::path::PathBuf;
 use meterchain_crypto::SecretKey;
 use meterchain_node::read_key_file;
 use meterchain_types::TransactionId;
-use serde_json::Value;
 
 use crate::options::NetworkOptions;
 use crate::output::{Output, print_json};
@@ -50,6 +49,9 @@ pub enum TxCommand {
         /// The transaction file, or several copies with different signatures
         #[arg(value_name = "FILE", required = true)]
         paths: Vec<PathBuf>,
+        /// Has the effect of --force in the command that prepared it; a stale file is still refused
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         network: NetworkOptions,
     },
@@ -65,14 +67,11 @@ impl TxCommand {
             Self::Send(network) => {
                 send::send_transactions(&network.connect().await?.client, output).await
             }
-            Self::Get { id, network } => print_json(
-                &network
-                    .connect()
-                    .await?
-                    .client
-                    .get_json::<Value>(&format!("/v1/transactions/{id}"))
-                    .await?,
-            ),
+            Self::Get { id, network } => {
+                let network = network.connect().await?;
+                let path = format!("/v1/transactions/{id}");
+                print_json(&network.mark_staleness(network.client.get_json(&path).await?))
+            }
             Self::Show { path } => PreparedTransaction::load(&path)?.print_summary(output),
             Self::Cosign { path, key_file } => {
                 let mut prepared = PreparedTransaction::load(&path)?;
@@ -80,9 +79,13 @@ impl TxCommand {
                 prepared.replace_file(&path)?;
                 prepared.print_summary(output)
             }
-            Self::Submit { paths, network } => {
+            Self::Submit {
+                paths,
+                force,
+                network,
+            } => {
                 PreparedTransaction::load_copies(&paths)?
-                    .submit(&network.connect().await?, output)
+                    .submit(&network.connect().await?, force, output)
                     .await
             }
         }

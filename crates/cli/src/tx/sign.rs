@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use meterchain_abi::Abi;
@@ -14,11 +15,15 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::json_lines::{LineReader, LineWriter};
+use crate::contract::check_overflow_protection;
 use crate::options::{KeyOptions, Network, NetworkOptions};
 use crate::output::Output;
+use crate::preflight::check_new_points;
 use crate::submit::Call;
 
 const BATCH_LINE_COUNT: usize = 4_096;
+/// A pipe can stay open across an upgrade of the contract.
+const ABI_LIFETIME: Duration = Duration::from_secs(2);
 const MIN_SIGNATURES_PER_TASK: usize = 64;
 
 #[derive(clap::Args)]
@@ -55,9 +60,9 @@ impl SignOptions {
     /// Writes the results of all lines before an invalid one, so that output line N answers request N.
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let network = self.network.open()?;
-        let keys = self.keys.load_keys(&network).await?;
         // A stopped devnet can still be signed for.
-        network.client.select_node().await.ok();
+        network.select_node_if_reachable().await?;
+        let keys = self.keys.load_keys(&network).await?;
         let chain_id = network.get_chain_id().await?;
         let mut encoder = RequestEncoder {
             network,
@@ -93,7 +98,7 @@ impl SignOptions {
 
 struct RequestEncoder {
     network: Network,
-    abis: BTreeMap<Name, Abi>,
+    abis: BTreeMap<Name, (Abi, Instant)>,
 }
 
 impl RequestEncoder {
@@ -138,11 +143,19 @@ impl RequestEncoder {
         args: &Value,
     ) -> anyhow::Result<Vec<u8>> {
         if contract == Name::SYSTEM {
-            return Ok(SystemAction::from_json(action.as_str(), args)?.encode_args());
+            let action = SystemAction::from_json(action.as_str(), args)?;
+            check_new_points(&action)?;
+            if let SystemAction::Deploy { code } = &action {
+                check_overflow_protection(code)?;
+            }
+            return Ok(action.encode_args());
         }
-        let abi = match self.abis.entry(contract) {
+        (self.abis).retain(|_, (_, loaded_at)| loaded_at.elapsed() < ABI_LIFETIME);
+        let (abi, _) = match self.abis.entry(contract) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(self.network.get_abi(contract).await?),
+            Entry::Vacant(entry) => {
+                entry.insert((self.network.get_abi(contract).await?, Instant::now()))
+            }
         };
         Ok(abi.encode_args(action.as_str(), args)?)
     }

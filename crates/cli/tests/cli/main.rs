@@ -16,6 +16,7 @@ mod interface;
 mod investigation;
 mod lost_disks;
 mod monitoring;
+mod operator_errors;
 mod snapshot_sync;
 mod support;
 mod tx;

@@ -6,6 +6,9 @@ use std::vec::Vec;
 use super::protocol::Execution;
 use crate::{ContractError, Data, Event, Name};
 
+/// Explains the error code `memory_out_of_bounds`.
+pub const STACK_OVERFLOW_HINT: &str = "in safe Rust this is a stack overflow: the stack has 32 KiB, so put large values in a Vec and limit recursion";
+
 /// The effect of a transaction on state.
 #[derive(Data, Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -89,7 +92,10 @@ impl<R: Data> Receipt<R> {
     #[track_caller]
     pub fn unwrap(self) -> R {
         let Some(return_value) = self.return_value else {
-            let cause = self.abort_name.or(self.error_code).unwrap_or_default();
+            let mut cause = self.abort_name.or(self.error_code).unwrap_or_default();
+            if cause == "memory_out_of_bounds" {
+                cause += &std::format!(" ({STACK_OVERFLOW_HINT})");
+            }
             panic!(
                 "expected the outcome Executed, got {:?}: {cause}",
                 self.outcome

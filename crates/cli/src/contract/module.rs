@@ -1,0 +1,50 @@
+//! Checks of a built module.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use meterchain_abi::Abi;
+use meterchain_sdk::{ContractError, SdkError};
+use wasmparser::{Operator, Parser, Payload};
+
+use super::toolchain::STACK_BYTES;
+
+/// Reads a module, and checks that a node accepts it, that it has a valid ABI and that it does not wrap.
+pub fn read_module(path: &Path) -> Result<Vec<u8>> {
+    let code = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let describe_failure = || format!("{} is not a valid contract", path.display());
+    meterchain_vm::validate_module(&code).with_context(describe_failure)?;
+    Abi::from_wasm(&code).with_context(describe_failure)?;
+    check_overflow_protection(&code).with_context(describe_failure)?;
+    Ok(code)
+}
+
+/// Refuses a module of the Rust SDK that was built without the contract flags.
+///
+/// The SDK refuses such a build itself, but a project can have a copy of the first release's SDK.
+/// Overflow checks leave no certain trace in a module. The stack size, which the same flags set, does.
+pub fn check_overflow_protection(code: &[u8]) -> Result<()> {
+    let sdk_error_code = SdkError::InvalidArguments.get_code();
+    let uses_rust_sdk =
+        Abi::from_wasm(code).is_ok_and(|abi| abi.get_error_name(sdk_error_code).is_some());
+    ensure!(
+        !uses_rust_sdk || find_stack_pointer(code).is_none_or(|address| address == STACK_BYTES),
+        "the Rust module was built without the contract flags, so its arithmetic can wrap; build it with `meterchain contract build`"
+    );
+    Ok(())
+}
+
+/// The linker makes the stack pointer the first global, and puts the stack at address 0.
+fn find_stack_pointer(code: &[u8]) -> Option<i32> {
+    let globals = Parser::new(0)
+        .parse_all(code)
+        .find_map(|payload| match payload {
+            Ok(Payload::GlobalSection(globals)) => Some(globals),
+            _ => None,
+        })?;
+    let global = globals.into_iter().next()?.ok()?;
+    match global.init_expr.get_operators_reader().read().ok()? {
+        Operator::I32Const { value } if global.ty.mutable => Some(value),
+        _ => None,
+    }
+}

@@ -1,0 +1,251 @@
+//! Public keys as people exchange them, and the checks that catch a mistyped or a secret key.
+
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Context, ensure};
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use meterchain_crypto::{ProducerKeys, SecretKey, verify_signature};
+use meterchain_types::{Hash, Name, Producer, PublicKey, SeedKey, Signature, encode};
+use serde::{Deserialize, Serialize};
+
+const CHECKSUM_DOMAIN: &[u8] = b"meterchain/key-checksum/v1";
+/// Each bit doubles the time of `key generate`.
+const CHECKSUM_BITS: u32 = 10;
+const KEY_PROOF_DOMAIN: &[u8] = b"meterchain/key-possession/v1";
+const PRODUCER_PROOF_DOMAIN: &[u8] = b"meterchain/producer-possession/v1";
+
+/// Returns whether some secret key has `public_key`: it must be a point of prime order. One in 16
+/// arbitrary values is.
+pub fn has_secret_key(public_key: &PublicKey) -> bool {
+    let point = CompressedEdwardsY(public_key.0).decompress();
+    point.is_some_and(|point| point.is_torsion_free() && !point.is_small_order())
+}
+
+/// The message omits the value, which can be a secret.
+pub fn check_point(public_key: &PublicKey) -> anyhow::Result<()> {
+    ensure!(
+        has_secret_key(public_key),
+        "the value that starts with {} is not a public key: it is mistyped, or it is a secret key; `meterchain key show FILE` prints the public key",
+        hex::encode(&public_key.0[..2])
+    );
+    Ok(())
+}
+
+/// Fails if `value` is the secret key of one of `known_keys`.
+pub fn check_not_secret(value: &PublicKey, known_keys: &[PublicKey]) -> anyhow::Result<()> {
+    let derived_key = SecretKey::from_seed(value.0).public_key();
+    ensure!(
+        !known_keys.contains(&derived_key),
+        "a value given as a public key is the secret key of {derived_key}"
+    );
+    Ok(())
+}
+
+/// Returns whether `public_key` is one that [`generate_seed`] can choose. One in 16,384 arbitrary values is.
+fn has_checksum(public_key: &PublicKey) -> bool {
+    let digest = Hash::of_parts(&[CHECKSUM_DOMAIN, &public_key.0]).0;
+    u16::from_be_bytes([digest[0], digest[1]]).leading_zeros() >= CHECKSUM_BITS
+        && has_secret_key(public_key)
+}
+
+/// Returns the values that differ from `public_key` in one hex digit.
+fn list_mistyped_keys(public_key: PublicKey) -> impl Iterator<Item = PublicKey> {
+    (0..64).flat_map(move |digit_index| {
+        (1..16_u8).map(move |difference| {
+            let mut mistyped = public_key;
+            mistyped.0[digit_index / 2] ^= difference << (4 * (digit_index % 2));
+            mistyped
+        })
+    })
+}
+
+/// Returns a new secret seed that fails [`check_point`], so that no command publishes it. Its public
+/// key has the checksum, and loses it with any one mistyped digit.
+pub fn generate_seed(generator: &mut impl rand::CryptoRng) -> [u8; 32] {
+    loop {
+        let mut seed = [0; 32];
+        generator.fill_bytes(&mut seed);
+        let public_key = SecretKey::from_seed(seed).public_key();
+        if has_checksum(&public_key)
+            && !has_secret_key(&PublicKey(seed))
+            && !list_mistyped_keys(public_key).any(|key| has_checksum(&key))
+        {
+            return seed;
+        }
+    }
+}
+
+/// `PUBLIC_KEY`, or `PUBLIC_KEY:PROOF`, where the proof is the key's signature over itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyText {
+    pub unverified_key: PublicKey,
+    proof: Option<Signature>,
+}
+
+impl KeyText {
+    pub fn from_secret_key(key: &SecretKey) -> Self {
+        let public_key = key.public_key();
+        Self {
+            unverified_key: public_key,
+            proof: Some(key.sign(&compute_key_message(&public_key))),
+        }
+    }
+
+    /// Returns the key if it is a valid point and its proof, if any, verifies.
+    pub fn verify(&self) -> anyhow::Result<PublicKey> {
+        let key = self.unverified_key;
+        check_point(&key)?;
+        ensure!(
+            (self.proof).is_none_or(|proof| verify_signature(
+                &key,
+                &compute_key_message(&key),
+                &proof
+            )),
+            "the proof of the public key that starts with {} does not verify; the key or the proof is mistyped",
+            hex::encode(&key.0[..2])
+        );
+        Ok(key)
+    }
+
+    /// Like [`Self::verify`], and requires the proof or the checksum, because nobody can correct the
+    /// operator's keys.
+    pub fn verify_possession(&self) -> anyhow::Result<PublicKey> {
+        let key = self.verify()?;
+        ensure!(
+            self.proof.is_some() || has_checksum(&key),
+            "the key is mistyped, or it is not from `meterchain key generate` of this release; as a key of the operator it then needs a proof of possession, which `meterchain key show FILE --proof` adds"
+        );
+        Ok(key)
+    }
+}
+
+fn compute_key_message(public_key: &PublicKey) -> Hash {
+    Hash::of_parts(&[KEY_PROOF_DOMAIN, &public_key.0])
+}
+
+impl FromStr for KeyText {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let text = text.trim();
+        let (key, proof) =
+            (text.split_once(':')).map_or((text, None), |(key, proof)| (key, Some(proof)));
+        Ok(Self {
+            unverified_key: key.parse().context("expected 64 hex digits")?,
+            proof: (proof.map(str::parse).transpose())
+                .context("expected a proof of 128 hex digits after the `:`")?,
+        })
+    }
+}
+
+impl fmt::Display for KeyText {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.unverified_key.fmt(formatter)?;
+        self.proof
+            .map_or(Ok(()), |proof| write!(formatter, ":{proof}"))
+    }
+}
+
+/// A producer's name and public keys, signed with its key.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProducerRecord {
+    name: Name,
+    public_key: PublicKey,
+    seed_key: SeedKey,
+    proof: Option<Signature>,
+}
+
+impl ProducerRecord {
+    pub fn new(name: Name, keys: &ProducerKeys) -> Self {
+        let mut record = Self {
+            name,
+            public_key: keys.signing_key().public_key(),
+            seed_key: keys.seed_key(),
+            proof: None,
+        };
+        record.proof = Some(keys.signing_key().sign(&record.compute_message()));
+        record
+    }
+
+    /// Reads and verifies the record at `path`.
+    pub fn load(path: &std::path::Path) -> anyhow::Result<Producer> {
+        let record: Self = crate::files::read_json_file(path, "producer record")?;
+        let is_proven = record.proof.is_some_and(|proof| {
+            verify_signature(&record.public_key, &record.compute_message(), &proof)
+        });
+        ensure!(
+            is_proven && has_secret_key(&record.public_key),
+            "producer record {} has no valid proof of possession; write it again with `meterchain key show FILE --producer {}`",
+            path.display(),
+            record.name
+        );
+        Ok(record.to_producer())
+    }
+
+    fn to_producer(&self) -> Producer {
+        Producer {
+            name: self.name,
+            public_key: self.public_key,
+            seed_key: self.seed_key,
+        }
+    }
+
+    fn compute_message(&self) -> Hash {
+        Hash::of_parts(&[PRODUCER_PROOF_DOMAIN, &encode(&self.to_producer())])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_mistyped_digit_of_a_proven_key_is_refused() {
+        let text = KeyText::from_secret_key(&SecretKey::from_seed([7; 32])).to_string();
+        text.parse::<KeyText>()
+            .unwrap()
+            .verify_possession()
+            .unwrap();
+        for index in 0..64 {
+            for digit in "0123456789abcdef".chars() {
+                let mistyped = format!("{}{digit}{}", &text[..index], &text[index + 1..]);
+                let result = mistyped.parse::<KeyText>().unwrap().verify();
+                assert_eq!(result.is_ok(), mistyped == text, "{mistyped}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_generated_key_is_accepted_but_not_its_secret_or_a_mistyped_copy() {
+        let mut generator = <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(1);
+        let parse_key = |key: PublicKey| key.to_string().parse::<KeyText>().unwrap();
+        for _ in 0..8 {
+            let seed = generate_seed(&mut generator);
+            parse_key(PublicKey(seed)).verify().unwrap_err();
+            let public_key = SecretKey::from_seed(seed).public_key();
+            parse_key(public_key).verify_possession().unwrap();
+            assert!(
+                list_mistyped_keys(public_key)
+                    .all(|key| parse_key(key).verify_possession().is_err())
+            );
+        }
+    }
+
+    #[test]
+    fn points_of_small_order_are_not_public_keys() {
+        let mut identity = PublicKey::ZERO;
+        identity.0[0] = 1;
+        assert!(!has_secret_key(&identity) && !has_secret_key(&PublicKey::ZERO));
+    }
+
+    #[test]
+    fn a_secret_that_is_a_valid_point_is_recognized_by_its_public_key() {
+        let mut values = (0..=u8::MAX).map(|byte| PublicKey([byte; 32]));
+        let secret = values.find(has_secret_key).unwrap();
+        let public_key = SecretKey::from_seed(secret.0).public_key();
+        assert!(check_not_secret(&secret, &[public_key]).is_err());
+        check_not_secret(&public_key, &[public_key]).unwrap();
+    }
+}

@@ -1,0 +1,96 @@
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router};
+use meterchain_platform::{SystemClock, WallClock};
+use meterchain_types::{Hash, Parameters, get_slot};
+use serde_json::{Value, json};
+
+#[derive(Default)]
+pub struct Script {
+    pub chain_byte: u8,
+    pub height: u64,
+    pub first_height: u64,
+    pub clock_offset_slots: i64,
+    pub is_stale: bool,
+    pub is_down: bool,
+    /// Neither sends nor reads the `Meterchain-*` headers.
+    pub is_first_release: bool,
+    /// The results of successive submissions; `null` is a response that is not JSON.
+    pub submission_results: VecDeque<Value>,
+}
+
+pub struct MockNode {
+    pub url: String,
+    script: Arc<Mutex<Script>>,
+}
+
+impl MockNode {
+    pub async fn start(script: Script) -> Self {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = listener.local_addr().unwrap().to_string();
+        let script = Arc::new(Mutex::new(script));
+        let router = Router::new()
+            .fallback(answer_request)
+            .with_state(script.clone());
+        tokio::spawn(async { axum::serve(listener, router).await });
+        Self { url, script }
+    }
+
+    pub fn edit_script(&self) -> MutexGuard<'_, Script> {
+        self.script.lock().unwrap()
+    }
+}
+
+pub fn create_error(code: &str, is_retryable: bool) -> Value {
+    json!({ "code": code, "message": "", "retryable": is_retryable })
+}
+
+async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Request) -> Response {
+    let mut script = script.lock().unwrap();
+    let (chain_id, height) = (Hash([script.chain_byte; 32]), script.height);
+    let min_height = (request.headers().get("meterchain-min-height"))
+        .filter(|_| !script.is_first_release)
+        .map_or(0, |value| value.to_str().unwrap().parse().unwrap());
+    let body = match request.uri().path() {
+        _ if script.is_down => Value::Null,
+        _ if height < min_height => json!({ "error": create_error("not_ready", true) }),
+        "/v1/status" => json!({
+            "ready": !script.is_stale,
+            "final_height": height,
+            "final_slot": get_slot(SystemClock.now_us()).saturating_add_signed(script.clock_offset_slots),
+            "final_block_id": Hash::ZERO,
+            "state_root": Hash::ZERO,
+            "pending_count": 0,
+            "age_ms": (!script.is_first_release).then_some(0),
+            "chain_id": (!script.is_first_release).then_some(chain_id),
+        }),
+        "/v1/chain" => json!({
+            "chain_id": chain_id,
+            "protocol_version": 1,
+            "epoch": 0,
+            "producers": [],
+            "parameters": Parameters::for_capacity(1),
+            "is_devnet": true,
+        }),
+        "/v1/transactions" => match script.submission_results.pop_front().unwrap() {
+            Value::Null => Value::Null,
+            result => json!({ "results": [result] }),
+        },
+        _ => json!({ "height": height, "first_height": script.first_height }),
+    };
+    let status = match body.get("error") {
+        _ if body.is_null() => return StatusCode::BAD_GATEWAY.into_response(),
+        Some(_) => StatusCode::SERVICE_UNAVAILABLE,
+        None => StatusCode::OK,
+    };
+    let headers = (!script.is_first_release).then_some([
+        ("meterchain-chain-id", chain_id.to_string()),
+        ("meterchain-height", height.to_string()),
+        ("meterchain-stale", script.is_stale.to_string()),
+    ]);
+    (status, headers, Json(body)).into_response()
+}

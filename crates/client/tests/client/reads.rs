@@ -1,0 +1,105 @@
+use meterchain_client::{Client, ClientError};
+use meterchain_platform::{SystemClock, WallClock};
+use meterchain_types::{Hash, Name, get_slot};
+use serde_json::Value;
+
+use crate::mock_node::{MockNode, Script};
+
+async fn start_nodes(is_first_release: bool) -> ([MockNode; 2], Client) {
+    let start_node = |height| {
+        MockNode::start(Script {
+            height,
+            is_first_release,
+            ..Script::default()
+        })
+    };
+    let nodes = [start_node(76).await, start_node(7).await];
+    let client = Client::new(nodes.iter().map(|node| &node.url)).unwrap();
+    (nodes, client)
+}
+
+async fn read_height(client: &Client) -> Result<Value, ClientError> {
+    Ok(client.get_json::<Value>("/v1/accounts/ann").await?["height"].take())
+}
+
+#[tokio::test]
+async fn failover_never_reads_backwards() {
+    for is_first_release in [false, true] {
+        let ([ahead, behind], client) = start_nodes(is_first_release).await;
+        assert_eq!(read_height(&client).await.unwrap(), 76);
+        ahead.edit_script().is_down = true;
+        read_height(&client).await.unwrap_err();
+        behind.edit_script().height = 77;
+        assert_eq!(read_height(&client).await.unwrap(), 77);
+    }
+}
+
+#[tokio::test]
+async fn stale_node_is_the_last_resort_and_is_reported() {
+    let ([first, second], client) = start_nodes(false).await;
+    assert_eq!(read_height(&client).await.unwrap(), 76);
+    first.edit_script().is_stale = true;
+    second.edit_script().height = 90;
+    assert_eq!(read_height(&client).await.unwrap(), 90);
+    assert!(!client.has_stale_answer());
+    second.edit_script().is_stale = true;
+    assert_eq!(read_height(&client).await.unwrap(), 90);
+    assert!(client.has_stale_answer());
+}
+
+#[tokio::test]
+async fn nodes_of_two_chains_are_never_mixed() {
+    for is_first_release in [false, true] {
+        let ([foreign, own], _) = start_nodes(is_first_release).await;
+        foreign.edit_script().chain_byte = 1;
+        let urls = [&own.url, &foreign.url];
+        let client = Client::for_chain(Hash::ZERO, urls).unwrap();
+        client.select_node().await.unwrap();
+        assert_eq!(read_height(&client).await.unwrap(), 7);
+
+        match read_height(&Client::new(urls).unwrap()).await {
+            Ok(height) => assert_eq!(height, 7),
+            Err(error) => assert!(matches!(error, ClientError::WrongChain { .. }), "{error}"),
+        }
+        own.edit_script().is_down = true;
+        read_height(&client).await.unwrap_err();
+    }
+}
+
+#[tokio::test]
+async fn history_comes_from_the_node_with_the_earliest_blocks() {
+    let ([first, second], client) = start_nodes(false).await;
+    client.select_node().await.unwrap();
+    first.edit_script().first_height = 50;
+    for first_height in [20, 0] {
+        *second.edit_script() = Script {
+            height: 76,
+            first_height,
+            ..Script::default()
+        };
+        let page = client.get_history_page(Name::OPERATOR, "").await.unwrap();
+        assert_eq!(page["first_height"], first_height);
+    }
+}
+
+#[tokio::test]
+async fn time_comes_from_a_fresh_node_and_not_from_a_halted_one() {
+    const DAY_SLOTS: i64 = 172_800;
+    for (is_stale, expected_days) in [(false, -1), (true, 0)] {
+        let node = MockNode::start(Script {
+            clock_offset_slots: -DAY_SLOTS,
+            is_stale,
+            ..Script::default()
+        })
+        .await;
+        let client = Client::new([&node.url]).unwrap();
+        client.select_node().await.unwrap();
+        let offset = client
+            .get_current_slot()
+            .checked_signed_diff(get_slot(SystemClock.now_us()));
+        assert_eq!(
+            (offset.unwrap() + DAY_SLOTS / 2).div_euclid(DAY_SLOTS),
+            expected_days
+        );
+    }
+}

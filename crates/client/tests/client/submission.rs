@@ -1,0 +1,63 @@
+use meterchain_client::{Client, TransactionStatus};
+use meterchain_types::{
+    Authorization, Name, PublicKey, Signature, SignedTransaction, Transaction, Version,
+};
+use serde_json::{Value, json};
+
+use crate::mock_node::{MockNode, Script, create_error};
+
+async fn submit_with_results(results: &[&Value]) -> TransactionStatus {
+    let submission_results = results.iter().copied().cloned().collect();
+    let node = MockNode::start(Script {
+        submission_results,
+        ..Script::default()
+    })
+    .await;
+    let client = Client::new([&node.url]).unwrap();
+    let body = Transaction {
+        options: Default::default(),
+        sender: Name::OPERATOR,
+        contract: Name::SYSTEM,
+        action: Name::SYSTEM,
+        args: Vec::new(),
+        max_cpu_us: 10,
+        expiry_slot: client.get_current_slot() + 120,
+        salt: 0,
+    };
+    let authorization = Authorization {
+        scheme: Version,
+        public_key: PublicKey::ZERO,
+        signature: Signature::ZERO,
+    };
+    let transactions = [SignedTransaction::new(body, vec![authorization])];
+    client
+        .submit_until_final::<Value>(&transactions)
+        .await
+        .unwrap()[0]
+        .status
+}
+
+fn create_refusal(code: &str) -> Value {
+    json!({ "status": "refused", "error": create_error(code, false) })
+}
+
+#[tokio::test]
+async fn refusal_is_reported_only_if_no_copy_can_have_been_admitted() {
+    let (refused, executed) = (
+        create_refusal("allowance_exceeded"),
+        json!({ "status": "final" }),
+    );
+    assert_eq!(
+        submit_with_results(&[&refused]).await,
+        TransactionStatus::Refused
+    );
+    for first in [
+        json!({ "status": "pending" }),
+        Value::Null,
+        create_refusal("expired"),
+        create_refusal("history_unavailable"),
+    ] {
+        let status = submit_with_results(&[&first, &refused, &executed]).await;
+        assert_eq!(status, TransactionStatus::Final, "after {first}");
+    }
+}
