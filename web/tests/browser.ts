@@ -1,9 +1,16 @@
-/** Drives the Chromium that the variable CHROMIUM names, or else the one on PATH. */
+/** Drives the browsers that the variables CHROMIUM and FIREFOX name, or else those on PATH. */
 
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 
-import { type Browser, chromium, type Locator, type Page } from "playwright-core";
+import {
+  type Browser,
+  type BrowserContext,
+  chromium,
+  firefox,
+  type Locator,
+  type Page,
+} from "playwright-core";
 import { expect, onTestFinished } from "vitest";
 
 import { REPOSITORY } from "../../sdk/typescript/tests/devnet.js";
@@ -11,27 +18,57 @@ import { REPOSITORY } from "../../sdk/typescript/tests/devnet.js";
 /** Resolves to loopback, but unlike `localhost` is not a secure context. */
 const INSECURE_HOST = "arcade.test";
 
-export function launchBrowser(): Promise<Browser> {
-  const candidates = (process.env.PATH ?? "")
-    .split(delimiter)
-    .map((directory) => join(directory, "chromium"));
-  const executablePath = process.env.CHROMIUM ?? candidates.find(existsSync);
-  if (!executablePath) throw new Error("chromium is not on PATH; install it or set CHROMIUM");
+export const TIME_ZONE = "Pacific/Auckland";
+export const BROWSER_NAMES = ["chromium", "firefox"] as const;
+export const PHONE_VIEWPORT = { width: 390, height: 700 };
+
+function findExecutable(program: string, variable: string): string {
+  const candidates = (process.env.PATH ?? "").split(delimiter).map((directory) => join(directory, program));
+  const path = process.env[variable] ?? candidates.find(existsSync);
+  if (!path) throw new Error(`${program} is not on PATH; install it or set ${variable}`);
+  return path;
+}
+
+export function launchBrowser(name: (typeof BROWSER_NAMES)[number] = "chromium"): Promise<Browser> {
+  if (name === "firefox") {
+    // This channel drives an unpatched Firefox through WebDriver BiDi. Playwright 1.65 needs a newer one than ESR 153.
+    return firefox.launch({
+      channel: "moz-firefox",
+      executablePath: findExecutable("firefox-esr", "FIREFOX"),
+      firefoxUserPrefs: {
+        "network.dns.localDomains": INSECURE_HOST,
+        "network.dns.disabled": true,
+        "network.proxy.type": 0,
+      },
+    });
+  }
   const resolverRules = `MAP ${INSECURE_HOST} 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1`;
   return chromium.launch({
-    executablePath,
+    executablePath: findExecutable("chromium", "CHROMIUM"),
     args: ["--disable-gpu", "--no-proxy-server", `--host-resolver-rules=${resolverRules}`],
   });
 }
 
+/** Opens `url` in a new profile, whose time zone is far from UTC. */
+export async function openPage(
+  browser: Browser,
+  url: string,
+  viewport = { width: 1280, height: 800 },
+): Promise<Page> {
+  const context = await browser.newContext({ viewport, timezoneId: TIME_ZONE });
+  onTestFinished(() => context.close());
+  return openTab(context, url);
+}
+
 /** Opens `url` on a plain-HTTP origin. An uncaught error or a request to another origin fails the test. */
-export async function openPage(browser: Browser, url: string): Promise<Page> {
+export async function openTab(context: BrowserContext, url: string): Promise<Page> {
   const pageUrl = new URL(url);
   pageUrl.hostname = INSECURE_HOST;
-  const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
+  const page = await context.newPage();
   page.setDefaultTimeout(60_000);
   const problems: string[] = [];
-  page.on("pageerror", (error) => problems.push(String(error)));
+  // Firefox reports the inline style that Playwright adds for a screenshot as an error.
+  page.on("pageerror", (error) => String(error).includes("(style-src-elem)") || problems.push(String(error)));
   page.on(
     "console",
     (message) => message.text().includes("Content Security Policy") && problems.push(message.text()),
@@ -67,7 +104,21 @@ export function getRows(page: Page, panelTitle: string): Locator {
 }
 
 export async function clickButton(page: Page, name: string): Promise<void> {
-  await page.getByRole("button", { name, exact: true }).click();
+  await getButton(page, name).click();
+}
+
+export function getButton(page: Page, name: string): Locator {
+  return page.getByRole("button", { name, exact: true });
+}
+
+export async function submitSearch(page: Page, text: string): Promise<void> {
+  await page.getByRole("searchbox").fill(text);
+  await page.keyboard.press("Enter");
+}
+
+export async function signIn(page: Page, account: string): Promise<void> {
+  await page.getByLabel("Account").fill(account);
+  await clickButton(page, "Start session");
 }
 
 export function expectText(locator: Locator) {

@@ -2,7 +2,7 @@ import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 
 import { Client } from "@meterchain/client";
-import type { Browser, Page } from "playwright-core";
+import type { Browser } from "playwright-core";
 import { beforeAll, expect, test } from "vitest";
 
 import { Devnet } from "../../sdk/typescript/tests/devnet.js";
@@ -15,6 +15,7 @@ import {
   launchBrowser,
   openPage,
   saveScreenshot,
+  submitSearch,
 } from "./browser.js";
 
 let devnet: Devnet;
@@ -31,11 +32,6 @@ beforeAll(async () => {
   browser = await launchBrowser();
   return () => browser.close();
 });
-
-async function submitSearch(page: Page, text: string) {
-  await page.getByRole("searchbox").fill(text);
-  await page.keyboard.press("Enter");
-}
 
 test("a receipt shows its bill and its recorded inputs", async () => {
   const arcade = await client.loadContract("arcade");
@@ -145,6 +141,20 @@ test("files have a content security policy and can be revalidated", async () => 
   expect((await fetch(url, { headers: { "if-none-match": headers.get("etag") ?? "" } })).status).toBe(304);
 });
 
+test("a receipt shows the fuel band of its own epoch", async () => {
+  const arcade = await client.loadContract("arcade");
+  const player = await client.getDevnetSigner("player3");
+  const { receipt } = await arcade.callAction(player, "battle", { opponent: "player2", rounds: 500 });
+  const { epoch, parameters } = await client.getChain();
+  await devnet.runCommand(`epoch schedule --set max_fuel_per_us=${parameters.min_fuel_per_us}`);
+  await expect.poll(async () => (await client.getChain()).epoch).toBeGreaterThan(epoch);
+  const page = await openPage(browser, `${devnet.getUrl()}/explorer#/transactions/${receipt.id}`);
+  const floorUs = Math.floor(receipt.fuel / parameters.max_fuel_per_us);
+  await expectText(getField(page, "Fuel band")).toMatch(
+    new RegExp(`^${floorUs.toLocaleString("en-US")} to `),
+  );
+});
+
 test("the overview follows the chain, counts a stopped producer's misses and survives its node's restart", async () => {
   const page = await openPage(browser, devnet.getUrl());
   const readHeight = async () =>
@@ -158,9 +168,30 @@ test("the overview follows the chain, counts a stopped producer's misses and sur
   await saveScreenshot(page, "overview");
 
   await devnet.controlNodes("kill p3");
-  await expectText(page.getByRole("alert").first()).toContain("failed");
+  await expectText(page.getByRole("alert").first()).toContain("The node has stopped answering");
   const height = await readHeight();
   await devnet.controlNodes("start p0 p3");
   await expect.poll(readHeight).toBeGreaterThan(height + 2);
   await expect.poll(() => page.getByRole("alert").count()).toBe(0);
+});
+
+test("the overview shows a halt as stale, and counts its slots as an outage", async () => {
+  const page = await openPage(browser, devnet.getUrl());
+  await expectText(getField(page, "Transactions per second")).toMatch(/^\d/);
+  await devnet.controlNodes("kill p0 p1");
+  await expectText(page.getByRole("alert")).toMatch(/^Stale since \d{4}-.* the chain has halted/);
+  await expectText(getField(page, "Transactions per second")).toBe("–");
+  await expect.poll(async () => (await client.getStatus()).age_ms).toBeGreaterThan(10_000);
+  await saveScreenshot(page, "overview-halted");
+  const { final_height } = await client.getStatus();
+
+  await devnet.controlNodes("start p0 p1");
+  await expect
+    .poll(async () => Number((await getField(page, "Final height").innerText()).replaceAll(",", "")))
+    .toBeGreaterThan(final_height + 2);
+  await expect.poll(() => page.getByRole("alert").count()).toBe(0);
+  await expectText(page.getByRole("region", { name: "Producers" })).toMatch(
+    /\d\d slots passed without a quorum/,
+  );
+  await saveScreenshot(page, "overview-after-halt");
 });

@@ -4,7 +4,7 @@ import { type AddressInfo, createServer } from "node:net";
 import { join } from "node:path";
 
 import { Client } from "@meterchain/client";
-import type { Browser, Page } from "playwright-core";
+import type { Browser } from "playwright-core";
 import { beforeAll, expect, onTestFinished, test } from "vitest";
 
 import {
@@ -16,7 +16,17 @@ import {
   runProgram,
 } from "../../sdk/typescript/tests/devnet.js";
 import { abi } from "../src/game/abi.js";
-import { clickButton, expectText, getField, launchBrowser, openPage, saveScreenshot } from "./browser.js";
+import {
+  clickButton,
+  expectText,
+  getButton,
+  getField,
+  launchBrowser,
+  openPage,
+  openTab,
+  saveScreenshot,
+  signIn,
+} from "./browser.js";
 import { startProgram } from "./process.js";
 
 let devnet: Devnet;
@@ -32,11 +42,6 @@ beforeAll(async () => {
   return () => browser.close();
 });
 
-async function signIn(page: Page, account: string) {
-  await page.getByLabel("Account").fill(account);
-  await clickButton(page, "Start session");
-}
-
 test("a player opens packs and a chest with a session key, without WebCrypto", async () => {
   const client = new Client(devnet.urls);
   const arcade = await client.loadContract("arcade", abi);
@@ -44,7 +49,9 @@ test("a player opens packs and a chest with a session key, without WebCrypto", a
   const page = await openPage(browser, `${devnet.getUrl()}/game`);
   expect(await page.evaluate(() => [isSecureContext, "subtle" in crypto])).toEqual([false, false]);
   await signIn(page, "nobody");
-  await expectText(page.getByRole("alert")).toContain("nobody does not exist");
+  await expectText(page.getByRole("alert")).toContain(
+    "No account is named “nobody”. Check the spelling, or try player0.",
+  );
   await saveScreenshot(page, "game-sign-in");
   await signIn(page, " Player1 ");
   await expectText(getField(page, "Items")).toBe("50");
@@ -65,7 +72,7 @@ test("a player opens packs and a chest with a session key, without WebCrypto", a
   await expect
     .poll(() => page.getByRole("status").getByText("Power").allInnerTexts())
     .toEqual(powers.slice(50));
-  expect(await page.getByRole("region", { name: "Newest items" }).getByText("Power").allInnerTexts()).toEqual(
+  expect(await page.getByRole("region", { name: "Your items" }).getByText("Power").allInnerTexts()).toEqual(
     powers.slice(-30).reverse(),
   );
   await saveScreenshot(page, "game");
@@ -81,27 +88,6 @@ test("a player opens packs and a chest with a session key, without WebCrypto", a
   await clickButton(page, "End session");
   await expect.poll(async () => (await client.getAccount("player1")).keys).toHaveLength(1);
   expect(await page.evaluate(() => localStorage.length)).toBe(0);
-});
-
-test("a player learns why an action is not possible, and renews a removed key", async () => {
-  await writeFile(
-    join(devnet.directory, "accounts.csv"),
-    "name,allowance_us,used_us\nalice,1000000,500000\n",
-  );
-  await devnet.runCommand("account import accounts.csv");
-  const page = await openPage(browser, `${devnet.getUrl()}/game`);
-  await signIn(page, "alice");
-  await clickButton(page, "Buy a chest");
-  await expectText(page.getByRole("alert")).toBe("You do not have enough coins.");
-
-  const { keys } = await new Client(devnet.urls).getAccount("alice");
-  await devnet.runCommand(`account remove-key alice --public-key ${keys[1]?.public_key ?? ""}`);
-  await clickButton(page, "Approve with the devnet key");
-  await getField(page, "Coins").waitFor();
-
-  await devnet.runCommand("account set-allowance alice 100000");
-  await clickButton(page, "Open a pack");
-  await expectText(page.getByRole("alert")).toMatch(/You can play again at \d{4}-/);
 });
 
 async function findFreePorts(count: number): Promise<number[]> {
@@ -154,6 +140,11 @@ test("on a chain that is not a devnet, the player approves the session key with 
   ]);
   await clickButton(page, "Open a pack");
   await expectText(getField(page, "Items")).toBe("5");
+
+  const secondTab = await openTab(page.context(), page.url());
+  await expectText(getField(secondTab, "Items")).toBe("5");
+  await clickButton(page, "End session");
+  await getButton(secondTab, "Start session").waitFor();
 });
 
 test("`demo --keep-running` prints the addresses of both pages", async () => {

@@ -62,6 +62,24 @@ test.each([
     slots: [2, 3, 2],
   },
   {
+    name: "an outage in the view of a healthy leader",
+    blocks: [
+      [1, 2, 10],
+      [1, 3, 140],
+    ],
+    turns: [0, 0, 0],
+    slots: [0, 0, 0],
+  },
+  {
+    name: "an outage after which two views are nullified",
+    blocks: [
+      [1, 2, 10],
+      [1, 5, 140],
+    ],
+    turns: [0, 0, 0],
+    slots: [0, 0, 0],
+  },
+  {
     name: "an epoch boundary",
     blocks: [
       [0, 50, 10],

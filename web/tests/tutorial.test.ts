@@ -8,6 +8,7 @@ import { BINARY, createTemporaryDirectory, REPOSITORY } from "../../sdk/typescri
 import {
   clickButton,
   expectText,
+  getButton,
   getField,
   getRows,
   launchBrowser,
@@ -35,6 +36,21 @@ test("docs/tutorial.md works command for command, outside the repository", async
   await clickButton(dicePage, "4");
   await expectText(dicePage.getByRole("status")).toMatch(/^Rolled [1-6]\..* Final at height \d+$/);
   await saveScreenshot(dicePage, "tutorial-dice");
+
+  // A guess that has not reached the node is settled after a reload.
+  await dicePage.route(/v1\/transactions\?/, (route) => route.abort());
+  await expect
+    .poll(async () => {
+      // The contract accepts one guess a second.
+      if (await getButton(dicePage, "2").isEnabled()) await clickButton(dicePage, "2");
+      return dicePage.evaluate(() => localStorage.length);
+    })
+    .toBe(1);
+  await dicePage.reload();
+  await expectText(dicePage.getByRole("status")).toBe("Rolling…");
+  expect(await getButton(dicePage, "2").isEnabled()).toBe(false);
+  await dicePage.unrouteAll();
+  await expectText(dicePage.getByRole("status")).toMatch(/^Rolled [1-6]\..* Final at height \d+$/);
 
   const coinPage = await openPage(browser, `${url}coin.html`);
   await clickButton(coinPage, "Flip");

@@ -2,6 +2,7 @@ import { parseValue } from "./abi/parse.js";
 import type { Abi } from "./abi/schema.js";
 import { createAddKeyAction } from "./account.js";
 import { checkCompatibility, Contract } from "./contract.js";
+import { checkEncoding, DeploymentCache, getContractPath } from "./deployments.js";
 import { ExecutionError, MeterchainError } from "./errors.js";
 import { deriveDevnetKey, SecretKey, type Signer } from "./keys.js";
 import type {
@@ -13,6 +14,7 @@ import type {
   BlockSummary,
   ChainInfo,
   ContractInfo,
+  EpochInfo,
   Json,
   NodeStatus,
   Proof,
@@ -21,14 +23,19 @@ import type {
   Simulation,
   TransactionResult,
 } from "./models.js";
+import { Outbox, type TransactionWatcher } from "./outbox.js";
 import { type StateRootSource, verifyAccountProof } from "./proof.js";
-import { submitUntilDecided } from "./submission.js";
 import { type ReceiptFilter, streamBlocks, type SubscriptionOptions } from "./subscription.js";
 import { BYTES_32, signTransaction } from "./transaction.js";
-import { type ApiRequest, type ClientOptions, Transport } from "./transport.js";
+import { type ApiRequest, type ClientOptions, type Freshness, Transport } from "./transport.js";
 
 const DEFAULT_LIFETIME_SECONDS = 60;
 const DEFAULT_SESSION_SECONDS = 3_600;
+/** With fewer slots than this before an upgrade, a transaction is signed after the upgrade. */
+const MIN_SLOTS_BEFORE_UPGRADE = 4;
+const IMMUTABLE = { isImmutable: () => true };
+/** What a transaction is built from must be current, even if the client allows stale reads. */
+const CURRENT = { allowStale: false };
 
 export interface SendOptions {
   /** The largest bill to accept. By default a simulation chooses one that no producer can exceed. */
@@ -37,15 +44,26 @@ export interface SendOptions {
   lifetimeSeconds?: number;
 }
 
-/** A client of one chain. Its reads reflect every receipt and streamed block that it has returned. */
+/** A client of one chain. Each read reflects every earlier read, receipt and streamed block. */
 export class Client {
   readonly #transport: Transport;
+  readonly #deployments: DeploymentCache;
+  readonly #outbox: Outbox;
+  /** The contract of each session key that `createSession` is adding. */
+  readonly #requestedSessions = new Map<string, string>();
   /** Only the fields that never change are read from this. */
   #cachedChain: ChainInfo | undefined;
 
   /** Does not connect. Requests go to the first of `urls` until it fails. */
   constructor(urls: string | URL | readonly (string | URL)[], options: ClientOptions = {}) {
     this.#transport = new Transport([urls].flat(), options);
+    this.#deployments = new DeploymentCache(this.#transport);
+    this.#outbox = new Outbox(this.#transport, options.storage);
+  }
+
+  /** Describes the latest answer to a read. It is stale only with `allowStaleReads`, or from {@link getStatus}. */
+  getFreshness(): Freshness | undefined {
+    return this.#transport.getFreshness();
   }
 
   async getChain(): Promise<ChainInfo> {
@@ -53,9 +71,17 @@ export class Client {
     return this.#cachedChain;
   }
 
-  /** Returns the current node's status, even if it is behind or not ready. */
+  /** Returns the producers and parameters of a past, current or scheduled epoch. */
+  async getEpoch(epoch: number): Promise<EpochInfo> {
+    return this.#transport.requestAnyNode({ path: `v1/epochs/${parseValue("u64", epoch, "epoch")}` });
+  }
+
+  /** Returns the status of a current node, or else of the least stale one. */
   async getStatus(): Promise<NodeStatus> {
-    const status = await this.#transport.requestAnyNode<Json<NodeStatus>>({ path: "v1/status" });
+    const status = await this.#transport.requestAnyNode<Json<NodeStatus>>(
+      { path: "v1/status" },
+      { allowStale: true },
+    );
     return { ...status, pending_bill_us: BigInt(status.pending_bill_us) };
   }
 
@@ -66,21 +92,26 @@ export class Client {
 
   /** Waits up to `retryTimeoutMs` for a block that is not final yet. */
   async getBlock(height: number): Promise<Block> {
-    return this.#transport.requestAnyNode({ path: getBlockPath(height) });
+    return this.#readBlock<Block>({ path: getBlockPath(height) });
   }
 
   async getBlockSummary(height: number): Promise<BlockSummary> {
-    return this.#transport.requestAnyNode({ path: getBlockPath(height), query: { receipts: "none" } });
+    return this.#readBlock({ path: getBlockPath(height), query: { receipts: "none" } });
   }
 
   async getTransaction(id: string): Promise<TransactionResult> {
     parseValue(BYTES_32, id, "id");
-    return this.#transport.requestAnyNode({ path: `v1/transactions/${id}` });
+    const result = await this.#transport.requestAnyNode<TransactionResult>(
+      { path: `v1/transactions/${id}` },
+      { isImmutable: ({ status }) => status === "final" || status === "expired" },
+    );
+    if (result.status === "final") this.#transport.requireHeight(result.receipt.height);
+    return result;
   }
 
   /** With `requiredUs`, `cpu.retry_slot` is the first slot in which that much allowance is available. */
   async getAccount(name: string, options: { requiredUs?: number | bigint } = {}): Promise<Account> {
-    const { cpu, ...account } = await this.#readState<Json<Account>>({
+    const { cpu, ...account } = await this.#transport.requestAnyNode<Json<Account>>({
       path: getAccountPath(name),
       query: { required_us: options.requiredUs },
     });
@@ -99,7 +130,7 @@ export class Client {
 
   /** Returns the account as decoded from bytes that are proven against the root from `getStateRoot`. */
   async getProvenAccount(name: string, getStateRoot: StateRootSource): Promise<AccountRecord> {
-    const { height, proof } = await this.#readState<{ height: number; proof: Proof }>({
+    const { height, proof } = await this.#transport.requestAnyNode<{ height: number; proof: Proof }>({
       path: getAccountPath(name),
       query: { proof: true },
     });
@@ -109,15 +140,16 @@ export class Client {
     );
   }
 
-  /** Returns a page of the account's transactions, newest first. */
+  /** Returns a page of the account's transactions, newest first, from the node with the longest history. */
   async getAccountHistory(
     name: string,
     { limit, cursor }: { limit?: number; cursor?: string | null } = {},
   ): Promise<AccountHistory> {
-    const page = await this.#readState<Json<AccountHistory>>({
-      path: `${getAccountPath(name)}/history`,
-      query: { limit, cursor },
-    });
+    const page = await this.#transport.requestAnyNode<Json<AccountHistory>>(
+      { path: `${getAccountPath(name)}/history`, query: { limit, cursor } },
+      // Only the last page can lack anything.
+      { getFirstHeight: ({ first_height, next_cursor }) => (next_cursor === null ? first_height : 0) },
+    );
     const transactions = page.transactions.map((entry) => ({
       ...entry,
       scaled_usage_after: BigInt(entry.scaled_usage_after),
@@ -127,7 +159,7 @@ export class Client {
   }
 
   async getContractInfo(name: string): Promise<ContractInfo> {
-    const info = await this.#readState<Json<ContractInfo>>({ path: getContractPath(name) });
+    const info = await this.#transport.requestAnyNode<Json<ContractInfo>>({ path: getContractPath(name) });
     return {
       ...info,
       storage_used_bytes: BigInt(info.storage_used_bytes),
@@ -142,7 +174,7 @@ export class Client {
   async loadContract<const A extends Abi = Abi>(name: string, expectedAbi?: A): Promise<Contract<A>> {
     const abi = await this.#transport.requestAnyNode<A>({ path: `${getContractPath(name)}/abi` });
     if (expectedAbi) checkCompatibility(name, expectedAbi, abi);
-    return new Contract(this, this.#transport, name, abi);
+    return new Contract(this, this.#transport, this.#deployments, name, abi);
   }
 
   /** Returns `account` with its publicly known key. Throws `not_a_devnet` on any other chain. */
@@ -150,33 +182,54 @@ export class Client {
     return { account, keys: [deriveDevnetKey(await this.#getCachedChain(), account)] };
   }
 
-  /** Adds a key to `owner`'s account that can call only `contract`, by default a new one for an hour. */
+  /**
+   * Adds a key to `owner`'s account that can call only `contract`, by default a new one for an hour.
+   * Throws `key_in_use` if that would end the key's session with another contract.
+   */
   async createSession(
     owner: Signer,
     contract: string,
     { key = SecretKey.generate(), durationSeconds = DEFAULT_SESSION_SECONDS } = {},
   ): Promise<{ account: string; keys: [SecretKey] }> {
-    const { final_slot } = await this.#getReadyStatus();
-    const session = { contract, expiry_slot: final_slot + (await this.#countSlots(durationSeconds)) };
-    await this.sendAction(owner, createAddKeyAction({ public_key: key.publicKey, scope: { session } }));
+    const checkContract = (otherContract = contract) => {
+      if (otherContract === contract) return;
+      const message = `key ${key.publicKey} has a session with ${otherContract}; use another key for ${contract}`;
+      throw new MeterchainError("key_in_use", message);
+    };
+    const sessionId = `${owner.account}/${key.publicKey}`;
+    checkContract(this.#requestedSessions.get(sessionId));
+    this.#requestedSessions.set(sessionId, contract);
+    try {
+      const request = { path: getAccountPath(owner.account) };
+      const { keys, slot } = await this.#transport.requestAnyNode<Json<Account>>(request, CURRENT);
+      const scope = keys.find(({ public_key }) => public_key === key.publicKey)?.scope;
+      if (typeof scope === "object" && scope.session.expiry_slot > slot)
+        checkContract(scope.session.contract);
+      const session = { contract, expiry_slot: slot + (await this.#countSlots(durationSeconds)) };
+      await this.sendAction(owner, createAddKeyAction({ public_key: key.publicKey, scope: { session } }));
+    } finally {
+      this.#requestedSessions.delete(sessionId);
+    }
     return { account: owner.account, keys: [key] };
   }
 
   /** Runs `action` on the final state, with throw-away randomness, and stores nothing. */
   async simulateAction(sender: string, { contract, action, args }: Action): Promise<Simulation> {
     const request = { path: "v1/simulate", body: { sender, contract, action, args } };
-    return this.#transport.requestAnyNode<Simulation>(request, (simulation) => simulation.height - 1);
+    return this.#transport.requestAnyNode<Simulation>(request, CURRENT);
   }
 
   /**
    * Signs `action` without sending it. The expiry is counted from a node's final slot, so the local
-   * clock may be wrong. Throws an {@link ExecutionError} if the simulation fails.
+   * clock may be wrong, and it precedes any scheduled upgrade of the contract. Throws an
+   * {@link ExecutionError} if the simulation fails, and an `AbiError` if an upgrade would misread the arguments.
    */
   async signAction(signer: Signer, action: Action, options: SendOptions = {}): Promise<SignedTransaction> {
-    const [chain, { max_cpu_us, finalSlot }] = await Promise.all([
-      this.#getCachedChain(),
-      this.#chooseCpuLimit(signer.account, action, options),
-    ]);
+    const cpuLimit = this.#chooseCpuLimit(signer.account, action, options);
+    // A changed ABI explains a failed simulation, so its error takes precedence.
+    cpuLimit.catch(() => undefined);
+    const [chain, lastSlot] = await Promise.all([this.#getCachedChain(), this.#checkDeployment(action)]);
+    const { max_cpu_us, finalSlot } = await cpuLimit;
     const expiry_slot =
       finalSlot + (await this.#countSlots(options.lifetimeSeconds ?? DEFAULT_LIFETIME_SECONDS));
     if (!(expiry_slot > finalSlot && expiry_slot <= finalSlot + chain.parameters.max_lifetime_slots)) {
@@ -190,15 +243,27 @@ export class Client {
       action: action.action,
       args: action.encodedArgs,
       max_cpu_us,
-      expiry_slot,
+      expiry_slot: Math.min(expiry_slot, lastSlot),
     };
     return signTransaction(chain.chain_id, transaction, signer.keys);
   }
 
-  /** Signs and submits `action`, and returns its final receipt if it was executed. */
+  /**
+   * Signs, stores and submits `action`, and returns its final receipt if it was executed. Throws a
+   * `PendingTransactionError` while an identical action, from before a reload or from another tab, is undecided.
+   */
   async sendAction(signer: Signer, action: Action, options: SendOptions = {}): Promise<Receipt> {
+    const { chain_id } = await this.#getCachedChain();
+    const intent = {
+      sender: signer.account,
+      contract: action.contract,
+      action: action.action,
+      args: action.encodedArgs,
+    };
+    await this.#outbox.collectDuplicates(chain_id, intent);
+    const transaction = await this.signAction(signer, action, options);
     const timeoutMs = this.#computeTimeoutMs(options.lifetimeSeconds);
-    return this.submitTransaction(await this.signAction(signer, action, options), { timeoutMs });
+    return getExecutedReceipt(await this.#outbox.storeAndSubmit(chain_id, transaction, timeoutMs));
   }
 
   /** Submits `transaction`, and returns its final receipt if it was executed. Calling it again is safe. */
@@ -207,9 +272,7 @@ export class Client {
     options: { timeoutMs?: number } = {},
   ): Promise<Receipt> {
     const [result] = (await this.submitBatch([transaction], options)) as [Receipt | MeterchainError];
-    if (result instanceof MeterchainError) throw result;
-    if (result.outcome !== "executed") throw new ExecutionError(result, true);
-    return result;
+    return getExecutedReceipt(result);
   }
 
   /** Submits up to 1,000 transactions. Each result is a final receipt, whatever its outcome, or an error. */
@@ -217,7 +280,15 @@ export class Client {
     transactions: readonly SignedTransaction[],
     { timeoutMs = this.#computeTimeoutMs() } = {},
   ): Promise<(Receipt | MeterchainError)[]> {
-    return submitUntilDecided(this.#transport, transactions, timeoutMs);
+    return this.#outbox.submitBatch(transactions, timeoutMs);
+  }
+
+  /**
+   * Reports the transactions that {@link sendAction} has stored, in this tab, in others or before a
+   * reload, and resends them until they are decided, however long that takes. Resolves when `signal` aborts.
+   */
+  async watchTransactions(watcher: TransactionWatcher): Promise<void> {
+    await this.#outbox.watchTransactions((await this.#getCachedChain()).chain_id, watcher);
   }
 
   /** Yields each final block once and in order, with the matching receipts. It retries for as long as it takes. */
@@ -245,6 +316,22 @@ export class Client {
     yield* streamBlocks<B>(this.#transport, query, { ...options, fromHeight });
   }
 
+  /** Checks `action` against the deployed ABI, and returns the last slot in which that ABI is active. */
+  async #checkDeployment(action: Action): Promise<number> {
+    if (!action.isEncodedFromAbi) return Infinity;
+    for (;;) {
+      const { abi, height, slot, lastSlot } = await this.#deployments.loadDeployment(
+        action.contract,
+        CURRENT,
+      );
+      if (lastSlot - slot >= MIN_SLOTS_BEFORE_UPGRADE) {
+        checkEncoding(abi, action);
+        return lastSlot;
+      }
+      await this.getBlockSummary(height + 1);
+    }
+  }
+
   async #chooseCpuLimit(sender: string, action: Action, { maxCpuUs }: SendOptions) {
     if (maxCpuUs !== undefined)
       return { max_cpu_us: maxCpuUs, finalSlot: (await this.#getReadyStatus()).final_slot };
@@ -256,19 +343,20 @@ export class Client {
   }
 
   #getReadyStatus() {
-    return this.#transport.requestAnyNode<Json<NodeStatus>>({ path: "v1/status" }, (status) => {
-      if (!status.ready)
-        throw new MeterchainError("node_behind", "the node has not caught up with the network");
-      return status.final_height;
-    });
+    return this.#transport.requestAnyNode<Json<NodeStatus>>({ path: "v1/status" }, CURRENT);
   }
 
-  #readState<T extends { height: number }>(request: ApiRequest): Promise<T> {
-    return this.#transport.requestAnyNode<T>(request, (response) => response.height);
+  async #readBlock<B extends BlockSummary>(request: ApiRequest): Promise<B> {
+    const block = await this.#transport.requestAnyNode<B>(request, IMMUTABLE);
+    this.#transport.requireHeight(block.height);
+    return block;
   }
 
   async #getCachedChain(): Promise<ChainInfo> {
-    return this.#cachedChain ?? this.getChain();
+    return (this.#cachedChain ??= await this.#transport.requestAnyNode<ChainInfo>(
+      { path: "v1/chain" },
+      IMMUTABLE,
+    ));
   }
 
   async #countSlots(seconds: number): Promise<number> {
@@ -284,8 +372,10 @@ function getAccountPath(name: string): string {
   return `v1/accounts/${parseValue("name", name, "account")}`;
 }
 
-function getContractPath(name: string): string {
-  return `v1/contracts/${parseValue("name", name, "contract")}`;
+function getExecutedReceipt(result: Receipt | MeterchainError): Receipt {
+  if (result instanceof MeterchainError) throw result;
+  if (result.outcome !== "executed") throw new ExecutionError(result, true);
+  return result;
 }
 
 function getBlockPath(height: number): string {

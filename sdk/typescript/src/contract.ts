@@ -16,6 +16,7 @@ import {
   SECTIONS,
 } from "./abi/schema.js";
 import type { Client, SendOptions } from "./client.js";
+import type { DeploymentCache } from "./deployments.js";
 import { AbiError, ApiError, UndecodableResultError } from "./errors.js";
 import type { Signer } from "./keys.js";
 import type { Action, Proof, Receipt } from "./models.js";
@@ -70,10 +71,12 @@ export class Contract<A extends Abi = Abi> {
   readonly abi: A;
   readonly #client: Client;
   readonly #transport: Transport;
+  readonly #deployments: DeploymentCache;
 
-  constructor(client: Client, transport: Transport, name: string, abi: A) {
+  constructor(client: Client, transport: Transport, deployments: DeploymentCache, name: string, abi: A) {
     this.#client = client;
     this.#transport = transport;
+    this.#deployments = deployments;
     this.name = name;
     this.abi = abi;
   }
@@ -86,6 +89,7 @@ export class Contract<A extends Abi = Abi> {
       action,
       args: parseValue(type, args, "args"),
       encodedArgs: encodeValue(type, args),
+      isEncodedFromAbi: true,
     };
   }
 
@@ -97,10 +101,15 @@ export class Contract<A extends Abi = Abi> {
     options?: SendOptions,
   ): Promise<{ value: ActionResult<A, Name>; receipt: Receipt }> {
     const receipt = await this.#client.sendAction(signer, this.createAction(action, args), options);
+    return { value: this.getReturnValue(receipt, action), receipt };
+  }
+
+  /** Decodes the return value in `receipt`, which is of an executed call of `action`. */
+  getReturnValue<Name extends ActionName<A>>(receipt: Receipt, action: Name): ActionResult<A, Name> {
     const { returns } = getDeclaration(this.abi, "actions", action);
     try {
-      const value = parseField(returns, receipt.return_value, receipt.return_value_hex, "return_value");
-      return { value: value as ActionResult<A, Name>, receipt };
+      const { return_value, return_value_hex } = receipt;
+      return parseField(returns, return_value, return_value_hex, "return_value") as ActionResult<A, Name>;
     } catch (cause) {
       throw new UndecodableResultError(receipt, { cause });
     }
@@ -150,6 +159,9 @@ export class Contract<A extends Abi = Abi> {
   ): Promise<RowValue<A, Name> | undefined> {
     const table = getDeclaration(this.abi, "tables", tableName);
     const { height, proof } = await this.#requestRow(table, key, true);
+    // Unlike the node's JSON, proven bytes have no field names that would reveal an upgrade.
+    const { abi } = await this.#deployments.loadDeployment(this.name);
+    checkCompatibility(this.name, { ...abi, tables: [table] }, abi);
     return verifyRowProof(await getStateRoot(height), this.name, table, key, proof) as
       RowValue<A, Name> | undefined;
   }
@@ -164,10 +176,7 @@ export class Contract<A extends Abi = Abi> {
     let cursor: string | null | undefined = after && hex.encode(encodeRowKey(table, after));
     for (let remainingCount = limit; remainingCount > 0 && cursor !== null;) {
       const query = { prefix: prefixText, cursor, limit: Math.min(remainingCount, MAX_PAGE_SIZE) };
-      const page: RowPage = await this.#transport.requestAnyNode<RowPage>(
-        { path: this.#getRowsPath(table), query },
-        ({ height }) => height,
-      );
+      const page: RowPage = await this.#transport.requestAnyNode({ path: this.#getRowsPath(table), query });
       for (const row of page.rows) {
         const key = parseKeyParts(table, table.key.length === 1 ? [row.key] : row.key, true);
         yield { key, value: parseField(table.value, row.value, row.value_hex, tableName) } as Row<A, Name>;
@@ -181,10 +190,7 @@ export class Contract<A extends Abi = Abi> {
     type RowResponse = Partial<JsonRow> & { height: number; proof: Proof };
     const path = `${this.#getRowsPath(table)}/${formatKeyParts(parseKeyParts(table, key, true))}`;
     try {
-      return await this.#transport.requestAnyNode<RowResponse>(
-        { path, query: { proof } },
-        ({ height }) => height,
-      );
+      return await this.#transport.requestAnyNode<RowResponse>({ path, query: { proof } });
     } catch (error) {
       if (error instanceof ApiError && error.code === "unknown_row") return error.details as RowResponse;
       throw error;

@@ -64,6 +64,20 @@ export class UnknownOutcomeError extends MeterchainError {
   }
 }
 
+/** Nothing was sent, because an earlier `transaction` with the same sender, action and arguments may still execute. */
+export class PendingTransactionError extends MeterchainError {
+  override name = "PendingTransactionError";
+  readonly transaction: SignedTransaction;
+
+  constructor(transaction: SignedTransaction) {
+    super(
+      "transaction_pending",
+      `the outcome of the identical transaction ${transaction.id} has not been collected`,
+    );
+    this.transaction = transaction;
+  }
+}
+
 /** An action was executed and is final, but an upgrade has changed the type of its return value. */
 export class UndecodableResultError extends MeterchainError {
   override name = "UndecodableResultError";

@@ -8,7 +8,8 @@ export type { ActionArgs, ActionResult, Contract, EventData, Row, RowRange, RowV
 export * from "./errors.js";
 export { SecretKey, type Signer, type SigningKey } from "./keys.js";
 export type * from "./models.js";
+export type { PendingTransaction, TransactionWatcher } from "./outbox.js";
 export { type StateRootSource, verifyAccountProof, verifyRowProof } from "./proof.js";
 export type { ReceiptFilter, SubscriptionOptions } from "./subscription.js";
 export { decodeTransaction, signTransaction, type Transaction } from "./transaction.js";
-export type { ClientOptions } from "./transport.js";
+export type { ClientOptions, Freshness } from "./transport.js";

@@ -8,7 +8,13 @@ export interface ErrorBody {
 }
 
 export interface NodeStatus {
+  chain_id: string;
   ready: boolean;
+  stale: boolean;
+  /** The age of the final block, measured by the node. */
+  age_ms: number;
+  /** The oldest block that the node has. */
+  first_height: number;
   final_height: number;
   final_slot: number;
   final_block_id: string;
@@ -32,14 +38,18 @@ export interface ChainParameters {
   deployment_delay_slots: number;
 }
 
-export interface ChainInfo {
-  chain_id: string;
+export interface EpochInfo {
   protocol_version: number;
   epoch: number;
-  is_devnet: boolean;
   /** In leader order. */
   producers: { name: string; public_key: string; seed_key: string }[];
   parameters: ChainParameters;
+}
+
+/** The chain and its current epoch. */
+export interface ChainInfo extends EpochInfo {
+  chain_id: string;
+  is_devnet: boolean;
 }
 
 export type RecordedInput = { kind: "time" | "cpu"; value: number } | { kind: "random"; value: string };
@@ -149,6 +159,7 @@ export interface HistoryEntry extends Receipt {
 export interface AccountHistory {
   name: string;
   height: number;
+  /** Above 0 if no reachable node has the blocks before this height, so that older transactions are missing. */
   first_height: number;
   next_cursor: string | null;
   transactions: HistoryEntry[];
@@ -181,4 +192,6 @@ export interface Action {
   args: unknown;
   /** The Borsh encoding of `args`. */
   encodedArgs: Uint8Array;
+  /** Makes signing check that the deployed ABI still gives `encodedArgs` for `args`. */
+  isEncodedFromAbi?: boolean;
 }

@@ -2,38 +2,103 @@
 
 import { ApiError, MeterchainError, UnknownOutcomeError } from "./errors.js";
 import type { ErrorBody, Receipt, SignedTransaction, TransactionResult } from "./models.js";
-import { isNodeSpecific, type Transport } from "./transport.js";
+import { markAsSent } from "./transaction.js";
+import { type ApiResponse, isNodeSpecific, type Transport } from "./transport.js";
 
 /** How long one node gets to finalize a transaction before the next one receives it too. */
 const FIRST_WAIT_MS = 1_000;
 /** The wait grows to this, so that a backlog causes few copies. */
 const MAX_WAIT_MS = 4_000;
-
-/** The transactions whose outcome an earlier call has left unknown. */
-const undecidedTransactions = new WeakSet<SignedTransaction>();
+/** Errors that every version of the node raises before it admits anything of a request. */
+const INVALID_REQUEST_CODES = ["malformed", "batch_too_large", "request_too_large"];
+/** Unlike the status `expired`, these refusals do not rule out a block that holds the transaction. */
+const INCONCLUSIVE_REFUSAL_CODES = ["expired", "history_unavailable"];
 
 /** A node that started from a snapshot knows that an earlier transaction is final, but lacks its receipt. */
-type SubmissionResult = TransactionResult | { status: "final"; error: ErrorBody };
+type NodeResult = TransactionResult | { status: "final"; error: ErrorBody };
 
-interface Submission {
-  transaction: SignedTransaction;
-  /** Whether some node may hold the transaction. If so, another node's refusal decides nothing. */
-  mayBePending: boolean;
-  lastError?: MeterchainError;
-  result?: Receipt | MeterchainError;
+/** What is known about one transaction. */
+export class Submission {
+  readonly transaction: SignedTransaction;
+  /** Set once no further attempt can change the outcome or reveal more of it. */
+  result: Receipt | MeterchainError | undefined;
+  /**
+   * Until this `performance.now()`, no node holds the transaction and nobody else sends it. Only then
+   * does a refusal decide anything.
+   */
+  #exclusiveUntil: number;
+  #lastError: MeterchainError | undefined;
+  readonly #prunedNodes = new Set<URL>();
+
+  /** After `exclusiveMs`, someone else may send the transaction too. */
+  constructor(transaction: SignedTransaction, exclusiveMs = Infinity) {
+    this.transaction = transaction;
+    this.#exclusiveUntil = markAsSent(transaction) ? performance.now() + exclusiveMs : -Infinity;
+  }
+
+  /** Returns the result, or the error that describes an undecided transaction. */
+  getOutcome(): Receipt | MeterchainError {
+    return this.result ?? new UnknownOutcomeError(this.transaction, { cause: this.#lastError });
+  }
+
+  /** Ends the attempts. If every one was refused, the last refusal becomes the result. */
+  stopAttempts(): void {
+    if (this.#isExclusive()) this.result ??= this.#lastError;
+  }
+
+  recordResponse(
+    transport: Transport,
+    node: URL,
+    { body, freshness, freshnessError }: ApiResponse<NodeResult | undefined>,
+  ): void {
+    if (body instanceof ApiError) {
+      // A node that reports no freshness may admit a transaction and then fail the request.
+      const isConclusive = freshness !== undefined || INVALID_REQUEST_CODES.includes(body.code);
+      this.#recordNodeError(transport, node, body, isConclusive);
+    } else if (body && "error" in body) {
+      const refusal = new ApiError(body.error);
+      if (body.status === "final" || INCONCLUSIVE_REFUSAL_CODES.includes(refusal.code))
+        this.#recordNodeError(transport, node, refusal, false);
+      else this.recordError(freshnessError ?? refusal, true);
+    } else if (body?.status === "final") {
+      transport.requireHeight(body.receipt.height);
+      this.result = body.receipt;
+    } else if (body?.status === "expired") {
+      const message = `transaction ${body.id} expired without being executed`;
+      this.result = new MeterchainError("expired", message, { cause: this.#lastError });
+    } else {
+      this.#exclusiveUntil = -Infinity;
+    }
+  }
+
+  /** `isConclusive` is whether `error` proves that this attempt has admitted nothing. */
+  recordError(error: MeterchainError, isConclusive: boolean): void {
+    this.#lastError = error;
+    if (!isConclusive) this.#exclusiveUntil = -Infinity;
+    const isRetryable: boolean = isNodeSpecific(error);
+    if (this.#isExclusive() && !isRetryable) this.result = error;
+  }
+
+  #recordNodeError(transport: Transport, node: URL, error: ApiError, isConclusive: boolean): void {
+    const isPruned = error.code === "history_unavailable";
+    this.recordError(error, isConclusive && !isPruned);
+    // The transaction cannot execute any more, but no node can tell whether it has.
+    if (isPruned && transport.includesAllNodes(this.#prunedNodes.add(node)))
+      this.result = new UnknownOutcomeError(this.transaction, { cause: error });
+  }
+
+  #isExclusive(): boolean {
+    return performance.now() < this.#exclusiveUntil;
+  }
 }
 
-/** Returns a receipt or an error for each of `transactions`, in order. */
+/** Sends `submissions` to one node after another, until each has a result or `timeoutMs` has passed. */
 export async function submitUntilDecided(
   transport: Transport,
-  transactions: readonly SignedTransaction[],
+  submissions: readonly Submission[],
   timeoutMs: number,
-): Promise<(Receipt | MeterchainError)[]> {
+): Promise<void> {
   const deadline = performance.now() + timeoutMs;
-  const submissions: Submission[] = transactions.map((transaction) => ({
-    transaction,
-    mayBePending: undecidedTransactions.has(transaction),
-  }));
   let undecided = submissions;
   for (let attemptCount = 1; undecided.length > 0; attemptCount++) {
     const node = transport.getCurrentNode();
@@ -41,63 +106,56 @@ export async function submitUntilDecided(
       Math.max(0, Math.min(FIRST_WAIT_MS * attemptCount, MAX_WAIT_MS, deadline - performance.now())),
     );
     const startTime = performance.now();
-    await submitToNode(transport, node, undecided, waitMs);
+    const isValidRequest = await submitToNode(transport, node, undecided, waitMs);
     undecided = undecided.filter((submission) => !submission.result);
-    if (undecided.length === 0) break;
+    if (undecided.length === 0 || !isValidRequest) break;
     transport.skipNode(node);
     if (performance.now() >= deadline) break;
     if (performance.now() - startTime < waitMs / 2) await transport.waitBeforeRetry(attemptCount);
   }
-  for (const { transaction, mayBePending } of undecided) {
-    if (mayBePending) undecidedTransactions.add(transaction);
-  }
-  return submissions.map(
-    ({ transaction, mayBePending, lastError, result }) =>
-      result ??
-      (lastError && !mayBePending ? lastError : new UnknownOutcomeError(transaction, { cause: lastError })),
-  );
+  for (const submission of undecided) submission.stopAttempts();
 }
 
+/** Asks the current node for the outcome of `submission` without sending it, and waits up to `waitMs` for one. */
+export async function pollSubmission(
+  transport: Transport,
+  submission: Submission,
+  waitMs: number,
+): Promise<void> {
+  const node = transport.getCurrentNode();
+  const path = `v1/transactions/${submission.transaction.id}`;
+  const request = { path, query: { wait: "final", timeout_ms: waitMs }, waitMs };
+  try {
+    submission.recordResponse(transport, node, await transport.requestJson<NodeResult>(node, request));
+  } catch (error) {
+    if (!(error instanceof MeterchainError)) throw error;
+    submission.recordError(error, false);
+  }
+  if (!submission.result) transport.skipNode(node);
+}
+
+/** Returns false if the request is invalid as a whole, so that repeating it is useless. */
 async function submitToNode(
   transport: Transport,
   node: URL,
-  submissions: Submission[],
+  submissions: readonly Submission[],
   waitMs: number,
-): Promise<void> {
-  let results: SubmissionResult[] | undefined;
+): Promise<boolean> {
   try {
-    ({ results } = await transport.requestJson<{ results?: SubmissionResult[] }>(node, {
+    const { body, ...response } = await transport.requestJson<{ results?: NodeResult[] } | null>(node, {
       path: "v1/transactions",
       query: { wait: "final", timeout_ms: waitMs },
       body: { transactions: submissions.map((submission) => submission.transaction.transaction) },
       waitMs,
-    }));
+    });
+    for (const [index, submission] of submissions.entries()) {
+      const result = body instanceof ApiError ? body : body?.results?.[index];
+      submission.recordResponse(transport, node, { ...response, body: result });
+    }
+    return !(body instanceof ApiError && INVALID_REQUEST_CODES.includes(body.code));
   } catch (error) {
     if (!(error instanceof MeterchainError)) throw error;
-    for (const submission of submissions) recordError(submission, error);
-    return;
+    for (const submission of submissions) submission.recordError(error, error.code === "wrong_chain");
+    return true;
   }
-  for (const [index, submission] of submissions.entries()) {
-    const result = results?.[index];
-    if (result && "error" in result) {
-      recordError(submission, new ApiError(result.error));
-    } else if (result?.status === "final") {
-      transport.requireHeight(result.receipt.height);
-      submission.result = result.receipt;
-    } else if (result?.status === "expired") {
-      const message = `transaction ${result.id} expired without being executed`;
-      submission.result = new MeterchainError("expired", message, { cause: submission.lastError });
-    } else {
-      submission.mayBePending = true;
-    }
-  }
-}
-
-function recordError(submission: Submission, error: MeterchainError): void {
-  submission.lastError = error;
-  // The refusal `expired`, unlike the status, does not rule out a block that holds the transaction.
-  submission.mayBePending ||= ["unreachable", "internal_error", "history_unavailable", "expired"].includes(
-    error.code,
-  );
-  if (!submission.mayBePending && !isNodeSpecific(error)) submission.result = submission.lastError;
 }

@@ -4,7 +4,7 @@ import { createParser, type EventSourceMessage } from "eventsource-parser";
 
 import { ApiError } from "./errors.js";
 import type { BlockSummary, ErrorBody } from "./models.js";
-import { type ApiRequest, isNodeSpecific, type Transport } from "./transport.js";
+import { type ApiRequest, isNodeSpecific, isPermanent, type Transport } from "./transport.js";
 
 /** Covers one missed slot. Each failure extends it, for a slow node or a halted chain. */
 const BLOCK_WAIT_MS = 1_000;
@@ -33,7 +33,7 @@ export async function* streamBlocks<B extends BlockSummary>(
   query: ApiRequest["query"],
   { fromHeight, toHeight, signal }: SubscriptionOptions & { fromHeight: number },
 ): AsyncGenerator<B> {
-  const prunedNodes = new Set<URL>();
+  const exhaustedNodes = new Set<URL>();
   let nextHeight = fromHeight;
   let failureCount = 0;
   while (nextHeight <= (toHeight ?? Infinity)) {
@@ -45,40 +45,38 @@ export async function* streamBlocks<B extends BlockSummary>(
       signal,
     };
     try {
-      for await (const { event, data } of readUntilStalled(transport.streamText(node, request))) {
+      for await (const { event, data } of parseEvents(transport.streamText(node, request))) {
         signal?.throwIfAborted();
         if (event === "error") throw new ApiError((JSON.parse(data) as { error: ErrorBody }).error);
+        // An idle stream sends only these, for example from a partitioned node.
+        if (event === "status") break;
         if (event !== "block") continue;
         const block = JSON.parse(data) as B;
         transport.requireHeight(block.height);
         nextHeight = block.height + 1;
         failureCount = 0;
-        prunedNodes.clear();
+        exhaustedNodes.clear();
         yield block;
         if (block.height === toHeight) return;
       }
     } catch (error) {
       if (!isNodeSpecific(error)) throw error;
-      if (error.code === "history_unavailable" && transport.includesAllNodes(prunedNodes.add(node)))
-        throw error;
+      if (isPermanent(error) && transport.includesAllNodes(exhaustedNodes.add(node))) throw error;
     }
     transport.skipNode(node);
     await transport.waitBeforeRetry(++failureCount);
   }
 }
 
-/** Ends at a keepalive comment, because a partitioned node would send only those. */
-async function* readUntilStalled(chunks: AsyncIterable<string>): AsyncGenerator<EventSourceMessage> {
-  const messages: (EventSourceMessage | "keepalive")[] = [];
+/** A keepalive comment counts as a `status` event. */
+async function* parseEvents(chunks: AsyncIterable<string>): AsyncGenerator<EventSourceMessage> {
+  const messages: EventSourceMessage[] = [];
   const parser = createParser({
     onEvent: (message) => messages.push(message),
-    onComment: () => messages.push("keepalive"),
+    onComment: () => messages.push({ event: "status", data: "" }),
   });
   for await (const chunk of chunks) {
     parser.feed(chunk);
-    for (const message of messages.splice(0)) {
-      if (message === "keepalive") return;
-      yield message;
-    }
+    yield* messages.splice(0);
   }
 }

@@ -44,6 +44,8 @@ const SIGNED_TRANSACTION_TYPE = createStructType("SignedTransaction", [
   { name: "authorizations", type: AUTHORIZATIONS_TYPE },
 ]);
 
+const unsentTransactions = new WeakSet<SignedTransaction>();
+
 export interface Transaction {
   sender: string;
   contract: string;
@@ -85,7 +87,15 @@ export async function signTransaction(
     );
   }
   const id = concatBytes(encodeValue("u64", transaction.expiry_slot).reverse(), digest.subarray(0, 24));
-  return { id: hex.encode(id), transaction: base64.encode(bytes) };
+  const signed = { id: hex.encode(id), transaction: base64.encode(bytes) };
+  // A chosen salt can reproduce a transaction that was sent before.
+  if (transaction.salt === undefined) unsentTransactions.add(signed);
+  return signed;
+}
+
+/** Returns whether this process has signed `transaction` and never sent it, and counts it as sent from now on. */
+export function markAsSent(transaction: SignedTransaction): boolean {
+  return unsentTransactions.delete(transaction);
 }
 
 /** Returns the content of a signed transaction, without checking its signatures. */

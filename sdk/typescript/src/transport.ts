@@ -6,8 +6,22 @@ import type { ErrorBody } from "./models.js";
 
 const MIN_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 2_000;
+const NODE_SPECIFIC_CODES = [
+  "unreachable",
+  "wrong_chain",
+  "node_behind",
+  "node_stale",
+  "history_unavailable",
+  "internal_error",
+];
 
 export interface ClientOptions {
+  /** Nodes of any other chain are skipped. The default is the chain of the first node that answers. */
+  chainId?: string;
+  /** Lets a read return a stale answer if no node is current. Show {@link Client.getFreshness} beside it. */
+  allowStaleReads?: boolean;
+  /** Holds each signed transaction until its outcome is known. The default is `localStorage` in a page, and memory elsewhere. */
+  storage?: Record<string, unknown>;
   /** How long a node may take to start its response before the next node is tried. The default is 1,000. */
   responseTimeoutMs?: number;
   /** How long a request is retried, and how long past its lifetime a transaction is awaited. The default is 15,000. */
@@ -26,20 +40,55 @@ export interface ApiRequest {
   signal?: AbortSignal | undefined;
 }
 
+/** The final block that an answer was read at. */
+export interface Freshness {
+  height: number;
+  /** Whether the node has seen no recent final block, or is behind its peers. */
+  isStale: boolean;
+  /** The block's age, measured by the node. */
+  ageMs: number;
+}
+
+export interface ApiResponse<T> {
+  body: T | ApiError;
+  /** Undefined if the node did not report it. */
+  freshness: Freshness | undefined;
+  /** Why the answer may be outdated, if it was read from the state. */
+  freshnessError: MeterchainError | undefined;
+}
+
+export interface ReadOptions<T> {
+  /** Returns whether every node gives this answer for ever, so that the node's height is irrelevant. */
+  isImmutable?: (body: T) => boolean;
+  /** Returns the first height that the answer covers, if a node with a longer history would add to it. */
+  getFirstHeight?: (body: T) => number;
+  /** Overrides the client's `allowStaleReads`. */
+  allowStale?: boolean;
+}
+
 export class Transport {
   readonly retryTimeoutMs: number;
   readonly #responseTimeoutMs: number;
   readonly #fetch: NonNullable<ClientOptions["fetch"]>;
   /** The first is the current node. */
   readonly #nodes: URL[];
+  readonly #allowStaleReads: boolean;
+  #chainId: string | undefined;
   #minimumHeight = 0;
+  #latestFreshness: Freshness | undefined;
 
   constructor(urls: readonly (string | URL)[], options: ClientOptions) {
     this.#nodes = urls.map(parseNodeUrl);
     this.#responseTimeoutMs = options.responseTimeoutMs ?? 1_000;
     this.retryTimeoutMs = options.retryTimeoutMs ?? 15_000;
     this.#fetch = (url, init) => (options.fetch ?? fetch)(url, init);
+    this.#allowStaleReads = options.allowStaleReads ?? false;
+    this.#chainId = options.chainId?.trim().toLowerCase();
     this.getCurrentNode();
+  }
+
+  getFreshness(): Freshness | undefined {
+    return this.#latestFreshness;
   }
 
   getCurrentNode(): URL {
@@ -65,31 +114,45 @@ export class Transport {
     await new Promise((resolve) => setTimeout(resolve, delayMs * (0.5 + Math.random() / 2)));
   }
 
-  /**
-   * Repeats `request` at one node after another until the answer does not depend on the node.
-   * `getHeight` returns the final height that a response reflects.
-   */
-  async requestAnyNode<T>(request: ApiRequest, getHeight?: (response: T) => number): Promise<T> {
+  /** Repeats `request` at one node after another until the answer does not depend on the node. */
+  async requestAnyNode<T>(request: ApiRequest, options: ReadOptions<T> = {}): Promise<T> {
+    const { isImmutable, getFirstHeight, allowStale = this.#allowStaleReads } = options;
     const deadline = performance.now() + this.retryTimeoutMs;
-    const minimumHeight = this.#minimumHeight;
-    const prunedNodes = new Set<URL>();
-    let reportedError: unknown;
+    const exhaustedNodes = new Set<URL>();
+    /** Stale or incomplete answers, of which the best counts once every node has had its turn. */
+    const candidates: (ApiResponse<T> & { firstHeight: number })[] = [];
+    let reportedError: MeterchainError | undefined;
+    let node = this.getCurrentNode();
     for (let failureCount = 0; ;) {
-      const node = this.getCurrentNode();
       // Later rounds allow for a slow node or link.
       const waitMs = Math.floor(failureCount / this.#nodes.length) * this.#responseTimeoutMs;
       try {
-        if (!getHeight) return await this.requestJson<T>(node, { ...request, waitMs });
-        return await this.#readState(node, { ...request, waitMs }, minimumHeight, getHeight);
+        const response = await this.requestJson<T>(node, { ...request, waitMs });
+        const { body, freshnessError } = response;
+        if (isNodeSpecific(body)) throw body;
+        if (!(body instanceof ApiError) && isImmutable?.(body)) return body;
+        if (freshnessError && !(allowStale && freshnessError.code === "node_stale")) throw freshnessError;
+        const firstHeight = body instanceof ApiError ? 0 : (getFirstHeight?.(body) ?? 0);
+        if (!freshnessError && firstHeight === 0) return this.#acceptResponse(response);
+        candidates.push({ ...response, firstHeight });
       } catch (error) {
         if (!isNodeSpecific(error)) throw error;
-        if (error.code === "history_unavailable") prunedNodes.add(node);
-        // A node's answer explains more than a connection failure.
-        if (error instanceof ApiError || !(reportedError instanceof ApiError)) reportedError = error;
+        if (isPermanent(error)) exhaustedNodes.add(node);
+        if (!reportedError || rankError(error) >= rankError(reportedError)) reportedError = error;
       }
       this.skipNode(node);
-      if (this.includesAllNodes(prunedNodes) || performance.now() >= deadline) throw reportedError;
-      await this.waitBeforeRetry(++failureCount);
+      node = this.#getNodeAfter(node);
+      if (++failureCount % this.#nodes.length === 0) {
+        const [best] = candidates.sort(
+          (left, right) =>
+            left.firstHeight - right.firstHeight ||
+            (right.freshness?.height ?? 0) - (left.freshness?.height ?? 0),
+        );
+        if (best) return this.#acceptResponse(best);
+      }
+      const hasEnded = this.includesAllNodes(exhaustedNodes) || performance.now() >= deadline;
+      if (reportedError && hasEnded && candidates.length === 0) throw reportedError;
+      await this.waitBeforeRetry(failureCount);
     }
   }
 
@@ -97,54 +160,61 @@ export class Transport {
     return nodes.size === this.#nodes.length;
   }
 
-  async #readState<T>(
-    node: URL,
-    request: ApiRequest,
-    minimumHeight: number,
-    getHeight: (response: T) => number,
-  ): Promise<T> {
-    const checkHeight = (height: number) => {
-      if (height < minimumHeight) {
-        throw new MeterchainError(
-          "node_behind",
-          `${node.href} is at height ${height}, expected at least ${minimumHeight}`,
-        );
-      }
-    };
-    let response: T;
-    try {
-      response = await this.requestJson<T>(node, request);
-    } catch (error) {
-      if (minimumHeight === 0 || !(error instanceof ApiError) || !error.code.startsWith("unknown_"))
-        throw error;
-      if (typeof error.details.height === "number") {
-        checkHeight(error.details.height);
-        throw error;
-      }
-      // This error names no height, so it counts only if the node had caught up before the request.
-      checkHeight(
-        (await this.requestJson<{ final_height: number }>(node, { path: "v1/status" })).final_height,
-      );
-      response = await this.requestJson<T>(node, request);
-    }
-    checkHeight(getHeight(response));
-    return response;
+  #acceptResponse<T>(response: ApiResponse<T>): T {
+    if (response.freshness) this.#latestFreshness = response.freshness;
+    this.requireHeight(response.freshness?.height ?? 0);
+    return getBody(response);
   }
 
-  async requestJson<T>(node: URL, request: ApiRequest): Promise<T> {
-    let text = "";
-    for await (const chunk of this.streamText(node, request)) text += chunk;
+  /** The list only rotates, so this visits every node, whatever concurrent requests skip. */
+  #getNodeAfter(node: URL): URL {
+    return this.#nodes[this.#nodes.indexOf(node) + 1] ?? this.getCurrentNode();
+  }
+
+  #checkChain(node: URL, chainId: string | null): void {
+    if (chainId === null) return;
+    this.#chainId ??= chainId;
+    if (chainId !== this.#chainId)
+      throw new MeterchainError(
+        "wrong_chain",
+        `${node.href} is on chain ${chainId}, expected ${this.#chainId}`,
+      );
+  }
+
+  /** Returns the node's answer, which may be an error. Throws if there is none, or if it is of another chain. */
+  async requestJson<T>(node: URL, request: ApiRequest): Promise<ApiResponse<T>> {
+    const minimumHeight = this.#minimumHeight;
+    let freshness: Freshness | undefined;
+    let body: T | ApiError;
     try {
-      return JSON.parse(text) as T;
+      let text = "";
+      for await (const chunk of this.streamText(
+        node,
+        request,
+        (headers) => (freshness = readFreshness(headers)),
+      ))
+        text += chunk;
+      body = JSON.parse(text) as T;
     } catch (cause) {
-      throw new MeterchainError("unreachable", `${node.href} did not answer with JSON`, { cause });
+      if (cause instanceof SyntaxError)
+        throw new MeterchainError("unreachable", `${node.href} did not answer with JSON`, { cause });
+      if (!(cause instanceof ApiError)) throw cause;
+      body = cause;
     }
+    if (request.body === undefined)
+      freshness ??= inferFreshness(body instanceof ApiError ? body.details : body);
+    return {
+      body,
+      freshness,
+      freshnessError: freshness && findFreshnessError(node, freshness, minimumHeight),
+    };
   }
 
   /** Yields the response body. The timeout applies to each wait for data, not to the consumer's time. */
   async *streamText(
     node: URL,
     { path, query = {}, body, waitMs = 0, signal }: ApiRequest,
+    onHeaders?: (headers: Headers) => void,
   ): AsyncGenerator<string> {
     signal?.throwIfAborted();
     const url = new URL(path, node);
@@ -168,6 +238,8 @@ export class Transport {
     signal?.addEventListener("abort", abortRequest);
     try {
       const response = await applyTimeout(this.#fetch(url, { ...init, signal: controller.signal }));
+      this.#checkChain(node, response.headers.get("meterchain-chain-id"));
+      onHeaders?.(response.headers);
       if (!response.ok || !response.body) throw await applyTimeout(readError(response));
       const reader = response.body.getReader();
       const decoder = new TextDecoder();
@@ -178,7 +250,7 @@ export class Transport {
       }
     } catch (cause) {
       signal?.throwIfAborted();
-      if (cause instanceof ApiError) throw cause;
+      if (cause instanceof MeterchainError) throw cause;
       const reason = controller.signal.aborted ? `no data for ${timeoutMs} ms` : String(cause);
       throw new MeterchainError("unreachable", `request to ${node.href} failed: ${reason}`, { cause });
     } finally {
@@ -191,10 +263,56 @@ export class Transport {
 /** Returns whether another node, or the same one later, can answer differently. */
 export function isNodeSpecific(error: unknown): error is MeterchainError {
   if (error instanceof ApiError && error.retryable) return error.code !== "allowance_exceeded";
-  return (
-    error instanceof MeterchainError &&
-    ["unreachable", "node_behind", "history_unavailable", "internal_error"].includes(error.code)
+  return error instanceof MeterchainError && NODE_SPECIFIC_CODES.includes(error.code);
+}
+
+/** Returns whether the same node will give this error again. */
+export function isPermanent({ code }: MeterchainError): boolean {
+  return code === "history_unavailable" || code === "wrong_chain";
+}
+
+/** An answer from a node of the right chain explains a failure best. */
+function rankError({ code }: MeterchainError): number {
+  return code === "wrong_chain" ? 0 : code === "unreachable" ? 1 : 2;
+}
+
+function getBody<T>({ body }: ApiResponse<T>): T {
+  if (body instanceof ApiError) throw body;
+  return body;
+}
+
+function findFreshnessError(
+  node: URL,
+  { height, isStale, ageMs }: Freshness,
+  minimumHeight: number,
+): MeterchainError | undefined {
+  if (height < minimumHeight)
+    return new MeterchainError(
+      "node_behind",
+      `${node.href} is at height ${height}, expected at least ${minimumHeight}`,
+    );
+  if (!isStale) return undefined;
+  return new MeterchainError(
+    "node_stale",
+    `${node.href} is stale: its final block at height ${height} is ${ageMs} ms old`,
   );
+}
+
+function readFreshness(headers: Headers): Freshness | undefined {
+  const height = headers.get("meterchain-height");
+  if (height === null) return undefined;
+  return {
+    height: Number(height),
+    isStale: headers.get("meterchain-stale") === "true",
+    ageMs: Number(headers.get("meterchain-age-ms")),
+  };
+}
+
+/** During a rolling upgrade, some nodes send no headers, but most of their reads name a height. */
+function inferFreshness(body: unknown): Freshness | undefined {
+  const fields = (body ?? {}) as { final_height?: number; height?: number; ready?: boolean };
+  const height = fields.final_height ?? fields.height;
+  return height === undefined ? undefined : { height, isStale: fields.ready === false, ageMs: 0 };
 }
 
 async function readError(response: Response): Promise<Error> {

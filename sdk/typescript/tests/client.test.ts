@@ -5,6 +5,7 @@ import {
   Client,
   computeUsage,
   type Contract,
+  createAddKeyAction,
   createRemoveKeyAction,
   createSetKeysAction,
   decodeTransaction,
@@ -149,6 +150,30 @@ test("a session key calls only its contract, until it is removed", async () => {
   await expect(arcade.callAction(session, "roll", {})).rejects.toMatchObject(refusal);
 });
 
+test("a session key is renewed for its contract, and refused for another", async () => {
+  const owner = await client.getDevnetSigner("player8");
+  const session = await client.createSession(owner, "arcade");
+  const [key] = session.keys;
+  await expect(client.createSession(owner, "echo", { key })).rejects.toMatchObject({ code: "key_in_use" });
+  await client.createSession(owner, "arcade", { key });
+  expect((await arcade.callAction(session, "roll", {})).receipt.outcome).toBe("executed");
+
+  const options = { key: SecretKey.generate() };
+  const results = await Promise.allSettled(
+    ["arcade", "echo"].map((name) => client.createSession(owner, name, options)),
+  );
+  expect(results).toMatchObject([{ status: "fulfilled" }, { reason: { code: "key_in_use" } }]);
+});
+
+test("a session's expiry above 2^53 is never written back rounded", async () => {
+  const owner = await client.getDevnetSigner("player9");
+  const session = { contract: "arcade", expiry_slot: (2n ** 53n + 1n) as unknown as number };
+  const action = createAddKeyAction({ public_key: SecretKey.generate().publicKey, scope: { session } });
+  await client.sendAction(owner, action, { maxCpuUs: 5_000 });
+  const { keys } = await client.getAccount("player9");
+  expect(() => createSetKeysAction("player9", keys, 1)).toThrow("not exact");
+});
+
 test("an account with a threshold of 2 needs both keys", async () => {
   const keys = [SecretKey.generate(), SecretKey.generate()];
   const rotation = createSetKeysAction(
@@ -213,8 +238,13 @@ test("a batch has one result per transaction, and its rows and events span pages
     rows.filter(({ value }) => value.rarity === "legendary").map(({ key }) => key),
   );
 
-  const [oversized] = await client.submitBatch(Array.from({ length: 20 }, () => transactions).flat());
-  expect(oversized).toMatchObject({ code: "batch_too_large" });
+  const unsent = await client.signAction(player, action);
+  const [refused, resent] = await client.submitBatch([
+    unsent,
+    ...Array.from({ length: 20 }, () => transactions).flat(),
+  ]);
+  expect(refused).toMatchObject({ code: "batch_too_large" });
+  expect(resent).toMatchObject({ code: "unknown_outcome", cause: { code: "batch_too_large" } });
 });
 
 test("a signal ends a subscription", async () => {

@@ -1,4 +1,4 @@
-import { Client, type ClientOptions, type UnknownOutcomeError } from "@meterchain/client";
+import { Client, type ClientOptions, signTransaction, type UnknownOutcomeError } from "@meterchain/client";
 import { beforeAll, beforeEach, expect, onTestFinished, test } from "vitest";
 
 import { abi } from "../../../web/src/game/abi.js";
@@ -124,13 +124,19 @@ test("a read skips a node that is behind a receipt", async () => {
 test("an outcome is unknown during a partition, and expired after it", async () => {
   const { client, player, transfer, countTransfers } = await connectPlayer("player6", {}, [devnet.getUrl(0)]);
   await injectFault("partition");
-  // Nodes apply a partition at their next poll of the fault file.
-  const majority = new Client(devnet.getUrl(1));
-  const measureLag = async () =>
-    (await majority.getStatus()).final_slot - (await client.getStatus()).final_slot;
-  await expect.poll(measureLag).toBeGreaterThan(4);
+  await expect.poll(async () => (await client.getStatus()).stale).toBe(true);
 
-  const signed = await client.signAction(player, transfer, { lifetimeSeconds: 1 });
+  const { chain_id, final_slot } = await client.getStatus();
+  const { contract, action, encodedArgs: args } = transfer;
+  const body = {
+    sender: player.account,
+    contract,
+    action,
+    args,
+    max_cpu_us: 5_000,
+    expiry_slot: final_slot + 2,
+  };
+  const signed = await signTransaction(chain_id, body, player.keys);
   const [error] = (await client.submitBatch([signed], { timeoutMs: 500 })) as [UnknownOutcomeError];
   expect(error).toMatchObject({ code: "unknown_outcome", transaction: signed });
   await devnet.controlNodes("heal");
@@ -139,6 +145,34 @@ test("an outcome is unknown during a partition, and expired after it", async () 
     code: "expired",
   });
   expect(await countTransfers()).toBe(0);
+});
+
+test("a new client leaves a partitioned node, and alone with it reads only if it allows stale answers", async () => {
+  const isolatedUrl = devnet.getUrl(0);
+  const staleClient = new Client(isolatedUrl, { allowStaleReads: true });
+  await injectFault("partition");
+  await expect.poll(async () => (await staleClient.getStatus()).stale).toBe(true);
+  const { client, player, transfer } = await connectPlayer("player7", {}, [devnet.getUrl(1)]);
+  await client.sendAction(player, transfer);
+
+  expect(await (await connectPlayer("player7")).countTransfers()).toBe(1);
+  await expect(
+    new Client(isolatedUrl, { retryTimeoutMs: 0, responseTimeoutMs: 60_000 }).getAccount("player7"),
+  ).rejects.toMatchObject({ code: "node_stale" });
+  expect((await staleClient.getAccount("player7")).cpu.used_us).toBe(0n);
+  expect(staleClient.getFreshness()).toMatchObject({ isStale: true });
+});
+
+test("a node of another chain is never read", async () => {
+  const otherDevnet = await Devnet.start("--producers 1 --accounts 1");
+  onTestFinished(() => otherDevnet.stop());
+  const client = new Client([devnet.getUrl(0), otherDevnet.getUrl()], { retryTimeoutMs: 2_000 });
+  const { chain_id: chainId } = await client.getChain();
+  await injectFault("kill");
+  await expect(client.getAccount("player0")).rejects.toMatchObject({ code: "unreachable" });
+  await expect(new Client(otherDevnet.urls, { chainId }).getChain()).rejects.toMatchObject({
+    code: "wrong_chain",
+  });
 });
 
 test("a subscription fails once every node has pruned its next block", async () => {

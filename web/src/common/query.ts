@@ -1,13 +1,15 @@
 import { useEffect, useState } from "preact/hooks";
 
+const RETRY_DELAY_MS = 1_000;
+
 export interface Query<T> {
   data?: T;
   error?: unknown;
 }
 
 /**
- * Runs `load` whenever it changes, and `refreshMs` after each result. The previous data stays
- * available until the next success.
+ * Runs `load` whenever it changes, and `refreshMs` after each result. A failure is retried, and
+ * the previous data stays available until the next success.
  */
 export function useQuery<T>(load: () => Promise<T>, refreshMs?: number): Query<T> {
   const [query, setQuery] = useState<Query<T>>({});
@@ -21,7 +23,8 @@ export function useQuery<T>(load: () => Promise<T>, refreshMs?: number): Query<T
       );
       if (!isActive) return;
       setQuery(({ data }) => ({ data, ...result }));
-      if (refreshMs) timer = window.setTimeout(() => void refreshQuery(), refreshMs);
+      const delayMs = "error" in result ? RETRY_DELAY_MS : refreshMs;
+      if (delayMs) timer = window.setTimeout(() => void refreshQuery(), delayMs);
     }
     void refreshQuery();
     return () => {

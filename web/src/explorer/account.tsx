@@ -3,7 +3,7 @@ import { useCallback, useState } from "preact/hooks";
 
 import { client } from "../common/client.js";
 import { Panel, QueryResult, Statistics } from "../common/components.js";
-import { formatMicroseconds, formatTime } from "../common/format.js";
+import { formatInteger, formatMicroseconds, formatTime } from "../common/format.js";
 import { useQuery } from "../common/query.js";
 import {
   type Column,
@@ -34,7 +34,13 @@ export function AccountPage({ id, chain: { parameters } }: { id: string; chain: 
   const loadHistory = useCallback(
     async (cursor?: string) => {
       const page = await client.getAccountHistory(id, { limit: PAGE_SIZE, cursor });
-      return { rows: page.transactions, nextCursor: page.next_cursor ?? undefined };
+      const note = page.next_cursor === null && page.first_height > 0 && (
+        <p role="alert" class="warning">
+          This node's history starts at height {formatInteger(page.first_height)}. For earlier transactions,
+          open this page on a node with a longer history.
+        </p>
+      );
+      return { rows: page.transactions, nextCursor: page.next_cursor ?? undefined, note };
     },
     [id],
   );

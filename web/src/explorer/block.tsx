@@ -1,11 +1,12 @@
 import type { Receipt } from "@meterchain/client";
-import { useCallback, useState } from "preact/hooks";
+import { useCallback } from "preact/hooks";
 
 import { client } from "../common/client.js";
 import { Panel, QueryResult } from "../common/components.js";
 import { formatInteger, formatMicroseconds, formatTime } from "../common/format.js";
 import { useQuery } from "../common/query.js";
-import { Details, Link, PAGE_SIZE, PagedTable, RECEIPT_COLUMNS } from "./components.js";
+import { Details, FilterInput, Link, PAGE_SIZE, PagedTable, RECEIPT_COLUMNS } from "./components.js";
+import { useRoute } from "./route.js";
 
 async function loadBlock(id: string) {
   // `getBlock` would wait for a future block.
@@ -47,31 +48,25 @@ export function BlockPage({ id }: { id: string }) {
 }
 
 function ReceiptList({ receipts }: { receipts: Receipt[] }) {
-  const [filter, setFilter] = useState("");
+  const filter = (useRoute().parameters.get("filter") ?? "").trim().toLowerCase();
   const loadPage = useCallback(
-    (offset?: number) => {
+    (cursor?: string) => {
+      const offset = Number(cursor ?? 0);
       const matches = receipts.filter(({ sender, contract, action, outcome }) =>
         `${sender} ${contract}.${action} ${outcome}`.includes(filter),
       );
-      const end = (offset ?? 0) + PAGE_SIZE;
+      const end = offset + PAGE_SIZE;
       return Promise.resolve({
         rows: matches.slice(offset, end),
-        nextCursor: end < matches.length ? end : undefined,
+        nextCursor: end < matches.length ? String(end) : undefined,
       });
     },
     [receipts, filter],
   );
   return (
     <Panel title="Transactions">
-      <div class="controls">
-        <input
-          aria-label="Filter"
-          placeholder="Sender, action or outcome"
-          size={26}
-          onInput={(event) => setFilter(event.currentTarget.value.trim().toLowerCase())}
-        />
-      </div>
-      <PagedTable key={filter} columns={Object.values(RECEIPT_COLUMNS)} loadPage={loadPage} />
+      <FilterInput name="filter" label="Filter" placeholder="Sender, action or outcome" />
+      <PagedTable columns={Object.values(RECEIPT_COLUMNS)} loadPage={loadPage} />
     </Panel>
   );
 }

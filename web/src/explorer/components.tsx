@@ -1,13 +1,20 @@
-import { formatJson, type Receipt } from "@meterchain/client";
+import { type ChainInfo, formatJson, type NodeStatus, type Receipt } from "@meterchain/client";
 import { type ComponentChildren, Fragment } from "preact";
 import { useCallback, useState } from "preact/hooks";
 
 import { QueryResult } from "../common/components.js";
 import { formatMicroseconds } from "../common/format.js";
-import { useQuery } from "../common/query.js";
+import { type Query, useQuery } from "../common/query.js";
+import { updateParameters, useRoute } from "./route.js";
 
 export const PAGE_SIZE = 25;
 export const REFRESH_INTERVAL_MS = 2_000;
+
+export interface PageProps {
+  id: string;
+  chain: ChainInfo;
+  status: Query<NodeStatus>;
+}
 
 export function Link({
   to,
@@ -27,12 +34,20 @@ export interface Column<Row> {
   renderCell: (row: Row) => ComponentChildren;
 }
 
-export function Table<Row>({ columns, rows }: { columns: Column<Row>[]; rows: readonly Row[] }) {
+/** While a link in it has the focus, the table keeps its rows, so that Enter opens the row that was selected. */
+export function Table<Row>({ columns, rows: latestRows }: { columns: Column<Row>[]; rows: readonly Row[] }) {
+  const [focusedRows, setFocusedRows] = useState<readonly Row[]>();
+  const rows = focusedRows ?? latestRows;
+  function handleFocusOut({ currentTarget, relatedTarget }: FocusEvent) {
+    // When the whole window loses the focus, the link stays the active element.
+    const nextElement = (relatedTarget as Node | null) ?? document.activeElement;
+    if (!(currentTarget as Element).contains(nextElement)) setFocusedRows(undefined);
+  }
   if (rows.length === 0) return <p class="note">None.</p>;
   const getClass = (column: Column<Row>) => (column.isNumeric ? "numeric" : undefined);
   return (
     <div class="table">
-      <table>
+      <table onFocusIn={() => setFocusedRows(rows)} onFocusOut={handleFocusOut}>
         <thead>
           <tr>
             {columns.map((column) => (
@@ -50,36 +65,57 @@ export function Table<Row>({ columns, rows }: { columns: Column<Row>[]; rows: re
           ))}
         </tbody>
       </table>
+      {rows !== latestRows && <p class="note">Paused while a row has the focus.</p>}
     </div>
   );
 }
 
-interface PagedTableProps<Row, Cursor> {
+interface PagedTableProps<Row> {
   columns: Column<Row>[];
-  loadPage: (cursor?: Cursor) => Promise<{ rows: Row[]; nextCursor: Cursor | undefined }>;
+  loadPage: (
+    cursor?: string,
+  ) => Promise<{ rows: Row[]; nextCursor: string | undefined; note?: ComponentChildren }>;
   refreshMs?: number;
 }
 
-export function PagedTable<Row, Cursor>({ columns, loadPage, refreshMs }: PagedTableProps<Row, Cursor>) {
-  const [requestedCursors, setCursors] = useState<Cursor[]>([]);
-  const load = useCallback(
-    async () => ({ ...(await loadPage(requestedCursors.at(-1))), cursors: requestedCursors }),
-    [loadPage, requestedCursors],
-  );
+/** The URL has the cursors of the latest pages, up to this many, so that Previous works after a reload. */
+const MAX_STORED_CURSOR_COUNT = 20;
+
+/** The changes to the URL's parameters that return a `PagedTable` to its first page. */
+export const FIRST_PAGE = { page: "", after: "" };
+
+export function PagedTable<Row>({ columns, loadPage, refreshMs }: PagedTableProps<Row>) {
+  const { parameters } = useRoute();
+  const position = JSON.stringify([Number(parameters.get("page")) || 1, ...parameters.getAll("after")]);
+  const load = useCallback(async () => {
+    const [pageNumber, ...cursors] = JSON.parse(position) as [number, ...string[]];
+    return { ...(await loadPage(cursors.at(-1))), pageNumber, cursors };
+  }, [loadPage, position]);
+  function showPage(pageNumber: number, cursors: string[]) {
+    updateParameters(
+      cursors.length > 0
+        ? { page: String(pageNumber), after: cursors.slice(-MAX_STORED_CURSOR_COUNT) }
+        : FIRST_PAGE,
+    );
+  }
   return (
     <QueryResult query={useQuery(load, refreshMs)}>
-      {({ rows, cursors, nextCursor }) => (
+      {({ rows, pageNumber, cursors, nextCursor, note }) => (
         <>
-          <Table columns={columns} rows={rows} />
+          <Table key={cursors.at(-1)} columns={columns} rows={rows} />
+          {note}
           {(cursors.length > 0 || nextCursor !== undefined) && (
             <div class="controls">
-              <button disabled={cursors.length === 0} onClick={() => setCursors(cursors.slice(0, -1))}>
-                Previous
+              <button
+                disabled={cursors.length === 0}
+                onClick={() => showPage(pageNumber - 1, cursors.slice(0, -1))}
+              >
+                {cursors.length === 1 && pageNumber > 2 ? "First" : "Previous"}
               </button>
-              <span>Page {cursors.length + 1}</span>
+              <span>Page {pageNumber}</span>
               <button
                 disabled={nextCursor === undefined}
-                onClick={() => setCursors([...cursors, nextCursor as Cursor])}
+                onClick={() => showPage(pageNumber + 1, [...cursors, nextCursor ?? ""])}
               >
                 Next
               </button>
@@ -88,6 +124,32 @@ export function PagedTable<Row, Cursor>({ columns, loadPage, refreshMs }: PagedT
         </>
       )}
     </QueryResult>
+  );
+}
+
+/** A text field whose value is the URL parameter `name`. */
+export function FilterInput({
+  name,
+  label,
+  placeholder,
+}: {
+  name: string;
+  label: string;
+  placeholder: string;
+}) {
+  return (
+    <div class="controls">
+      <input
+        aria-label={label}
+        placeholder={placeholder}
+        size={26}
+        autocapitalize="none"
+        value={useRoute().parameters.get(name) ?? ""}
+        onInput={(event) =>
+          updateParameters({ [name]: event.currentTarget.value, ...FIRST_PAGE }, { isTyping: true })
+        }
+      />
+    </div>
   );
 }
 

@@ -1,11 +1,29 @@
-import type { Abi, AbiType, ChainInfo, Contract, Row } from "@meterchain/client";
-import { useCallback, useState } from "preact/hooks";
+import {
+  type Abi,
+  type AbiTable,
+  type AbiType,
+  type ChainInfo,
+  type Contract,
+  formatJson,
+  type Row,
+} from "@meterchain/client";
+import { useCallback } from "preact/hooks";
 
 import { client } from "../common/client.js";
 import { Panel, QueryResult } from "../common/components.js";
 import { formatInteger, formatTime } from "../common/format.js";
 import { useQuery } from "../common/query.js";
-import { type Column, Details, JsonValue, Link, PAGE_SIZE, PagedTable } from "./components.js";
+import {
+  type Column,
+  Details,
+  FilterInput,
+  FIRST_PAGE,
+  JsonValue,
+  Link,
+  PAGE_SIZE,
+  PagedTable,
+} from "./components.js";
+import { updateParameters, useRoute } from "./route.js";
 
 const ROW_COLUMNS: Column<Row<Abi, string>>[] = [
   { title: "Key", renderCell: (row) => <JsonValue value={row.key} /> },
@@ -51,33 +69,63 @@ export function ContractPage({ id, chain }: { id: string; chain: ChainInfo }) {
 }
 
 function TableBrowser({ contract }: { contract: Contract }) {
-  const [table, setTable] = useState(contract.abi.tables[0]?.name ?? "");
-  const loadPage = useCallback(
-    async (after?: unknown[]) => {
-      const rows = [];
-      for await (const row of contract.scanRows(table, { after, limit: PAGE_SIZE + 1 })) rows.push(row);
-      return {
-        rows: rows.slice(0, PAGE_SIZE),
-        nextCursor: rows.length > PAGE_SIZE ? rows.at(-2)?.key : undefined,
-      };
-    },
-    [contract, table],
-  );
+  const { parameters } = useRoute();
+  const { tables } = contract.abi;
+  const table = tables.find(({ name }) => name === parameters.get("table")) ?? tables[0];
   return (
     <Panel title="Tables">
       <div class="controls">
-        {contract.abi.tables.map(({ name }) => (
+        {tables.map(({ name }) => (
           <button
-            class={name === table ? "primary" : undefined}
-            aria-pressed={name === table}
-            onClick={() => setTable(name)}
+            class={name === table?.name ? "primary" : undefined}
+            aria-pressed={name === table?.name}
+            onClick={() => updateParameters({ table: name, prefix: "", ...FIRST_PAGE })}
           >
             {name}
           </button>
         ))}
       </div>
-      {table && <PagedTable key={table} columns={ROW_COLUMNS} loadPage={loadPage} />}
+      {table && (
+        <RowList key={table.name} contract={contract} table={table} prefix={parameters.get("prefix") ?? ""} />
+      )}
     </Panel>
+  );
+}
+
+function RowList({ contract, table, prefix }: { contract: Contract; table: AbiTable; prefix: string }) {
+  const loadPage = useCallback(
+    async (cursor?: string) => {
+      const range = {
+        prefix: parsePrefix(table, prefix),
+        after: cursor === undefined ? undefined : (JSON.parse(cursor) as unknown[]),
+        limit: PAGE_SIZE + 1,
+      };
+      const rows = [];
+      for await (const row of contract.scanRows(table.name, range)) rows.push(row);
+      return {
+        rows: rows.slice(0, PAGE_SIZE),
+        nextCursor: rows.length > PAGE_SIZE ? formatJson(rows.at(-2)?.key) : undefined,
+      };
+    },
+    [contract, table, prefix],
+  );
+  return (
+    <>
+      <FilterInput
+        name="prefix"
+        label="Key prefix"
+        placeholder={`Key prefix: ${table.key.map(formatType).join(", ")}`}
+      />
+      <PagedTable columns={ROW_COLUMNS} loadPage={loadPage} />
+    </>
+  );
+}
+
+/** Reads whole leading key parts, as typed or as copied from the Key column. */
+function parsePrefix(table: AbiTable, text: string): unknown[] {
+  const parts = text.toLowerCase().match(/[^\s,"[\]]+/g) ?? [];
+  return parts.map((part, index) =>
+    table.key[index] === "bool" && ["true", "false"].includes(part) ? part === "true" : part,
   );
 }
 

@@ -1,19 +1,21 @@
-import type { ChainInfo } from "@meterchain/client";
 import { type ComponentType, render } from "preact";
 import { useEffect, useState } from "preact/hooks";
 
 import { client } from "../common/client.js";
 import { ErrorAlert, Header, QueryResult } from "../common/components.js";
 import { useQuery } from "../common/query.js";
+import { StaleNotice, useNodeStatus } from "../common/status.js";
 import { AccountPage } from "./account.js";
 import { BlockPage } from "./block.js";
+import type { PageProps } from "./components.js";
 import { ContractPage } from "./contract.js";
 import { OverviewPage } from "./overview.js";
+import { useRoute } from "./route.js";
 import { TransactionPage } from "./transaction.js";
 
 const CHAIN_REFRESH_INTERVAL_MS = 10_000;
 
-const PAGES = new Map<string, ComponentType<{ id: string; chain: ChainInfo }>>([
+const PAGES = new Map<string, ComponentType<PageProps>>([
   ["", OverviewPage],
   ["accounts", AccountPage],
   ["blocks", BlockPage],
@@ -26,7 +28,8 @@ const loadChain = () => client.getChain();
 function findRoute(searchText: string): string {
   const text = searchText.trim().toLowerCase();
   if (text === "") return "#/";
-  if (/^(0x)?[0-9a-f]{64}$/.test(text)) return `#/transactions/${text.slice(-64)}`;
+  // No account name is this long, so a mistyped id is reported as one.
+  if (/^(0x)?[0-9a-z]{33,}$/.test(text)) return `#/transactions/${text.replace(/^0x/, "")}`;
   if (/^#?\d[\d, ]*$/.test(text)) return `#/blocks/${text.replace(/\D/g, "")}`;
   // The prefix @ selects an account whose name has only digits.
   return `#/accounts/${encodeURIComponent(text.replace(/^@/, ""))}`;
@@ -53,18 +56,10 @@ function SearchForm() {
 }
 
 function Explorer() {
-  const [route, setRoute] = useState(location.hash);
-  useEffect(() => {
-    const updateRoute = () => {
-      setRoute(location.hash);
-      scrollTo(0, 0);
-    };
-    updateRoute();
-    addEventListener("hashchange", updateRoute);
-    return () => removeEventListener("hashchange", updateRoute);
-  }, []);
-  // Unlike `decodeURIComponent`, this does not throw on an invalid escape.
-  const path = new URLSearchParams(`path=${route}`).get("path") ?? "";
+  const { path } = useRoute();
+  useEffect(() => scrollTo(0, 0), [path]);
+  const status = useNodeStatus();
+  const chainQuery = useQuery(loadChain, CHAIN_REFRESH_INTERVAL_MS);
   const [, section = "", ...idParts] = path.split("/");
   const Page = PAGES.get(section);
   return (
@@ -73,14 +68,17 @@ function Explorer() {
         <SearchForm />
       </Header>
       <main>
-        <QueryResult query={useQuery(loadChain, CHAIN_REFRESH_INTERVAL_MS)}>
-          {(chain) =>
-            Page ? (
-              <Page key={route} id={idParts.join("/")} chain={chain} />
-            ) : (
-              <ErrorAlert error={`no page matches ${path}`} />
-            )
-          }
+        <QueryResult query={chainQuery.data ? { data: chainQuery.data } : chainQuery}>
+          {(chain) => (
+            <>
+              <StaleNotice status={status} chain={chain} />
+              {Page ? (
+                <Page key={path} id={idParts.join("/")} chain={chain} status={status} />
+              ) : (
+                <ErrorAlert error={`no page matches ${path}`} />
+              )}
+            </>
+          )}
         </QueryResult>
       </main>
     </>

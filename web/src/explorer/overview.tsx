@@ -1,14 +1,16 @@
-import type { BlockSummary, ChainInfo } from "@meterchain/client";
+import type { BlockSummary } from "@meterchain/client";
 
-import { client } from "../common/client.js";
-import { ErrorAlert, Panel, QueryResult, Statistics } from "../common/components.js";
+import { Panel, QueryResult, Statistics } from "../common/components.js";
 import { formatInteger, formatMicroseconds } from "../common/format.js";
-import { useQuery } from "../common/query.js";
-import { type Column, Link, Table } from "./components.js";
-import { computeProducerStatistics, type ProducerStatistics } from "./producer-statistics.js";
+import { isLive } from "../common/status.js";
+import { type Column, Link, type PageProps, Table } from "./components.js";
+import {
+  computeProducerStatistics,
+  countOutageSlots,
+  type ProducerStatistics,
+} from "./producer-statistics.js";
 import { RECENT_BLOCK_COUNT, useRecentBlocks } from "./recent-blocks.js";
 
-const STATUS_REFRESH_INTERVAL_MS = 1_000;
 const MIN_LISTED_BLOCK_COUNT = 12;
 const RATE_BLOCK_COUNT = 10;
 const CHART_HEIGHT = 100;
@@ -35,37 +37,35 @@ const PRODUCER_COLUMNS: Column<ProducerStatistics>[] = [
   },
 ];
 
-const loadStatus = () => client.getStatus();
-
-export function OverviewPage({ chain }: { chain: ChainInfo }) {
+export function OverviewPage({ chain, status }: PageProps) {
   const recentBlocks = useRecentBlocks();
-  const status = useQuery(loadStatus, STATUS_REFRESH_INTERVAL_MS);
+  const answer = status.error ? undefined : status.data;
   const producers = chain.producers.map(({ name }) => name);
   return (
     <QueryResult query={recentBlocks}>
       {(blocks) => {
         const latest = blocks.at(-1);
+        const outageSlotCount = countOutageSlots(blocks);
+        const silentSlotCount = answer?.stale
+          ? Math.floor((answer.age_ms * 1_000) / chain.parameters.slot_duration_us)
+          : 0;
         const statistics = computeProducerStatistics(chain.epoch, producers, blocks);
         statistics.sort((left, right) => left.name.localeCompare(right.name, "en", { numeric: true }));
         return (
           latest && (
             <>
-              <ErrorAlert
-                error={status.error ?? (status.data?.ready === false && "This node is still catching up.")}
-              />
               <Statistics
                 values={{
                   "Final height": formatInteger(latest.height),
-                  "Age of the final block": formatAge(latest.time_us),
-                  "Transactions per second": formatInteger(computeRate(blocks)),
-                  "Pending at this node": status.data ? formatInteger(status.data.pending_count) : "–",
+                  "Age of the final block": answer ? `${(answer.age_ms / 1_000).toFixed(1)} s` : "–",
+                  "Transactions per second": isLive(status) ? formatInteger(computeRate(blocks)) : "–",
+                  "Pending at this node": answer ? formatInteger(answer.pending_count) : "–",
                 }}
               />
               <Panel title="Transactions by slot">
-                <SlotChart blocks={blocks} lastSlot={latest.slot} />
+                <SlotChart blocks={blocks} lastSlot={latest.slot + silentSlotCount} />
                 <p class="note">
-                  The last {RECENT_BLOCK_COUNT} slots; red ones have no block. Every block shown is final. Its
-                  age is by this browser's clock.
+                  The last {RECENT_BLOCK_COUNT} slots; red ones have no block. Every block shown is final.
                 </p>
               </Panel>
               <div class="columns">
@@ -80,6 +80,8 @@ export function OverviewPage({ chain }: { chain: ChainInfo }) {
                   <p class="note">
                     Epoch {chain.epoch}, within the last {blocks.length} blocks. A leader that is known to be
                     down misses its turn without costing a slot.
+                    {outageSlotCount > 0 &&
+                      ` ${formatInteger(outageSlotCount)} slots passed without a quorum, and count against nobody.`}
                   </p>
                 </Panel>
               </div>
@@ -89,10 +91,6 @@ export function OverviewPage({ chain }: { chain: ChainInfo }) {
       }}
     </QueryResult>
   );
-}
-
-function formatAge(timeUs: number): string {
-  return `${((Date.now() - timeUs / 1_000) / 1_000).toFixed(2)} s`;
 }
 
 function computeRate(blocks: BlockSummary[]): number {

@@ -17,8 +17,11 @@ import {
 
 const STATUS_DESCRIPTIONS = {
   pending: "This node has accepted the transaction, but it is not in a final block yet.",
-  expired: "No block has a transaction with this id, and none ever will. Nothing was charged.",
-  unknown: "This node has no pending or final transaction with this id.",
+  // A node cannot tell a transaction that has expired from an id that never existed.
+  expired:
+    "No block has a transaction with this id, and none ever will. Check the id. If it is right, nothing was charged.",
+  unknown:
+    "This node has no pending or final transaction with this id. Check the id, or wait if it was just sent.",
   refused: "This node has refused the transaction.",
 };
 
@@ -40,17 +43,33 @@ function formatInput(input: RecordedInput): string {
     : `${input.value} µs\n${formatTime(input.value)}`;
 }
 
+async function loadTransaction(id: string) {
+  if (!/^[0-9a-f]{64}$/i.test(id))
+    throw new Error(`Not found. A transaction id has 64 hex digits, unlike ${id}.`);
+  return client.getTransaction(id);
+}
+
+async function loadParameters(height: number): Promise<ChainParameters> {
+  return (await client.getEpoch((await client.getBlockSummary(height)).epoch)).parameters;
+}
+
 export function TransactionPage({ id, chain }: { id: string; chain: ChainInfo }) {
-  const loadTransaction = useCallback(() => client.getTransaction(id), [id]);
   return (
-    <QueryResult query={useQuery(loadTransaction, REFRESH_INTERVAL_MS)}>
+    <QueryResult
+      query={useQuery(
+        useCallback(() => loadTransaction(id), [id]),
+        REFRESH_INTERVAL_MS,
+      )}
+    >
       {(result) => (
         <>
           <h1>Transaction</h1>
           {result.status === "final" ? (
-            <ReceiptDetails receipt={result.receipt} parameters={chain.parameters} />
+            <ReceiptDetails receipt={result.receipt} slotDurationUs={chain.parameters.slot_duration_us} />
           ) : (
-            <Panel title={`Status: ${result.status}`}>{STATUS_DESCRIPTIONS[result.status]}</Panel>
+            <Panel title={result.status === "pending" ? "Pending" : "Not found"}>
+              {STATUS_DESCRIPTIONS[result.status]}
+            </Panel>
           )}
         </>
       )}
@@ -58,9 +77,18 @@ export function TransactionPage({ id, chain }: { id: string; chain: ChainInfo })
   );
 }
 
-function ReceiptDetails({ receipt, parameters }: { receipt: Receipt; parameters: ChainParameters }) {
-  const floorUs = Math.max(1, Math.floor(receipt.fuel / parameters.max_fuel_per_us));
-  const ceilingUs = Math.max(1, Math.ceil(receipt.fuel / parameters.min_fuel_per_us));
+/** Shows the band under the parameters of the receipt's own epoch. */
+function FuelBand({ height, fuel }: Receipt) {
+  return (
+    <QueryResult query={useQuery(useCallback(() => loadParameters(height), [height]))}>
+      {({ min_fuel_per_us, max_fuel_per_us }) =>
+        `${formatInteger(Math.max(1, Math.floor(fuel / max_fuel_per_us)))} to ${formatMicroseconds(Math.max(1, Math.ceil(fuel / min_fuel_per_us)))}`
+      }
+    </QueryResult>
+  );
+}
+
+function ReceiptDetails({ receipt, slotDurationUs }: { receipt: Receipt; slotDurationUs: number }) {
   return (
     <>
       <Panel title="Receipt">
@@ -69,7 +97,7 @@ function ReceiptDetails({ receipt, parameters }: { receipt: Receipt; parameters:
             Id: <code>{receipt.id}</code>,
             Outcome: <OutcomeBadge receipt={receipt} />,
             "Final in block": <Link to="blocks" id={receipt.height} />,
-            "Block time": formatTime(receipt.slot * parameters.slot_duration_us),
+            "Block time": formatTime(receipt.slot * slotDurationUs),
             Sender: <Link to="accounts" id={receipt.sender} />,
             Contract:
               receipt.contract === "system" ? "system" : <Link to="contracts" id={receipt.contract} />,
@@ -93,7 +121,7 @@ function ReceiptDetails({ receipt, parameters }: { receipt: Receipt; parameters:
               Charged: formatMicroseconds(receipt.charged_us),
               "Sender's limit": formatMicroseconds(receipt.max_cpu_us),
               Fuel: formatInteger(receipt.fuel),
-              "Fuel band": `${formatInteger(floorUs)} to ${formatMicroseconds(ceilingUs)}`,
+              "Fuel band": <FuelBand {...receipt} />,
             }}
           />
           <p class="note">

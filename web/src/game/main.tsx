@@ -1,47 +1,57 @@
 import { createRemoveKeyAction } from "@meterchain/client";
 import { render } from "preact";
-import { useState } from "preact/hooks";
 
 import { client } from "../common/client.js";
 import { ErrorAlert, Header, QueryResult } from "../common/components.js";
 import { useQuery } from "../common/query.js";
+import { isLive, StaleNotice, useNodeStatus } from "../common/status.js";
 import { abi } from "./abi.js";
-import type { GameContext } from "./offers.js";
 import { PlayerView } from "./player.js";
-import { CONTRACT_NAME, isAuthorized, loadSession, type Session, storeSession } from "./session.js";
+import { CONTRACT_NAME, type GameContext, type Session, useSession } from "./session.js";
 import { SignInForm } from "./sign-in.js";
 import { useTask } from "./task.js";
 
 const loadGame = () => Promise.all([client.getChain(), client.loadContract(CONTRACT_NAME, abi)]);
 
 function Game({ chain, arcade }: Omit<GameContext, "session">) {
-  const [session, setSession] = useState(() => loadSession(chain));
-  const { error, runTask } = useTask(chain);
-  function changeSession(newSession: Session | undefined) {
-    storeSession(chain, newSession);
-    setSession(newSession);
-  }
-  async function endSession(oldSession: Session) {
-    changeSession(undefined);
+  const [session, storeSession] = useSession(chain);
+  const status = useNodeStatus();
+  const { error, runTask } = useTask();
+  function endSession({ account, keys: [key] }: Session) {
+    storeSession(undefined);
     // Removing a key takes a full key. On other chains the discarded key just expires.
-    if (chain.is_devnet && isAuthorized(oldSession, await client.getAccount(oldSession.account))) {
-      const owner = await client.getDevnetSigner(oldSession.account);
-      await client.sendAction(owner, createRemoveKeyAction(oldSession.keys[0].publicKey));
-    }
+    if (!chain.is_devnet) return;
+    runTask(async () => {
+      if ((await client.getAccount(account)).keys.some(({ public_key }) => public_key === key.publicKey))
+        await client.sendAction(await client.getDevnetSigner(account), createRemoveKeyAction(key.publicKey));
+    });
   }
-  if (!session)
-    return (
-      <>
-        <ErrorAlert error={error} />
-        <SignInForm chain={chain} onSignIn={changeSession} />
-      </>
-    );
   return (
     <>
-      <PlayerView chain={chain} arcade={arcade} session={session} />
-      <div>
-        <button onClick={() => runTask(() => endSession(session))}>End session</button>
-      </div>
+      <StaleNotice status={status} chain={chain} />
+      {session ? (
+        <>
+          <PlayerView
+            key={session.keys[0].publicKey}
+            chain={chain}
+            arcade={arcade}
+            session={session}
+            isLive={isLive(status)}
+          />
+          <div>
+            <button onClick={() => endSession(session)}>End session</button>
+          </div>
+        </>
+      ) : (
+        <>
+          <ErrorAlert
+            error={
+              error && "You are signed out. The session key could not be removed, and expires within an hour."
+            }
+          />
+          <SignInForm chain={chain} onSignIn={storeSession} />
+        </>
+      )}
     </>
   );
 }

@@ -1,103 +1,143 @@
-import type { ChainInfo, Contract, Receipt } from "@meterchain/client";
+import type { Account, ChainInfo } from "@meterchain/client";
 import type { ComponentChildren } from "preact";
 
 import { ErrorAlert } from "../common/components.js";
-import type { abi } from "./abi.js";
+import { formatDuration } from "../common/format.js";
 import { Artwork, CHEST_PATH, type Item, PACK_PATH } from "./artwork.js";
-import type { Session } from "./session.js";
-import { useTask } from "./task.js";
+import { describeError } from "./messages.js";
+import { type GameAction, PACK_SIZE, type usePurchases } from "./purchases.js";
 
-const PACK_SIZE = 5;
 /** How many previous blocks' seeds a contract can read. */
-const SEED_HISTORY_LENGTH = 172_800;
+const SEED_HISTORY_LENGTH = 172_800n;
+/** Six hours, if no slot is missed. */
+const EXPIRY_WARNING_BLOCK_COUNT = 43_200n;
 
-export interface GameContext {
+const PENDING_MESSAGES = new Map([
+  ["open_pack", "Your pack is pending."],
+  ["buy_chest", "Your purchase is pending."],
+  ["open_chest", "Opening your chest is pending."],
+]);
+
+interface OfferProps {
   chain: ChainInfo;
-  arcade: Contract<typeof abi>;
-  session: Session;
+  account: Account;
+  purchases: ReturnType<typeof usePurchases>;
+  /** Whether the displayed state is current and has the effects of the latest purchase. */
+  isCurrent: boolean;
 }
 
-export interface PlayResult {
-  items: Item[];
-  receipt: Receipt;
-  latencyMs: number;
-}
-
-interface OfferProps extends GameContext {
-  onResult: (result: PlayResult) => void;
-}
-
-export function PackOffer({ arcade, session, ...props }: OfferProps) {
-  async function openPack() {
-    const { value, receipt } = await arcade.callAction(session, "open_pack", { count: PACK_SIZE });
-    return { items: value, receipt };
-  }
+export function PackOffer(props: OfferProps) {
   return (
-    <Offer {...props} title="Pack" rarity="rare" path={PACK_PATH} label="Open a pack" sendAction={openPack}>
-      {PACK_SIZE} free items, drawn from the random bytes that the block records.
+    <Offer
+      {...props}
+      title="Pack"
+      rarity="rare"
+      path={PACK_PATH}
+      actions={["open_pack"]}
+      label="Open a pack"
+      action="open_pack"
+    >
+      <p class="note">{PACK_SIZE} free items, drawn from the random bytes that the block records.</p>
     </Offer>
   );
 }
 
-export function ChestOffer({
-  arcade,
-  session,
-  height,
-  revealHeight,
-  ...props
-}: OfferProps & { height: number; revealHeight: bigint | undefined }) {
-  async function buyChest() {
-    const { receipt } = await arcade.callAction(session, "buy_chest", {});
-    return { items: [], receipt };
+export function ChestOffer({ revealHeight, ...props }: OfferProps & { revealHeight: bigint | undefined }) {
+  const { account, chain } = props;
+  function describeChest(): Pick<OfferDisplayProps, "label" | "action"> & { notice?: ComponentChildren } {
+    if (revealHeight === undefined) return { label: "Buy a chest", action: "buy_chest" };
+    const waitBlockCount = revealHeight - BigInt(account.height);
+    if (waitBlockCount > 0n) return { label: `Blocks to wait: ${waitBlockCount}` };
+    const remainingBlockCount = waitBlockCount + SEED_HISTORY_LENGTH;
+    if (remainingBlockCount <= 0n) {
+      const notice = (
+        <p role="alert" class="warning">
+          Your last chest expired unopened.
+        </p>
+      );
+      return { label: "Buy a chest", action: "buy_chest", notice };
+    }
+    const duration = formatDuration(
+      (Number(remainingBlockCount) * chain.parameters.slot_duration_us) / 1_000,
+    );
+    const notice =
+      remainingBlockCount <= EXPIRY_WARNING_BLOCK_COUNT ? (
+        <p role="alert" class="warning">
+          Your chest expires in {duration}. Open it now, or it is lost.
+        </p>
+      ) : (
+        <p class="note">Your chest expires in {duration}.</p>
+      );
+    return { label: "Open the chest", action: "open_chest", notice };
   }
-  async function openChest() {
-    const { value, receipt } = await arcade.callAction(session, "open_chest", {});
-    return { items: [value], receipt };
-  }
-  function selectButton() {
-    const remainingBlockCount = Number(revealHeight) - height;
-    if (revealHeight === undefined || remainingBlockCount <= -SEED_HISTORY_LENGTH)
-      return { label: "Buy a chest", sendAction: buyChest };
-    return remainingBlockCount > 0
-      ? { label: `Blocks to wait: ${remainingBlockCount}` }
-      : { label: "Open the chest", sendAction: openChest };
-  }
+  const { notice, ...button } = describeChest();
   return (
-    <Offer {...props} title="Chest" rarity="legendary" path={CHEST_PATH} {...selectButton()}>
-      One item, rare or better, for 100 coins. You pay first, and the seed of a later block decides.
+    <Offer
+      {...props}
+      {...button}
+      title="Chest"
+      rarity="legendary"
+      path={CHEST_PATH}
+      actions={["buy_chest", "open_chest"]}
+    >
+      <p class="note">
+        One item, rare or better, for 100 coins. You pay first, and the seed of a later block decides. Open it
+        within a day.
+      </p>
+      {notice}
     </Offer>
   );
 }
 
-interface OfferDisplayProps extends Pick<OfferProps, "chain" | "onResult"> {
+interface OfferDisplayProps extends OfferProps {
   title: string;
   rarity: Item["rarity"];
   path: string;
+  /** The actions whose progress and errors the offer shows. */
+  actions: string[];
   label: string;
-  sendAction?: () => Promise<Omit<PlayResult, "latencyMs">>;
+  action?: GameAction;
   children: ComponentChildren;
 }
 
-function Offer({ chain, onResult, title, rarity, path, label, sendAction, children }: OfferDisplayProps) {
-  const { isRunning, error, runTask } = useTask(chain);
-  function handleClick(event: Event) {
-    if (!sendAction) return;
-    runTask(async () => {
-      const result = await sendAction();
-      onResult({ ...result, latencyMs: performance.now() - event.timeStamp });
-    });
-  }
+function Offer({
+  chain,
+  account,
+  purchases,
+  isCurrent,
+  title,
+  rarity,
+  path,
+  actions,
+  label,
+  action,
+  children,
+}: OfferDisplayProps) {
+  const { pendingActions, failure, isBusy, handleClick } = purchases;
+  const pendingAction = pendingActions.find((candidate) => actions.includes(candidate));
   return (
-    <section class={`panel offer ${rarity} ${isRunning ? "busy" : ""}`} aria-label={title}>
+    <section class={`panel offer ${rarity} ${pendingAction ? "busy" : ""}`} aria-label={title}>
       <Artwork path={path} />
       <h2>{title}</h2>
-      <p class="note">{children}</p>
+      {children}
       <div class="controls">
-        <button class="primary" disabled={isRunning || !sendAction} onClick={handleClick}>
+        <button
+          class="primary"
+          disabled={isBusy || !isCurrent || !action}
+          onClick={(event) => action && handleClick(action, event)}
+        >
           {label}
         </button>
       </div>
-      <ErrorAlert error={error} />
+      {pendingAction && (
+        <p class="note pending" aria-live="polite">
+          {PENDING_MESSAGES.get(pendingAction)} It is charged at most once, even if you reload or close this
+          page.
+        </p>
+      )}
+      {failure && actions.includes(failure.action) && (
+        <ErrorAlert error={describeError(failure.error, chain, account.slot)} />
+      )}
     </section>
   );
 }

@@ -1,95 +1,147 @@
-import { useCallback, useState } from "preact/hooks";
+import { useCallback, useEffect, useRef, useState } from "preact/hooks";
 
 import { client } from "../common/client.js";
 import { Panel, QueryResult, Statistics } from "../common/components.js";
 import { formatInteger, formatMicroseconds } from "../common/format.js";
 import { useQuery } from "../common/query.js";
-import { ItemList } from "./artwork.js";
-import { ChestOffer, type GameContext, PackOffer, type PlayResult } from "./offers.js";
-import { isAuthorized } from "./session.js";
+import { type Item, ItemList } from "./artwork.js";
+import { ChestOffer, PackOffer } from "./offers.js";
+import { type Purchase, usePurchases } from "./purchases.js";
+import { checkKeyStatus, type GameContext } from "./session.js";
 import { ApprovalRequest } from "./sign-in.js";
 
 const REFRESH_INTERVAL_MS = 1_000;
-const INVENTORY_SIZE = 30;
+const INVENTORY_PAGE_SIZE = 30n;
 
-async function loadInventory(arcade: GameContext["arcade"], name: string) {
-  const itemCount = (await arcade.getRow("players", [name]))?.item_count ?? 0n;
-  // Serial numbers count from 0, so the scan can start at the newest items.
-  const skippedCount = itemCount - BigInt(INVENTORY_SIZE);
+/** Loads the items before the serial number `requestedEnd`, by default the newest, in descending order. */
+async function loadInventory(
+  { arcade, session: { account } }: GameContext,
+  requestedEnd: bigint | undefined,
+) {
+  const itemCount = (await arcade.getRow("players", [account]))?.item_count ?? 0n;
+  // Serial numbers count from 0, so the scan can start at any page.
+  const end = requestedEnd ?? itemCount;
+  const start = end > INVENTORY_PAGE_SIZE ? end - INVENTORY_PAGE_SIZE : 0n;
   const items = [];
   const rows = arcade.scanRows("items", {
-    prefix: [name],
-    after: skippedCount > 0n ? [name, skippedCount - 1n] : undefined,
-    limit: INVENTORY_SIZE,
+    prefix: [account],
+    after: start > 0n ? [account, start - 1n] : undefined,
+    limit: Number(end - start),
   });
   for await (const { value } of rows) items.unshift(value);
-  return { itemCount, items };
+  return { itemCount, items, start, end };
 }
 
-async function loadPlayer(arcade: GameContext["arcade"], name: string) {
-  const [account, coinCount = 0n, chest, inventory] = await Promise.all([
-    client.getAccount(name),
-    arcade.getRow("balances", [name]),
-    arcade.getRow("chests", [name]),
-    loadInventory(arcade, name),
-  ]);
-  return { account, coinCount, chest, ...inventory };
-}
-
-export function PlayerView(context: GameContext) {
+async function loadPlayer(context: GameContext, inventoryEnd: bigint | undefined) {
   const { arcade, chain, session } = context;
-  const [latestResult, setResult] = useState<PlayResult>();
-  // A result is shown together with the state that it led to.
+  const [account, coinCount = 0n, chest, inventory] = await Promise.all([
+    client.getAccount(session.account),
+    arcade.getRow("balances", [session.account]),
+    arcade.getRow("chests", [session.account]),
+    loadInventory(context, inventoryEnd),
+  ]);
+  return { account, coinCount, chest, inventory, keyStatus: checkKeyStatus(chain, session, account) };
+}
+
+export function PlayerView({ arcade, chain, session, isLive }: GameContext & { isLive: boolean }) {
+  const purchases = usePurchases({ arcade, chain, session });
+  const { latestPurchase } = purchases;
+  const [inventoryEnd, setInventoryEnd] = useState<bigint>();
+  // A purchase is shown together with the state that it led to.
   const load = useCallback(
-    async () => ({ ...(await loadPlayer(arcade, session.account)), result: latestResult }),
-    [arcade, session, latestResult],
+    async () => ({
+      ...(await loadPlayer({ arcade, chain, session }, inventoryEnd)),
+      purchase: latestPurchase,
+    }),
+    [arcade, chain, session, inventoryEnd, latestPurchase],
   );
+  const query = useQuery(load, REFRESH_INTERVAL_MS);
   return (
-    <QueryResult query={useQuery(load, REFRESH_INTERVAL_MS)}>
-      {({ account, coinCount, chest, itemCount, items, result }) =>
-        isAuthorized(session, account) ? (
+    <QueryResult query={query}>
+      {({ account, coinCount, chest, inventory, keyStatus, purchase }) => {
+        const offerProps = {
+          chain,
+          account,
+          purchases,
+          isCurrent: isLive && !query.error && purchase === latestPurchase,
+        };
+        return keyStatus === "approved" ? (
           <>
             <Statistics
               values={{
                 Player: <a href={`explorer#/accounts/${account.name}`}>{account.name}</a>,
                 Coins: formatInteger(coinCount),
-                Items: formatInteger(itemCount),
+                Items: formatInteger(inventory.itemCount),
                 "CPU used": formatMicroseconds(account.cpu.used_us),
               }}
             />
             <div class="columns">
-              <PackOffer {...context} onResult={setResult} />
-              <ChestOffer
-                {...context}
-                onResult={setResult}
-                height={account.height}
-                revealHeight={chest?.reveal_height}
-              />
+              <PackOffer {...offerProps} />
+              <ChestOffer {...offerProps} revealHeight={chest?.reveal_height} />
             </div>
-            {result && <ResultPanel key={result.receipt.id} {...result} />}
-            <Panel title="Newest items">
-              {items.length > 0 ? (
-                <ItemList items={items} />
-              ) : (
-                <p class="note">Open a pack to get your first items.</p>
-              )}
-            </Panel>
+            {purchase && <ResultPanel key={purchase.receipt.id} arcade={arcade} {...purchase} />}
+            <Inventory {...inventory} onNavigate={setInventoryEnd} />
           </>
         ) : (
-          <ApprovalRequest chain={chain} session={session} />
-        )
-      }
+          <ApprovalRequest chain={chain} session={session} keyStatus={keyStatus} />
+        );
+      }}
     </QueryResult>
   );
 }
 
-function ResultPanel({ items, receipt, latencyMs }: PlayResult) {
+type InventoryProps = Awaited<ReturnType<typeof loadInventory>> & {
+  onNavigate: (end: bigint | undefined) => void;
+};
+
+function Inventory({ items, itemCount, start, end, onNavigate }: InventoryProps) {
+  const newerEnd = end + INVENTORY_PAGE_SIZE;
   return (
-    <section class="panel reveal" role="status">
+    <Panel title="Your items">
+      {itemCount > INVENTORY_PAGE_SIZE && (
+        <div class="controls">
+          <button
+            disabled={end >= itemCount}
+            onClick={() => onNavigate(newerEnd < itemCount ? newerEnd : undefined)}
+          >
+            Newer
+          </button>
+          <span>
+            {formatInteger(itemCount - end + 1n)} to {formatInteger(itemCount - start)} of{" "}
+            {formatInteger(itemCount)}
+          </span>
+          <button disabled={start === 0n} onClick={() => onNavigate(start)}>
+            Older
+          </button>
+        </div>
+      )}
+      {items.length > 0 ? (
+        <ItemList items={items} />
+      ) : (
+        <p class="note">Open a pack to get your first items.</p>
+      )}
+    </Panel>
+  );
+}
+
+function getItems(arcade: GameContext["arcade"], receipt: Purchase["receipt"]): Item[] {
+  if (receipt.action === "open_pack") return arcade.getReturnValue(receipt, "open_pack");
+  return receipt.action === "open_chest" ? [arcade.getReturnValue(receipt, "open_chest")] : [];
+}
+
+function ResultPanel({ arcade, receipt, latencyMs }: Purchase & Pick<GameContext, "arcade">) {
+  const items = getItems(arcade, receipt);
+  const panelRef = useRef<HTMLElement>(null);
+  useEffect(() => {
+    panelRef.current?.scrollIntoView({ block: "nearest" });
+  }, []);
+  return (
+    <section ref={panelRef} class="panel reveal" role="status">
       {items.length > 0 ? <ItemList items={items} /> : <h2>The chest is paid for</h2>}
       <p class="note">
-        <a href={`explorer#/transactions/${receipt.id}`}>Final at height {receipt.height}</a> after{" "}
-        {formatInteger(latencyMs)} ms, charged {formatMicroseconds(receipt.charged_us)}
+        <a href={`explorer#/transactions/${receipt.id}`}>Final at height {receipt.height}</a>
+        {latencyMs !== undefined && ` after ${formatInteger(latencyMs)} ms`}, charged{" "}
+        {formatMicroseconds(receipt.charged_us)}
       </p>
     </section>
   );

@@ -1,8 +1,17 @@
-/** The page's session key. It can call only the game's contract, and the page stores no other key. */
+/** The page's session key, shared by its tabs. It can call only the game's contract, and the page stores no other key. */
 
-import { type Account, type ChainInfo, SecretKey } from "@meterchain/client";
+import { type Account, type ChainInfo, type Contract, SecretKey } from "@meterchain/client";
+import { useEffect, useMemo, useState } from "preact/hooks";
+
+import type { abi } from "./abi.js";
 
 export const CONTRACT_NAME = "arcade";
+
+export interface GameContext {
+  chain: ChainInfo;
+  arcade: Contract<typeof abi>;
+  session: Session;
+}
 
 export interface Session {
   account: string;
@@ -13,23 +22,59 @@ function getStorageKey(chain: ChainInfo): string {
   return `meterchain/${chain.chain_id}/${CONTRACT_NAME}/session`;
 }
 
-export function loadSession(chain: ChainInfo): Session | undefined {
-  const [, account, secret] =
-    /^(\S+) ([0-9a-f]{64})$/.exec(localStorage.getItem(getStorageKey(chain)) ?? "") ?? [];
-  return account && secret ? { account, keys: [SecretKey.fromHex(secret)] } : undefined;
+/** Holds the last slot of the session's approval, once the page has seen one. */
+function getApprovalKey(chain: ChainInfo): string {
+  return `${getStorageKey(chain)}/approval`;
 }
 
-export function storeSession(chain: ChainInfo, session: Session | undefined): void {
-  if (session) localStorage.setItem(getStorageKey(chain), `${session.account} ${session.keys[0].toHex()}`);
-  else localStorage.removeItem(getStorageKey(chain));
+function formatSession({ account, keys: [key] }: Session): string {
+  return `${account} ${key.toHex()}`;
 }
 
-/** Returns whether `account` has the key of `session`, and it is still valid in the next slot. */
-export function isAuthorized(session: Session, account: Account): boolean {
+/** Returns the stored session, which follows the changes of other tabs, and a function that replaces it. */
+export function useSession(chain: ChainInfo) {
+  const storageKey = getStorageKey(chain);
+  const [text, setText] = useState(() => localStorage.getItem(storageKey));
+  useEffect(() => {
+    const readSession = () => setText(localStorage.getItem(storageKey));
+    readSession();
+    addEventListener("storage", readSession);
+    // A page that the Back button restores has missed the storage events.
+    addEventListener("pageshow", readSession);
+    return () => {
+      removeEventListener("storage", readSession);
+      removeEventListener("pageshow", readSession);
+    };
+  }, [storageKey]);
+  const session = useMemo((): Session | undefined => {
+    const [, account, secret] = /^(\S+) ([0-9a-f]{64})$/.exec(text ?? "") ?? [];
+    return account && secret ? { account, keys: [SecretKey.fromHex(secret)] } : undefined;
+  }, [text]);
+  function storeSession(newSession: Session | undefined) {
+    localStorage.removeItem(getApprovalKey(chain));
+    if (newSession) localStorage.setItem(storageKey, formatSession(newSession));
+    else localStorage.removeItem(storageKey);
+    setText(localStorage.getItem(storageKey));
+  }
+  return [session, storeSession] as const;
+}
+
+/** Returns false once any tab has ended `session`. */
+export function isStored(chain: ChainInfo, session: Session): boolean {
+  return localStorage.getItem(getStorageKey(chain)) === formatSession(session);
+}
+
+export type KeyStatus = "approved" | "new" | "expired" | "removed";
+
+/** Returns the status of the session's key in the slot after that of `account`, and remembers an approval. */
+export function checkKeyStatus(chain: ChainInfo, session: Session, account: Account): KeyStatus {
   const scope = account.keys.find((key) => key.public_key === session.keys[0].publicKey)?.scope;
-  return (
-    typeof scope === "object" &&
-    scope.session.contract === CONTRACT_NAME &&
-    scope.session.expiry_slot > account.slot
-  );
+  if (typeof scope === "object" && scope.session.contract === CONTRACT_NAME) {
+    if (isStored(chain, session))
+      localStorage.setItem(getApprovalKey(chain), String(scope.session.expiry_slot));
+    return scope.session.expiry_slot > account.slot ? "approved" : "expired";
+  }
+  const expirySlot = localStorage.getItem(getApprovalKey(chain));
+  if (expirySlot === null) return "new";
+  return Number(expirySlot) > account.slot ? "removed" : "expired";
 }

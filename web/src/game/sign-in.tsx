@@ -1,24 +1,39 @@
-import { type ChainInfo, SecretKey } from "@meterchain/client";
+import { ApiError, type ChainInfo, isName, SecretKey } from "@meterchain/client";
 import { useState } from "preact/hooks";
 
 import { client } from "../common/client.js";
 import { ErrorAlert } from "../common/components.js";
 import { Artwork, CHEST_PATH } from "./artwork.js";
-import { CONTRACT_NAME, type Session } from "./session.js";
+import { describeError } from "./messages.js";
+import { CONTRACT_NAME, type KeyStatus, type Session } from "./session.js";
 import { useTask } from "./task.js";
 
 async function approveWithDevnetKey({ account, keys: [key] }: Session) {
   await client.createSession(await client.getDevnetSigner(account), CONTRACT_NAME, { key });
 }
 
+async function findAccount(chain: ChainInfo, text: string): Promise<string> {
+  const name = text.trim().toLowerCase();
+  try {
+    if (isName(name)) return (await client.getAccount(name)).name;
+  } catch (error) {
+    if (!(error instanceof ApiError && error.code === "unknown_account")) throw error;
+    if (client.getFreshness()?.isStale)
+      throw new Error(
+        "The node is not receiving new blocks, so it may not know this account yet. Try again in a moment.",
+      );
+  }
+  const nextStep = chain.is_devnet ? "try player0" : "ask the arcade's staff to create your account";
+  throw new Error(`No account is named “${name}”. Check the spelling, or ${nextStep}.`);
+}
+
 export function SignInForm({ chain, onSignIn }: { chain: ChainInfo; onSignIn: (session: Session) => void }) {
   const [text, setText] = useState(chain.is_devnet ? "player0" : "");
-  const { isRunning, error, runTask } = useTask(chain);
+  const { isRunning, error, runTask } = useTask();
   function submitForm(event: Event) {
     event.preventDefault();
     runTask(async () => {
-      const { name } = await client.getAccount(text.trim().toLowerCase());
-      const session: Session = { account: name, keys: [SecretKey.generate()] };
+      const session: Session = { account: await findAccount(chain, text), keys: [SecretKey.generate()] };
       if (chain.is_devnet) await approveWithDevnetKey(session);
       onSignIn(session);
     });
@@ -38,6 +53,7 @@ export function SignInForm({ chain, onSignIn }: { chain: ChainInfo; onSignIn: (s
           aria-label="Account"
           placeholder="Account"
           required
+          autocapitalize="none"
           value={text}
           onInput={(event) => setText(event.currentTarget.value)}
         />
@@ -45,24 +61,40 @@ export function SignInForm({ chain, onSignIn }: { chain: ChainInfo; onSignIn: (s
           Start session
         </button>
       </div>
-      <ErrorAlert error={error} />
+      <ErrorAlert error={describeError(error, chain)} />
     </form>
   );
 }
 
-export function ApprovalRequest({ chain, session }: { chain: ChainInfo; session: Session }) {
-  const { isRunning, error, runTask } = useTask(chain);
+interface ApprovalProps {
+  chain: ChainInfo;
+  session: Session;
+  keyStatus: Exclude<KeyStatus, "approved">;
+}
+
+export function ApprovalRequest({ chain, session, keyStatus }: ApprovalProps) {
+  const { isRunning, error, runTask } = useTask();
   const command = [
     `meterchain account add-session-key ${session.account} --contract ${CONTRACT_NAME}`,
     `--public-key ${session.keys[0].publicKey}`,
     `--url '${new URL(".", location.href).href.replaceAll("'", "%27")}' --key-file ${session.account}.key`,
   ];
+  // The key may have been removed because someone else has it, so the page does not offer to approve it again.
+  if (keyStatus === "removed") {
+    return (
+      <section class="panel offer sign-in rare">
+        <h1>Your session key was removed</h1>
+        <p class="note">
+          The key was removed from the account {session.account}. Your coins and items are unchanged. End this
+          session and start a new one.
+        </p>
+      </section>
+    );
+  }
   return (
     <section class="panel offer sign-in rare">
-      <h1>Approve the session key</h1>
-      <p class="note">
-        The key is new or has expired. Run this where your key file is, and the game starts by itself.
-      </p>
+      <h1>{keyStatus === "new" ? "Approve the session key" : "Your session has expired"}</h1>
+      <p class="note">Run this where your key file is, and the game starts by itself.</p>
       <pre>{command.join(" \\\n    ")}</pre>
       {chain.is_devnet && (
         <button
@@ -73,7 +105,7 @@ export function ApprovalRequest({ chain, session }: { chain: ChainInfo; session:
           Approve with the devnet key
         </button>
       )}
-      <ErrorAlert error={error} />
+      <ErrorAlert error={describeError(error, chain)} />
     </section>
   );
 }

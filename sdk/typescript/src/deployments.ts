@@ -1,0 +1,69 @@
+/** Follows the upgrades of contracts, so that no bytes are encoded or decoded with a replaced ABI. */
+
+import { equalBytes } from "@noble/curves/utils.js";
+
+import { encodeValue } from "./abi/encode.js";
+import { parseValue } from "./abi/parse.js";
+import { type Abi, createStructType, getDeclaration } from "./abi/schema.js";
+import { AbiError } from "./errors.js";
+import type { Action, ContractInfo, Json } from "./models.js";
+import type { Transport } from "./transport.js";
+
+export interface Deployment {
+  abi: Abi;
+  /** The final block at which it was read. */
+  height: number;
+  slot: number;
+  /** The last slot before a scheduled upgrade, or `Infinity`. */
+  lastSlot: number;
+}
+
+export class DeploymentCache {
+  readonly #transport: Transport;
+  readonly #abis = new Map<string, { activationSlot: number | undefined; abi: Abi }>();
+
+  constructor(transport: Transport) {
+    this.#transport = transport;
+  }
+
+  /** Returns the deployment of `contract` in the final slot. The ABI is fetched once for each version. */
+  async loadDeployment(contract: string, options: { allowStale?: boolean } = {}): Promise<Deployment> {
+    const path = getContractPath(contract);
+    const { height, slot, versions } = await this.#transport.requestAnyNode<Json<ContractInfo>>(
+      { path },
+      options,
+    );
+    const activationSlots = versions
+      .map((version) => version.activation_slot)
+      .sort((left, right) => left - right);
+    const activationSlot = activationSlots.findLast((activation) => activation <= slot);
+    const lastSlot = (activationSlots.find((activation) => activation > slot) ?? Infinity) - 1;
+    let entry = this.#abis.get(contract);
+    if (!entry || entry.activationSlot !== activationSlot) {
+      entry = {
+        activationSlot,
+        abi: await this.#transport.requestAnyNode<Abi>({ path: `${path}/abi`, query: { slot } }, options),
+      };
+      this.#abis.set(contract, entry);
+    }
+    return { abi: entry.abi, height, slot, lastSlot };
+  }
+}
+
+/** Throws unless a contract with `abi` reads the encoded arguments of `action` as its `args`. */
+export function checkEncoding(abi: Abi, { contract, action, args, encodedArgs }: Action): void {
+  let cause: unknown;
+  try {
+    const type = createStructType(action, getDeclaration(abi, "actions", action).args);
+    if (equalBytes(encodeValue(type, args, "args"), encodedArgs)) return;
+  } catch (error) {
+    cause = error;
+  }
+  throw new AbiError(`an upgrade of ${contract} has changed the action ${action}; load the contract again`, {
+    cause,
+  });
+}
+
+export function getContractPath(name: string): string {
+  return `v1/contracts/${parseValue("name", name, "contract")}`;
+}

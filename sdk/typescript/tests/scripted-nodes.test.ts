@@ -1,0 +1,350 @@
+/** Answers that are hard to time with real nodes: lagging, stale and pruned nodes, upgrades, reloads and tabs. */
+
+import {
+  type Abi,
+  Client,
+  type ClientOptions,
+  decodeTransaction,
+  type PendingTransaction,
+  SecretKey,
+  type SignedTransaction,
+} from "@meterchain/client";
+import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
+
+const CHAIN_ID = "aa".repeat(32);
+const PLAYER = { account: "alice", keys: [SecretKey.generate()] };
+
+function createAbi(variants: string[]): Abi {
+  const type = { enum: { name: "Move", variants } };
+  const actions = [{ name: "play", args: [{ name: "move", type }], returns: "unit" }] as const;
+  return {
+    version: 1,
+    actions,
+    tables: [{ name: "moves", key: ["name"], value: type }],
+    events: [],
+    errors: [],
+  };
+}
+
+function createError(code: string, retryable = false) {
+  return { error: { code, message: code, retryable, details: {} } };
+}
+
+const REFUSED = { status: "refused", ...createError("allowance_exceeded") };
+const EXECUTED = { status: "final", receipt: { outcome: "executed", height: 100, return_value: null } };
+
+/** A node whose slot equals its height. */
+class ScriptedNode {
+  chainId = CHAIN_ID;
+  height = 100;
+  firstHeight = 0;
+  isStale = false;
+  isDown = false;
+  hasHeaders = true;
+  versions = [{ activation_slot: 0, abi: createAbi(["attack", "heal"]) }];
+  /** The status of every transaction. One with only `error` fails the whole request. */
+  result: object = { status: "pending" };
+  readonly submissions: string[] = [];
+
+  constructor(fields: Partial<ScriptedNode> = {}) {
+    Object.assign(this, fields);
+  }
+
+  createResponse(url: URL, init: RequestInit): Response {
+    if (this.isDown) throw new TypeError("connection refused");
+    const body = this.#createBody(url, init);
+    const headers = {
+      "meterchain-chain-id": this.chainId,
+      "meterchain-height": String(this.height),
+      "meterchain-stale": String(this.isStale),
+      "meterchain-age-ms": "0",
+    };
+    return Response.json(body, {
+      status: "error" in body ? 503 : 200,
+      headers: this.hasHeaders ? headers : {},
+    });
+  }
+
+  #createBody({ pathname }: URL, init: RequestInit): object {
+    const { height, versions } = this;
+    if (pathname === "/v1/transactions") {
+      this.submissions.push(...(JSON.parse(init.body as string) as { transactions: string[] }).transactions);
+      return "status" in this.result ? { results: [this.result] } : this.result;
+    }
+    if (pathname.startsWith("/v1/transactions/"))
+      return this.result === REFUSED ? { status: "unknown" } : this.result;
+    if (pathname.startsWith("/v1/blocks/")) return { height: ++this.height };
+    if (pathname.endsWith("/abi"))
+      return versions.findLast((version) => version.activation_slot <= height)?.abi ?? {};
+    if (pathname.endsWith("/nobody")) return createError("unknown_account");
+    return {
+      ...{ chain_id: this.chainId, parameters: { slot_duration_us: 500_000, max_lifetime_slots: 600 } },
+      ...{
+        height,
+        slot: height,
+        final_height: height,
+        final_slot: height,
+        ready: true,
+        pending_bill_us: "0",
+      },
+      ...{ versions, outcome: "executed", warnings: [], suggested_max_cpu_us: 100 },
+      ...{ transactions: [], next_cursor: null, first_height: this.firstHeight },
+    };
+  }
+}
+
+function createClient(nodes: ScriptedNode[], options: ClientOptions = {}): Client {
+  return new Client(
+    nodes.map((_, index) => `http://node${index}.test`),
+    {
+      fetch: (url, init) =>
+        new Promise((resolve) => {
+          const node = nodes[Number(/\d+/.exec(url.hostname)?.[0])];
+          resolve(node?.createResponse(url, init) ?? Response.error());
+        }),
+      ...options,
+    },
+  );
+}
+
+async function connectPlayer(nodes: ScriptedNode[], options: ClientOptions = {}) {
+  const client = createClient(nodes, options);
+  const game = await client.loadContract("game");
+  return { client, game, heal: game.createAction("play", { move: "heal" }) };
+}
+
+/** Advances the fake clock until `operation` ends, and returns its value or its error. */
+async function getOutcome(operation: Promise<unknown>): Promise<unknown> {
+  const outcomes: unknown[] = [];
+  void operation.catch((error: unknown) => error).then((outcome) => outcomes.push(outcome));
+  while (outcomes.length === 0) await vi.advanceTimersByTimeAsync(100);
+  return outcomes[0];
+}
+
+function watchTransactions(client: Client) {
+  const record = { pending: [] as PendingTransaction[], outcomes: [] as unknown[] };
+  void client.watchTransactions({
+    onPending: (transactions) => (record.pending = transactions),
+    onSettled: (_, outcome) => record.outcomes.push(outcome),
+  });
+  return record;
+}
+
+beforeEach(() => void vi.useFakeTimers());
+afterEach(() => void vi.useRealTimers());
+
+describe("a read", () => {
+  test.each([false, true])("never goes backwards, with allowStaleReads %s", async (allowStaleReads) => {
+    const ahead = new ScriptedNode({ height: 76 });
+    const client = createClient([ahead, new ScriptedNode({ height: 7 })], { allowStaleReads });
+    expect((await client.getStatus()).final_height).toBe(76);
+    ahead.isDown = true;
+    const reads = [
+      client.getStatus(),
+      client.getAccountHistory("alice"),
+      client.getAccount("nobody"),
+      client.getChain(),
+    ];
+    expect(await getOutcome(Promise.allSettled(reads))).toMatchObject(
+      reads.map(() => ({ reason: { code: "node_behind" } })),
+    );
+  });
+
+  test("never goes backwards to a node that sends no headers", async () => {
+    const ahead = new ScriptedNode({ height: 76 });
+    const client = createClient([ahead, new ScriptedNode({ height: 7, hasHeaders: false })]);
+    await client.getStatus();
+    ahead.isDown = true;
+    expect(await getOutcome(client.getAccountHistory("alice"))).toMatchObject({ code: "node_behind" });
+  });
+
+  test("prefers a current node, and then the least stale one", async () => {
+    const current = new ScriptedNode({ height: 5 });
+    const staleNodes = [10, 30, 20].map((height) => new ScriptedNode({ height, isStale: true }));
+    const readHistory = (nodes: ScriptedNode[]) =>
+      getOutcome(createClient(nodes, { allowStaleReads: true }).getAccountHistory("alice"));
+    expect(await readHistory([...staleNodes, current])).toMatchObject({ height: 5 });
+    expect(await readHistory(staleNodes)).toMatchObject({ height: 30 });
+  });
+
+  test("does not report an account as unknown from stale state", async () => {
+    const client = createClient([new ScriptedNode({ isStale: true })]);
+    expect(await getOutcome(client.getAccount("nobody"))).toMatchObject({ code: "node_stale" });
+  });
+
+  test("of a history comes from the node with the longest one, in any order of URLs", async () => {
+    const nodes = [90, 40, 70].map((firstHeight) => new ScriptedNode({ firstHeight }));
+    for (const order of [nodes, nodes.toReversed(), [new ScriptedNode({ isDown: true }), ...nodes]])
+      expect(await getOutcome(createClient(order).getAccountHistory("alice"))).toMatchObject({
+        first_height: 40,
+      });
+  });
+});
+
+describe("an outcome is unknown", () => {
+  test.each(["not_ready", "overloaded", "internal_error"])(
+    "after %s from a node that may have admitted the transaction",
+    async (code) => {
+      const { client, heal } = await connectPlayer([
+        new ScriptedNode({ hasHeaders: false, result: createError(code, true) }),
+      ]);
+      const transaction = await client.signAction(PLAYER, heal);
+      const outcome = await getOutcome(client.submitTransaction(transaction, { timeoutMs: 3_000 }));
+      expect(outcome).toMatchObject({ code: "unknown_outcome", transaction });
+    },
+  );
+
+  test("after a refusal of bytes that may have been sent before", async () => {
+    const node = new ScriptedNode({ result: REFUSED });
+    const { client, heal } = await connectPlayer([node]);
+    const transaction = await client.signAction(PLAYER, heal);
+    const restored = JSON.parse(JSON.stringify(transaction)) as SignedTransaction;
+    expect(await getOutcome(client.submitTransaction(restored))).toMatchObject({ code: "unknown_outcome" });
+
+    node.result = EXECUTED;
+    await client.submitTransaction(transaction);
+    node.result = REFUSED;
+    expect(await getOutcome(client.submitTransaction(transaction))).toMatchObject({
+      code: "unknown_outcome",
+    });
+  });
+
+  test("if only a node of another chain calls the transaction expired", async () => {
+    const foreignNode = new ScriptedNode({ chainId: "bb".repeat(32), result: { status: "expired" } });
+    const { client, heal } = await connectPlayer([new ScriptedNode(), foreignNode]);
+    expect(await getOutcome(client.sendAction(PLAYER, heal))).toMatchObject({ code: "unknown_outcome" });
+  });
+});
+
+test("a refusal by a node that lags behind an earlier read moves the transaction on", async () => {
+  const [lagging, current] = [new ScriptedNode({ result: REFUSED }), new ScriptedNode({ result: EXECUTED })];
+  const { client, heal } = await connectPlayer([lagging, current]);
+  const transaction = await client.signAction(PLAYER, heal);
+  lagging.height--;
+  expect(await getOutcome(client.submitTransaction(transaction))).toEqual(EXECUTED.receipt);
+});
+
+test("nothing is signed from stale state", async () => {
+  const node = new ScriptedNode({ isStale: true, result: EXECUTED });
+  const { client, heal } = await connectPlayer([node], { allowStaleReads: true });
+  for (const options of [{}, { maxCpuUs: 100 }])
+    expect(await getOutcome(client.sendAction(PLAYER, heal, options))).toMatchObject({ code: "node_stale" });
+  expect(node.submissions).toEqual([]);
+});
+
+describe("after an upgrade", () => {
+  async function scheduleUpgrade(activation_slot: number, variants: string[]) {
+    const node = new ScriptedNode({ result: EXECUTED });
+    const player = await connectPlayer([node]);
+    await player.client.signAction(PLAYER, player.heal);
+    node.versions.push({ activation_slot, abi: createAbi(variants) });
+    node.height = 110;
+    return { node, ...player };
+  }
+
+  test.each([105, 112])(
+    "in slot %i, arguments that would be misread are not sent",
+    async (activationSlot) => {
+      const { node, client, heal } = await scheduleUpgrade(activationSlot, ["attack", "surrender", "heal"]);
+      for (const options of [{}, { maxCpuUs: 100 }])
+        expect(await getOutcome(client.sendAction(PLAYER, heal, options))).toMatchObject({
+          code: "abi_mismatch",
+        });
+      expect(node.submissions).toEqual([]);
+    },
+  );
+
+  test("arguments that keep their meaning are sent", async () => {
+    const { client, heal } = await scheduleUpgrade(105, ["attack", "heal", "surrender"]);
+    expect(await client.sendAction(PLAYER, heal)).toEqual(EXECUTED.receipt);
+  });
+
+  test("no transaction that was signed while it was scheduled can execute", async () => {
+    const { client, heal } = await scheduleUpgrade(120, ["attack", "surrender", "heal"]);
+    expect(decodeTransaction(await client.signAction(PLAYER, heal)).expiry_slot).toBe(119n);
+  });
+
+  test("a proven row is not decoded with the old type", async () => {
+    const { game } = await scheduleUpgrade(105, ["attack", "surrender", "heal"]);
+    await expect(game.getProvenRow("moves", ["alice"], () => CHAIN_ID)).rejects.toMatchObject({
+      code: "abi_mismatch",
+    });
+  });
+});
+
+describe("a stored transaction", () => {
+  /** Returns the storage of a page that was closed after it had sent one transaction. */
+  async function abandonTransaction(node: ScriptedNode) {
+    const storage = {};
+    const { client, heal } = await connectPlayer([node], { storage });
+    expect(await getOutcome(client.sendAction(PLAYER, heal))).toMatchObject({ code: "unknown_outcome" });
+    return storage;
+  }
+
+  test("prevents an identical one until its outcome has been reported", async () => {
+    const node = new ScriptedNode();
+    const storage = await abandonTransaction(node);
+    const { client, heal } = await connectPlayer([node], { storage });
+    expect(await getOutcome(client.sendAction(PLAYER, heal))).toMatchObject({ code: "transaction_pending" });
+    node.result = EXECUTED;
+    expect(await getOutcome(client.sendAction(PLAYER, heal))).toMatchObject({ code: "transaction_pending" });
+    expect(new Set(node.submissions).size).toBe(1);
+    expect(await getOutcome(client.sendAction(PLAYER, heal))).toEqual(EXECUTED.receipt);
+    expect(storage).toEqual({});
+  });
+
+  test("does not prevent concurrent calls of one client", async () => {
+    const node = new ScriptedNode({ result: EXECUTED });
+    const { client, heal } = await connectPlayer([node], { storage: {} });
+    await Promise.all([1, 2, 3].map(() => client.sendAction(PLAYER, heal)));
+    expect(new Set(node.submissions).size).toBe(3);
+  });
+
+  test("is resent through an outage of ten minutes, and reported once in each tab", async () => {
+    const node = new ScriptedNode();
+    const storage = await abandonTransaction(node);
+    const tabs = [1, 2].map(() => watchTransactions(createClient([node], { storage })));
+    const submissionCount = node.submissions.length;
+    await vi.advanceTimersByTimeAsync(30_000);
+    expect(node.submissions.length).toBeGreaterThan(submissionCount);
+    node.isDown = true;
+    await vi.advanceTimersByTimeAsync(600_000);
+    for (const tab of tabs) expect(tab).toMatchObject({ pending: [{ action: "play" }], outcomes: [] });
+
+    Object.assign(node, { isDown: false, result: EXECUTED });
+    await vi.advanceTimersByTimeAsync(30_000);
+    for (const tab of tabs) expect(tab).toEqual({ pending: [], outcomes: [EXECUTED.receipt] });
+    expect(new Set(node.submissions).size).toBe(1);
+    expect(storage).toEqual({});
+  });
+
+  test("is not reported as refused once another tab may have resent it", async () => {
+    const node = new ScriptedNode({ result: { status: "refused", ...createError("mempool_full", true) } });
+    const { client, heal } = await connectPlayer([node], { storage: {} });
+    expect(await getOutcome(client.sendAction(PLAYER, heal))).toMatchObject({ code: "unknown_outcome" });
+  });
+
+  test("is removed after a prompt refusal", async () => {
+    const storage = {};
+    const { client, heal } = await connectPlayer([new ScriptedNode({ result: REFUSED })], { storage });
+    expect(await getOutcome(client.sendAction(PLAYER, heal))).toMatchObject({ code: "allowance_exceeded" });
+    expect(storage).toEqual({});
+  });
+
+  test("stops being pending once every node has pruned its outcome", async () => {
+    const node = new ScriptedNode();
+    const storage = await abandonTransaction(node);
+    node.result = createError("history_unavailable");
+    const tab = watchTransactions(createClient([node], { storage }));
+    await vi.advanceTimersByTimeAsync(30_000);
+    expect(tab).toMatchObject({ pending: [], outcomes: [{ code: "unknown_outcome" }] });
+  });
+
+  test("is not sent to another chain", async () => {
+    const storage = await abandonTransaction(new ScriptedNode());
+    const node = new ScriptedNode({ chainId: "bb".repeat(32), result: { status: "expired" } });
+    const tab = watchTransactions(createClient([node], { storage }));
+    await vi.advanceTimersByTimeAsync(30_000);
+    expect([tab.outcomes, node.submissions, Object.keys(storage).length]).toEqual([[], [], 1]);
+  });
+});

@@ -1,0 +1,49 @@
+/** Tells a player what went wrong and what to do next. */
+
+import { ApiError, type ChainInfo, MeterchainError } from "@meterchain/client";
+
+import { describeConnectionError, formatDuration, formatError, formatLocalTime } from "../common/format.js";
+
+const MESSAGES = new Map([
+  ["insufficient_balance", "You do not have enough coins. Packs are free."],
+  ["chest_already_bought", "You already have a chest. Open it before you buy another."],
+  ["no_chest", "You have no chest to open."],
+  ["reveal_too_early", "The chest is not ready yet. Try again in a moment."],
+  ["reveal_expired", "The chest has expired and can no longer be opened."],
+  ["invalid_signature", "Your session is no longer valid. End it and start a new one."],
+  ["abi_mismatch", "The game has been updated. Reload the page."],
+  ["expired", "It did not reach the chain in time, and nothing was charged. You can try again."],
+  ["transaction_pending", "Your previous request is still pending, so this one was not sent."],
+  [
+    "unknown_outcome",
+    "The node cannot tell whether it went through. Check your coins and items before you try again.",
+  ],
+  ["pending_limit", "Your earlier actions are still waiting. Try again in a moment."],
+  ["mempool_full", "The arcade is busy, and nothing was charged. Try again in a moment."],
+]);
+
+/** `slot` is the chain's current one, so that a wait does not depend on the device's clock. */
+export function describeError(error: unknown, chain: ChainInfo, slot?: number): string | undefined {
+  if (!error) return undefined;
+  if (!(error instanceof MeterchainError)) return formatError(error);
+  // A refusal that is repeated until the expiry is the cause of that expiry.
+  const cause = error.code === "expired" && error.cause instanceof ApiError ? error.cause : error;
+  if (cause instanceof ApiError && cause.code === "allowance_exceeded")
+    return describeAllowance(cause.details.retry_slot, chain, slot);
+  const connectionMessage = describeConnectionError(error);
+  if (connectionMessage) return `${connectionMessage} Nothing was charged. Try again in a moment.`;
+  return MESSAGES.get(error.code) ?? formatError(error);
+}
+
+function describeAllowance(retrySlot: unknown, { parameters }: ChainInfo, slot: number | undefined): string {
+  if (typeof retrySlot !== "number")
+    return "Your CPU allowance is too small for this. Ask the arcade's staff to raise it.";
+  const time = formatLocalTime(retrySlot * parameters.slot_duration_us);
+  if (slot !== undefined && retrySlot <= slot)
+    return "Your CPU allowance was used up. You can play again now.";
+  const wait =
+    slot === undefined
+      ? ""
+      : `in ${formatDuration(((retrySlot - slot) * parameters.slot_duration_us) / 1_000)}, `;
+  return `Your CPU allowance is used up. You can play again ${wait}on ${time}, or ask the arcade's staff to raise it.`;
+}

@@ -1,0 +1,69 @@
+/** A reverse proxy between a browser and a node, which a test can cut or make alter answers. */
+
+import { once } from "node:events";
+import { readFile } from "node:fs/promises";
+import { createServer, type IncomingMessage, request as sendRequest, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { join } from "node:path";
+import { pipeline } from "node:stream";
+import { json } from "node:stream/consumers";
+
+import { onTestFinished } from "vitest";
+
+import { REPOSITORY } from "../../sdk/typescript/tests/devnet.js";
+
+const PAGE_FILES = new Map([
+  ["/client.js", "client.js"],
+  ["/explorer.js", "explorer.js"],
+  ["/game.js", "game.js"],
+  ["/style.css", "style.css"],
+]);
+
+export class FaultProxy {
+  url = "";
+  /** Requests whose path matches never reach the node. */
+  droppedRequests: RegExp | undefined;
+  /** Requests whose path matches reach the node, but its response is lost. */
+  droppedResponses: RegExp | undefined;
+  /** The given fields replace those of each JSON response whose path matches. */
+  replacement: { path: RegExp; fields: object } | undefined;
+
+  /** Stops at the end of the test. */
+  static async start(nodeUrl: string): Promise<FaultProxy> {
+    const proxy = new FaultProxy();
+    const server = createServer((request, response) => {
+      proxy.#forwardRequest(nodeUrl, request, response).catch(() => response.destroy());
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    proxy.url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+    onTestFinished(() => {
+      server.close().closeAllConnections();
+    });
+    return proxy;
+  }
+
+  async #forwardRequest(nodeUrl: string, request: IncomingMessage, response: ServerResponse): Promise<void> {
+    const { url: path = "/", method, headers } = request;
+    if (this.droppedRequests?.test(path)) throw new Error("request dropped");
+    // The scripts come from web/dist, so that a change to the pages can be tested without rebuilding the node.
+    const fileName = PAGE_FILES.get(path);
+    if (fileName) {
+      response.setHeader("content-type", fileName.endsWith(".js") ? "text/javascript" : "text/css");
+      response.end(await readFile(join(REPOSITORY, "web/dist", fileName)));
+      return;
+    }
+    const upstream = request.pipe(sendRequest(nodeUrl, { path, method, headers, agent: false }));
+    const [answer] = (await once(upstream, "response")) as [IncomingMessage];
+    response.on("close", () => answer.destroy());
+    if (this.droppedResponses?.test(path)) throw new Error("response dropped");
+    const { replacement } = this;
+    if (replacement?.path.test(path)) {
+      const body = JSON.stringify({ ...((await json(answer)) as object), ...replacement.fields });
+      response
+        .writeHead(answer.statusCode ?? 502, { ...answer.headers, "content-length": Buffer.byteLength(body) })
+        .end(body);
+    } else {
+      pipeline(answer, response.writeHead(answer.statusCode ?? 502, answer.headers), () => undefined);
+    }
+  }
+}
