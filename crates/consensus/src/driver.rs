@@ -30,9 +30,6 @@ use crate::{
     RuntimeContext,
 };
 
-/// How often a producer with a lost disk checks whether it has started to vote.
-const RECOVERY_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-
 pub(crate) struct Driver<A> {
     pub config: ConsensusConfig,
     pub application: A,
@@ -119,7 +116,7 @@ impl<A: Application> Driver<A> {
         scheme.gate.lock().is_disk_lost = disk_state == DiskState::Lost;
         journal::load_journal(&context, epoch, &scheme).await?;
         let (mut poller, polled_certificates) = self.start_control(&context, &start, &scheme).await;
-        let import = poller.import_certificates(chain_status);
+        let import = poller.import_certificates(chain_status.clone());
         context.child("certificates").spawn(|_| import);
 
         let observed_view = record.get_observed_view(epoch);
@@ -159,9 +156,12 @@ impl<A: Application> Driver<A> {
         }
         let recovery = async {
             if disk_state == DiskState::Lost {
-                while gate.lock().engine_view <= limits.observe_through {
-                    context.sleep(RECOVERY_CHECK_INTERVAL).await;
-                }
+                // Only such a block shows that the epoch had not ended at the time of the poll.
+                let observed_round = Some((epoch, limits.observe_through));
+                wait_for(&mut chain_status, |status| {
+                    status.applied_round > observed_round
+                })
+                .await;
                 record.store(epoch, limits.observe_through).await?;
                 gate.lock().is_disk_lost = false;
                 tracing::info!(epoch, "caught up with a new or restored disk");

@@ -57,6 +57,8 @@ pub struct ChainStatus {
     pub is_surveyed: bool,
     /// The node's epoch, if the node has caught up with a running chain.
     pub live_epoch: Option<u64>,
+    /// The epoch and view of the last block in the block log, unless that block ends its epoch.
+    pub applied_round: Option<(u64, u64)>,
 }
 
 /// The handles of a running consensus instance.

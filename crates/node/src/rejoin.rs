@@ -45,6 +45,8 @@ pub(crate) async fn publish_chain_status(
         let status = ChainStatus {
             certificate: network.get_highest_certificate(),
             is_surveyed,
+            applied_round: (local.header.next_epoch.is_none())
+                .then_some((local.header.epoch, local.header.view)),
             live_epoch: local.is_ready.then_some(local.epoch.epoch),
         };
         chain_status.send_if_modified(|previous| std::mem::replace(previous, status) != *previous);

@@ -98,6 +98,7 @@ struct TestApplication {
     epochs: Arc<Vec<Arc<EpochConfig>>>,
     /// Shared by all producers, in place of the node's block transfer.
     current_epoch: watch::Sender<EpochStart>,
+    chain_status: watch::Sender<ChainStatus>,
 }
 
 fn is_boundary(block_id: &Hash) -> bool {
@@ -148,6 +149,10 @@ impl Application for TestApplication {
                         }
                     });
                 }
+                let round = Some((certificate.epoch, certificate.view))
+                    .filter(|_| !is_boundary(&certificate.block_id));
+                self.chain_status
+                    .send_modify(|status| status.applied_round = round);
                 self.record.lock().final_certificate = Some(certificate);
             }
             Event::Equivocation { producer } => self.record.lock().equivocations.push(producer),
@@ -230,6 +235,11 @@ impl Cluster {
             record: self.records[index].clone(),
             epochs: self.epochs.clone(),
             current_epoch: self.current_epoch.clone(),
+            chain_status: watch::Sender::new(ChainStatus {
+                certificate: self.records[index].lock().final_certificate.clone(),
+                is_surveyed: true,
+                ..ChainStatus::default()
+            }),
         };
         let config = ConsensusConfig {
             chain_id: CHAIN_ID,
@@ -245,11 +255,6 @@ impl Cluster {
             clocks: Clocks::system(),
             timeouts: Timeouts::default(),
         };
-        let chain_status = watch::Sender::new(ChainStatus {
-            certificate: application.record.lock().final_certificate.clone(),
-            is_surveyed: true,
-            live_epoch: None,
-        });
         let runner = runtime::Runner::new(
             runtime::Config::new().with_storage_directory(self.directories[index].path()),
         );
@@ -258,13 +263,14 @@ impl Cluster {
         let thread = std::thread::spawn(move || {
             runner.start(|context| async move {
                 let epochs = application.current_epoch.subscribe();
+                let chain_status = application.chain_status.subscribe();
                 let context = SteadyContext::new(context.child("consensus"));
                 let _ = consensus_sender.send(meterchain_consensus::start(
                     context,
                     config,
                     application,
                     epochs,
-                    chain_status.subscribe(),
+                    chain_status,
                 ));
                 let _ = stop_receiver.changed().await;
             });

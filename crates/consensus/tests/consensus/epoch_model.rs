@@ -157,7 +157,11 @@ impl Model for EpochModel {
                     .into_iter()
                     .any(|machine| machine.journal_epoch == epoch);
                 poller.journal_epoch = epoch.filter(|_| knows_block);
-                (poller.recorded_epoch, poller.is_gate_open) = (epoch, true);
+                poller.is_gate_open = true;
+                // A lost disk gets its record from a later block that does not end the epoch.
+                if self.get_state(poller) == DiskState::Intact || !knows_block {
+                    poller.recorded_epoch = epoch;
+                }
             }
             Action::Finalize { epoch, voters } => {
                 next.has_fork |= epoch < state.current_epoch;
