@@ -43,21 +43,40 @@ tests:
               summary: The node disagrees with a certified block and has stopped applying blocks.
   - interval: 30s
     input_series:
-      - series: meterchain_final_height{job="meterchain",instance="healthy"}
-        values: 0+60x20
-      - series: meterchain_final_height{job="meterchain",instance="faulty"}
-        values: 500x20
-      - series: meterchain_ready{job="meterchain",instance="healthy"}
-        values: 1x20
-      - series: meterchain_ready{job="meterchain",instance="faulty"}
-        values: 1x20
+      - series: meterchain_stalled_seconds{job="meterchain",instance="healthy",activity="finality"}
+        values: 0x20
+      - series: meterchain_stalled_seconds{job="meterchain",instance="faulty",activity="finality"}
+        values: 0x19 5
+      - series: meterchain_stalled_seconds{job="meterchain",instance="healthy",activity="checkpoint"}
+        values: 0x20
+      - series: meterchain_stalled_seconds{job="meterchain",instance="faulty",activity="checkpoint"}
+        values: 0x19 11
     alert_rule_test:
       - eval_time: 10m
         alertname: MeterchainFinalityStalled
         exp_alerts:
+          - exp_labels: { severity: critical, job: meterchain, instance: faulty, activity: finality }
+            exp_annotations:
+              summary: No block is becoming final on the node.
+      - eval_time: 10m
+        alertname: MeterchainActivityStalled
+        exp_alerts:
+          - exp_labels: { severity: critical, job: meterchain, instance: faulty, activity: checkpoint }
+            exp_annotations:
+              summary: The node's checkpoint has stalled.
+  - interval: 30s
+    input_series:
+      - series: meterchain_disk_available_bytes{job="meterchain",instance="healthy"}
+        values: 2000000000x20
+      - series: meterchain_disk_available_bytes{job="meterchain",instance="faulty"}
+        values: 100000000x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainDiskFull
+        exp_alerts:
           - exp_labels: { severity: critical, job: meterchain, instance: faulty }
             exp_annotations:
-              summary: No block has become final on the node for a minute.
+              summary: Less than 512 MiB are free. The node stops when a write fails.
   - interval: 30s
     input_series:
       - series: meterchain_finality_latency_seconds_bucket{le="0.5",job="meterchain",instance="healthy"}

@@ -19,11 +19,15 @@ groups:
         annotations:
           summary: The node disagrees with a certified block and has stopped applying blocks.
       - alert: MeterchainFinalityStalled
-        expr: changes(meterchain_final_height[1m]) == 0 and meterchain_ready == 1
-        for: 30s
+        expr: meterchain_stalled_seconds{activity="finality"} > 0
         labels: { severity: critical }
         annotations:
-          summary: No block has become final on the node for a minute.
+          summary: No block is becoming final on the node.
+      - alert: MeterchainActivityStalled
+        expr: meterchain_stalled_seconds{activity!="finality"} > 0
+        labels: { severity: critical }
+        annotations:
+          summary: The node's {{ $labels.activity }} has stalled.
       - alert: MeterchainFinalitySlow
         expr: histogram_quantile(0.9, rate(meterchain_finality_latency_seconds_bucket[2m])) > 0.5
         for: 5m
@@ -87,3 +91,8 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The disk will be full within a day.
+      - alert: MeterchainDiskFull
+        expr: meterchain_disk_available_bytes < 2 ^ 29
+        labels: { severity: critical }
+        annotations:
+          summary: Less than 512 MiB are free. The node stops when a write fails.

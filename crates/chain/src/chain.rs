@@ -68,6 +68,11 @@ impl Chain {
         self.id
     }
 
+    /// Returns the activity of the background compiler.
+    pub fn get_compilation_activity(&self) -> meterchain_platform::Activity {
+        self.engine.get_compilation_activity()
+    }
+
     /// Returns the verifier of transaction signatures.
     pub fn verifier(&self) -> &TransactionVerifier {
         &self.verifier

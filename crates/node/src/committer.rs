@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meterchain_chain::ChainState;
 use meterchain_mempool::Mempool;
 use meterchain_network::LocalStatus;
-use meterchain_platform::WallClock;
+use meterchain_platform::{WallClock, report_progress};
 use meterchain_storage::snapshot::StagedSnapshot;
 use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{Block, FinalBlock, LocalFault};
@@ -45,15 +45,21 @@ pub(crate) struct Committer {
 impl Committer {
     pub async fn run(self, mut commits: mpsc::Receiver<Commit>) -> Result<(), LocalFault> {
         while let Some(commit) = commits.recv().await {
-            match commit {
-                Commit::Candidate(block) => {
-                    self.history.store_candidate(&block)?;
-                    self.ledger.send(LedgerMessage::CandidateStored(block.id()));
-                }
-                Commit::Final(blocks) => self.commit_final(blocks)?,
-                Commit::Snapshot { snapshot, reply } => {
-                    drop(reply.send(self.commit_snapshot(snapshot)?))
-                }
+            self.apply_commit(commit)?;
+            report_progress();
+        }
+        Ok(())
+    }
+
+    fn apply_commit(&self, commit: Commit) -> Result<(), LocalFault> {
+        match commit {
+            Commit::Candidate(block) => {
+                self.history.store_candidate(&block)?;
+                self.ledger.send(LedgerMessage::CandidateStored(block.id()));
+            }
+            Commit::Final(blocks) => self.commit_final(blocks)?,
+            Commit::Snapshot { snapshot, reply } => {
+                drop(reply.send(self.commit_snapshot(snapshot)?))
             }
         }
         Ok(())
@@ -65,6 +71,7 @@ impl Committer {
         for (final_block, state) in blocks.iter().zip(states) {
             self.publish_final(final_block, state);
             limit_unstored_bytes(&self.state_store)?;
+            report_progress();
         }
         Ok(())
     }

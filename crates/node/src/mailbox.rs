@@ -6,6 +6,7 @@ use meterchain_storage::snapshot::StagedSnapshot;
 use meterchain_types::{Certificate, Hash, LocalFault, Name};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::ledger::ViewTracker;
 use crate::wire::{BlockPart, Round};
 
 /// Holds every part of one block of the maximum size, twice.
@@ -67,11 +68,13 @@ pub(crate) enum LedgerMessage {
 pub(crate) struct LedgerMailbox {
     local: mpsc::UnboundedSender<LedgerMessage>,
     peer: mpsc::Sender<LedgerMessage>,
+    views: ViewTracker,
 }
 
 pub(crate) struct LedgerMessages {
     local: mpsc::UnboundedReceiver<LedgerMessage>,
     peer: mpsc::Receiver<LedgerMessage>,
+    pub views: ViewTracker,
 }
 
 impl LedgerMessages {
@@ -92,11 +95,17 @@ impl LedgerMailbox {
     pub fn new() -> (Self, LedgerMessages) {
         let (local, local_receiver) = mpsc::unbounded_channel();
         let (peer, peer_receiver) = mpsc::channel(PEER_QUEUE_LENGTH);
+        let views = ViewTracker::default();
         (
-            Self { local, peer },
+            Self {
+                local,
+                peer,
+                views: views.clone(),
+            },
             LedgerMessages {
                 local: local_receiver,
                 peer: peer_receiver,
+                views,
             },
         )
     }
@@ -108,6 +117,9 @@ impl LedgerMailbox {
 
     /// Queues a message that a peer caused, or drops it if the queue is full.
     pub fn try_send(&self, message: LedgerMessage) {
+        if let LedgerMessage::CertificateRelayed(certificate) = &message {
+            self.views.record_certificate(certificate);
+        }
         let _ = self.peer.try_send(message);
     }
 
@@ -142,6 +154,15 @@ impl Application for LedgerMailbox {
     }
 
     fn report(&self, event: Event) {
-        self.send(LedgerMessage::Consensus(event));
+        // The message goes first, so that the ledger finds the reason for a cancellation.
+        self.send(LedgerMessage::Consensus(event.clone()));
+        match event {
+            Event::ViewEntered { epoch, view } => self.views.record_entry(Round { epoch, view }),
+            Event::Notarized { epoch, view, .. } => {
+                self.views.record_notarization(Round { epoch, view })
+            }
+            Event::Finalized(certificate) => self.views.record_certificate(&certificate),
+            _ => {}
+        }
     }
 }

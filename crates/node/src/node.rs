@@ -48,7 +48,14 @@ impl Node {
     ) -> anyhow::Result<Self> {
         let chain_id = genesis.compute_chain_id();
         let chain = Chain::new(chain_id, resources.workers.clone());
-        let recovered = recover_chain(&chain, genesis, &resources.history, &resources.state_store)?;
+        let mut metrics = NodeMetrics::default();
+        metrics.activities.compilation = chain.get_compilation_activity();
+        let metrics = Arc::new(metrics);
+        let activities = &metrics.activities;
+        activities.start_monitor(context.child("stall_monitor"), &metrics.stalled_seconds);
+        let recovered = activities.recovery.track_work(|| {
+            recover_chain(&chain, genesis, &resources.history, &resources.state_store)
+        })?;
         let mempool = Mempool::new(config.mempool.clone(), recovered.state.clone());
         let admission = Admission::start(
             context.child("admission"),
@@ -68,7 +75,7 @@ impl Node {
             chain,
             mempool,
             admission,
-            metrics: Arc::default(),
+            metrics,
             config,
             resources,
             recovered,

@@ -17,6 +17,7 @@ use tracing::{info, warn};
 
 use crate::config::NodeConfig;
 use crate::data_directory::DataDirectory;
+use crate::disk_full::{diagnose_full_disk, install_panic_hook};
 use crate::fault_controls::FaultInjector;
 use crate::files::{load_genesis, read_key_file};
 use crate::node::Node;
@@ -42,6 +43,15 @@ impl NodeListener for Api {
 
 /// Runs a node until SIGTERM, SIGINT or a local fault. Stopping needs no shutdown sequence.
 pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
+    let data_directory = config.data_directory.clone();
+    install_panic_hook(&data_directory);
+    run_runtime(config).map_err(|error| match diagnose_full_disk(&data_directory) {
+        Some(message) => error.context(message),
+        None => error,
+    })
+}
+
+fn run_runtime(config: NodeConfig) -> anyhow::Result<()> {
     // Huge pages triple an idle follower's private memory; see `journal/follower-memory.md`.
     #[cfg(target_os = "linux")]
     if config.producer.is_none()

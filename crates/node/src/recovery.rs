@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meterchain_chain::{BlockError, BlockReplayer, Chain, ChainState, RecentHistory};
+use meterchain_platform::report_progress;
 use meterchain_state::State;
 use meterchain_storage::snapshot::resume_installation;
 use meterchain_storage::{HistoryStore, StateStore};
@@ -79,6 +80,7 @@ pub fn recover_final_state(
         state = replay_stored_block(chain, history, &state, height)?;
         state_store.finalize(&state.header, &state.state);
         limit_unstored_bytes(state_store)?;
+        report_progress();
         if height % CHECKPOINT_BLOCK_COUNT == 0 {
             state_store.checkpoint()?;
         }

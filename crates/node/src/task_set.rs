@@ -2,6 +2,7 @@
 
 use commonware_runtime::Spawner;
 use futures::future::{self, BoxFuture, FutureExt};
+use meterchain_platform::Activity;
 
 /// Tasks of which any one's error stops the node. A task may end without one, when its input closes.
 pub(crate) struct TaskSet<'a, E> {
@@ -37,6 +38,18 @@ impl<'a, E: Spawner> TaskSet<'a, E> {
         task: impl Future<Output = anyhow::Result<()>> + Send + 'static,
     ) {
         self.spawn_on(self.context.child(label).dedicated(), task);
+    }
+
+    /// Like [`Self::spawn_dedicated`]. `activity` is busy whenever the task is not waiting.
+    pub fn spawn_monitored(
+        &mut self,
+        label: &'static str,
+        activity: &Activity,
+        task: impl Future<Output = anyhow::Result<()>> + Send + 'static,
+    ) {
+        let (activity, mut task) = (activity.clone(), task.boxed());
+        let task = future::poll_fn(move |context| activity.track_work(|| task.poll_unpin(context)));
+        self.spawn_dedicated(label, task);
     }
 
     fn spawn_on(

@@ -290,7 +290,9 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             self.status.final_state.subscribe(),
         );
         self.tasks
-            .spawn_dedicated("checkpoints", async { Ok(checkpoints.await?) });
+            .spawn_monitored("checkpoints", &self.metrics.activities.checkpoint, async {
+                Ok(checkpoints.await?)
+            });
     }
 
     pub fn start_committer(&mut self) -> mpsc::Sender<Commit> {
@@ -307,7 +309,9 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             local_status: self.status.local_status.subscribe(),
         };
         self.tasks
-            .spawn_dedicated("committer", async { Ok(committer.run(commits).await?) });
+            .spawn_monitored("committer", &self.metrics.activities.commit, async {
+                Ok(committer.run(commits).await?)
+            });
         commit_sender
     }
 
@@ -334,13 +338,14 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             network_round: self.status.network_round.clone(),
         };
         let task = run_ledger(
-            Ledger::new(services, recovered),
+            Ledger::new(services, recovered, inputs.messages.views.clone()),
             self.chain.clone(),
             inputs,
             self.resources.evidence_directory.clone(),
             self.status.has_diverged.clone(),
         );
-        self.tasks.spawn_dedicated("ledger", task);
+        self.tasks
+            .spawn_monitored("ledger", &self.metrics.activities.execution, task);
     }
 
     /// Drops the shared handles, so that a channel closes with the task that sends on it, and

@@ -1,5 +1,6 @@
 //! The machine-dependent services that the node injects, so that a simulation can replace them.
 
+mod activity;
 mod clock;
 mod cpu_meter;
 mod peer_filter;
@@ -7,6 +8,7 @@ mod process;
 mod thread_priority;
 mod worker_pool;
 
+pub use activity::{Activity, report_progress};
 pub use clock::{Clocks, CpuClock, SystemClock, WallClock};
 pub use peer_filter::{AllowAllPeers, PeerFilter};
 pub use process::{ProcessUsage, has_large_address_space, make_process_expendable};

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use meterchain_platform::Activity;
 use meterchain_types::{Hash, LocalFault, Rules};
 use parking_lot::Mutex;
 
@@ -43,6 +44,7 @@ pub(crate) struct CompileQueue {
     process: CompilerProcess,
     cache: Arc<CodeCache>,
     jobs: Mutex<Jobs>,
+    pub activity: Activity,
 }
 
 impl CompileQueue {
@@ -51,6 +53,7 @@ impl CompileQueue {
             process,
             cache,
             jobs: Mutex::default(),
+            activity: Activity::default(),
         }
     }
 
@@ -90,10 +93,10 @@ impl CompileQueue {
 
     fn run_jobs(&self) {
         while let Some(job) = self.take_job() {
-            let result = match job {
+            let result = self.activity.track_work(|| match job {
                 Job::Hot(module) => self.compile_module(module),
                 Job::Prefetch(prefetch) => self.prefetch_module(&prefetch),
-            };
+            });
             if let Err(error) = result {
                 tracing::warn!(%error, "a contract runs in the interpreter");
             }

@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use meterchain_platform::Activity;
 use meterchain_types::{ErrorCode, Hash, LocalFault, Name, Rules};
 use parking_lot::Mutex;
 
@@ -91,6 +92,14 @@ impl Engine {
     /// Returns whether the background compiler has work.
     pub fn is_compiling(&self) -> bool {
         matches!(&*self.compiler, Compiler::Background(queue) if queue.is_busy())
+    }
+
+    /// Returns the activity that is busy while the background compiler works on a module.
+    pub fn get_compilation_activity(&self) -> Activity {
+        match &*self.compiler {
+            Compiler::Background(queue) => queue.activity.clone(),
+            _ => Activity::default(),
+        }
     }
 
     /// Hints that the deployed `code` will be called soon. A background compiler returns at once.

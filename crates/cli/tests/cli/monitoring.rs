@@ -75,6 +75,19 @@ fn metrics_match_the_receipts_and_pass_promtool() {
 }
 
 #[test]
+fn a_halted_chain_is_reported_as_a_stall_of_finality() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 10");
+    let is_stalled = || {
+        let metrics = read_metrics(&devnet, "f0");
+        !metrics.contains("meterchain_stalled_seconds{activity=\"finality\"} 0\n")
+    };
+    devnet.run_verb("kill p0");
+    wait_until("finality has stalled", is_stalled);
+    devnet.run_verb("start p0");
+    wait_until("finality has resumed", || !is_stalled());
+}
+
+#[test]
 fn a_catch_up_does_not_count_as_present_traffic() {
     let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 10");
     devnet.open_packs("p0", 5);

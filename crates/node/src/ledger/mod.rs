@@ -6,6 +6,7 @@
 //! not matter.
 
 mod block_sync;
+mod cancellation;
 mod fork_choice;
 mod proposer;
 mod replay;
@@ -19,7 +20,7 @@ use meterchain_chain::{BlockError, BlockReplayer, Chain, ChainState, VerifiedEnt
 use meterchain_consensus::{Channel, Event};
 use meterchain_mempool::Mempool;
 use meterchain_network::{Network, NetworkStatus};
-use meterchain_platform::Clocks;
+use meterchain_platform::{Clocks, report_progress};
 use meterchain_storage::HistoryStore;
 use meterchain_storage::snapshot::StagedSnapshot;
 use meterchain_types::{Block, Certificate, Hash, LocalFault, Name, get_block_time_us};
@@ -27,10 +28,13 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{debug, warn};
 
 use self::block_sync::{BlockSync, SyncAction, SyncStatus};
-use self::fork_choice::{Conflict, Finalization, ForkChoice, HeaderReader, create_divergence};
+pub(crate) use self::cancellation::ViewTracker;
+use self::fork_choice::{
+    Conflict, Finalization, ForkChoice, HeaderReader, ReplayTask, create_divergence,
+};
 pub(crate) use self::proposer::compute_key_limit;
 use self::proposer::{Build, DeclineReason, Proposer, ProposerAction};
-use self::replay::Replays;
+use self::replay::{ReplayResult, Replays};
 use crate::committer::Commit;
 use crate::evidence::Divergence;
 use crate::forwarding::Inbox;
@@ -124,10 +128,11 @@ pub(crate) struct Ledger {
     block_sync: BlockSync,
     replays: Replays,
     build: Option<Build>,
+    views: ViewTracker,
 }
 
 impl Ledger {
-    pub fn new(services: LedgerServices, recovered: RecoveredChain) -> Self {
+    pub fn new(services: LedgerServices, recovered: RecoveredChain, views: ViewTracker) -> Self {
         let public_key = (services.mesh.as_ref()).map(|mesh| mesh.keys.signing_key().public_key());
         Self {
             network_status: services.network.subscribe(),
@@ -136,6 +141,7 @@ impl Ledger {
             block_sync: BlockSync::new(recovered.candidate_ids),
             replays: Replays::new(services.chain.clone()),
             build: None,
+            views,
             services,
         }
     }
@@ -143,13 +149,16 @@ impl Ledger {
     pub async fn run(mut self, mut inputs: LedgerInputs) -> Result<Infallible, LedgerStop> {
         let mut timer = Timer::default();
         loop {
+            report_progress();
             let deadline = self.run_ready_work().await?;
             self.services.timers.set_deadline(&mut timer, deadline);
             tokio::select! {
                 biased;
                 Some(message) = inputs.messages.recv() => self.handle_message(message).await?,
                 Some(event) = inputs.stream_events.recv() => self.handle_stream_event(event)?,
-                Some(range) = inputs.ranges.recv() => self.apply_range(range).await?,
+                Some(range) = inputs.ranges.recv(), if deadline != Some(Uptime::ZERO) => {
+                    self.apply_range(range).await?;
+                }
                 () = timer.wait() => {}
             }
             // A build step is long, so everything that is queued is recorded before the next one.
@@ -246,22 +255,21 @@ impl Ledger {
         }
     }
 
-    /// Votes and finalizes after each replayed block, before starting on the next. Returns when
-    /// there is more to do even without an input.
+    /// Does all short work and at most one replay or build step. Returns when there is more to do
+    /// even without an input.
     async fn run_ready_work(&mut self) -> Result<Option<Uptime>, LedgerStop> {
-        let vote_time = loop {
-            self.apply_certificates().await?;
-            let vote_time = self.answer_queries();
-            if self.replay_sealed_block().await? || self.load_stored_block()? {
-                continue;
-            }
-            self.publish_progress();
-            if !self.run_proposer().await? {
-                break vote_time;
-            }
-        };
-        self.replays.replay_open_streams(&self.fork_choice)?;
+        self.apply_certificates().await?;
+        let vote_time = self.answer_queries();
+        self.publish_progress();
+        while self.load_stored_block()? {}
         self.request_missing_blocks();
+        if let Some(task) = self.fork_choice.find_replay_task(self.proposer.get_turn()) {
+            self.replay_sealed_block(task).await?;
+            return Ok(Some(Uptime::ZERO));
+        }
+        if self.run_proposer().await? || self.replay_stream_chunk()? {
+            return Ok(Some(Uptime::ZERO));
+        }
         let deadlines = [
             vote_time,
             (self.proposer).get_deadline(self.services.timers.get_uptime()),
@@ -356,23 +364,38 @@ impl Ledger {
         Ok(false)
     }
 
-    /// Gives a verdict to one block whose parent is valid. Returns false if there is none.
-    async fn replay_sealed_block(&mut self) -> Result<bool, LocalFault> {
-        let turn = self.proposer.get_turn();
-        let Some((block, parent)) = self.fork_choice.find_replayable_block(turn) else {
-            return Ok(false);
+    async fn replay_sealed_block(&mut self, task: ReplayTask) -> Result<(), LocalFault> {
+        let (block_id, header) = (task.block.id(), &task.block.header);
+        let result = {
+            let round = Round::of_header(header);
+            let is_abandoned = self.views.watch_replay(round, &*self.services.clocks.cpu);
+            let is_cancelled = || !task.is_required && is_abandoned();
+            (self.replays).replay_block(&task.block, &task.parent, &is_cancelled)?
         };
-        match self.replays.replay_block(&block, &parent) {
-            None => self.fork_choice.remove_block(&block.id()),
-            Some(Ok(state)) => self.accept_block(block, state).await,
-            Some(Err(BlockError::Fault(fault))) => return Err(fault),
-            Some(Err(BlockError::Invalid(error))) => {
-                warn!(block_id = %block.id(), producer = %block.header.producer, rule = error.rule(), %error, "rejected an invalid block");
+        match result {
+            ReplayResult::Valid(state) => self.accept_block(task.block, state).await,
+            ReplayResult::Invalid(error) => {
+                warn!(%block_id, producer = %header.producer, rule = error.rule(), %error, "rejected an invalid block");
                 self.services.metrics.record_invalid_block(error.rule());
                 self.fork_choice
-                    .record_invalid_block(&block.id(), error.to_string());
+                    .record_invalid_block(&block_id, error.to_string());
+            }
+            ReplayResult::WrongBody => self.fork_choice.remove_block(&block_id),
+            ReplayResult::Cancelled => {
+                debug!(%block_id, producer = %header.producer, "abandoned the replay of a block");
+                self.fork_choice.record_cancelled_replay(&block_id);
             }
         }
+        Ok(())
+    }
+
+    /// Replays one chunk of an open stream. Returns false if none is ready.
+    fn replay_stream_chunk(&mut self) -> Result<bool, LocalFault> {
+        let Some((round, parent)) = self.replays.find_ready_stream(&self.fork_choice) else {
+            return Ok(false);
+        };
+        let is_cancelled = self.views.watch_replay(round, &*self.services.clocks.cpu);
+        self.replays.replay_chunk(round, parent, &is_cancelled)?;
         Ok(true)
     }
 
@@ -428,6 +451,7 @@ impl Ledger {
                     create_divergence(&final_block.block, &parent, certificate, error.to_string())
                 }
             })?;
+            report_progress();
             let final_dirtied_bytes = self.fork_choice.get_final_state().state.get_dirtied_bytes();
             let is_commit_due = range.peek().is_none()
                 || final_block.certificate.is_some()

@@ -6,12 +6,13 @@ mod relay;
 mod status;
 
 use meterchain_types::Name;
-use prometheus::{IntCounter, IntCounterVec};
+use prometheus::{GaugeVec, IntCounter, IntCounterVec};
 
 use self::blocks::BlockMetrics;
 use self::registry::Registry;
 use self::relay::RelayMetrics;
 pub(crate) use self::status::StatusSampler;
+use crate::stall_monitor::Activities;
 
 const RULE_COUNT: usize = 12;
 
@@ -23,6 +24,8 @@ pub struct NodeMetrics {
     equivocations: IntCounterVec,
     refusals: IntCounterVec,
     pub(crate) block_requests: IntCounter,
+    pub(crate) activities: Activities,
+    pub(crate) stalled_seconds: GaugeVec,
     pub(crate) blocks: BlockMetrics,
     pub(crate) relay: RelayMetrics,
 }
@@ -54,6 +57,12 @@ impl Default for NodeMetrics {
             block_requests: registry.add_counter(
                 "block_requests_total",
                 "Requests for blocks whose streams were incomplete",
+            ),
+            activities: Activities::default(),
+            stalled_seconds: registry.add_gauges(
+                "stalled_seconds",
+                &["activity"],
+                "Time without progress of an activity that has passed its timeout, or 0",
             ),
             blocks: BlockMetrics::new(&registry),
             relay: RelayMetrics::new(&registry),

@@ -1,7 +1,9 @@
 //! Creates metrics under the `meterchain_` prefix.
 
 use prometheus::core::Collector;
-use prometheus::{Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, TextEncoder};
+use prometheus::{
+    Gauge, GaugeVec, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, TextEncoder,
+};
 
 const VALID_DEFINITION: &str = "metric names are valid and unique constants";
 
@@ -17,6 +19,10 @@ impl Registry {
 
     pub fn add_gauge(&self, name: &str, help: &str) -> Gauge {
         self.add_metric(Gauge::new(name, help))
+    }
+
+    pub fn add_gauges(&self, name: &str, labels: &[&str], help: &str) -> GaugeVec {
+        self.add_metric(GaugeVec::new(Opts::new(name, help), labels))
     }
 
     pub fn add_counter(&self, name: &str, help: &str) -> IntCounter {

@@ -10,6 +10,7 @@ use meterchain_storage::HistoryStore;
 use tokio::sync::watch;
 
 use super::NodeMetrics;
+use crate::stall_monitor::Activities;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -22,7 +23,7 @@ const NODE_GAUGES: [GaugeDefinition<StatusSampler>; 8] = [
     }),
     (
         "diverged",
-        "1 if replay disagrees with a certified block",
+        "1 if replay or the final chain disagrees with a certified block",
         |node| (*node.has_diverged.borrow()).into(),
     ),
     (
@@ -120,8 +121,11 @@ impl StatusSampler {
                     .map(|(name, help, sample)| (metrics.registry.add_gauge(name, help), sample)),
             )
         });
+        let activities = metrics.activities.clone();
         async move {
+            let mut position = (0, 0);
             loop {
+                self.report_sync_progress(&activities, &mut position);
                 node_gauges
                     .iter()
                     .for_each(|(gauge, sample)| gauge.set(sample(&self)));
@@ -132,6 +136,24 @@ impl StatusSampler {
                 }
                 clock.sleep(SAMPLE_INTERVAL).await;
             }
+        }
+    }
+
+    /// A node waits for catch-up while it knows of a later final block, and otherwise for finality.
+    /// `previous` is the final height and the number of snapshot parts at the previous call.
+    fn report_sync_progress(&self, activities: &Activities, previous: &mut (u64, u32)) {
+        let (height, network) = (self.get_final_height(), self.network_status.borrow());
+        let part_count = network.snapshot.map(|status| status.imported_part_count);
+        let peer_height = network
+            .handshake_height
+            .max(network.ready_height.unwrap_or(0));
+        let is_catching_up = peer_height > height || part_count.is_some();
+        activities.catch_up.set_busy(is_catching_up);
+        activities.finality.set_busy(!is_catching_up);
+        let position = (height, part_count.unwrap_or(0));
+        if std::mem::replace(previous, position) != position {
+            activities.catch_up.record_progress();
+            activities.finality.record_progress();
         }
     }
 

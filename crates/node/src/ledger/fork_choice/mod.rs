@@ -25,7 +25,7 @@ use self::rounds::Rounds;
 use self::tree::{BlockTree, TreeNode, Verdict};
 use super::LedgerStop;
 use crate::evidence::Divergence;
-use crate::mailbox::Query;
+use crate::mailbox::{Query, Question};
 use crate::progress::Progress;
 use crate::wire::Round;
 
@@ -41,6 +41,14 @@ pub(super) struct Finalization {
     pub blocks: Vec<(FinalBlock, ChainState)>,
     /// The length of each valid branch that these blocks abandon.
     pub abandoned_depths: Vec<usize>,
+}
+
+pub(super) struct ReplayTask {
+    pub block: Block,
+    pub parent: ChainState,
+    /// Whether a quorum has replayed the block and this node cannot continue without it. Any other
+    /// replay may be cancelled.
+    pub is_required: bool,
 }
 
 pub(super) struct ForkChoice {
@@ -114,6 +122,12 @@ impl ForkChoice {
     pub fn record_invalid_block(&mut self, block_id: &Hash, reason: String) {
         if let Some(node) = self.tree.get_node_mut(block_id) {
             node.verdict = Verdict::Invalid(reason);
+        }
+    }
+
+    pub fn record_cancelled_replay(&mut self, block_id: &Hash) {
+        if let Some(node) = self.tree.get_node_mut(block_id) {
+            node.is_deferred = true;
         }
     }
 
@@ -337,15 +351,44 @@ impl ForkChoice {
             .collect()
     }
 
-    /// Returns a block without a verdict whose parent is valid, with the parent's state.
-    ///
-    /// A block of a skipped view, or one that was loaded from disk, is returned only once something
-    /// waits for it. Replaying it earlier could make the current view time out.
-    pub fn find_replayable_block(&self, turn: Option<&ViewContext>) -> Option<(Block, ChainState)> {
-        self.tree.find_replayable(|node: &TreeNode| {
-            (node.is_durable || self.rounds.is_skipped(Round::of_header(&node.block.header)))
-                && (self.list_awaited_blocks(turn)).all(|(block_id, _)| block_id != node.block.id())
-        })
+    /// Returns whether `round` is too far ahead of this producer's view to replay its block.
+    pub fn is_early(&self, round: Round) -> bool {
+        let entered_round = self.get_entered_round();
+        // A node that does not vote enters no view.
+        entered_round > self.get_final_round() && round > entered_round.add_views(1)
+    }
+
+    /// Returns the earliest block worth replaying whose parent is valid.
+    pub fn find_replay_task(&self, turn: Option<&ViewContext>) -> Option<ReplayTask> {
+        let tasks = self.tree.list_replayable().filter_map(|(node, parent)| {
+            let (block_id, round) = (node.block.id(), Round::of_header(&node.block.header));
+            let is_verified = (self.queries.iter()).any(|query| {
+                query.block_id == block_id && matches!(query.question, Question::Verify(_))
+            });
+            let is_required = self.list_endorsed_ids(turn).any(|id| {
+                (self.tree.walk_ancestry(&id)).any(|ancestor| ancestor.block.id() == block_id)
+            });
+            let is_useful = is_verified && round == self.get_entered_round()
+                || !(node.is_deferred || self.rounds.is_skipped(round) || self.is_early(round));
+            (is_required || is_useful).then(|| ReplayTask {
+                block: node.block.clone(),
+                parent: parent.clone(),
+                is_required,
+            })
+        });
+        tasks.min_by_key(|task| Round::of_header(&task.block.header))
+    }
+
+    /// Returns the awaited blocks that a quorum has replayed.
+    fn list_endorsed_ids(&self, turn: Option<&ViewContext>) -> impl Iterator<Item = Hash> {
+        let queried = self.queries.iter().map(|query| match &query.question {
+            Question::Verify(view) => view.parent_id,
+            Question::Certify(_) | Question::IsEpochBoundary => query.block_id,
+        });
+        let certified = (self.certificates.values()).map(|certificate| certificate.block_id);
+        queried
+            .chain(certified)
+            .chain(turn.map(|view| view.parent_id))
     }
 
     fn list_awaited_blocks(

@@ -63,7 +63,7 @@ fn certificate_finalizes_its_ancestors_once_all_are_valid() {
     }
     for (final_block, state) in &branch[..2] {
         assert!(poll_heights(&mut fork_choice).is_empty());
-        let (block, _) = fork_choice.find_replayable_block(None).unwrap();
+        let block = fork_choice.find_replay_task(None).unwrap().block;
         assert_eq!(block, final_block.block);
         assert!(fork_choice.record_valid_block(block, state.clone()));
     }
@@ -186,13 +186,13 @@ fn block_of_a_skipped_view_is_replayed_only_when_needed() {
         let mut fork_choice = create_fork_choice(&[]);
         fork_choice.record_nullification(create_round(1));
         fork_choice.add_block(block.clone(), false).unwrap();
-        assert!(fork_choice.find_replayable_block(None).is_none());
+        assert!(fork_choice.find_replay_task(None).is_none());
         fork_choice
     });
     queried.add_query(query);
     notarized.record_notarization(create_round(1));
     for fork_choice in [queried, notarized] {
-        assert!(fork_choice.find_replayable_block(None).is_some());
+        assert!(fork_choice.find_replay_task(None).is_some());
     }
 }
 
@@ -210,4 +210,35 @@ fn skipping_the_head_starts_a_new_branch_generation() {
     let reverted = fork_choice.update_progress(&extended, false).unwrap();
     assert_eq!((reverted.head_height, reverted.branch_generation), (0, 1));
     assert_eq!(reverted.skipped_rounds, [create_round(1)].into());
+}
+
+#[test]
+fn only_a_quorum_can_make_a_node_finish_a_cancelled_replay() {
+    let (branch, mut fork_choice) = (build_branch(0, 2), create_fork_choice(&[]));
+    let block = &branch[0].0.block;
+    fork_choice.add_block(block.clone(), false).unwrap();
+    assert!(!fork_choice.find_replay_task(None).unwrap().is_required);
+    fork_choice.record_cancelled_replay(&block.id());
+    (fork_choice.add_block(branch[1].0.block.clone(), false)).unwrap();
+    assert!(fork_choice.find_replay_task(None).is_none());
+    let _ = fork_choice.add_certificate(get_certificate(&branch, 1), |_| Ok(None));
+    let task = fork_choice.find_replay_task(None).unwrap();
+    assert_eq!((&task.block, task.is_required), (block, true));
+}
+
+#[test]
+fn block_of_a_distant_view_waits_for_that_view() {
+    let branch = build_branch(0, 1);
+    let mut header = branch[0].1.header.header().clone();
+    header.view = 5;
+    let block = Block::new(
+        SignedHeader::new(header, *branch[0].1.header.signature()),
+        Vec::new(),
+    );
+    let mut fork_choice = create_fork_choice(&[]);
+    fork_choice.add_block(block, false).unwrap();
+    for (view, expected) in [(3, false), (4, true)] {
+        fork_choice.record_entry(create_round(view));
+        assert_eq!(fork_choice.find_replay_task(None).is_some(), expected);
+    }
 }

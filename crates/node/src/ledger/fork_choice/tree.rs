@@ -22,6 +22,9 @@ pub(super) struct TreeNode {
     pub verdict: Verdict,
     /// Whether the block is synced to this node's disk.
     pub is_durable: bool,
+    /// Whether the block came from the disk or its replay was cancelled. It then gets a verdict only
+    /// if something waits for one.
+    pub is_deferred: bool,
 }
 
 pub(super) struct BlockTree {
@@ -94,6 +97,7 @@ impl BlockTree {
                 block,
                 verdict: Verdict::Pending,
                 is_durable,
+                is_deferred: is_durable,
             });
         }
     }
@@ -114,28 +118,11 @@ impl BlockTree {
         });
     }
 
-    /// Returns a pending block whose parent is valid, with the parent's state. A block that
-    /// `is_deferred` is returned only once it has a child.
-    pub fn find_replayable(
-        &self,
-        is_deferred: impl Fn(&TreeNode) -> bool,
-    ) -> Option<(Block, ChainState)> {
-        self.nodes
-            .values()
+    /// Returns the pending blocks whose parents are valid, with the parents' states.
+    pub fn list_replayable(&self) -> impl Iterator<Item = (&TreeNode, &ChainState)> {
+        (self.nodes.values())
             .filter(|node| matches!(node.verdict, Verdict::Pending))
-            .filter(|node| {
-                !is_deferred(node)
-                    || self
-                        .nodes
-                        .values()
-                        .any(|child| child.block.header.parent_id == node.block.id())
-            })
-            .find_map(|node| {
-                Some((
-                    node.block.clone(),
-                    self.get_state(&node.block.header.parent_id)?.clone(),
-                ))
-            })
+            .filter_map(|node| Some((node, self.get_state(&node.block.header.parent_id)?)))
     }
 
     /// Iterates from `block_id` toward the last final block, while the blocks are known.
@@ -235,20 +222,11 @@ mod tests {
     }
 
     #[test]
-    fn deferred_block_is_replayed_once_it_has_a_child() {
-        let (mut tree, [(first, _), (second, _), _]) = (create_tree([]), build_branch(0));
-        tree.insert(first.clone(), false);
-        assert!(tree.find_replayable(|_| true).is_none());
-        tree.insert(second, false);
-        assert_eq!(tree.find_replayable(|_| true).unwrap().0, first);
-    }
-
-    #[test]
     fn blocks_in_reverse_order_become_replayable_with_the_first() {
         let (mut tree, [(first, _), (second, _), (third, _)]) = (create_tree([]), build_branch(0));
         let (tip_id, tip_round) = (third.id(), Round::of_header(&third.header));
         for block in [&third, &second, &first] {
-            assert!(tree.find_replayable(|_| false).is_none());
+            assert!(tree.list_replayable().next().is_none());
             assert_eq!(
                 tree.find_missing(tip_id, tip_round),
                 Some((block.id(), Round::of_header(&block.header)))
@@ -256,7 +234,7 @@ mod tests {
             tree.insert(block.clone(), false);
         }
         assert_eq!(tree.find_missing(tip_id, tip_round), None);
-        assert_eq!(tree.find_replayable(|_| false).unwrap().0, first);
+        assert_eq!(tree.list_replayable().next().unwrap().0.block, first);
     }
 
     #[test]

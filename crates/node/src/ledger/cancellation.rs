@@ -1,0 +1,94 @@
+//! Tells a running replay that its block is not worth finishing.
+//!
+//! Fuel does not bound real time, so a leader can stream a block that takes minutes to replay. The
+//! ledger reads no message meanwhile, so its mailbox also records here what the messages say.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use meterchain_platform::CpuClock;
+use meterchain_types::Certificate;
+use parking_lot::Mutex;
+
+use crate::wire::Round;
+
+/// How long one replay may take while its view has not begun, or on a node that does not see views.
+const SPECULATION_TIMEOUT_NS: u64 = 250_000_000;
+/// A replay polls about ten times per transaction, and the status is read once in this many polls.
+const POLLS_PER_CHECK: u32 = 16;
+const MAX_ENDORSED_ROUND_COUNT: usize = 64;
+
+/// The progress of consensus as of the last message sent to the ledger. Clones share it.
+#[derive(Clone, Default)]
+pub(crate) struct ViewTracker(Arc<Mutex<Views>>);
+
+#[derive(Default)]
+struct Views {
+    entered: Round,
+    /// The latest rounds whose blocks a quorum has replayed.
+    endorsed: BTreeSet<Round>,
+}
+
+impl ViewTracker {
+    pub fn record_entry(&self, round: Round) {
+        let mut views = self.0.lock();
+        views.entered = views.entered.max(round);
+    }
+
+    pub fn record_notarization(&self, round: Round) {
+        let endorsed = &mut self.0.lock().endorsed;
+        endorsed.insert(round);
+        if endorsed.len() > MAX_ENDORSED_ROUND_COUNT {
+            endorsed.pop_first();
+        }
+    }
+
+    pub fn record_certificate(&self, certificate: &Certificate) {
+        for view in [certificate.parent_view, certificate.view] {
+            let epoch = certificate.epoch;
+            self.record_notarization(Round { epoch, view });
+        }
+    }
+
+    /// Returns the cancellation check for a replay of the block of `round` that starts now.
+    pub(super) fn watch_replay(&self, round: Round, clock: &dyn CpuClock) -> impl Fn() -> bool {
+        let (start_ns, poll_count) = (clock.monotonic_ns(), Cell::new(0_u32));
+        let is_cancelled = Cell::new(false);
+        move || {
+            let count = poll_count.replace(poll_count.get().wrapping_add(1));
+            if count.is_multiple_of(POLLS_PER_CHECK) && !is_cancelled.get() {
+                let elapsed_ns = clock.monotonic_ns().saturating_sub(start_ns);
+                is_cancelled.set(self.is_abandoned(round, elapsed_ns));
+            }
+            is_cancelled.get()
+        }
+    }
+
+    fn is_abandoned(&self, round: Round, elapsed_ns: u64) -> bool {
+        let views = self.0.lock();
+        !views.endorsed.contains(&round)
+            && (round < views.entered
+                || round > views.entered && elapsed_ns > SPECULATION_TIMEOUT_NS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replay_runs_while_its_view_is_current_or_a_quorum_has_accepted_its_block() {
+        let (tracker, create_round) = (ViewTracker::default(), |view| Round { epoch: 0, view });
+        tracker.record_notarization(create_round(1));
+        tracker.record_entry(create_round(3));
+        for (elapsed_ns, expected) in [
+            (0, [false, true, false, false]),
+            (u64::MAX, [false, true, false, true]),
+        ] {
+            let results =
+                [1, 2, 3, 4].map(|view| tracker.is_abandoned(create_round(view), elapsed_ns));
+            assert_eq!(results, expected);
+        }
+    }
+}
