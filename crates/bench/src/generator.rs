@@ -25,6 +25,7 @@ pub(crate) const DEFAULT_MAX_CPU_US: u64 = 5_000;
 pub(crate) struct ScheduledTransaction {
     pub transaction: SignedTransaction,
     pub due_time: Duration,
+    pub group: Option<Name>,
 }
 
 /// The expiry slots and salts of one run.
@@ -132,11 +133,21 @@ impl Generator {
     ) -> ScheduledTransaction {
         let mut rng = SmallRng::seed_from_u64(self.seed.wrapping_add(index));
         let template = &self.actions[rng.sample(&self.action_distribution)];
-        let (sender, key) = self.sample_account(&mut rng);
+        let (sender, key) = match template.sender_count {
+            Some(count) => {
+                let first_index = self.accounts.len().saturating_sub(count.get());
+                &self.accounts[rng.random_range(first_index..self.accounts.len())]
+            }
+            None => self.sample_account(&mut rng),
+        };
         let args = template.args.iter().map(|(name, argument)| {
             let value = match argument {
                 Argument::Account => json!(self.sample_account(&mut rng).0),
                 Argument::Range(min, max) => json!(rng.random_range(*min..=*max)),
+                Argument::Pareto { min, max, shape } => {
+                    let factor = (1.0 - rng.random::<f64>()).powf(-1.0 / shape);
+                    json!(((*min as f64 * factor) as u64).clamp(*min, *max))
+                }
                 Argument::Constant(value) => value.clone(),
             };
             (name.clone(), value)
@@ -157,6 +168,7 @@ impl Generator {
         ScheduledTransaction {
             transaction: sign_transaction(&run.chain_id, body, &[key]),
             due_time,
+            group: template.group,
         }
     }
 
@@ -168,7 +180,7 @@ impl Generator {
     fn create_largest_args(&self, template: &ActionTemplate) -> Value {
         let create_value = |argument: &Argument| match argument {
             Argument::Account => json!(self.accounts[self.accounts.len() - 1].0),
-            Argument::Range(_, max) => json!(max),
+            Argument::Range(_, max) | Argument::Pareto { max, .. } => json!(max),
             Argument::Constant(value) => value.clone(),
         };
         template
@@ -179,11 +191,13 @@ impl Generator {
     }
 
     fn encode_args(&self, template: &ActionTemplate, args: &Value) -> anyhow::Result<Vec<u8>> {
-        Ok(self
+        let mut encoded = self
             .abis
             .get(&template.contract)
             .context("the contract has no ABI")?
-            .encode_args(template.action.as_str(), args)?)
+            .encode_args(template.action.as_str(), args)?;
+        encoded.resize(encoded.len() + template.padding_bytes, 0);
+        Ok(encoded)
     }
 }
 
@@ -193,6 +207,16 @@ mod tests {
     use crate::workload::get_arcade_name;
 
     fn generate_transactions(seed: u64, first_salt: u64, count: u64) -> Vec<SignedTransaction> {
+        let scheduled = generate_workload("arcade", seed, first_salt, count).into_iter();
+        scheduled.map(|scheduled| scheduled.transaction).collect()
+    }
+
+    fn generate_workload(
+        name: &str,
+        seed: u64,
+        first_salt: u64,
+        count: u64,
+    ) -> Vec<ScheduledTransaction> {
         let abis = [(
             get_arcade_name(),
             Abi::from_wasm(include_bytes!("../../../contracts/arcade/arcade.wasm")).unwrap(),
@@ -202,18 +226,14 @@ mod tests {
             .map(|index| format!("player{index}").parse().unwrap())
             .collect();
         let generator =
-            Generator::new(&Workload::load("arcade").unwrap(), abis, &accounts, seed).unwrap();
+            Generator::new(&Workload::load(name).unwrap(), abis, &accounts, seed).unwrap();
         let run = RunIdentity {
             chain_id: Hash::ZERO,
             first_expiry_slot: 120,
             first_salt,
         };
         (0..count)
-            .map(|index| {
-                generator
-                    .create_transaction(&run, index, Duration::ZERO)
-                    .transaction
-            })
+            .map(|index| generator.create_transaction(&run, index, Duration::ZERO))
             .collect()
     }
 
@@ -231,6 +251,28 @@ mod tests {
         assert!((5_800..6_200).contains(&roll_count), "{roll_count}");
         // 1 / H(60,000) is 8.6%.
         assert!((760..960).contains(&top_sender_count), "{top_sender_count}");
+    }
+
+    #[test]
+    fn greedy_workload_has_a_heavy_tail_and_few_abusive_accounts() {
+        let scheduled = generate_workload("greedy", 1, 0, 10_000);
+        let list_group = |name: &str| -> Vec<_> {
+            let members = scheduled
+                .iter()
+                .filter(|item| item.group == name.parse().ok());
+            members.map(|item| &item.transaction).collect()
+        };
+        let mut round_counts: Vec<_> = list_group("heavy")
+            .iter()
+            .map(|battle| u32::from_le_bytes(*battle.args.last_chunk().unwrap()))
+            .collect();
+        round_counts.sort_unstable();
+        assert!((300..500).contains(&round_counts[round_counts.len() / 2]));
+        assert!((4_000..=20_000).contains(round_counts.last().unwrap()));
+        let abusive = list_group("abusive");
+        let senders: BTreeMap<_, _> = abusive.iter().map(|item| (item.sender, ())).collect();
+        assert_eq!(senders.len(), 8);
+        assert!(abusive.iter().any(|item| item.args.len() == 500_000));
     }
 
     #[test]

@@ -7,19 +7,30 @@ use meterchain_client::{HeaderSummary, ReceiptSummary};
 use meterchain_types::{Name, Outcome};
 
 use crate::generator::ScheduledTransaction;
-use crate::report::{ActionBills, Counts, Percentiles, SecondReport};
+use crate::report::{ActionBills, Counts, Percentiles, SampleReport, SecondReport};
 
 #[derive(Default)]
-struct SecondSamples {
+struct Samples {
     offered_count: u64,
     latencies_us: Vec<u32>,
+}
+
+impl Samples {
+    fn summarize(&self) -> SampleReport {
+        SampleReport {
+            offered_count: self.offered_count,
+            final_count: self.latencies_us.len() as u64,
+            latency_ms: Percentiles::compute(self.latencies_us.clone(), self.offered_count),
+        }
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Recorder {
     pub counts: Counts,
     /// Indexed by the second in which a transaction was due.
-    seconds: Vec<SecondSamples>,
+    seconds: Vec<Samples>,
+    groups: BTreeMap<Name, Samples>,
     /// The bills of executed transactions by height, then by contract and action.
     bills_us: BTreeMap<u64, BTreeMap<(Name, Name), Vec<u32>>>,
     first_receipt_time: Option<Duration>,
@@ -29,9 +40,9 @@ pub(crate) struct Recorder {
 impl Recorder {
     pub fn record_offered(&mut self, batch: &[ScheduledTransaction]) {
         self.counts.offered_count += batch.len() as u64;
-        batch
-            .iter()
-            .for_each(|scheduled| self.get_second_mut(scheduled).offered_count += 1);
+        for scheduled in batch {
+            self.update_samples(scheduled, |samples| samples.offered_count += 1);
+        }
     }
 
     pub fn record_final(
@@ -41,9 +52,8 @@ impl Recorder {
         received_time: Duration,
     ) {
         let latency_us = received_time.saturating_sub(scheduled.due_time).as_micros();
-        self.get_second_mut(scheduled)
-            .latencies_us
-            .push(latency_us.try_into().unwrap_or(u32::MAX));
+        let latency_us = latency_us.try_into().unwrap_or(u32::MAX);
+        self.update_samples(scheduled, |samples| samples.latencies_us.push(latency_us));
         self.first_receipt_time.get_or_insert(received_time);
         self.last_receipt_time = self.last_receipt_time.max(received_time);
         match receipt.outcome {
@@ -70,12 +80,15 @@ impl Recorder {
         *self.counts.error_counts.entry(code.to_owned()).or_default() += count;
     }
 
-    fn get_second_mut(&mut self, scheduled: &ScheduledTransaction) -> &mut SecondSamples {
+    fn update_samples(&mut self, scheduled: &ScheduledTransaction, update: impl Fn(&mut Samples)) {
         let second = scheduled.due_time.as_secs() as usize;
         if self.seconds.len() <= second {
-            self.seconds.resize_with(second + 1, SecondSamples::default);
+            self.seconds.resize_with(second + 1, Samples::default);
         }
-        &mut self.seconds[second]
+        update(&mut self.seconds[second]);
+        if let Some(group) = scheduled.group {
+            update(self.groups.entry(group).or_default());
+        }
     }
 
     /// Divides by the time from the first receipt to the last if a backlog made that exceed `duration`.
@@ -99,13 +112,18 @@ impl Recorder {
     }
 
     pub fn compute_series(&self) -> Vec<SecondReport> {
-        let create_report = |(second, samples): (usize, &SecondSamples)| SecondReport {
+        let create_report = |(second, samples): (usize, &Samples)| SecondReport {
             second,
-            offered_count: samples.offered_count,
-            final_count: samples.latencies_us.len() as u64,
-            latency_ms: Percentiles::compute(samples.latencies_us.clone(), samples.offered_count),
+            samples: samples.summarize(),
         };
         self.seconds.iter().enumerate().map(create_report).collect()
+    }
+
+    pub fn summarize_groups(&self) -> BTreeMap<Name, SampleReport> {
+        let groups = self.groups.iter();
+        groups
+            .map(|(name, samples)| (*name, samples.summarize()))
+            .collect()
     }
 
     /// Groups the bills by `contract.action` and by the producer that `headers` name.

@@ -16,6 +16,8 @@ pub struct Report {
     pub(crate) counts: Counts,
     pub(crate) final_per_second: f64,
     pub(crate) latency_ms: Percentiles,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) groups: BTreeMap<Name, SampleReport>,
     #[serde(flatten)]
     pub(crate) chain: ChainSummary,
     pub(crate) max_send_delay_ms: f64,
@@ -95,9 +97,24 @@ impl Percentiles {
     }
 }
 
+impl fmt::Display for Percentiles {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [p50, p99, p999, max] = [self.p50, self.p99, self.p999, self.max]
+            .map(|value| value.map_or("not final".to_owned(), |value| format!("{value:.0} ms")));
+        write!(formatter, "p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")
+    }
+}
+
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct SecondReport {
     pub second: usize,
+    #[serde(flatten)]
+    pub samples: SampleReport,
+}
+
+/// The transactions of one second or one group.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct SampleReport {
     pub offered_count: u64,
     pub final_count: u64,
     pub latency_ms: Percentiles,
@@ -171,18 +188,14 @@ impl fmt::Display for Report {
         if !error_counts.is_empty() {
             writeln!(formatter, "errors       {}", format_counts(error_counts))?;
         }
-        let Percentiles {
-            p50,
-            p99,
-            p999,
-            max,
-        } = self.latency_ms;
-        let [p50, p99, p999, max] = [p50, p99, p999, max]
-            .map(|value| value.map_or("not final".to_owned(), |value| format!("{value:.0} ms")));
-        writeln!(
-            formatter,
-            "latency      p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}"
-        )?;
+        writeln!(formatter, "latency      {}", self.latency_ms)?;
+        for (name, group) in &self.groups {
+            writeln!(
+                formatter,
+                "group        {name}: {} of {} final; {}",
+                group.final_count, group.offered_count, group.latency_ms
+            )?;
+        }
         for (action, bills) in &self.bills {
             writeln!(
                 formatter,

@@ -51,6 +51,8 @@ pub struct BenchConfig {
     pub batch_window: Duration,
     /// The time from a transaction's due time to its expiry.
     pub lifetime: Duration,
+    /// How long a client waits for an answer before it sends the same bytes to the next node.
+    pub resend_timeout: Option<Duration>,
     /// Bad traffic, which is counted apart.
     pub flood: Option<FloodConfig>,
 }
@@ -66,11 +68,15 @@ pub async fn run_bench(
         chain_id,
         rate,
         duration,
-        max_batch_size,
         batch_window,
         lifetime,
         ..
     } = config;
+    // A request returns with its slowest transaction, which would mix the groups' latencies.
+    let max_batch_size = match config.workload.has_groups() {
+        true => 1,
+        false => config.max_batch_size,
+    };
     let mut generator =
         Generator::new(&config.workload, config.abis, &config.accounts, config.seed)?;
     let (targets, probes) = Targets::start(&config.targets, config.protocol);
@@ -109,6 +115,7 @@ pub async fn run_bench(
         recorder: Default::default(),
         start,
         lifetime,
+        resend_timeout: config.resend_timeout,
         abort: CancellationToken::new(),
     });
     let flood_submitter = Arc::new(FloodSubmitter {
@@ -170,6 +177,7 @@ pub async fn run_bench(
         counts: recorder.counts.clone(),
         final_per_second: recorder.compute_final_rate(offered_duration),
         latency_ms: recorder.compute_latency(),
+        groups: recorder.summarize_groups(),
         max_send_delay_ms: max_send_delay.as_micros() as f64 / 1_000.0,
         bills: recorder.compute_bills(&chain.headers),
         flood: config.flood.map(|_| flood_submitter.report.lock().clone()),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::OptionFuture;
 use meterchain_client::{
     ApiError, ClientError, ReceiptSummary, TransactionResult, TransactionStatus,
 };
@@ -25,6 +26,7 @@ pub(crate) struct Submitter {
     pub recorder: Mutex<Recorder>,
     pub start: Instant,
     pub lifetime: Duration,
+    pub resend_timeout: Option<Duration>,
     /// Ends all requests, whose open transactions then count as lost.
     pub abort: CancellationToken,
 }
@@ -57,6 +59,11 @@ impl Submitter {
                 biased;
                 response = connection.submit_batch(&transactions, "wait=final&receipts=brief") => Some(response),
                 () = self.targets.wait_for_failover(target) => None,
+                Some(()) = OptionFuture::from(self.resend_timeout.map(tokio::time::sleep)) => {
+                    self.recorder.lock().counts.resent_count += batch.len() as u64;
+                    may_be_pending = true;
+                    continue;
+                }
             };
             match response {
                 Some(Ok(results)) => self.record_results(target, batch, results, may_be_pending),

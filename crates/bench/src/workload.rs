@@ -1,9 +1,10 @@
 //! The description of a traffic mix.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroUsize;
 
 use anyhow::{Context, bail, ensure};
-use meterchain_types::Name;
+use meterchain_types::{MAX_TRANSACTION_BYTES, Name};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -37,6 +38,13 @@ pub(crate) struct ActionTemplate {
     pub weight: f64,
     /// By default it is derived from a simulation with the largest arguments.
     pub max_cpu_us: Option<u64>,
+    /// The report has separate counts and latencies for each group.
+    pub group: Option<Name>,
+    /// Sends uniformly from this many of the least active accounts.
+    pub sender_count: Option<NonZeroUsize>,
+    /// Zeros after the encoded arguments.
+    #[serde(default)]
+    pub padding_bytes: usize,
     #[serde(default)]
     pub args: BTreeMap<String, Argument>,
 }
@@ -48,6 +56,8 @@ pub(crate) enum Argument {
     Account,
     /// `{ min = 1, max = 6 }`, uniform and inclusive.
     Range(u64, u64),
+    /// `{ min = 1, max = 6, pareto_shape = 1.0 }`, a Pareto distribution that is cut off at `max`.
+    Pareto { min: u64, max: u64, shape: f64 },
     /// Any other value. `{ value = ... }` wraps a table that looks like one of the above.
     Constant(Value),
 }
@@ -70,6 +80,17 @@ impl TryFrom<Value> for Argument {
                     _ => bail!("expected integers with 0 <= min <= max, got {value}"),
                 }
             }
+            ["max", "min", "pareto_shape"] => {
+                let shape = value["pareto_shape"].as_f64();
+                match (value["min"].as_u64(), value["max"].as_u64(), shape) {
+                    (Some(min @ 1..), Some(max), Some(shape)) if min <= max && shape > 0.0 => {
+                        Self::Pareto { min, max, shape }
+                    }
+                    _ => bail!(
+                        "expected integers with 1 <= min <= max and a positive pareto_shape, got {value}"
+                    ),
+                }
+            }
             ["value"] => Self::Constant(value["value"].clone()),
             _ => Self::Constant(value.clone()),
         })
@@ -85,13 +106,14 @@ pub(crate) fn get_arcade_name() -> Name {
 }
 
 impl Workload {
-    /// Returns the built-in workload `arcade` or `transfer`, or else reads the file `source`.
+    /// Returns the built-in workload `arcade`, `transfer` or `greedy`, or else reads the file `source`.
     pub fn load(source: &str) -> anyhow::Result<Self> {
         let text = match source {
             "arcade" => include_str!("../workloads/arcade.toml").to_owned(),
             "transfer" => include_str!("../workloads/transfer.toml").to_owned(),
+            "greedy" => include_str!("../workloads/greedy.toml").to_owned(),
             path => std::fs::read_to_string(path).with_context(|| {
-                format!("cannot read workload {path}; expected `arcade`, `transfer` or a TOML file")
+                format!("cannot read workload {path}; expected `arcade`, `transfer`, `greedy` or a TOML file")
             })?,
         };
         Self::parse(&text).with_context(|| format!("invalid workload {source}"))
@@ -104,7 +126,17 @@ impl Workload {
             "expected zipf_exponent from 0 to 10, got {}",
             workload.zipf_exponent
         );
-        for ActionTemplate { action, weight, .. } in &workload.actions {
+        for ActionTemplate {
+            action,
+            weight,
+            padding_bytes,
+            ..
+        } in &workload.actions
+        {
+            ensure!(
+                *padding_bytes < MAX_TRANSACTION_BYTES,
+                "expected padding_bytes below {MAX_TRANSACTION_BYTES} for action {action}, got {padding_bytes}"
+            );
             ensure!(
                 (0.0..=1e12).contains(weight),
                 "expected a weight from 0 to 1e12 for action {action}, got {weight}"
@@ -132,6 +164,10 @@ impl Workload {
             );
         }
         Ok(workload)
+    }
+
+    pub(crate) fn has_groups(&self) -> bool {
+        self.actions.iter().any(|action| action.group.is_some())
     }
 
     /// Returns the contracts that the workload calls.
@@ -174,6 +210,11 @@ mod tests {
             ("wieght = 1", "wieght"),
             ("args = { boss = { min = 3, max = 1 } }", "min <= max"),
             ("args = { boss = { min = 3 } }", "min <= max"),
+            (
+                "args = { boss = { min = 0, max = 1, pareto_shape = 1 } }",
+                "1 <= min",
+            ),
+            ("padding_bytes = 600000", "padding_bytes"),
             ("args = { to = { random = \"player\" } }", "\"account\""),
             (
                 "[burst]\nperiod_seconds = 1\nduration_seconds = 2\nmultiplier = 2",

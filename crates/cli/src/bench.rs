@@ -37,7 +37,7 @@ pub struct BenchOptions {
 
 #[derive(clap::Parser)]
 pub struct TrafficOptions {
-    /// arcade, transfer, or a TOML file that describes another mix
+    /// arcade, transfer, greedy, or a TOML file that describes another mix
     #[arg(long, default_value = "arcade")]
     workload: String,
     /// Determines the senders, actions and arguments
@@ -58,6 +58,9 @@ pub struct TrafficOptions {
     /// The time from a transaction's scheduled send to its expiry
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = value_parser!(u64).range(1..=290))]
     lifetime: u64,
+    /// Sends the same bytes to the next node when a request has had no answer for this long
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    resend_after: Option<Duration>,
     /// Submits over HTTP/1.1, with a connection per open request, instead of HTTP/2
     #[arg(long)]
     http1: bool,
@@ -151,6 +154,7 @@ impl TrafficOptions {
             max_batch_size: self.batch_size as usize,
             batch_window: Duration::from_millis(self.batch_window_ms),
             lifetime: Duration::from_secs(self.lifetime),
+            resend_timeout: self.resend_after,
             targets,
             accounts,
             workload,
