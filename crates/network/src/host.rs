@@ -48,7 +48,7 @@ pub trait Host: Clone + Send + Sync + 'static {
     /// Takes an unverified message that the parent passed to `Network::publish_stream`.
     fn deliver_stream(&self, message: Bytes);
 
-    /// Takes unverified transactions from a child, whose connection is not read meanwhile.
+    /// Takes unverified transactions from a child. Calls overlap, up to a limit for each child.
     fn deliver_transactions(
         &self,
         transactions: Vec<SignedTransaction>,
