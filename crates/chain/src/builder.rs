@@ -125,6 +125,8 @@ pub struct BatchReport<'block, 'batch> {
     pub runs: Vec<RunReport>,
     /// The transactions that were not reached, unless the block is full.
     pub remaining: &'batch [SignedTransaction],
+    /// What the block has used after these runs.
+    pub usage: BlockUsage,
 }
 
 /// What a block in progress has used, and what the validity rules leave to it.
@@ -197,26 +199,28 @@ impl BlockBuilder {
         self.is_full
     }
 
-    /// Reorders `transactions` for parallel execution; each sender's stay in order. If they might
-    /// fill the block, their order is the priority for its remaining fuel, and is left unchanged.
-    pub fn space_senders(&self, transactions: &mut Vec<SignedTransaction>) {
-        let estimates = transactions
-            .iter()
+    /// Returns the indexes of `transactions` in a better order for parallel execution; each sender's
+    /// stay in order. If they might fill the block, their order is the priority for its remaining fuel.
+    pub fn space_senders<'a>(
+        &self,
+        transactions: impl ExactSizeIterator<Item = &'a SignedTransaction> + Clone,
+    ) -> Option<Vec<usize>> {
+        let estimates = (transactions.clone())
             .map(|transaction| estimate_fuel(&self.heavy_actions, transaction));
         // An empty block has no estimates yet.
         if self.block.shared.chain.speculation_worker_count == 0
             || self.entries.is_empty()
             || estimates.fold(0, u64::saturating_add) > self.block.budget.fuel / 4
         {
-            return;
+            return None;
         }
-        let senders = transactions
-            .iter()
-            .map(|transaction| transaction.sender.as_bytes());
-        *transactions = compute_spaced_order(senders)
-            .into_iter()
-            .map(|index| transactions[index].clone())
-            .collect();
+        let senders = transactions.map(|transaction| transaction.sender.as_bytes());
+        Some(compute_spaced_order(senders))
+    }
+
+    /// Returns the entries so far.
+    pub fn get_entries(&self) -> &[BlockEntry] {
+        &self.entries
     }
 
     /// Executes `transactions`, whose signatures the caller has checked, and returns the new
@@ -225,22 +229,11 @@ impl BlockBuilder {
         &mut self,
         transactions: &[SignedTransaction],
     ) -> Result<&[BlockEntry], LocalFault> {
-        Ok(self.execute_until(transactions, |_| false)?.0)
+        Ok((self.execute_batch(transactions, TrialLimit::NONE, |_| false)?).entries)
     }
 
-    /// Like [`Self::execute`], but also stops after a transaction if `should_stop` returns true.
-    /// Returns the new entries and, unless the block is full, the transactions that it has not reached.
-    pub fn execute_until<'a>(
-        &mut self,
-        transactions: &'a [SignedTransaction],
-        should_stop: impl FnMut(BlockUsage) -> bool,
-    ) -> Result<(&[BlockEntry], &'a [SignedTransaction]), LocalFault> {
-        let report = self.execute_batch(transactions, TrialLimit::NONE, should_stop)?;
-        Ok((report.entries, report.remaining))
-    }
-
-    /// Like [`Self::execute_until`], but abandons each run that passes `trial` and goes on with the
-    /// next transaction, which can be of the same sender.
+    /// Like [`Self::execute`], but stops after a transaction if `should_stop` returns true. It abandons
+    /// each run that passes `trial` and goes on with the next transaction, which can be of the same sender.
     ///
     /// A transaction's draws are equal in all its runs within one block.
     pub fn execute_batch<'a>(
@@ -295,6 +288,7 @@ impl BlockBuilder {
             entries: &self.entries[first_index..],
             runs,
             remaining,
+            usage: self.get_usage(),
         })
     }
 

@@ -15,8 +15,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use crate::cpu_budget::CpuBudget;
 use crate::{AdmissionResult, Mempool, Origin};
 
-/// Requests of up to this many transactions have their own queue, so bulk traffic cannot delay them.
-const SMALL_REQUEST_SIZE: usize = 16;
+/// Requests of up to this encoded size have their own queue, so bulk traffic cannot delay them.
+const SMALL_REQUEST_BYTES: usize = 4_096;
 /// A batch takes requests from each queue until it has this many transactions from it.
 const BATCH_SIZE: usize = 512;
 /// A batch that empties the queues is followed by a pause of this much per transaction. Above about
@@ -52,8 +52,14 @@ struct Request {
     queue_space: OwnedSemaphorePermit,
 }
 
-fn get_queue_index(transactions: &[SignedTransaction]) -> usize {
-    usize::from(transactions.len() > SMALL_REQUEST_SIZE)
+impl Request {
+    fn get_queue_index(&self) -> usize {
+        select_queue_index(self.queue_space.num_permits())
+    }
+}
+
+fn select_queue_index(byte_count: usize) -> usize {
+    usize::from(byte_count > SMALL_REQUEST_BYTES)
 }
 
 fn compute_batch_pause(requests: &[Request]) -> Duration {
@@ -61,7 +67,7 @@ fn compute_batch_pause(requests: &[Request]) -> Duration {
         .iter()
         .map(|request| request.transactions.len())
         .sum();
-    if requests.len() == 1 && transaction_count <= SMALL_REQUEST_SIZE {
+    if matches!(requests, [request] if request.get_queue_index() == 0) {
         return Duration::ZERO;
     }
     (PAUSE_PER_TRANSACTION * transaction_count as u32).clamp(MIN_BATCH_PAUSE, MAX_BATCH_PAUSE)
@@ -145,7 +151,7 @@ impl Admission {
             .iter()
             .map(|transaction| transaction.as_bytes().len())
             .sum();
-        let semaphore = self.queue_space[get_queue_index(transactions)].clone();
+        let semaphore = self.queue_space[select_queue_index(byte_count)].clone();
         semaphore
             .try_acquire_many_owned(byte_count.try_into().ok()?)
             .ok()
@@ -195,7 +201,7 @@ impl Worker {
     }
 
     fn enqueue_request(&mut self, request: Request) {
-        self.queues[get_queue_index(&request.transactions)].push_back(request);
+        self.queues[request.get_queue_index()].push_back(request);
     }
 
     fn take_batch(&mut self) -> Vec<Request> {

@@ -5,13 +5,16 @@ use std::collections::{BTreeMap, hash_map};
 use ahash::HashMap;
 use meterchain_types::{Name, Refusal, SignedTransaction, TransactionId};
 use serde::{Deserialize, Serialize};
-use slab::Slab;
+
+use crate::cost::Lane;
 
 /// The pool is nearly full when less than this fraction of it is free.
 const NEARLY_FULL_DIVISOR: usize = 4;
 /// In a nearly full pool, a sender may hold this fraction of the free space. The limit shrinks as
 /// the pool fills, which leaves room for senders with few pending transactions.
 const SENDER_SHARE_DIVISOR: usize = 16;
+/// Admission fills at most this fraction of the pool with transactions outside the light lane.
+const OTHER_LANES_DIVISOR: usize = 2;
 
 /// The capacity of the mempool.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, documented::DocumentedFields)]
@@ -57,23 +60,67 @@ impl MempoolStatus {
     }
 }
 
-/// A transaction with copies of the fields that selection reads, so that a scan follows no pointers.
 pub(crate) struct Entry {
+    /// A copy, so that a scan that skips the entry follows no pointer.
     pub id: TransactionId,
-    /// A small number that no other sender with pending transactions has.
-    pub sender_index: usize,
     pub transaction: SignedTransaction,
+    /// The leaders that ran it until their real-time stop.
+    omitting_leaders: Vec<Name>,
 }
 
-/// Transactions by id and by order of arrival. The totals change only together with an entry.
+/// The entries that no leader is offered any more follow those of the lanes.
+const OMITTED_INDEX: usize = Lane::ALL.len();
+
+/// Transactions by id, and by lane and order of arrival. The totals change only together with an entry.
 #[derive(Default)]
 pub(crate) struct Entries {
-    by_id: HashMap<TransactionId, u64>,
-    by_sequence: BTreeMap<u64, Entry>,
+    /// The index in `queues` and the sequence number.
+    by_id: HashMap<TransactionId, (usize, u64)>,
+    queues: [BTreeMap<u64, Entry>; OMITTED_INDEX + 1],
     next_sequence: u64,
     totals: MempoolStatus,
-    sender_indexes: HashMap<Name, usize>,
-    sender_totals: Slab<(Name, MempoolStatus)>,
+    light_totals: MempoolStatus,
+    sender_totals: HashMap<Name, MempoolStatus>,
+}
+
+/// The entries and bytes of some part of the pool.
+#[derive(Clone, Copy)]
+struct Space {
+    used: [usize; 2],
+    capacity: [usize; 2],
+}
+
+impl Space {
+    fn get_free(&self, index: usize) -> usize {
+        self.capacity[index].saturating_sub(self.used[index])
+    }
+
+    /// Returns how much one sender may hold, if the resource is scarce.
+    fn compute_sender_share(&self, index: usize) -> Option<usize> {
+        let free = self.get_free(index);
+        (free < self.capacity[index] / NEARLY_FULL_DIVISOR).then_some(free / SENDER_SHARE_DIVISOR)
+    }
+
+    fn check_limits(
+        &self,
+        transaction: &SignedTransaction,
+        sender: &MempoolStatus,
+    ) -> Result<(), Refusal> {
+        if self.get_free(0) == 0 || self.get_free(1) < transaction.as_bytes().len() {
+            return Err(Refusal::MempoolFull {});
+        }
+        let held = [sender.pending_count, sender.pending_bytes];
+        let is_over_share = |index| {
+            self.compute_sender_share(index)
+                .is_some_and(|share| held[index] > share)
+        };
+        if is_over_share(0) || is_over_share(1) {
+            return Err(Refusal::PendingLimit {
+                account: transaction.sender,
+            });
+        }
+        Ok(())
+    }
 }
 
 impl Entries {
@@ -81,16 +128,9 @@ impl Entries {
         self.totals
     }
 
-    pub fn next_sequence(&self) -> u64 {
-        self.next_sequence
-    }
-
-    pub fn by_sequence(&self) -> &BTreeMap<u64, Entry> {
-        &self.by_sequence
-    }
-
-    pub fn get_sender(&self, entry: &Entry) -> &Name {
-        &self.sender_totals[entry.sender_index].0
+    /// Returns the entries of `lane` by sequence number.
+    pub fn get_lane(&self, lane: Lane) -> &BTreeMap<u64, Entry> {
+        &self.queues[lane as usize]
     }
 
     pub fn contains(&self, id: &TransactionId) -> bool {
@@ -98,44 +138,47 @@ impl Entries {
     }
 
     pub fn get(&self, id: &TransactionId) -> Option<&SignedTransaction> {
-        Some(&self.by_sequence.get(self.by_id.get(id)?)?.transaction)
+        let (queue_index, sequence) = self.by_id.get(id)?;
+        Some(&self.queues[*queue_index].get(sequence)?.transaction)
     }
 
-    /// Returns the transactions and the bytes that one sender may hold, each only if it is scarce.
-    pub fn compute_sender_shares(&self, config: &MempoolConfig) -> (Option<usize>, Option<usize>) {
-        let compute_share = |used: usize, capacity: usize| {
-            let free = capacity - used;
-            (free < capacity / NEARLY_FULL_DIVISOR).then_some(free / SENDER_SHARE_DIVISOR)
-        };
-        (
-            compute_share(self.totals.pending_count, config.max_transactions),
-            compute_share(self.totals.pending_bytes, config.max_bytes),
-        )
+    fn get_space(&self, config: &MempoolConfig) -> Space {
+        Space {
+            used: [self.totals.pending_count, self.totals.pending_bytes],
+            capacity: [config.max_transactions, config.max_bytes],
+        }
     }
 
-    /// Checks that `transaction` fits the pool, its sender's share and, if given, `available_us`.
+    pub fn is_nearly_full(&self, config: &MempoolConfig) -> bool {
+        let space = self.get_space(config);
+        space.compute_sender_share(0).is_some() || space.compute_sender_share(1).is_some()
+    }
+
+    /// Checks that `transaction` fits the pool, the part of it that `lane` may use, its sender's
+    /// share and, if given, `available_us`.
     pub fn check_limits(
         &self,
         config: &MempoolConfig,
         transaction: &SignedTransaction,
+        lane: Lane,
         available_us: Option<u64>,
     ) -> Result<(), Refusal> {
-        let free_count = config.max_transactions - self.totals.pending_count;
-        let free_bytes = config.max_bytes - self.totals.pending_bytes;
-        if free_count == 0 || free_bytes < transaction.as_bytes().len() {
-            return Err(Refusal::MempoolFull {});
+        let sender = self.sender_totals.get(&transaction.sender);
+        let sender = sender.copied().unwrap_or_default();
+        let space = self.get_space(config);
+        space.check_limits(transaction, &sender)?;
+        let other_space = Space {
+            used: [
+                self.totals.pending_count - self.light_totals.pending_count,
+                self.totals.pending_bytes - self.light_totals.pending_bytes,
+            ],
+            capacity: space.capacity.map(|total| total / OTHER_LANES_DIVISOR),
+        };
+        if lane != Lane::Light && other_space.used[0] > 0 {
+            other_space.check_limits(transaction, &sender)?;
         }
-        let sender = self
-            .sender_indexes
-            .get(&transaction.sender)
-            .map(|index| self.sender_totals[*index].1)
-            .unwrap_or_default();
-        let (count_share, byte_share) = self.compute_sender_shares(config);
         let bill_us = sender.pending_bill_us + u128::from(transaction.max_cpu_us);
-        if available_us.is_some_and(|available_us| bill_us > u128::from(available_us))
-            || count_share.is_some_and(|share| sender.pending_count > share)
-            || byte_share.is_some_and(|share| sender.pending_bytes > share)
-        {
+        if available_us.is_some_and(|available_us| bill_us > u128::from(available_us)) {
             return Err(Refusal::PendingLimit {
                 account: transaction.sender,
             });
@@ -144,48 +187,74 @@ impl Entries {
     }
 
     /// Adds `transaction`, which must have passed [`Self::check_limits`], unless its id is present.
-    pub fn insert(&mut self, transaction: SignedTransaction) {
-        if let hash_map::Entry::Vacant(entry) = self.by_id.entry(transaction.id()) {
-            entry.insert(self.next_sequence);
-            self.totals.add_transaction(&transaction);
-            let sender = transaction.sender;
-            let sender_index = *self
-                .sender_indexes
-                .entry(sender)
-                .or_insert_with(|| self.sender_totals.insert((sender, Default::default())));
-            self.sender_totals[sender_index]
-                .1
-                .add_transaction(&transaction);
-            let entry = Entry {
-                id: transaction.id(),
-                sender_index,
-                transaction,
-            };
-            self.by_sequence.insert(self.next_sequence, entry);
-            self.next_sequence += 1;
+    pub fn insert(&mut self, transaction: SignedTransaction, lane: Lane) {
+        if self.contains(&transaction.id()) {
+            return;
         }
+        self.totals.add_transaction(&transaction);
+        let sender_totals = self.sender_totals.entry(transaction.sender).or_default();
+        sender_totals.add_transaction(&transaction);
+        let entry = Entry {
+            id: transaction.id(),
+            transaction,
+            omitting_leaders: Vec::new(),
+        };
+        self.link_entry(lane as usize, self.next_sequence, entry);
+        self.next_sequence += 1;
     }
 
     /// Removes the entry with the id `id`, if there is one, and releases its pending bill.
     pub fn remove(&mut self, id: &TransactionId) {
-        let Some(Entry {
-            sender_index,
-            transaction,
-            ..
-        }) = self
-            .by_id
-            .remove(id)
-            .and_then(|sequence| self.by_sequence.remove(&sequence))
-        else {
+        let Some((_, _, Entry { transaction, .. })) = self.unlink_entry(id) else {
             return;
         };
         self.totals.subtract_transaction(&transaction);
-        let (sender, totals) = &mut self.sender_totals[sender_index];
-        totals.subtract_transaction(&transaction);
-        if totals.pending_count == 0 {
-            self.sender_indexes.remove(sender);
-            self.sender_totals.remove(sender_index);
+        if let hash_map::Entry::Occupied(mut totals) = self.sender_totals.entry(transaction.sender)
+        {
+            totals.get_mut().subtract_transaction(&transaction);
+            if totals.get().pending_count == 0 {
+                totals.remove();
+            }
         }
+    }
+
+    /// Moves an entry of another lane to the uncharged one.
+    pub fn demote_entry(&mut self, id: &TransactionId) {
+        if let Some((queue_index, sequence, entry)) = self.unlink_entry(id) {
+            self.link_entry(queue_index.max(Lane::Uncharged as usize), sequence, entry);
+        }
+    }
+
+    /// Records that `leader` omitted an entry. After `max_leader_count` leaders it is in no lane.
+    pub fn record_omission(&mut self, id: &TransactionId, leader: Name, max_leader_count: usize) {
+        if let Some((queue_index, sequence, mut entry)) = self.unlink_entry(id) {
+            if !entry.omitting_leaders.contains(&leader) {
+                entry.omitting_leaders.push(leader);
+            }
+            let queue_index = if entry.omitting_leaders.len() >= max_leader_count {
+                OMITTED_INDEX
+            } else {
+                queue_index
+            };
+            self.link_entry(queue_index, sequence, entry);
+        }
+    }
+
+    fn link_entry(&mut self, queue_index: usize, sequence: u64, entry: Entry) {
+        if queue_index == Lane::Light as usize {
+            self.light_totals.add_transaction(&entry.transaction);
+        }
+        self.by_id.insert(entry.id, (queue_index, sequence));
+        self.queues[queue_index].insert(sequence, entry);
+    }
+
+    fn unlink_entry(&mut self, id: &TransactionId) -> Option<(usize, u64, Entry)> {
+        let (queue_index, sequence) = self.by_id.remove(id)?;
+        let entry = self.queues[queue_index].remove(&sequence)?;
+        if queue_index == Lane::Light as usize {
+            self.light_totals.subtract_transaction(&entry.transaction);
+        }
+        Some((queue_index, sequence, entry))
     }
 
     /// Returns the ids that match `predicate`, in an unspecified order.

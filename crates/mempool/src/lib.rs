@@ -4,14 +4,20 @@
 //! create or release a pending bill. Nothing here affects the validity of a block.
 
 mod admission;
+mod cost;
+mod cost_history;
 mod cpu_budget;
 mod entries;
+mod fair_queue;
 mod mempool;
-mod outage;
+mod misfits;
+mod scheduler;
 mod selection;
 mod throttle;
 
 pub use admission::{Admission, AdmissionConfig};
+pub use cost::Lane;
 pub use entries::{MempoolConfig, MempoolStatus};
 pub use mempool::{AdmissionResult, Mempool, Origin};
-pub use selection::Cursor;
+pub use scheduler::{Batch, BlockRoom, Candidate, Scheduler};
+pub use selection::{Cursor, SelectionLimit};

@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use meterchain_chain::ChainState;
 use meterchain_crypto::TransactionVerifier;
-use meterchain_types::{Block, Refusal, SignedTransaction, TransactionId};
+use meterchain_types::{Block, Name, Refusal, SignedTransaction, TransactionId};
 use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
+use crate::cost::Lane;
+use crate::cost_history::CostHistory;
 use crate::entries::Entries;
-use crate::outage::OutageBacklog;
 use crate::throttle::Throttle;
-use crate::{Cursor, MempoolConfig, MempoolStatus};
+use crate::{Cursor, MempoolConfig, MempoolStatus, SelectionLimit};
 
 /// Finalization releases the lock after this many removals, so that a leader can keep selecting.
 const REMOVALS_PER_LOCK: usize = 512;
@@ -23,6 +24,9 @@ const BACKLOG_DIVISOR: usize = 4;
 pub enum Origin {
     /// A client of this node.
     Client,
+    /// A client of this node, while the node's final block is not recent. The allowance is not
+    /// checked, and any other refusal that depends on the state becomes [`Refusal::NotReady`].
+    StaleClient,
     /// A follower that has already accepted it. The allowance is not checked again, because the
     /// follower's client waits for a final answer, which may be a recorded rejection.
     Relay,
@@ -51,7 +55,8 @@ struct Pool {
     final_state: ChainState,
     entries: Entries,
     throttle: Throttle,
-    outage_backlog: OutageBacklog,
+    costs: CostHistory,
+    included_count: u64,
 }
 
 /// The limit on the sender's pending bills if a transaction has passed so far, or its answer.
@@ -66,7 +71,8 @@ impl Mempool {
             final_state,
             entries: Entries::default(),
             throttle,
-            outage_backlog: OutageBacklog::default(),
+            costs: CostHistory::default(),
+            included_count: 0,
         };
         Self {
             pool: Arc::new(RwLock::new(pool)),
@@ -85,31 +91,93 @@ impl Mempool {
         if height_step == 0 {
             return;
         }
-        let slot_step = block
-            .header
-            .slot
-            .saturating_sub(pool.final_state.header.slot);
-        let next_sequence = pool.entries.next_sequence();
-        pool.outage_backlog.apply_final(
-            block,
-            slot_step.saturating_sub(height_step),
-            next_sequence,
-        );
+        pool.costs.apply_final(block);
         // The state is replaced first, so it refuses every id that leaves the pool below.
         pool.throttle.apply_final(block, &state.epoch);
         let previous_state = std::mem::replace(&mut pool.final_state, state.clone());
         drop(pool);
-        let mut ids = self.pool.read().entries.find_ids(|id| {
+        let outlived_ids = self.pool.read().entries.find_ids(|id| {
             id.expiry_slot() < block.header.slot || (height_step > 1 && state.history.contains(id))
         });
-        ids.extend(block.entries.iter().map(|entry| entry.transaction.id()));
-        for ids in ids.chunks(REMOVALS_PER_LOCK) {
-            let mut pool = self.pool.write();
-            ids.iter().for_each(|id| pool.entries.remove(id));
-            RwLockWriteGuard::unlock_fair(pool);
-        }
+        self.remove_entries(&outlived_ids);
+        let entries = block.entries.iter();
+        let ids: Vec<_> = entries.map(|entry| entry.transaction.id()).collect();
+        let included_count = self.remove_entries(&ids);
+        self.pool.write().included_count += included_count;
+        self.demote_throttled_entries();
         // Freeing a state can take milliseconds, so it is done last and without the lock.
         drop(previous_state);
+    }
+
+    /// Returns how many of `ids` were pending.
+    fn remove_entries(&self, ids: &[TransactionId]) -> u64 {
+        let mut removed_count = 0;
+        for ids in ids.chunks(REMOVALS_PER_LOCK) {
+            let mut pool = self.pool.write();
+            let previous_count = pool.entries.totals().pending_count;
+            ids.iter().for_each(|id| pool.entries.remove(id));
+            removed_count += (previous_count - pool.entries.totals().pending_count) as u64;
+            RwLockWriteGuard::unlock_fair(pool);
+        }
+        removed_count
+    }
+
+    /// Returns how many pending transactions final blocks have included so far.
+    pub fn get_included_count(&self) -> u64 {
+        self.pool.read().included_count
+    }
+
+    /// Returns the oldest transaction of the light lane that `skip` does not match.
+    pub fn find_oldest_light(
+        &self,
+        skip: impl Fn(&TransactionId) -> bool,
+    ) -> Option<TransactionId> {
+        let pool = self.pool.read();
+        let mut ids = pool
+            .entries
+            .get_lane(Lane::Light)
+            .values()
+            .map(|entry| entry.id);
+        ids.find(|id| !skip(id))
+    }
+
+    /// Moves the entries that were admitted before their senders were throttled.
+    fn demote_throttled_entries(&self) {
+        let pool = self.pool.read();
+        if pool.throttle.is_empty() {
+            return;
+        }
+        let ids: Vec<_> = [Lane::Light, Lane::Heavy]
+            .into_iter()
+            .flat_map(|lane| pool.entries.get_lane(lane).values())
+            .filter(|entry| pool.throttle.is_throttled(&entry.transaction))
+            .map(|entry| entry.id)
+            .collect();
+        drop(pool);
+        let mut pool = self.pool.write();
+        for id in &ids {
+            pool.entries.demote_entry(id);
+        }
+    }
+
+    /// Records that `leader` ran the transactions `ids` until its real-time stop, which leaves no
+    /// receipt. One that more leaders than the fault bound have omitted is not selected again, and
+    /// stays pending until it expires.
+    pub fn record_omissions(&self, leader: Name, ids: &[TransactionId]) {
+        let mut pool = self.pool.write();
+        let max_leader_count = pool.final_state.epoch.producers.len().div_ceil(3);
+        for id in ids {
+            pool.entries.record_omission(id, leader, max_leader_count);
+        }
+    }
+
+    /// Calls `read` with the cost estimates and a function that returns a transaction's lane.
+    pub(crate) fn read_costs<T>(
+        &self,
+        read: impl FnOnce(&CostHistory, &dyn Fn(&SignedTransaction) -> Lane) -> T,
+    ) -> T {
+        let pool = self.pool.read();
+        read(&pool.costs, &|transaction| pool.select_lane(transaction))
     }
 
     /// Returns whether a transaction with the id `id` is pending.
@@ -130,7 +198,7 @@ impl Mempool {
     /// Returns whether senders are limited to a share of the free space.
     pub fn is_nearly_full(&self) -> bool {
         let pool = self.pool.read();
-        pool.entries.compute_sender_shares(&pool.config) != (None, None)
+        pool.entries.is_nearly_full(&pool.config)
     }
 
     pub(crate) fn has_backlog(&self) -> bool {
@@ -143,22 +211,16 @@ impl Mempool {
         self.admitted_count.subscribe()
     }
 
-    /// Returns up to `limit` transactions that `cursor` has not returned and `skip` does not match,
-    /// oldest first and round-robin across senders. It removes nothing. `skip` must not use the pool.
+    /// Returns the next transactions of `cursor` that `skip` does not match, up to `limit`. It
+    /// removes nothing. `skip` must not use the pool.
     pub fn select(
         &self,
         cursor: &mut Cursor,
-        limit: usize,
+        limit: impl Into<SelectionLimit>,
         skip: impl Fn(&TransactionId) -> bool,
     ) -> Vec<SignedTransaction> {
         let pool = self.pool.read();
-        cursor.select(
-            &pool.entries,
-            &pool.throttle,
-            &pool.outage_backlog,
-            limit,
-            skip,
-        )
+        cursor.select(&pool.entries, &pool.costs, limit.into(), skip)
     }
 
     /// Admits `batch` on the calling thread, with no CPU budget, and returns the answers in order.
@@ -218,8 +280,9 @@ impl Mempool {
                         available_us = check_against_state(&pool.final_state, transaction, origin)?;
                     }
                     pool.check_limits(transaction, available_us)?;
+                    let lane = pool.select_lane(transaction);
                     pool.throttle.consume_budget(transaction);
-                    pool.entries.insert(transaction.clone());
+                    pool.entries.insert(transaction.clone(), lane);
                     Ok(available_us)
                 },
             );
@@ -267,12 +330,21 @@ impl Pool {
         }
     }
 
+    fn select_lane(&self, transaction: &SignedTransaction) -> Lane {
+        if self.throttle.is_throttled(transaction) {
+            Lane::Uncharged
+        } else {
+            Lane::classify_size(transaction)
+        }
+    }
+
     fn check_limits(&self, transaction: &SignedTransaction, available_us: Option<u64>) -> Check {
+        let lane = self.select_lane(transaction);
         self.throttle
             .check_budget(transaction)
             .map_err(AdmissionResult::Refused)?;
         self.entries
-            .check_limits(&self.config, transaction, available_us)
+            .check_limits(&self.config, transaction, lane, available_us)
             .map_err(AdmissionResult::Refused)?;
         Ok(available_us)
     }
@@ -305,8 +377,14 @@ fn check_against_state(
         Err(Refusal::NotReady {})
     });
     match (verdict, origin) {
-        (Ok(_) | Err(Refusal::AllowanceExceeded { .. }), Origin::Relay) => Ok(None),
         (Ok(available_us), Origin::Client) => Ok(Some(available_us)),
+        (Ok(_), _) => Ok(None),
+        (Err(Refusal::AllowanceExceeded { .. }), Origin::Relay | Origin::StaleClient) => Ok(None),
+        // Later blocks cannot change these two.
+        (Err(refusal @ (Refusal::Malformed { .. } | Refusal::Expired { .. })), _) => {
+            Err(AdmissionResult::Refused(refusal))
+        }
+        (Err(_), Origin::StaleClient) => Err(AdmissionResult::Refused(Refusal::NotReady {})),
         (Err(refusal), _) => Err(AdmissionResult::Refused(refusal)),
     }
 }

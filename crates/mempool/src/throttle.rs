@@ -96,25 +96,19 @@ impl Throttle {
         self.records.is_empty()
     }
 
-    pub fn has_record(&self, sender: &Name) -> bool {
-        self.records.contains_key(sender)
+    pub fn is_throttled(&self, transaction: &Transaction) -> bool {
+        self.get_throttled_fuel(transaction).is_some()
     }
 
     /// Returns the fuel estimate for `transaction` if it is throttled.
-    pub fn get_throttled_fuel(&self, transaction: &Transaction) -> Option<u64> {
+    fn get_throttled_fuel(&self, transaction: &Transaction) -> Option<u64> {
         let record = self.records.get(&transaction.sender)?;
         (record.rejection_count >= MIN_REJECTION_COUNT && record.covers_action(transaction))
             .then_some(record.max_fuel)
     }
 
-    /// Returns the fuel of throttled transactions that one cursor may select. It exceeds the
-    /// admission rate, so that what was admitted before the throttle applied drains too.
-    pub fn get_selection_fuel(&self) -> u64 {
-        self.refill_fuel * 2
-    }
-
     pub fn check_budget(&self, transaction: &Transaction) -> Result<(), Refusal> {
-        if self.available_fuel <= 0 && self.get_throttled_fuel(transaction).is_some() {
+        if self.available_fuel <= 0 && self.is_throttled(transaction) {
             let Transaction {
                 sender: account,
                 contract,

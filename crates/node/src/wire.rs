@@ -8,7 +8,7 @@ use meterchain_consensus::ViewContext;
 use meterchain_crypto::SecretKey;
 use meterchain_types::{
     BlockContext, BlockEntry, BlockHeader, Certificate, DecodeError, Hash, Signature, SignedHeader,
-    Version, decode, encode, get_encoded_length,
+    TransactionId, Version, decode, encode, get_encoded_length,
 };
 
 /// Encodes `message` behind the wire format's version tag.
@@ -214,7 +214,7 @@ pub enum ForwardMessage {
     Transactions {
         /// The round whose block should hold the transactions.
         round: Round,
-        /// The encoded `Vec<SignedTransaction>`, which the leader decodes only if it has room.
+        /// The encoded `Vec<SignedTransaction>`, which is decoded off the receiving task.
         transactions: Vec<u8>,
     },
     /// The leader's permission to forward more.
@@ -224,4 +224,6 @@ pub enum ForwardMessage {
         /// How many transactions the recipient may forward in this round in total.
         limit: u64,
     },
+    /// Transactions that ran until the leader's real-time stop, and therefore have no receipt.
+    Omitted(Vec<TransactionId>),
 }

@@ -1,5 +1,7 @@
 //! What the builder includes, and the fuel bucket.
 
+use meterchain_chain::BatchReport;
+use meterchain_metering::TrialLimit;
 use meterchain_testkit::Step::*;
 use meterchain_testkit::{Forgery, TestChain, forge_block};
 use meterchain_types::{ErrorCode, Parameters, encode};
@@ -158,9 +160,17 @@ fn interrupted_batch_resumes_to_the_same_block() {
     let chain = TestChain::default();
     let transactions = ["player0", "player1", "player0"].map(|name| chain.sign_roll(name));
     let mut builder = chain.start_block();
-    let (entries, remaining) = builder.execute_until(&transactions, |_| true).unwrap();
+    let BatchReport {
+        entries, remaining, ..
+    } = builder
+        .execute_batch(&transactions, TrialLimit::NONE, |_| true)
+        .unwrap();
     assert_eq!((entries.len(), remaining), (1, &transactions[1..]));
-    let (entries, remaining) = builder.execute_until(remaining, |_| false).unwrap();
+    let BatchReport {
+        entries, remaining, ..
+    } = builder
+        .execute_batch(remaining, TrialLimit::NONE, |_| false)
+        .unwrap();
     assert_eq!((entries.len(), remaining.len()), (2, 0));
     assert_eq!(
         builder.seal().unwrap().0,

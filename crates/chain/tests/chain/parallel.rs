@@ -135,7 +135,9 @@ fn senders_are_spaced_only_if_the_batch_cannot_fill_the_block() {
             .map(|sender| vec![chain.sign_roll(sender); count])
             .concat();
         let mut spaced = selected.clone();
-        builder.space_senders(&mut spaced);
+        if let Some(order) = builder.space_senders(spaced.iter()) {
+            spaced = order.iter().map(|index| spaced[*index].clone()).collect();
+        }
         assert_eq!(spaced != selected, expected_reordered);
     }
 }

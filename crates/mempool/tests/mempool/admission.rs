@@ -8,6 +8,30 @@ use meterchain_types::ErrorCode;
 use crate::fixture::*;
 
 #[test]
+fn stale_node_makes_no_refusal_from_its_state() {
+    let node = TestNode::with_defaults();
+    let transactions = [
+        node.sign_modified(LIMITED_PLAYER, |body| body.max_cpu_us = 4 * MAX_CPU_US),
+        node.sign_modified(0, |body| body.sender = "newcomer".parse().unwrap()),
+        node.sign_modified(0, |body| body.sender = get_player_name(1)),
+        node.sign_modified(0, |body| body.expiry_slot += 1_000),
+        node.sign_modified(0, |body| body.expiry_slot = 0),
+        corrupt_signature(&node.sign_call(0, "play")),
+    ];
+    assert_eq!(
+        get_codes(&node.admit_from(Origin::StaleClient, &transactions)),
+        [
+            "pending",
+            "not_ready",
+            "not_ready",
+            "not_ready",
+            "expired",
+            "invalid_signature"
+        ]
+    );
+}
+
+#[test]
 fn each_check_has_its_own_refusal_and_the_signature_comes_last() {
     let node = TestNode::with_defaults();
     let slot = node.final_state.header.slot;

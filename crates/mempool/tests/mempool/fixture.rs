@@ -1,10 +1,13 @@
 //! A one-producer chain with a mempool.
 
 use std::cell::Cell;
+use std::time::Duration;
 
-use meterchain_chain::{BlockBuilder, Chain, ChainState};
+use meterchain_chain::{BlockBuilder, BlockUsage, Chain, ChainState};
 use meterchain_crypto::{ProducerKeys, SecretKey, derive_devnet_key, sign_transaction};
-use meterchain_mempool::{AdmissionResult, Cursor, Mempool, MempoolConfig, Origin};
+use meterchain_mempool::{
+    AdmissionResult, BlockRoom, Candidate, Cursor, Lane, Mempool, MempoolConfig, Origin, Scheduler,
+};
 use meterchain_platform::WorkerPool;
 use meterchain_state::State;
 use meterchain_testkit::{create_genesis, create_steady_clocks, derive_producer_keys};
@@ -20,6 +23,12 @@ const CONTRACT: &str = r#"(module
     (memory (export "memory") 1)
     (func (export "play"))
     (func (export "trap") unreachable)
+    (func $spin (param $count i32)
+        (loop (br_if 0 (local.tee $count (i32.sub (local.get $count) (i32.const 1))))))
+    (func (export "medium") (call $spin (i32.const 400000)))
+    (func (export "heavy") (call $spin (i32.const 2000000)))
+    (func (export "huge") (call $spin (i32.const 9000000)))
+    (func (export "heavy_overflow") (call $spin (i32.const 2000000)) call $abort_overflow)
     (func (export "overflow") call $abort_overflow))"#;
 
 pub fn get_player_name(player: usize) -> Name {
@@ -38,7 +47,15 @@ pub struct TestNode {
 impl TestNode {
     /// `capacity` sizes the block budget in `arcade` transactions per second.
     pub fn new(config: MempoolConfig, capacity: u64) -> Self {
-        let mut genesis = create_genesis(1, PLAYER_COUNT);
+        Self::create_node(config, capacity, 1)
+    }
+
+    pub fn with_producers(producer_count: usize) -> Self {
+        Self::create_node(MempoolConfig::default(), 200, producer_count)
+    }
+
+    fn create_node(config: MempoolConfig, capacity: u64, producer_count: usize) -> Self {
+        let mut genesis = create_genesis(producer_count, PLAYER_COUNT);
         genesis.parameters = Parameters::for_capacity(capacity);
         genesis.accounts[LIMITED_PLAYER].allowance_us = 3 * MAX_CPU_US;
         genesis.contracts = vec![GenesisContract {
@@ -77,6 +94,21 @@ impl TestNode {
             .into_iter()
             .map(|player| self.sign_call(player, action))
             .collect()
+    }
+
+    /// Signs calls with the highest valid `max_cpu_us`.
+    pub fn sign_unlimited(
+        &self,
+        players: impl IntoIterator<Item = usize>,
+        action: &str,
+    ) -> Vec<SignedTransaction> {
+        let sign_call = |player| {
+            self.sign_modified(player, |body| {
+                body.action = action.parse().unwrap();
+                body.max_cpu_us = self.final_state.epoch.parameters.max_transaction_cpu_us;
+            })
+        };
+        players.into_iter().map(sign_call).collect()
     }
 
     /// Signs a call of `play` with the key of `player`, after `modify` has changed it.
@@ -121,12 +153,7 @@ impl TestNode {
             .select(&mut Cursor::default(), usize::MAX, |_| false)
     }
 
-    pub fn build_block(
-        &self,
-        parent: &ChainState,
-        slot_step: u64,
-        transactions: &[SignedTransaction],
-    ) -> (Block, ChainState) {
+    fn start_block(&self, parent: &ChainState, slot_step: u64) -> BlockBuilder {
         let header = &parent.header;
         let context = BlockContext {
             epoch: 0,
@@ -134,14 +161,23 @@ impl TestNode {
             parent_view: header.view,
             slot: header.slot + slot_step,
         };
-        let mut builder = BlockBuilder::new(
+        BlockBuilder::new(
             &self.chain,
             parent,
             context,
             &self.producer_keys,
             create_steady_clocks(0, 0),
         )
-        .unwrap();
+        .unwrap()
+    }
+
+    pub fn build_block(
+        &self,
+        parent: &ChainState,
+        slot_step: u64,
+        transactions: &[SignedTransaction],
+    ) -> (Block, ChainState) {
+        let mut builder = self.start_block(parent, slot_step);
         builder.execute(transactions).unwrap();
         builder.seal().unwrap()
     }
@@ -154,7 +190,63 @@ impl TestNode {
 
     /// Fills the next block from the mempool and makes it final.
     pub fn produce_block(&mut self) -> Block {
-        self.finalize_block(self.build_block(&self.final_state, 1, &self.select_all()))
+        self.produce_block_with(&[]).0
+    }
+
+    /// Builds the next block in steps as a leader does, and submits `late_arrivals` before the last
+    /// one. Returns the final block and the fuel of all runs, abandoned ones included.
+    pub fn produce_block_with(&mut self, late_arrivals: &[SignedTransaction]) -> (Block, u64) {
+        let mut builder = self.start_block(&self.final_state, 1);
+        let initial = builder.get_usage();
+        let compute_share = |usage: BlockUsage| {
+            1.0 - (usage.remaining_fuel as f64 / initial.remaining_fuel as f64)
+                .min(usage.remaining_bytes as f64 / initial.remaining_bytes as f64)
+        };
+        let (mut scheduler, mut cursors) = (
+            Scheduler::new(self.mempool.clone()),
+            Lane::ALL.map(Cursor::new),
+        );
+        let mut run_fuel = 0;
+        for milliseconds_until_seal in [450, 360, 270, 180, 90, 0] {
+            if milliseconds_until_seal == 0 {
+                assert!(
+                    self.submit_batch(late_arrivals)
+                        .iter()
+                        .all(|code| *code == "pending")
+                );
+            }
+            for cursor in &mut cursors {
+                let selected = self.mempool.select(cursor, usize::MAX, |_| false);
+                scheduler.push_candidates(selected.into_iter().map(|transaction| Candidate {
+                    transaction,
+                    holder: Name::SYSTEM,
+                    is_verified: true,
+                }));
+            }
+            while !builder.is_full()
+                && let usage = builder.get_usage()
+                && let Some(mut batch) = scheduler.take_batch(&BlockRoom {
+                    time_until_seal: Duration::from_millis(milliseconds_until_seal),
+                    used_share: compute_share(usage),
+                    remaining_fuel: usage.remaining_fuel,
+                    remaining_bytes: usage.remaining_bytes,
+                })
+            {
+                let transactions = batch.order_transactions(&builder);
+                // A leader ends a step after 25 ms, which are about 30 abandoned trials.
+                let mut run_count = 0;
+                let should_stop = |_| {
+                    run_count += 1;
+                    run_count == 30
+                };
+                let report = builder
+                    .execute_batch(&transactions, batch.trial, should_stop)
+                    .unwrap();
+                run_fuel += report.runs.iter().map(|run| run.cost.fuel).sum::<u64>();
+                scheduler.settle_batch(batch, &report, compute_share(report.usage));
+            }
+        }
+        (self.finalize_block(builder.seal().unwrap()), run_fuel)
     }
 
     /// Finalizes an empty block `slot_count` slots later.

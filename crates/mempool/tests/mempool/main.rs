@@ -4,4 +4,5 @@ mod admission;
 mod finalization;
 mod fixture;
 mod overload;
+mod scheduling;
 mod selection;

@@ -1,4 +1,4 @@
-use meterchain_mempool::Cursor;
+use meterchain_mempool::{Cursor, MempoolConfig};
 
 use crate::fixture::*;
 
@@ -30,7 +30,7 @@ fn a_backlog_of_one_sender_keeps_its_order_and_does_not_delay_others() {
     let mut cursor = Cursor::default();
     assert_eq!(
         node.mempool.select(&mut cursor, 12, |_| false),
-        [&backlog[..4], &others, &backlog[4..6]].concat()
+        [&backlog[..1], &others, &backlog[1..6]].concat()
     );
     node.finalize_block(node.build_block(&node.final_state, 1, &backlog[..50]));
     assert_eq!(
@@ -40,67 +40,47 @@ fn a_backlog_of_one_sender_keeps_its_order_and_does_not_delay_others() {
     );
 }
 
-const BLOCK_SIZE: usize = 80;
-
-/// Player 0 has a backlog before `missed_slot_count` missed slots. Afterwards each block is offered
-/// a number of other senders from `other_counts`. Returns player 0's transactions in each block.
-fn count_backlog_per_block(missed_slot_count: u64, other_counts: &[usize]) -> Vec<usize> {
-    let mut node = TestNode::with_defaults();
-    node.submit_batch(&node.sign_calls([0; 400], "play"));
-    node.advance_slots(missed_slot_count + 1);
-    let produce_block = |other_count: &usize| {
-        node.submit_batch(&node.sign_calls(1..=*other_count, "play"));
-        let selected = node
-            .mempool
-            .select(&mut Cursor::default(), BLOCK_SIZE, |_| false);
-        let block = node.finalize_block(node.build_block(&node.final_state, 1, &selected));
-        let senders = block.entries.iter().map(|entry| entry.transaction.sender);
-        senders
-            .filter(|sender| *sender == get_player_name(0))
-            .count()
-    };
-    other_counts.iter().map(produce_block).collect()
+#[test]
+fn senders_share_a_selection_by_the_cost_of_earlier_receipts() {
+    let mut node = TestNode::new(MempoolConfig::default(), 6_000);
+    node.submit_batch(
+        &[
+            node.sign_unlimited([0], "medium"),
+            node.sign_unlimited([0], "play"),
+        ]
+        .concat(),
+    );
+    node.produce_block();
+    let (medium, light) = (
+        node.sign_unlimited(0..10, "medium"),
+        node.sign_unlimited([10; 8], "play"),
+    );
+    node.submit_batch(&[&medium[..], &light].concat());
+    assert_eq!(node.select_all(), [light, medium].concat());
 }
 
 #[test]
-fn backlog_gets_every_fourth_selection_for_twice_the_length_of_an_outage() {
+fn a_limited_cursor_returns_no_later_admission() {
+    let node = TestNode::with_defaults();
+    let transactions = node.sign_calls(0..6, "play");
+    node.submit_batch(&transactions);
+    let mut cursor = Cursor::default().limit_to_first(2);
     assert_eq!(
-        count_backlog_per_block(4, &[BLOCK_SIZE; 10]),
-        [23, 23, 23, 23, 23, 23, 23, 23, 4, 4]
+        node.mempool.select(&mut cursor, 9, |_| false),
+        transactions[..2]
     );
+    assert_eq!(node.mempool.select(&mut cursor, 9, |_| false), []);
 }
 
 #[test]
-fn backlog_has_no_priority_after_a_leader_failover() {
-    assert_eq!(count_backlog_per_block(3, &[BLOCK_SIZE; 2]), [4, 4]);
-}
-
-#[test]
-fn sender_that_dominates_a_block_loses_its_priority() {
-    assert_eq!(
-        count_backlog_per_block(20, &[BLOCK_SIZE / 2, BLOCK_SIZE, BLOCK_SIZE]),
-        [40, 4, 4]
-    );
-}
-
-#[test]
-fn an_excluded_sender_affects_neither_the_order_nor_the_priority_of_another() {
-    let mut node = TestNode::with_defaults();
-    let (dominant, backlog) = (
-        node.sign_calls([0; 16], "play"),
-        node.sign_calls([1; 20], "play"),
-    );
-    node.submit_batch(&[&dominant[..], &backlog].concat());
-    node.advance_slots(10);
-    node.finalize_block(node.build_block(&node.final_state, 1, &dominant[..4]));
-    node.submit_batch(&node.sign_calls(2..90, "play"));
-    let selected = node.select_all();
-    let indexes = backlog.iter().map(|transaction| {
-        selected
-            .iter()
-            .position(|other| other == transaction)
-            .unwrap()
-    });
-    let indexes = Vec::from_iter(indexes);
-    assert!(indexes.is_sorted() && indexes[19] < 80, "{indexes:?}");
+fn transaction_is_not_offered_once_more_leaders_than_the_fault_bound_omitted_it() {
+    let node = TestNode::with_producers(4);
+    let transactions = node.sign_calls(0..2, "play");
+    node.submit_batch(&transactions);
+    for (leader, offered_count) in [("p0", 2), ("p0", 2), ("p1", 1)] {
+        (node.mempool).record_omissions(leader.parse().unwrap(), &[transactions[1].id()]);
+        assert_eq!(node.select_all(), transactions[..offered_count]);
+    }
+    assert_eq!(node.submit_batch(&transactions[1..]), ["pending"]);
+    assert_eq!(node.select_all(), transactions[..1]);
 }

@@ -1,28 +1,29 @@
 //! The transactions that other producers have forwarded for this node's turn.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use meterchain_consensus::Channel;
 use meterchain_crypto::TransactionVerifier;
-use meterchain_types::{Name, SignedTransaction, TransactionId, decode};
+use meterchain_mempool::Candidate;
+use meterchain_types::{Name, SignedTransaction, decode};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
-use super::{BATCH_TRANSACTION_COUNT, INITIAL_CREDIT};
+use super::BATCH_TRANSACTION_COUNT;
 use crate::peers::Mesh;
 use crate::progress::Progress;
 use crate::wire::{ForwardMessage, Round};
 
-const MAX_BYTES_PER_PEER: usize = 8 << 20;
-/// A smaller backlog is left to the builder, which verifies it in one batch.
+/// What one peer may forward in one round.
+const MAX_BYTES_PER_PEER: usize = 16 << 20;
+/// Less than this is left to the builder, which verifies it in one batch.
 const MIN_PREFETCH_BYTES: usize = 32 * 1024;
 const PREFETCH_TRANSACTION_COUNT: usize = 1024;
-/// The number of transactions taken from one peer at a time. With whole batches, a default block
-/// would be full before 8 of 20 peers were served.
-const PEER_QUANTUM: usize = 16;
+/// Nothing is verified ahead while the builder has this many candidates, since many will not run.
+const MAX_VERIFIED_AHEAD_COUNT: usize = 4 * PREFETCH_TRANSACTION_COUNT;
 
-/// One queue per peer, and one of verified transactions. Clones share the queues.
+/// The batches that the builder has not taken yet. Clones share them.
 #[derive(Clone)]
 pub(crate) struct Inbox {
     queues: Arc<Mutex<Queues>>,
@@ -34,18 +35,19 @@ pub(crate) struct Inbox {
 #[derive(Default)]
 struct Queues {
     peers: BTreeMap<Name, PeerQueue>,
-    verified: VecDeque<SignedTransaction>,
+    /// Candidates with verified signatures, for `verified_round`.
+    verified: Vec<Candidate>,
+    verified_round: Round,
+    /// The number of candidates that the builder held at its last step.
+    builder_count: usize,
 }
 
 #[derive(Default)]
 struct PeerQueue {
     round: Round,
     batches: VecDeque<Vec<u8>>,
-    /// The untaken transactions of the first batch, which stays queued until all are taken.
-    decoded: std::vec::IntoIter<SignedTransaction>,
-    byte_count: usize,
-    taken_count: u64,
-    granted_limit: u64,
+    received_bytes: usize,
+    queued_bytes: usize,
 }
 
 impl Inbox {
@@ -65,14 +67,14 @@ impl Inbox {
         if round != queue.round {
             *queue = PeerQueue {
                 round,
-                granted_limit: INITIAL_CREDIT,
                 ..PeerQueue::default()
             };
         }
         // The queue entry is counted too, so that empty batches cannot grow the queue without bound.
-        let byte_count = queue.byte_count + batch.len() + size_of::<Vec<u8>>();
+        let byte_count = queue.received_bytes + batch.len() + size_of::<Vec<u8>>();
         if byte_count <= MAX_BYTES_PER_PEER {
-            queue.byte_count = byte_count;
+            queue.received_bytes = byte_count;
+            queue.queued_bytes += batch.len();
             queue.batches.push_back(batch);
         }
         if queues.needs_prefetch(round) {
@@ -80,28 +82,27 @@ impl Inbox {
         }
     }
 
-    /// Returns about `count` correctly signed transactions, and whether more are waiting.
-    pub fn take(
-        &self,
-        round: Round,
-        count: usize,
-        is_on_branch: impl Fn(&TransactionId) -> bool,
-    ) -> (Vec<SignedTransaction>, bool) {
-        let mut transactions: Vec<_> = {
-            let verified = &mut self.queues.lock().verified;
-            verified.drain(..count.min(verified.len())).collect()
-        };
-        if transactions.len() < count {
-            transactions.extend(self.verify_batch(round, count - transactions.len(), is_on_branch));
+    /// Returns what has arrived for `round`. The builder still holds `builder_count` light
+    /// candidates from earlier calls.
+    pub fn take_candidates(&self, round: Round, builder_count: usize) -> Vec<Candidate> {
+        let mut queues = self.queues.lock();
+        let mut candidates = Vec::new();
+        if queues.verified_round == round {
+            candidates = std::mem::take(&mut queues.verified);
         }
-        let queues = self.queues.lock();
+        queues.builder_count = builder_count;
+        // Enough verified work lets the rest wait for one step, during which it is verified too.
+        let max_count = match candidates.len() {
+            PREFETCH_TRANSACTION_COUNT.. if queues.needs_prefetch(round) => 0,
+            _ => usize::MAX,
+        };
+        let batches = queues.take_batches(round, max_count);
         if queues.needs_prefetch(round) {
             self.changed.notify_one();
         }
-        (
-            transactions,
-            queues.needs_prefetch(round) || !queues.verified.is_empty(),
-        )
+        drop(queues);
+        candidates.extend(decode_batches(batches));
+        candidates
     }
 
     /// Waits until the open round has a backlog that is worth verifying ahead of the builder.
@@ -115,13 +116,43 @@ impl Inbox {
         }
     }
 
-    /// Verifies one batch on the calling thread, while the builder executes the previous one.
+    /// Verifies some batches on the calling thread, while the builder executes earlier ones.
     pub fn prefetch_transactions(&self, progress: &Progress) {
-        let transactions =
-            self.verify_batch(progress.open_round, PREFETCH_TRANSACTION_COUNT, |id| {
-                progress.head_history.contains(id)
-            });
-        self.queues.lock().verified.extend(transactions);
+        self.verify_ahead(progress.open_round, |transaction| {
+            progress.head_history.contains(&transaction.id())
+        });
+    }
+
+    fn verify_ahead(&self, round: Round, is_on_branch: impl Fn(&SignedTransaction) -> bool) {
+        let batches = (self.queues.lock()).take_batches(round, PREFETCH_TRANSACTION_COUNT);
+        let mut candidates: Vec<_> = decode_batches(batches)
+            .filter(|candidate| !is_on_branch(&candidate.transaction))
+            .collect();
+        let mut verdicts = self.verify_candidates(candidates.iter()).into_iter();
+        candidates.retain_mut(|candidate| {
+            candidate.is_verified = verdicts.next() == Some(true);
+            candidate.is_verified
+        });
+        let mut queues = self.queues.lock();
+        if queues.verified_round != round {
+            (queues.verified_round, queues.verified) = (round, Vec::new());
+        }
+        queues.verified.extend(candidates);
+    }
+
+    /// Returns whether the signatures of each of `candidates` are valid.
+    pub fn verify_candidates<'a>(
+        &self,
+        candidates: impl Iterator<Item = &'a Candidate>,
+    ) -> Vec<bool> {
+        let transactions: Vec<_> = candidates.map(|candidate| &candidate.transaction).collect();
+        self.verifier.verify(&transactions)
+    }
+
+    pub fn send_reply(&self, peer: Name, message: &ForwardMessage) {
+        if let Some(mesh) = &self.mesh {
+            mesh.send_message(Channel::Transactions, &[peer], message);
+        }
     }
 
     /// Drops what the block of `round` had no room for. The senders offer it to the next leader.
@@ -129,101 +160,58 @@ impl Inbox {
         let mut queues = self.queues.lock();
         queues.peers.retain(|_, queue| queue.round > round);
         queues.verified.clear();
+        queues.builder_count = 0;
     }
+}
 
-    fn verify_batch(
-        &self,
-        round: Round,
-        count: usize,
-        is_on_branch: impl Fn(&TransactionId) -> bool,
-    ) -> Vec<SignedTransaction> {
-        let (transactions, credits) = self.queues.lock().take_unverified(round, count);
-        if let Some(mesh) = &self.mesh {
-            for (peer, limit) in credits {
-                mesh.send_message(
-                    Channel::Transactions,
-                    &[peer],
-                    &ForwardMessage::Credit { round, limit },
-                );
-            }
-        }
-        let mut seen = BTreeSet::new();
-        let candidates: Vec<&SignedTransaction> = transactions
-            .iter()
-            .filter(|transaction| {
-                !is_on_branch(&transaction.id())
-                    && seen.insert((transaction.id(), transaction.as_bytes()))
-            })
-            .collect();
-        let verdicts = self.verifier.verify(&candidates);
-        candidates
-            .into_iter()
-            .zip(verdicts)
-            .filter(|(_, is_valid)| *is_valid)
-            .map(|(transaction, _)| transaction.clone())
-            .collect()
-    }
+fn decode_batches(batches: Vec<(Name, Vec<u8>)>) -> impl Iterator<Item = Candidate> {
+    batches.into_iter().flat_map(|(holder, batch)| {
+        let transactions: Vec<SignedTransaction> = decode(&batch).unwrap_or_default();
+        let transactions = transactions.into_iter().take(BATCH_TRANSACTION_COUNT);
+        transactions.map(move |transaction| Candidate {
+            transaction,
+            holder,
+            is_verified: false,
+        })
+    })
 }
 
 impl Queues {
     fn needs_prefetch(&self, round: Round) -> bool {
-        let byte_counts = self
-            .peers
-            .values()
-            .filter(|queue| queue.round == round)
-            .map(|queue| queue.byte_count);
-        self.verified.len() < 2 * PREFETCH_TRANSACTION_COUNT
-            && byte_counts.sum::<usize>() >= MIN_PREFETCH_BYTES
+        let queues = self.peers.values().filter(|queue| queue.round == round);
+        let held_count = match self.verified_round == round {
+            true => self.verified.len() + self.builder_count,
+            false => 0,
+        };
+        held_count < MAX_VERIFIED_AHEAD_COUNT
+            && queues.map(|queue| queue.queued_bytes).sum::<usize>() >= MIN_PREFETCH_BYTES
     }
 
-    /// Takes about `count` transactions for `round`, always from the peer that has had the fewest.
-    /// Also returns the credit limits to grant: a peer's credit grows with what was taken from it.
-    fn take_unverified(
-        &mut self,
-        round: Round,
-        count: usize,
-    ) -> (Vec<SignedTransaction>, BTreeMap<Name, u64>) {
-        let mut transactions = Vec::new();
-        while transactions.len() < count {
-            let waiting = self
+    /// Takes one batch from each peer in turn, until they hold about `max_count` transactions.
+    fn take_batches(&mut self, round: Round, max_count: usize) -> Vec<(Name, Vec<u8>)> {
+        let (mut batches, mut transaction_count) = (Vec::new(), 0);
+        while transaction_count < max_count {
+            let previous_length = batches.len();
+            for (peer, queue) in self
                 .peers
-                .values_mut()
-                .filter(|queue| queue.round == round && !queue.batches.is_empty());
-            let Some(queue) = waiting.min_by_key(|queue| queue.taken_count) else {
+                .iter_mut()
+                .filter(|(_, queue)| queue.round == round)
+            {
+                if let Some(batch) = queue.batches.pop_front() {
+                    queue.queued_bytes -= batch.len();
+                    // The encoding starts with the number of transactions.
+                    let count = batch
+                        .first_chunk()
+                        .map_or(0, |bytes| u32::from_le_bytes(*bytes));
+                    transaction_count += (count as usize).min(BATCH_TRANSACTION_COUNT);
+                    batches.push((*peer, batch));
+                }
+            }
+            if batches.len() == previous_length {
                 break;
-            };
-            queue.take_quantum(&mut transactions);
-        }
-        let mut credits = BTreeMap::new();
-        for (peer, queue) in &mut self.peers {
-            let limit = INITIAL_CREDIT + 2 * queue.taken_count;
-            if queue.round == round && limit >= queue.granted_limit + queue.granted_limit / 4 {
-                queue.granted_limit = limit;
-                credits.insert(*peer, limit);
             }
         }
-        (transactions, credits)
-    }
-}
-
-impl PeerQueue {
-    /// Moves up to [`PEER_QUANTUM`] transactions of the first batch to `transactions`.
-    fn take_quantum(&mut self, transactions: &mut Vec<SignedTransaction>) {
-        let Some(encoded) = self.batches.front() else {
-            return;
-        };
-        if self.decoded.len() == 0 {
-            let mut batch: Vec<SignedTransaction> = decode(encoded).unwrap_or_default();
-            batch.truncate(BATCH_TRANSACTION_COUNT);
-            self.decoded = batch.into_iter();
-        }
-        let quantum = self.decoded.by_ref().take(PEER_QUANTUM);
-        self.taken_count += quantum.len() as u64;
-        transactions.extend(quantum);
-        if self.decoded.len() == 0 {
-            self.byte_count -= encoded.len() + size_of::<Vec<u8>>();
-            self.batches.pop_front();
-        }
+        batches
     }
 }
 
@@ -244,20 +232,29 @@ mod tests {
         )
     }
 
+    fn push_batch(inbox: &Inbox, peer: &str, round: Round, batch: &[&SignedTransaction]) {
+        inbox.push(parse_name(peer), round, encode(batch));
+    }
+
+    fn take_transactions(inbox: &Inbox, round: Round) -> Vec<SignedTransaction> {
+        let candidates = inbox.take_candidates(round, 0).into_iter();
+        candidates.map(|candidate| candidate.transaction).collect()
+    }
+
     #[test]
     fn forged_copy_does_not_displace_the_transaction() {
         let (inbox, [valid, included, ..]) = create_inbox();
         let forged =
             SignedTransaction::new(valid.body().clone(), included.authorizations().to_vec());
         inbox.push(parse_name("p1"), ROUND, vec![0xff; 9]);
-        inbox.push(
-            parse_name("p1"),
-            ROUND,
-            encode(&vec![&forged, &valid, &valid, &included]),
-        );
+        push_batch(&inbox, "p1", ROUND, &[&forged, &valid, &included]);
+        inbox.verify_ahead(ROUND, |transaction| *transaction == included);
+        let [candidate] = &inbox.take_candidates(ROUND, 0)[..] else {
+            panic!("expected one candidate");
+        };
         assert_eq!(
-            inbox.take(ROUND, 10, |id| *id == included.id()),
-            (vec![valid], false)
+            (&candidate.transaction, candidate.is_verified),
+            (&valid, true)
         );
     }
 
@@ -265,47 +262,27 @@ mod tests {
     fn peers_are_served_in_turn() {
         let (inbox, transactions) = create_inbox();
         for (peer, transaction) in ["p1", "p1", "p1", "p2"].into_iter().zip(&transactions) {
-            inbox.push(parse_name(peer), ROUND, encode(&vec![transaction]));
+            push_batch(&inbox, peer, ROUND, &[transaction]);
         }
-        let [first, _, _, last] = transactions;
-        assert_eq!(inbox.take(ROUND, 2, |_| false).0, [first, last]);
-    }
-
-    #[test]
-    fn full_batch_of_one_peer_does_not_exclude_another_peer() {
-        let (inbox, [first, second, ..]) = create_inbox();
-        for (peer, transaction) in [("p1", &first), ("p2", &second)] {
-            let batch = vec![transaction; BATCH_TRANSACTION_COUNT];
-            inbox.push(parse_name(peer), ROUND, encode(&batch));
-        }
-        let mut queues = inbox.queues.lock();
-        let expected = [vec![first; PEER_QUANTUM], vec![second; PEER_QUANTUM]].concat();
-        for _ in 0..BATCH_TRANSACTION_COUNT / PEER_QUANTUM {
-            assert_eq!(queues.take_unverified(ROUND, expected.len()).0, expected);
-        }
-        assert_eq!(queues.take_unverified(ROUND, 1).0, []);
+        let [first, second, third, last] = transactions;
+        assert_eq!(
+            take_transactions(&inbox, ROUND),
+            [first, last, second, third]
+        );
     }
 
     #[test]
     fn closing_a_round_keeps_later_batches() {
         let (inbox, [current, later, ..]) = create_inbox();
-        inbox.push(parse_name("p1"), ROUND, encode(&vec![current]));
-        inbox.push(parse_name("p2"), ROUND.add_views(4), encode(&vec![&later]));
+        push_batch(&inbox, "p1", ROUND, &[&current]);
+        push_batch(&inbox, "p2", ROUND.add_views(4), &[&later]);
         inbox.close_round(ROUND);
-        assert_eq!(inbox.take(ROUND, 10, |_| false).0, []);
-        assert_eq!(inbox.take(ROUND.add_views(4), 10, |_| false).0, [later]);
+        assert_eq!(take_transactions(&inbox, ROUND), []);
+        assert_eq!(take_transactions(&inbox, ROUND.add_views(4)), [later]);
     }
 
     #[test]
-    fn credit_grows_with_the_transactions_taken() {
-        let (inbox, [transaction, ..]) = create_inbox();
-        inbox.push(parse_name("p1"), ROUND, encode(&vec![transaction; 200]));
-        let (_, credits) = inbox.queues.lock().take_unverified(ROUND, 200);
-        assert_eq!(credits, [(parse_name("p1"), INITIAL_CREDIT + 400)].into());
-    }
-
-    #[test]
-    fn queue_of_one_peer_is_bounded() {
+    fn what_one_peer_sends_in_a_round_is_bounded() {
         let (inbox, _) = create_inbox();
         for _ in 0..5 {
             inbox.push(parse_name("p1"), ROUND, vec![0; MAX_BYTES_PER_PEER / 3]);

@@ -5,12 +5,15 @@
 
 mod censorship;
 mod inbox;
+mod offers;
 mod sender;
+mod source;
 
 pub(crate) use inbox::Inbox;
 pub(crate) use sender::Forwarder;
+pub(crate) use source::TransactionSource;
 
-/// How many transactions a producer may forward in a round before the leader grants more.
+/// How many transactions of its backlog a producer may forward in a round before the leader grants more.
 const INITIAL_CREDIT: u64 = 512;
 /// The maximum number of transactions in one message.
 const BATCH_TRANSACTION_COUNT: usize = 256;

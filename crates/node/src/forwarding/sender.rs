@@ -3,24 +3,26 @@
 use std::time::Duration;
 
 use commonware_runtime::Clock;
-use meterchain_consensus::{Channel, MAX_MESSAGE_BYTES, MeshReceiver};
-use meterchain_mempool::{Cursor, Mempool};
+use meterchain_consensus::{Channel, MeshReceiver};
+use meterchain_mempool::Mempool;
 use meterchain_network::Network;
 use meterchain_types::{Name, SignedTransaction, encode};
 use tokio::sync::watch;
 use tracing::debug;
 
 use super::censorship::CensorshipDetector;
-use super::{BATCH_TRANSACTION_COUNT, INITIAL_CREDIT, Inbox};
+use super::offers::{HeavyQuota, Offers};
+use super::{INITIAL_CREDIT, Inbox};
 use crate::peers::Mesh;
 use crate::progress::Progress;
 use crate::timer::{Timer, TimerSource};
-use crate::wire::{ForwardMessage, Round, decode_message, split_by_size};
+use crate::wire::{ForwardMessage, Round, decode_message};
 
 /// The minimum time between two sends, which lets transactions share a message.
 const SEND_INTERVAL: Duration = Duration::from_millis(3);
-/// A follower resends what is still pending after this many blocks, in case its parent dropped it.
-const RESEND_BLOCK_COUNT: u64 = 8;
+/// A follower sends again what has been pending for a whole period of this many blocks, in case its
+/// parent dropped it.
+const RESEND_BLOCK_COUNT: u64 = 4;
 
 /// Where transactions go. Whenever it changes, every pending transaction is offered again.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,7 +34,6 @@ enum Target {
     },
     Parent {
         parent_generation: u64,
-        period: u64,
     },
     /// This node is the leader and reads its mempool directly.
     Local,
@@ -44,9 +45,14 @@ pub(crate) struct Forwarder {
     network: Network,
     inbox: Inbox,
     target: Target,
-    cursor: Cursor,
-    sent_count: u64,
+    offers: Offers,
+    heavy_quota: HeavyQuota,
+    head_height: u64,
+    /// The leader's limit for the transactions that were admitted before it became the target.
     credit_limit: u64,
+    /// How many transactions the pool had admitted when the target or the resend period changed.
+    earlier_admitted_count: u64,
+    resends: Option<Offers>,
     /// A batch that the relay parent's queue had no room for.
     unsent: Vec<SignedTransaction>,
     censorship: CensorshipDetector,
@@ -60,9 +66,12 @@ impl Forwarder {
             network,
             inbox,
             target: Target::Local,
-            cursor: Cursor::default(),
-            sent_count: 0,
+            offers: Offers::new(u64::MAX),
+            heavy_quota: HeavyQuota::new(),
+            head_height: 0,
             credit_limit: 0,
+            earlier_admitted_count: 0,
+            resends: None,
             unsent: Vec::new(),
             censorship: CensorshipDetector::default(),
         }
@@ -80,10 +89,10 @@ impl Forwarder {
         let mut pause = Timer::default();
         loop {
             if !pause.is_running() {
-                admissions.mark_unchanged();
+                let admitted_count = *admissions.borrow_and_update();
                 let progress = progress.borrow_and_update().clone();
                 let parent_generation = network_status.borrow_and_update().parent_generation;
-                if self.send_pending(&progress, parent_generation) {
+                if self.send_pending(&progress, parent_generation, admitted_count) {
                     pause = timers.start(SEND_INTERVAL);
                 }
             }
@@ -105,6 +114,7 @@ impl Forwarder {
                 round,
                 transactions,
             }) => self.inbox.push(peer, round, transactions),
+            Ok(ForwardMessage::Omitted(ids)) => self.mempool.record_omissions(peer, &ids),
             Ok(ForwardMessage::Credit { round, limit }) => {
                 if matches!(self.target, Target::Leader { name, round: target_round, .. } if (name, target_round) == (peer, round))
                 {
@@ -127,80 +137,125 @@ impl Forwarder {
                 round: progress.open_round,
                 branch_generation: progress.branch_generation,
             },
-            None => Target::Parent {
-                parent_generation,
-                period: progress.head_height / RESEND_BLOCK_COUNT,
-            },
+            None => Target::Parent { parent_generation },
         }
     }
 
-    /// At the end of a resend period, replaces a parent through which transactions do not arrive.
-    fn check_parent(&mut self, target: Target, progress: &Progress) {
-        if let (
-            Target::Parent {
-                period: previous, ..
-            },
-            Target::Parent { period, .. },
-        ) = (self.target, target)
-            && period != previous
+    /// Schedules the resends, and replaces a parent through which transactions do not arrive.
+    fn end_resend_period(&mut self, progress: &Progress, admitted_count: u64) {
+        let old_count = std::mem::replace(&mut self.earlier_admitted_count, admitted_count);
+        self.resends.get_or_insert_with(|| Offers::new(old_count));
+        let is_included = |id: &_| progress.head_history.contains(id);
+        if self.censorship.record_period(
+            self.mempool.find_oldest_light(is_included),
+            self.mempool.get_included_count(),
+            progress.has_spare_fuel,
+        ) {
+            self.network
+                .reject_parent("forwarded transactions do not reach a block");
+        }
+    }
+
+    fn follow_progress(
+        &mut self,
+        progress: &Progress,
+        parent_generation: u64,
+        admitted_count: u64,
+    ) {
+        let target = self.select_target(progress, parent_generation);
+        let previous_height = std::mem::replace(&mut self.head_height, progress.head_height);
+        if target != self.target || previous_height != self.head_height {
+            self.heavy_quota.refill(progress.epoch.producers.len());
+        }
+        if target != self.target {
+            self.target = target;
+            self.offers = Offers::new(u64::MAX);
+            self.credit_limit = INITIAL_CREDIT;
+            self.earlier_admitted_count = admitted_count;
+            self.resends = None;
+            self.unsent.clear();
+        } else if matches!(target, Target::Parent { .. })
+            && previous_height / RESEND_BLOCK_COUNT != self.head_height / RESEND_BLOCK_COUNT
         {
-            let is_included = |id: &_| progress.head_history.contains(id);
-            let oldest = self.mempool.select(&mut Cursor::default(), 1, is_included);
-            if self.censorship.record_period(
-                oldest.first().map(SignedTransaction::id),
-                progress.has_spare_fuel,
-            ) {
-                self.network
-                    .reject_parent("forwarded transactions do not reach a block");
-            }
+            self.end_resend_period(progress, admitted_count);
         }
     }
 
     /// Sends what the target has not been offered yet. Returns whether there was anything to send.
-    fn send_pending(&mut self, progress: &Progress, parent_generation: u64) -> bool {
-        let target = self.select_target(progress, parent_generation);
-        if target != self.target {
-            self.check_parent(target, progress);
-            self.target = target;
-            self.cursor = Cursor::default();
-            self.sent_count = 0;
-            self.credit_limit = if matches!(target, Target::Leader { .. }) {
-                INITIAL_CREDIT
-            } else {
-                u64::MAX
-            };
-            self.unsent.clear();
+    fn send_pending(
+        &mut self,
+        progress: &Progress,
+        parent_generation: u64,
+        admitted_count: u64,
+    ) -> bool {
+        self.follow_progress(progress, parent_generation, admitted_count);
+        match self.target {
+            Target::Leader { name, round, .. } => {
+                // Admission bounds the rate of new transactions, so they need no round trip for credit.
+                let new_count = admitted_count - self.earlier_admitted_count;
+                self.send_to_leader(
+                    progress,
+                    name,
+                    round,
+                    self.credit_limit.saturating_add(new_count),
+                )
+            }
+            Target::Parent { .. } => self.send_to_parent(progress),
+            Target::Local => false,
         }
-        let initial_count = self.sent_count;
-        while target != Target::Local && self.sent_count < self.credit_limit {
-            let mut batch = std::mem::take(&mut self.unsent);
-            if batch.is_empty() {
-                let limit = (self.credit_limit - self.sent_count)
-                    .min(BATCH_TRANSACTION_COUNT as u64) as usize;
-                batch = self.mempool.select(&mut self.cursor, limit, |id| {
+    }
+
+    fn send_to_leader(
+        &mut self,
+        progress: &Progress,
+        leader: Name,
+        round: Round,
+        limit: u64,
+    ) -> bool {
+        let mut has_sent = false;
+        while let Some(mesh) = &self.mesh
+            && let Some(batch) =
+                (self.offers).select_batch(&self.mempool, limit, &mut self.heavy_quota, |id| {
                     progress.head_history.contains(id)
-                });
-            }
-            if batch.is_empty() {
-                break;
-            }
-            if let (Target::Leader { name, round, .. }, Some(mesh)) = (target, &self.mesh) {
-                for transactions in split_by_size(&batch, MAX_MESSAGE_BYTES / 2) {
-                    mesh.send_message(
-                        Channel::Transactions,
-                        &[name],
-                        &ForwardMessage::Transactions {
-                            round,
-                            transactions: encode(transactions),
-                        },
-                    );
-                }
-            } else if !self.network.forward_transactions(&batch) {
-                self.unsent = batch;
-                return true;
-            }
-            self.sent_count += batch.len() as u64;
+                })
+        {
+            let transactions = encode(&batch);
+            let message = ForwardMessage::Transactions {
+                round,
+                transactions,
+            };
+            mesh.send_message(Channel::Transactions, &[leader], &message);
+            has_sent = true;
         }
-        self.sent_count > initial_count
+        has_sent
+    }
+
+    /// Sends all new transactions, and then one batch of old ones, which therefore delay nothing.
+    fn send_to_parent(&mut self, progress: &Progress) -> bool {
+        let (mut has_sent, mut has_resent) = (false, false);
+        loop {
+            if !self.unsent.is_empty() {
+                if !self.network.forward_transactions(&self.unsent) {
+                    return true;
+                }
+                self.unsent.clear();
+                has_sent = true;
+            }
+            let mut select = |offers: &mut Offers| {
+                offers.select_batch(&self.mempool, u64::MAX, &mut self.heavy_quota, |id| {
+                    progress.head_history.contains(id)
+                })
+            };
+            if let Some(batch) = select(&mut self.offers) {
+                self.unsent = batch;
+            } else if has_resent {
+                return has_sent;
+            } else if let Some(batch) = self.resends.as_mut().and_then(select) {
+                (self.unsent, has_resent) = (batch, true);
+            } else {
+                self.resends = None;
+                return has_sent;
+            }
+        }
     }
 }

@@ -1,14 +1,13 @@
 //! The block that a leader is building: executes transactions and streams the entries.
 
-use std::collections::VecDeque;
-
 use meterchain_chain::{BlockBuilder, ChainState};
-use meterchain_types::{Block, BlockContext, LocalFault, SignedTransaction};
+use meterchain_mempool::BlockRoom;
+use meterchain_types::{Block, BlockContext, LocalFault, Name};
 use tracing::debug;
 
 use super::BuildPlan;
 use super::policy::{BuildPolicy, compute_key_limit};
-use super::source::{Allowance, TransactionSource};
+use crate::forwarding::TransactionSource;
 use crate::ledger::LedgerServices;
 use crate::peers::Mesh;
 use crate::stream::StreamSender;
@@ -22,8 +21,6 @@ pub(in crate::ledger) struct Build {
     source: TransactionSource,
     policy: BuildPolicy,
     timers: TimerSource,
-    /// The rest of the current batch.
-    unexecuted: VecDeque<SignedTransaction>,
 }
 
 impl Build {
@@ -46,25 +43,26 @@ impl Build {
             parent_id: view.parent_id,
         };
         let round = position.round();
+        let clocks = services.clocks.clone();
+        let builder = BlockBuilder::new(&services.chain, parent, context, &mesh.keys, clocks)?;
+        let own_name = mesh.get_own_name(&parent.epoch).unwrap_or(Name::SYSTEM);
         Ok(Self {
             round,
-            builder: BlockBuilder::new(
-                &services.chain,
-                parent,
-                context,
-                &mesh.keys,
-                services.clocks.clone(),
-            )?,
+            policy: BuildPolicy::new(builder.get_usage(), compute_key_limit(parent)),
+            builder,
             stream: StreamSender::new(
                 ChunkSigner::new(services.chain.id(), position),
                 mesh.clone(),
                 mesh.list_peers(&parent.epoch),
                 services.network.clone(),
             ),
-            source: TransactionSource::new(round, services.mempool.clone(), services.inbox.clone()),
-            policy: BuildPolicy::new(compute_key_limit(parent)),
+            source: TransactionSource::new(
+                round,
+                own_name,
+                services.mempool.clone(),
+                services.inbox.clone(),
+            ),
             timers: services.timers.clone(),
-            unexecuted: VecDeque::new(),
         })
     }
 
@@ -72,8 +70,7 @@ impl Build {
     pub fn inherit_transactions(&mut self, draft: Self) {
         if draft.round == self.round {
             debug!(view = self.round.view, "discarded a draft");
-            self.unexecuted
-                .extend(draft.builder.into_transactions().chain(draft.unexecuted));
+            (self.source).inherit_transactions(draft.source, draft.builder.into_transactions());
         }
     }
 
@@ -85,46 +82,57 @@ impl Build {
     /// Executes and streams transactions for a bounded time. Returns when the next step is due.
     pub fn execute_step(&mut self, seal_time: Uptime) -> Result<Uptime, LocalFault> {
         let start_time = self.timers.get_uptime();
-        let time_until_seal = seal_time.saturating_sub(start_time);
-        let usage = self.builder.get_usage();
-        if self.builder.is_full() || self.policy.is_block_full(usage) {
-            return Ok(start_time + self.policy.compute_interval(0, time_until_seal));
+        let deadline = self.policy.get_step_deadline(start_time);
+        let first_index = self.builder.get_entries().len();
+        if !self.is_full() {
+            self.source.collect_arrivals(|id| self.builder.contains(id));
         }
-        let mut has_backlog = !self.unexecuted.is_empty();
-        if !has_backlog {
-            let allowance = Allowance {
-                time: time_until_seal,
-                fuel: usage.remaining_fuel,
-                byte_count: usage.remaining_bytes,
-            };
-            let mut batch = (self.source).take_batch(allowance, |id| self.builder.contains(id));
-            self.builder.space_senders(&mut batch.transactions);
-            (self.unexecuted, has_backlog) = (batch.transactions.into(), batch.has_backlog);
+        let mut has_backlog = false;
+        while !has_backlog && self.execute_batch(seal_time, deadline)? {
+            has_backlog = self.timers.get_uptime() >= deadline;
         }
-        let transaction_count = self.unexecuted.len();
-        if transaction_count > 0 {
-            self.execute_transactions()?;
-            self.limit_unhashed_writes()?;
-        }
-        if has_backlog || !self.unexecuted.is_empty() {
+        let entries = &self.builder.get_entries()[first_index..];
+        let entry_count = entries.len();
+        self.stream.send_entries(entries);
+        self.source.answer_holders();
+        self.limit_unhashed_writes()?;
+        if has_backlog {
             return Ok(start_time);
         }
-        Ok(start_time + (self.policy).compute_interval(transaction_count, time_until_seal))
+        let time_until_seal = seal_time.saturating_sub(start_time);
+        Ok(start_time + self.policy.compute_interval(entry_count, time_until_seal))
     }
 
-    fn execute_transactions(&mut self) -> Result<(), LocalFault> {
-        let start_time = self.timers.get_uptime();
-        let deadline = self.policy.get_step_deadline(start_time);
-        let transactions = &*self.unexecuted.make_contiguous();
-        let (entries, remaining) = (self.builder).execute_until(transactions, |usage| {
+    fn is_full(&self) -> bool {
+        self.builder.is_full() || self.policy.is_block_full(self.builder.get_usage())
+    }
+
+    /// Executes what the source selects, but starts nothing after `deadline`. Returns false if there
+    /// is nothing to execute now.
+    fn execute_batch(&mut self, seal_time: Uptime, deadline: Uptime) -> Result<bool, LocalFault> {
+        if self.is_full() {
+            return Ok(false);
+        }
+        let usage = self.builder.get_usage();
+        let room = BlockRoom {
+            time_until_seal: seal_time.saturating_sub(self.timers.get_uptime()),
+            used_share: self.policy.compute_used_share(usage),
+            remaining_fuel: usage.remaining_fuel,
+            remaining_bytes: usage.remaining_bytes,
+        };
+        let Some(mut batch) = self
+            .source
+            .take_batch(&room, |id| self.builder.contains(id))
+        else {
+            return Ok(false);
+        };
+        let transactions = batch.order_transactions(&self.builder);
+        let report = (self.builder).execute_batch(&transactions, batch.trial, |usage| {
             self.policy.is_block_full(usage) || self.timers.get_uptime() >= deadline
         })?;
-        let taken_count = transactions.len() - remaining.len();
-        self.source
-            .record_entries(entries, self.timers.get_uptime() - start_time);
-        self.stream.send_entries(entries);
-        self.unexecuted.drain(..taken_count);
-        Ok(())
+        let used_share = self.policy.compute_used_share(report.usage);
+        self.source.settle_batch(batch, &report, used_share);
+        Ok(true)
     }
 
     fn limit_unhashed_writes(&mut self) -> Result<(), LocalFault> {

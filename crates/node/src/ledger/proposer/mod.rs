@@ -6,7 +6,6 @@
 
 mod build;
 mod policy;
-mod source;
 #[cfg(test)]
 mod tests;
 

@@ -47,12 +47,14 @@ pub(crate) fn compute_key_limit(parent: &ChainState) -> u64 {
 pub(super) struct BuildPolicy {
     interval: Duration,
     max_unhashed_write_count: u64,
+    initial_usage: BlockUsage,
     key_limit: u64,
 }
 
 impl BuildPolicy {
-    pub fn new(key_limit: u64) -> Self {
+    pub fn new(initial_usage: BlockUsage, key_limit: u64) -> Self {
         Self {
+            initial_usage,
             key_limit,
             interval: INITIAL_INTERVAL,
             max_unhashed_write_count: INITIAL_UNHASHED_WRITE_COUNT,
@@ -61,6 +63,15 @@ impl BuildPolicy {
 
     pub fn is_block_full(&self, usage: BlockUsage) -> bool {
         usage.written_key_count >= self.key_limit
+    }
+
+    /// Returns the largest used fraction of any of the block's budgets.
+    pub fn compute_used_share(&self, usage: BlockUsage) -> f64 {
+        let divide = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
+        let initial = self.initial_usage;
+        let remaining_share = divide(usage.remaining_fuel, initial.remaining_fuel)
+            .min(divide(usage.remaining_bytes, initial.remaining_bytes));
+        (1.0 - remaining_share).max(divide(usage.written_key_count, self.key_limit))
     }
 
     /// Returns when a step that starts at `now` stops executing and streams what it has.
@@ -107,7 +118,10 @@ mod tests {
     use super::*;
 
     fn collect_intervals(transactions_per_ms: u128) -> Vec<Duration> {
-        let (mut policy, mut remaining) = (BuildPolicy::new(u64::MAX), Duration::from_millis(470));
+        let (mut policy, mut remaining) = (
+            BuildPolicy::new(BlockUsage::default(), u64::MAX),
+            Duration::from_millis(470),
+        );
         let mut intervals = vec![INITIAL_INTERVAL];
         while !remaining.is_zero() {
             let transaction_count = intervals.last().unwrap().as_millis() * transactions_per_ms;
@@ -140,7 +154,7 @@ mod tests {
 
     #[test]
     fn the_limit_of_unhashed_writes_follows_the_cost_of_a_write() {
-        let mut policy = BuildPolicy::new(u64::MAX);
+        let mut policy = BuildPolicy::new(BlockUsage::default(), u64::MAX);
         for (elapsed_ms, expected_limit) in [(8, 50_000), (200, 2_000), (100_000, 1_024)] {
             policy.record_hashing(8_000, Duration::from_millis(elapsed_ms));
             assert!(!policy.is_root_due(expected_limit));

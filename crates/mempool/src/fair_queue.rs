@@ -1,0 +1,218 @@
+//! Weighted fair queueing between senders.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use ahash::HashMap;
+use meterchain_types::Name;
+use slab::Slab;
+
+/// Returns the item whose sender will have used the least once that item has run. Ties go to the
+/// earlier item, and each sender's items stay in order.
+pub(crate) struct FairQueue<T> {
+    flow_indexes: HashMap<Name, usize>,
+    flows: Vec<Flow>,
+    items: Slab<Item<T>>,
+    /// The first item of each flow that has one. A charge can leave its key outdated.
+    heads: BinaryHeap<Reverse<Head>>,
+    next_sequence: u64,
+}
+
+/// One sender's usage and linked list of items.
+struct Flow {
+    used_ns: u64,
+    /// The indexes of the first and the last item.
+    ends: Option<(usize, usize)>,
+}
+
+struct Item<T> {
+    value: T,
+    cost_ns: u64,
+    sequence: u64,
+    next_index: Option<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Head {
+    finish_ns: u64,
+    sequence: u64,
+    flow_index: usize,
+}
+
+impl<T> Default for FairQueue<T> {
+    fn default() -> Self {
+        Self {
+            flow_indexes: HashMap::default(),
+            flows: Vec::new(),
+            items: Slab::new(),
+            heads: BinaryHeap::new(),
+            next_sequence: 0,
+        }
+    }
+}
+
+impl<T> FairQueue<T> {
+    pub fn len(&self) -> usize {
+        self.items.len()
+    }
+
+    /// Appends `value` to the items of `sender`, whose usage starts at `initial_ns` if it is new.
+    pub fn push(&mut self, sender: Name, initial_ns: u64, cost_ns: u64, value: T) {
+        let flow_index = *self.flow_indexes.entry(sender).or_insert_with(|| {
+            self.flows.push(Flow {
+                used_ns: initial_ns,
+                ends: None,
+            });
+            self.flows.len() - 1
+        });
+        let index = self.items.insert(Item {
+            value,
+            cost_ns,
+            sequence: self.next_sequence,
+            next_index: None,
+        });
+        self.next_sequence += 1;
+        match &mut self.flows[flow_index].ends {
+            Some((_, last_index)) => {
+                self.items[std::mem::replace(last_index, index)].next_index = Some(index);
+            }
+            ends @ None => {
+                *ends = Some((index, index));
+                self.heads.extend(self.find_head(flow_index).map(Reverse));
+            }
+        }
+    }
+
+    /// Undoes the latest removal of an item of `sender`.
+    pub fn restore_item(&mut self, sender: &Name, cost_ns: u64, value: T) {
+        let flow_index = self.flow_indexes[sender];
+        let flow = &mut self.flows[flow_index];
+        let previous_ends = flow.ends;
+        let index = self.items.insert(Item {
+            value,
+            cost_ns,
+            sequence: 0,
+            next_index: previous_ends.map(|(first_index, _)| first_index),
+        });
+        flow.used_ns = flow.used_ns.saturating_sub(cost_ns);
+        flow.ends = Some((
+            index,
+            previous_ends.map_or(index, |(_, last_index)| last_index),
+        ));
+        if previous_ends.is_none() {
+            self.heads.extend(self.find_head(flow_index).map(Reverse));
+        }
+    }
+
+    /// Removes the next item if `predicate` accepts it, and adds its cost to its sender's usage.
+    pub fn pop_if(&mut self, predicate: impl FnOnce(&T) -> bool) -> Option<T> {
+        let head = self.update_first_head()?;
+        let flow = &mut self.flows[head.flow_index];
+        let (first_index, last_index) = flow.ends?;
+        if !predicate(&self.items[first_index].value) {
+            return None;
+        }
+        let item = self.items.remove(first_index);
+        flow.used_ns = head.finish_ns;
+        flow.ends = item.next_index.map(|next_index| (next_index, last_index));
+        self.heads.pop();
+        self.heads
+            .extend(self.find_head(head.flow_index).map(Reverse));
+        Some(item.value)
+    }
+
+    pub fn pop(&mut self) -> Option<T> {
+        self.pop_if(|_| true)
+    }
+
+    /// Replaces `estimated_ns`, the cost of a removed item of `sender`, with `actual_ns`.
+    pub fn correct_cost(&mut self, sender: &Name, estimated_ns: u64, actual_ns: u64) {
+        if let Some(index) = self.flow_indexes.get(sender) {
+            let used_ns = &mut self.flows[*index].used_ns;
+            *used_ns = used_ns
+                .saturating_add(actual_ns)
+                .saturating_sub(estimated_ns);
+        }
+    }
+
+    /// Reinserts outdated keys until the lowest one is current, and returns that.
+    fn update_first_head(&mut self) -> Option<Head> {
+        loop {
+            let Reverse(stored) = *self.heads.peek()?;
+            let current = self.find_head(stored.flow_index)?;
+            if current <= stored {
+                return Some(current);
+            }
+            *self.heads.peek_mut()? = Reverse(current);
+        }
+    }
+
+    fn find_head(&self, flow_index: usize) -> Option<Head> {
+        let flow = &self.flows[flow_index];
+        let item = &self.items[flow.ends?.0];
+        Some(Head {
+            finish_ns: flow.used_ns.saturating_add(item.cost_ns),
+            sequence: item.sequence,
+            flow_index,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_queue(items: &[(&str, u64)]) -> FairQueue<usize> {
+        let mut queue = FairQueue::default();
+        for (index, (sender, cost_ns)) in items.iter().enumerate() {
+            queue.push(sender.parse().unwrap(), 0, *cost_ns, index);
+        }
+        queue
+    }
+
+    fn drain_queue(queue: &mut FairQueue<usize>) -> Vec<usize> {
+        std::iter::from_fn(|| queue.pop()).collect()
+    }
+
+    #[test]
+    fn senders_get_equal_cost_not_equal_counts() {
+        let mut queue = create_queue(&[("a", 25), ("a", 25), ("b", 10), ("b", 10), ("b", 10)]);
+        assert_eq!(drain_queue(&mut queue), [2, 3, 0, 4, 1]);
+    }
+
+    #[test]
+    fn items_of_one_sender_stay_in_order() {
+        let mut queue = create_queue(&[("a", 30), ("a", 1), ("b", 20)]);
+        assert_eq!(drain_queue(&mut queue), [2, 0, 1]);
+    }
+
+    #[test]
+    fn corrected_cost_moves_a_sender_behind_the_others() {
+        let mut queue = create_queue(&[("a", 1), ("a", 1), ("b", 10), ("b", 10)]);
+        assert_eq!(queue.pop(), Some(0));
+        queue.correct_cost(&"a".parse().unwrap(), 1, 15);
+        assert_eq!(drain_queue(&mut queue), [2, 1, 3]);
+    }
+
+    #[test]
+    fn restored_items_come_first_again() {
+        let mut queue = create_queue(&[("a", 1), ("a", 1), ("a", 1), ("b", 10)]);
+        assert_eq!([queue.pop(), queue.pop()], [Some(0), Some(1)]);
+        for value in [1, 0] {
+            queue.restore_item(&"a".parse().unwrap(), 1, value);
+        }
+        assert_eq!(drain_queue(&mut queue), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn usage_outlasts_an_empty_flow_and_starts_at_the_initial_value() {
+        let mut queue = create_queue(&[("a", 10)]);
+        assert_eq!(queue.pop_if(|_| false), None);
+        assert_eq!(queue.pop(), Some(0));
+        for (index, (sender, initial_ns)) in [("a", 0), ("b", 20), ("c", 0)].into_iter().enumerate()
+        {
+            queue.push(sender.parse().unwrap(), initial_ns, 1, index);
+        }
+        assert_eq!(drain_queue(&mut queue), [2, 0, 1]);
+    }
+}

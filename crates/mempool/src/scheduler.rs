@@ -1,0 +1,344 @@
+//! Decides which transactions a leader runs next. `docs/mempool.md` explains the lanes.
+
+use std::time::Duration;
+
+use meterchain_chain::{BatchReport, BlockBuilder, RunReport, RunStatus};
+use meterchain_metering::{AbandonReason, TrialLimit};
+use meterchain_types::{
+    BlockEntry, Name, Outcome, SLOT_DURATION_US, SignedTransaction, TransactionId,
+    get_encoded_length,
+};
+
+use crate::Mempool;
+use crate::cost::{Lane, MAX_LIGHT_COST_NS, compute_byte_cost_ns, compute_cost_ns, compute_fuel};
+use crate::fair_queue::FairQueue;
+use crate::misfits::Misfits;
+
+/// The real time is generous, because it includes preemption and a few disk reads.
+const LIGHT_TRIAL: TrialLimit = TrialLimit {
+    fuel: compute_fuel(MAX_LIGHT_COST_NS),
+    elapsed_us: 5 * MAX_LIGHT_COST_NS / 1_000,
+};
+const MAX_BATCH_COUNT: usize = 1_024;
+/// The estimated cost of a block's first batch, whose use of the budget sizes the later ones.
+const FIRST_BATCH_NS: u64 = 2_000_000;
+/// This share of the budget is available at once and the rest evenly over the slot, so that a
+/// backlog cannot fill the block before the slot's later transactions arrive.
+const INITIAL_SHARE: f64 = 0.25;
+/// No transaction starts outside the light lane once those lanes have cost this much. Voters at half
+/// of the leader's speed still finish by the seal.
+const MAX_HEAVY_NS: u64 = 200_000_000;
+/// The heavy lane gets this fraction of a block even while light transactions wait.
+const MIN_HEAVY_DIVISOR: u64 = 8;
+/// The heavy lane may use this share of the budget before it stops starting transactions.
+const MAX_HEAVY_SHARE: f64 = 0.5;
+/// The uncharged lane stops at the first of these two limits.
+const MAX_UNCHARGED_NS: u64 = 5_000_000;
+const MAX_UNCHARGED_SHARE: f64 = 0.01;
+/// Heavy transactions must have been replayed by the voters this long before the seal.
+const SEAL_MARGIN: Duration = Duration::from_millis(30);
+/// A block's first heavy transaction has no time limit if the seal is at least this far away.
+/// Otherwise the longest valid transactions would never run.
+const UNLIMITED_TIME_UNTIL_SEAL: Duration = Duration::from_millis(300);
+const MIN_HEAVY_WINDOW: Duration = Duration::from_millis(5);
+
+/// A transaction that is offered to the block.
+#[derive(Clone, Debug)]
+pub struct Candidate {
+    /// The transaction.
+    pub transaction: SignedTransaction,
+    /// The producer whose mempool holds it.
+    pub holder: Name,
+    /// Whether its signatures are known to be valid.
+    pub is_verified: bool,
+}
+
+/// What the block has left.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockRoom {
+    /// The time until the seal is due.
+    pub time_until_seal: Duration,
+    /// The largest used fraction of any of the block's budgets.
+    pub used_share: f64,
+    /// The fuel that the validity rules still allow.
+    pub remaining_fuel: u64,
+    /// The bytes that the validity rules still allow.
+    pub remaining_bytes: u64,
+}
+
+/// Candidates of one lane, to be run in one call of the builder.
+pub struct Batch {
+    /// The limit for each run.
+    pub trial: TrialLimit,
+    lane: Lane,
+    start_share: f64,
+    is_limited_by_budget: bool,
+    items: Vec<Queued>,
+}
+
+struct Queued {
+    candidate: Candidate,
+    estimate_ns: u64,
+}
+
+impl Batch {
+    /// Returns the candidates.
+    pub fn iter_candidates(&self) -> impl Iterator<Item = &Candidate> {
+        self.items.iter().map(|item| &item.candidate)
+    }
+
+    /// Keeps the candidates that `predicate` accepts, which may modify them.
+    pub fn retain_candidates(&mut self, mut predicate: impl FnMut(&mut Candidate) -> bool) {
+        self.items.retain_mut(|item| predicate(&mut item.candidate));
+    }
+
+    /// Puts the candidates in the order that suits `builder`, and returns their transactions.
+    pub fn order_transactions(&mut self, builder: &BlockBuilder) -> Vec<SignedTransaction> {
+        let transactions = self.items.iter().map(|item| &item.candidate.transaction);
+        if let Some(order) = builder.space_senders(transactions) {
+            let mut items: Vec<_> = self.items.drain(..).map(Some).collect();
+            self.items
+                .extend(order.into_iter().filter_map(|index| items[index].take()));
+        }
+        let candidates = self.iter_candidates();
+        candidates
+            .map(|candidate| candidate.transaction.clone())
+            .collect()
+    }
+}
+
+/// The candidates for one block, and what each sender and lane has used of it.
+pub struct Scheduler {
+    mempool: Mempool,
+    queues: [FairQueue<Queued>; Lane::ALL.len()],
+    used_ns: [u64; Lane::ALL.len()],
+    used_shares: [f64; Lane::ALL.len()],
+    light_estimate_ns: u64,
+    /// The fuel that the light lane is expected to use in the rest of this block.
+    reserved_light_fuel: u64,
+    /// Set when the next heavy transaction needs more fuel than the block has left. The unused fuel
+    /// then accumulates for it in the bucket.
+    is_heavy_blocked: bool,
+    misfits: Misfits,
+    omissions: Vec<(Name, TransactionId)>,
+}
+
+impl Scheduler {
+    /// Starts a block. The estimates come from the final blocks that `mempool` has seen.
+    pub fn new(mempool: Mempool) -> Self {
+        let light_fuel = mempool.read_costs(|costs, _| costs.get_recent_light_fuel());
+        Self {
+            mempool,
+            queues: Default::default(),
+            used_ns: Default::default(),
+            used_shares: Default::default(),
+            light_estimate_ns: 0,
+            reserved_light_fuel: light_fuel.saturating_add(light_fuel / 4),
+            is_heavy_blocked: false,
+            misfits: Misfits::default(),
+            omissions: Vec::new(),
+        }
+    }
+
+    /// Returns the number of waiting candidates in `lane`.
+    pub fn get_queued_count(&self, lane: Lane) -> usize {
+        self.queues[lane as usize].len()
+    }
+
+    /// Queues each of `candidates` in its lane.
+    pub fn push_candidates(&mut self, candidates: impl IntoIterator<Item = Candidate>) {
+        self.push_to_lane(Lane::Light, candidates);
+    }
+
+    fn push_to_lane(&mut self, lane: Lane, candidates: impl IntoIterator<Item = Candidate>) {
+        self.mempool.read_costs(|costs, select_lane| {
+            for candidate in candidates {
+                let lane = match lane {
+                    Lane::Light => select_lane(&candidate.transaction),
+                    lane => lane,
+                };
+                let estimate = costs.estimate_cost(&candidate.transaction, lane);
+                let sender = candidate.transaction.sender;
+                let item = Queued {
+                    candidate,
+                    estimate_ns: estimate.cost_ns,
+                };
+                self.queues[lane as usize].push(
+                    sender,
+                    estimate.initial_ns,
+                    estimate.cost_ns,
+                    item,
+                );
+            }
+        });
+    }
+
+    /// Queues the waiting candidates of `other`, whose block was discarded.
+    pub fn inherit_candidates(&mut self, other: Self) {
+        for (lane, mut queue) in Lane::ALL.into_iter().zip(other.queues) {
+            self.push_to_lane(lane, std::iter::from_fn(|| Some(queue.pop()?.candidate)));
+        }
+    }
+
+    /// Returns what to run now, if anything. Each batch goes to [`Self::settle_batch`] before the next call.
+    pub fn take_batch(&mut self, room: &BlockRoom) -> Option<Batch> {
+        let remaining = room.time_until_seal.as_micros() as f64 / SLOT_DURATION_US as f64;
+        let free_share = 1.0 - (1.0 - INITIAL_SHARE) * remaining.min(1.0) - room.used_share;
+        if free_share <= 0.0 {
+            return None;
+        }
+        let [light_ns, heavy_ns, _] = self.used_ns;
+        let heavy_batch = (heavy_ns.saturating_mul(MIN_HEAVY_DIVISOR - 1) <= light_ns)
+            .then(|| self.take_heavy_batch(Lane::Heavy, room))
+            .flatten();
+        heavy_batch
+            .or_else(|| self.take_light_batch(room, free_share))
+            .or_else(|| self.take_heavy_batch(Lane::Heavy, room))
+            .or_else(|| self.take_heavy_batch(Lane::Uncharged, room))
+    }
+
+    fn take_light_batch(&mut self, room: &BlockRoom, free_share: f64) -> Option<Batch> {
+        let max_ns = match self.used_shares[Lane::Light as usize] {
+            0.0 => FIRST_BATCH_NS,
+            used => (self.light_estimate_ns as f64 * free_share / used) as u64,
+        };
+        let (mut items, mut batch_ns) = (Vec::new(), 0);
+        while items.len() < MAX_BATCH_COUNT
+            && batch_ns <= max_ns
+            && let Some(item) = self.pop_fitting(Lane::Light, |_| true)
+        {
+            batch_ns += item.estimate_ns;
+            items.push(item);
+        }
+        (!items.is_empty()).then_some(Batch {
+            trial: LIGHT_TRIAL,
+            lane: Lane::Light,
+            start_share: room.used_share,
+            is_limited_by_budget: false,
+            items,
+        })
+    }
+
+    fn take_heavy_batch(&mut self, lane: Lane, room: &BlockRoom) -> Option<Batch> {
+        let [_, heavy_ns, uncharged_ns] = self.used_ns;
+        let [_, heavy_share, uncharged_share] = self.used_shares;
+        let other_ns = heavy_ns.saturating_add(uncharged_ns);
+        // A voter starts a transaction when the leader has finished it.
+        let window = room.time_until_seal.saturating_sub(SEAL_MARGIN) / 2;
+        if self.is_heavy_blocked
+            || other_ns >= MAX_HEAVY_NS
+            || heavy_share + uncharged_share >= MAX_HEAVY_SHARE
+            || window < MIN_HEAVY_WINDOW
+            || (lane == Lane::Uncharged
+                && (uncharged_ns >= MAX_UNCHARGED_NS || uncharged_share >= MAX_UNCHARGED_SHARE))
+        {
+            return None;
+        }
+        let window_ns = match other_ns {
+            0 if room.time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL => u64::MAX,
+            _ => window.as_nanos() as u64,
+        };
+        let item = self.pop_fitting(lane, |transaction| {
+            let byte_count = transaction.as_bytes().len();
+            // A transaction that does not fit would close the block for the light lane too.
+            compute_byte_cost_ns(byte_count) <= window_ns
+                && byte_count as u64 <= room.remaining_bytes / 3 * 2
+        })?;
+        let budget_fuel = (room.remaining_fuel.saturating_sub(self.reserved_light_fuel))
+            .max(room.remaining_fuel / MIN_HEAVY_DIVISOR * u64::from(other_ns == 0));
+        // A run that has drawn cannot be abandoned, so its fuel must fit at half of the usual speed.
+        let window_fuel = compute_fuel(window_ns / 2);
+        Some(Batch {
+            trial: TrialLimit {
+                fuel: budget_fuel.min(window_fuel),
+                elapsed_us: window_ns / 1_000,
+            },
+            lane,
+            start_share: room.used_share,
+            is_limited_by_budget: budget_fuel <= window_fuel,
+            items: vec![item],
+        })
+    }
+
+    /// Removes the next item of `lane` if it `fits`. Items that are expected to be misfits move to
+    /// their lane without a run.
+    fn pop_fitting(
+        &mut self,
+        lane: Lane,
+        fits: impl Fn(&SignedTransaction) -> bool,
+    ) -> Option<Queued> {
+        loop {
+            let item =
+                self.queues[lane as usize].pop_if(|item| fits(&item.candidate.transaction))?;
+            match self.misfits.predict_lane(&item.candidate.transaction) {
+                Some(other) if other as usize > lane as usize => {
+                    self.push_to_lane(other, [item.candidate]);
+                }
+                _ => return Some(item),
+            }
+        }
+    }
+
+    /// Accounts for the runs of `batch`. `used_share` is the block's afterwards.
+    pub fn settle_batch(&mut self, mut batch: Batch, report: &BatchReport, used_share: f64) {
+        let reached_count = batch.items.len() - report.remaining.len();
+        for item in batch.items.drain(reached_count..).rev() {
+            let sender = item.candidate.transaction.sender;
+            self.queues[batch.lane as usize].restore_item(&sender, item.estimate_ns, item);
+        }
+        let mut entries = report.entries.iter();
+        for run in &report.runs {
+            let entry = (run.status == RunStatus::Included).then(|| entries.next());
+            self.settle_run(&batch, run, entry.flatten());
+        }
+        self.used_shares[batch.lane as usize] += (used_share - batch.start_share).max(0.0);
+        if batch.lane == Lane::Light {
+            self.light_estimate_ns += batch.items.iter().map(|item| item.estimate_ns).sum::<u64>();
+        }
+    }
+
+    fn settle_run(&mut self, batch: &Batch, run: &RunReport, entry: Option<&BlockEntry>) {
+        let Queued {
+            candidate,
+            estimate_ns,
+        } = &batch.items[run.index];
+        let (lane, transaction) = (batch.lane, &candidate.transaction);
+        let byte_count = entry.map_or(0, get_encoded_length);
+        let bill_ns = entry.map_or(0, |entry| entry.receipt.cpu_us.saturating_mul(1_000));
+        let cost_ns = compute_cost_ns(run.cost.fuel, run.cost.elapsed_ns.max(bill_ns), byte_count);
+        self.used_ns[lane as usize] = self.used_ns[lane as usize].saturating_add(cost_ns);
+        self.queues[lane as usize].correct_cost(&transaction.sender, *estimate_ns, cost_ns);
+        if lane == Lane::Light {
+            self.reserved_light_fuel = self.reserved_light_fuel.saturating_sub(run.cost.fuel);
+        }
+        let is_rejected = entry.is_some_and(|entry| entry.receipt.outcome() == Outcome::Rejected);
+        let is_abandoned = matches!(run.status, RunStatus::Abandoned(_));
+        let proper_lane = match lane {
+            Lane::Light if is_abandoned || cost_ns / 1_000 > LIGHT_TRIAL.elapsed_us => Lane::Heavy,
+            Lane::Heavy if is_rejected => Lane::Uncharged,
+            lane => lane,
+        };
+        self.misfits.record_run(
+            transaction,
+            (proper_lane != lane).then_some(proper_lane),
+            cost_ns,
+        );
+        match run.status {
+            RunStatus::Abandoned(AbandonReason::RealTimeStop) => {
+                self.omissions.push((candidate.holder, transaction.id()));
+            }
+            RunStatus::Abandoned(_) if lane == Lane::Light => {
+                self.push_to_lane(Lane::Heavy, [candidate.clone()]);
+            }
+            RunStatus::Abandoned(AbandonReason::TrialFuel) => {
+                self.is_heavy_blocked = batch.is_limited_by_budget;
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the holders and ids of the runs that reached the real-time stop since the last call.
+    pub fn take_omissions(&mut self) -> Vec<(Name, TransactionId)> {
+        std::mem::take(&mut self.omissions)
+    }
+}

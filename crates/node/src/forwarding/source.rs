@@ -1,0 +1,141 @@
+//! Feeds a leader's scheduler from its mempool and its inbox, and answers the forwarding producers.
+
+use std::collections::BTreeMap;
+
+use meterchain_chain::BatchReport;
+use meterchain_mempool::{Batch, BlockRoom, Candidate, Cursor, Lane, Mempool, Scheduler};
+use meterchain_types::{Name, SignedTransaction, TransactionId};
+
+use super::{INITIAL_CREDIT, Inbox};
+use crate::wire::{ForwardMessage, Round};
+
+/// How many transactions of each lane one step takes from the mempool.
+const LOCAL_COUNTS: [usize; Lane::ALL.len()] = [4_096, 64, 4];
+
+/// The transactions of one producer in this round.
+#[derive(Default)]
+struct Credit {
+    taken_count: u64,
+    granted_limit: u64,
+}
+
+/// The local and the forwarded transactions for one round's block.
+pub(crate) struct TransactionSource {
+    round: Round,
+    own_name: Name,
+    mempool: Mempool,
+    inbox: Inbox,
+    cursors: [Cursor; Lane::ALL.len()],
+    scheduler: Scheduler,
+    credits: BTreeMap<Name, Credit>,
+}
+
+impl TransactionSource {
+    pub fn new(round: Round, own_name: Name, mempool: Mempool, inbox: Inbox) -> Self {
+        Self {
+            round,
+            own_name,
+            scheduler: Scheduler::new(mempool.clone()),
+            mempool,
+            inbox,
+            cursors: Lane::ALL.map(Cursor::new),
+            credits: BTreeMap::new(),
+        }
+    }
+
+    /// Takes over from a discarded draft of the same round, since producers offer each transaction
+    /// only once per round.
+    pub fn inherit_transactions(
+        &mut self,
+        draft: Self,
+        executed: impl Iterator<Item = SignedTransaction>,
+    ) {
+        self.push_local(executed);
+        self.scheduler.inherit_candidates(draft.scheduler);
+        self.credits = draft.credits;
+    }
+
+    fn push_local(&mut self, transactions: impl IntoIterator<Item = SignedTransaction>) {
+        let candidates = transactions.into_iter().map(|transaction| Candidate {
+            transaction,
+            holder: self.own_name,
+            is_verified: true,
+        });
+        self.scheduler.push_candidates(candidates);
+    }
+
+    /// Queues the transactions that have arrived since the last call.
+    pub fn collect_arrivals(&mut self, is_on_branch: impl Fn(&TransactionId) -> bool) {
+        let builder_count = self.scheduler.get_queued_count(Lane::Light);
+        for (lane, count) in Lane::ALL.into_iter().zip(LOCAL_COUNTS) {
+            // A few are always taken, since a new sender's may belong before all that are queued.
+            let queued_count = self.scheduler.get_queued_count(lane);
+            let count = count.saturating_sub(queued_count).max(count / 8);
+            let local =
+                (self.mempool).select(&mut self.cursors[lane as usize], count, &is_on_branch);
+            self.push_local(local);
+        }
+        let forwarded = self.inbox.take_candidates(self.round, builder_count);
+        self.scheduler.push_candidates(forwarded);
+    }
+
+    /// Returns correctly signed transactions to run now, if there are any.
+    pub fn take_batch(
+        &mut self,
+        room: &BlockRoom,
+        is_on_branch: impl Fn(&TransactionId) -> bool,
+    ) -> Option<Batch> {
+        let mut batch = self.scheduler.take_batch(room)?;
+        batch.retain_candidates(|candidate| {
+            candidate.is_verified || !is_on_branch(&candidate.transaction.id())
+        });
+        let unverified = batch
+            .iter_candidates()
+            .filter(|candidate| !candidate.is_verified);
+        let mut verdicts = self.inbox.verify_candidates(unverified).into_iter();
+        batch.retain_candidates(|candidate| {
+            candidate.is_verified = candidate.is_verified || verdicts.next() == Some(true);
+            candidate.is_verified
+        });
+        Some(batch)
+    }
+
+    /// Takes the builder's report on `batch`, and the block's used share afterwards.
+    pub fn settle_batch(&mut self, batch: Batch, report: &BatchReport, used_share: f64) {
+        let reached_count = batch.iter_candidates().count() - report.remaining.len();
+        for candidate in batch.iter_candidates().take(reached_count) {
+            self.credits
+                .entry(candidate.holder)
+                .or_default()
+                .taken_count += 1;
+        }
+        self.scheduler.settle_batch(batch, report, used_share);
+    }
+
+    /// Tells each producer which of its transactions were omitted, and grants it two more for each
+    /// one that was taken. A backlog thus moves at the rate at which blocks absorb it.
+    pub fn answer_holders(&mut self) {
+        for (holder, id) in self.scheduler.take_omissions() {
+            if holder == self.own_name {
+                self.mempool.record_omissions(holder, &[id]);
+            } else {
+                let message = ForwardMessage::Omitted(vec![id]);
+                self.inbox.send_reply(holder, &message);
+            }
+        }
+        for (holder, credit) in &mut self.credits {
+            let (round, limit) = (self.round, INITIAL_CREDIT + 2 * credit.taken_count);
+            let granted_limit = credit.granted_limit.max(INITIAL_CREDIT);
+            if *holder != self.own_name && limit >= granted_limit + granted_limit / 2 {
+                credit.granted_limit = limit;
+                let message = ForwardMessage::Credit { round, limit };
+                self.inbox.send_reply(*holder, &message);
+            }
+        }
+    }
+
+    /// Drops what the block had no room for. The holders offer it to the next leader.
+    pub fn close(self) {
+        self.inbox.close_round(self.round);
+    }
+}
