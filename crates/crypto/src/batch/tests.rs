@@ -52,6 +52,8 @@ fn find_unproven_indices(batch: &Batch) -> Vec<Vec<usize>> {
         find_with_simd::<simd::Avx2>(batch),
         #[cfg(target_arch = "x86_64")]
         find_with_simd::<simd::Ifma>(batch),
+        #[cfg(target_arch = "x86_64")]
+        find_with_simd::<simd::EmulatedIfma>(batch),
     ];
     results.into_iter().flatten().collect()
 }

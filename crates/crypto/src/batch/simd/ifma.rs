@@ -1,7 +1,6 @@
 //! Eight field elements in AVX-512 vectors, as five limbs in radix 2^51.
 
-use std::arch::x86_64::*;
-
+use super::avx512::*;
 use super::field::{
     Bucket, Field, LIMB_COUNT, LIMB_MASK, LaneIndices, LaneMask, Limbs, MODULUS, Token, Unreduced,
 };
@@ -34,16 +33,11 @@ impl Token for Ifma {
     type Field = IfmaField;
 
     fn detect() -> Option<Self> {
-        (is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma"))
-            .then_some(Self(()))
+        has_ifma().then_some(Self(()))
     }
 
     #[inline(always)]
     fn run<R>(self, function: impl FnOnce() -> R) -> R {
-        #[target_feature(enable = "avx512ifma")]
-        fn run_with_ifma<R>(function: impl FnOnce() -> R) -> R {
-            function()
-        }
         // SAFETY: `self` exists, so `detect` succeeded.
         unsafe { run_with_ifma(function) }
     }

@@ -8,8 +8,11 @@
     reason = "uses instructions that are detected at run time"
 )]
 mod avx2;
+mod avx512;
 mod decoding;
 mod digits;
+#[cfg(test)]
+mod emulation;
 mod field;
 #[expect(
     unsafe_code,
@@ -27,6 +30,8 @@ use std::sync::OnceLock;
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 
 pub(super) use self::avx2::Avx2;
+#[cfg(test)]
+pub(super) use self::emulation::EmulatedIfma;
 pub(super) use self::field::Token;
 use self::field::{Field, LaneMask};
 pub(super) use self::ifma::Ifma;

@@ -13,8 +13,9 @@ use super::digits::PaddedScalar;
 use super::field::{Field, Limbs, Token, Unreduced, canonicalize_limbs};
 use super::multiscalar::{Term, sum_terms};
 use super::point::{Addend, Point};
-use super::{Avx2, Ifma};
+use super::{Avx2, EmulatedIfma, Ifma};
 
+/// [`EmulatedIfma`] is always supported, so no test passes without running the IFMA code.
 fn run_if_supported<T: Token>(test: fn(T, &mut ChaCha8Rng)) {
     match T::detect() {
         Some(token) => test(token, &mut ChaCha8Rng::seed_from_u64(0)),
@@ -105,6 +106,7 @@ fn field_operations_are_exact_at_the_limb_bounds() {
             }
         }
     }
+    run_if_supported(check_operations::<EmulatedIfma>);
     run_if_supported(check_operations::<Ifma>);
     run_if_supported(check_operations::<Avx2>);
 }
@@ -153,6 +155,7 @@ fn decoding_and_multiscalar_sums_match_the_library_at_every_window_size() {
             assert_eq!(difference.z.find_lanes(|limbs| limbs == [0; 5]), 0);
         }
     }
+    run_if_supported(check_sums::<EmulatedIfma>);
     run_if_supported(check_sums::<Ifma>);
     run_if_supported(check_sums::<Avx2>);
 }
@@ -189,6 +192,7 @@ fn extreme_and_non_canonical_encodings_decode_to_the_same_point_as_in_the_librar
             }
         }
     }
+    run_if_supported(check_decoding::<EmulatedIfma, EmulatedIfma>);
     run_if_supported(check_decoding::<Ifma, Ifma>);
     run_if_supported(check_decoding::<Ifma, Avx2>);
     run_if_supported(check_decoding::<Avx2, Ifma>);
@@ -224,6 +228,7 @@ fn point_formulas_are_exact_for_equal_opposite_and_small_order_operands() {
             }
         }
     }
+    run_if_supported(check_formulas::<EmulatedIfma>);
     run_if_supported(check_formulas::<Ifma>);
     run_if_supported(check_formulas::<Avx2>);
 }
