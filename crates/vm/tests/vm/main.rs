@@ -9,3 +9,4 @@ mod reference;
 mod stack;
 mod support;
 mod validation;
+mod version_1;
