@@ -122,6 +122,7 @@ test("on a chain that is not a devnet, the player approves the session key with 
     join(directory, "node.toml"),
     config.replace(/[\d.]+:848(\d)/g, (_, index) => `127.0.0.1:${String(ports[Number(index)])}`),
   );
+  await runCommand("chain create --config node.toml");
   startProgram(directory, BINARY, ["node", "--config", "node.toml"]);
   const url = `http://127.0.0.1:${String(ports[0])}`;
   const client = new Client(url, { retryTimeoutMs: 60_000 });
