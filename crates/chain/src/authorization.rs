@@ -2,8 +2,10 @@
 
 use meterchain_types::{
     Account, AccountKey, KeyScope, MAX_AUTHORIZATIONS, MAX_LIFETIME_SLOTS, Name, Parameters,
-    PublicKey, Refusal, SignedTransaction,
+    PublicKey, Refusal, Rules, SignedTransaction, Transaction, TransactionOptions,
 };
+
+use crate::execution::ResourceCounter;
 
 /// The maximum number of full and session keys of one account.
 pub const MAX_ACCOUNT_KEYS: usize = 32;
@@ -79,6 +81,7 @@ pub fn validate_keys(keys: &[AccountKey], threshold: u8) -> Result<(), InvalidKe
 pub(crate) fn check_transaction(
     transaction: &SignedTransaction,
     sender: Option<Account>,
+    rules: &'static Rules,
     parameters: &Parameters,
     slot: u64,
 ) -> Result<Account, Refusal> {
@@ -99,9 +102,13 @@ pub(crate) fn check_transaction(
             max_expiry_slot,
         });
     }
-    check_max_cpu(transaction.max_cpu_us, parameters)?;
+    check_options(transaction, rules)?;
+    check_max_cpu(transaction, rules, parameters)?;
     let account = transaction.sender;
     let sender = sender.ok_or(Refusal::UnknownAccount { account })?;
+    if sender.is_banned {
+        return Err(Refusal::AccountBanned { account });
+    }
     if !is_authorized(transaction, &sender, slot) {
         return Err(Refusal::Unauthorized {
             account,
@@ -111,11 +118,50 @@ pub(crate) fn check_transaction(
     Ok(sender)
 }
 
-pub(crate) fn check_max_cpu(max_cpu_us: u64, parameters: &Parameters) -> Result<(), Refusal> {
+pub(crate) fn check_options(transaction: &Transaction, rules: &Rules) -> Result<(), Refusal> {
+    if !rules.has_transaction_options && transaction.options != TransactionOptions::default() {
+        return Err(Refusal::Malformed {
+            reason: format!(
+                "protocol version {} has no sponsors or ABI fingerprints",
+                rules.version
+            ),
+        });
+    }
+    Ok(())
+}
+
+/// Returns the lowest and the highest valid `max_cpu_us`. The lowest covers the resources that
+/// `transaction` uses before it runs, so that no outcome pays less for them.
+pub(crate) fn compute_max_cpu_range(
+    transaction: &SignedTransaction,
+    rules: &'static Rules,
+    parameters: &Parameters,
+) -> (u64, u64) {
     let (minimum_us, maximum_us) = (
         parameters.min_transaction_cpu_us,
         parameters.max_transaction_cpu_us,
     );
+    let Some(resource_rules) = &rules.resources else {
+        return (minimum_us, maximum_us);
+    };
+    let resource_us = ResourceCounter::new(resource_rules, transaction).compute_charge_us();
+    let extra_us = match transaction.contract {
+        Name::SYSTEM => resource_rules.system_extra_us,
+        _ => 0,
+    };
+    (
+        minimum_us.max(resource_us),
+        maximum_us.saturating_add(extra_us),
+    )
+}
+
+pub(crate) fn check_max_cpu(
+    transaction: &SignedTransaction,
+    rules: &'static Rules,
+    parameters: &Parameters,
+) -> Result<(), Refusal> {
+    let max_cpu_us = transaction.max_cpu_us;
+    let (minimum_us, maximum_us) = compute_max_cpu_range(transaction, rules, parameters);
     if !(minimum_us..=maximum_us).contains(&max_cpu_us) {
         return Err(Refusal::InvalidMaxCpu {
             max_cpu_us,

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use meterchain_metering::window::{WindowOverflow, compute_usage, find_retry_slot};
 use meterchain_state::State;
 use meterchain_types::{
-    Account, EpochConfig, LocalFault, Name, Refusal, SignedHeader, SignedTransaction, UsageWindow,
+    Account, EpochConfig, LocalFault, Name, Refusal, SignedHeader, SignedTransaction,
 };
 
+use crate::abi_check::has_matching_abi;
 use crate::authorization::check_transaction;
+use crate::execution::PayerWindows;
 use crate::{RecentHistory, records};
 
 /// The chain as of one block. Cloning is cheap.
@@ -72,40 +74,73 @@ impl ChainState {
         }
     }
 
-    /// Checks R2 for the next slot, except for signatures and duplicates, and then R9 at this
-    /// block's slot. Returns the sender's available allowance in microseconds.
+    /// Checks R2 for the next slot, except for signatures and duplicates, then what would certainly
+    /// fail there, and then R9 at this block's slot. Returns the payer's available microseconds.
     ///
     /// The result depends only on the block and `transaction`, so it is equal on all nodes.
     pub fn check_admission(
         &self,
         transaction: &SignedTransaction,
     ) -> Result<Result<u64, Refusal>, LocalFault> {
+        // An unknown protocol version stops the node elsewhere, with a better message.
+        let Ok(rules) = self.epoch.get_rules() else {
+            return Ok(Err(Refusal::NotReady {}));
+        };
+        let (contract, next_slot) = (transaction.contract, self.header.slot.saturating_add(1));
         let sender = self.get_account(&transaction.sender)?;
-        match check_transaction(
-            transaction,
-            sender,
-            &self.epoch.parameters,
-            self.header.slot.saturating_add(1),
-        ) {
-            Ok(sender) => self
-                .check_allowance(&sender.window, transaction.max_cpu_us)
-                .map_err(|error| {
-                    LocalFault::Corruption(format!("account {}: {error}", transaction.sender))
-                }),
-            Err(refusal) => Ok(Err(refusal)),
+        let parameters = &self.epoch.parameters;
+        let sender = match check_transaction(transaction, sender, rules, parameters, next_slot) {
+            Ok(sender) => sender,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        if records::read_active_deployment(&self.state, &contract, next_slot)?
+            .is_some_and(|deployment| deployment.is_paused)
+        {
+            return Ok(Err(Refusal::ContractPaused { contract }));
         }
+        if !has_matching_abi(&self.state, transaction, next_slot)? {
+            let action = transaction.action;
+            return Ok(Err(Refusal::AbiMismatch { contract, action }));
+        }
+        let Some(windows) = PayerWindows::read(&self.state, transaction, &sender)? else {
+            let sponsor = transaction.get_payer();
+            return Ok(Err(Refusal::NotSponsored { sponsor, contract }));
+        };
+        (self.check_allowance(&windows, transaction.max_cpu_us))
+            .map_err(|error| to_corruption(&transaction.get_payer(), error))
+    }
+
+    /// Returns how much of its allowance with `sponsor` the account `player` has left.
+    pub fn get_sponsored_available_us(
+        &self,
+        sponsor: &Name,
+        player: &Name,
+    ) -> Result<u64, LocalFault> {
+        let account = self.get_account(sponsor)?.unwrap_or_default();
+        let window = records::read_sponsored_usage(&self.state, sponsor, &account, player)?;
+        let usage = compute_usage(&window, self.header.slot);
+        Ok(usage
+            .map_err(|error| to_corruption(sponsor, error))?
+            .available_us)
     }
 
     fn check_allowance(
         &self,
-        window: &UsageWindow,
+        windows: &PayerWindows,
         required_us: u64,
     ) -> Result<Result<u64, Refusal>, WindowOverflow> {
-        let available_us = compute_usage(window, self.header.slot)?.available_us;
+        let slot = self.header.slot;
+        let available_us = windows.compute_available_us(slot)?;
         if required_us <= available_us {
-            return Ok(Ok(available_us));
+            return Ok(Ok(compute_usage(&windows.payer, slot)?.available_us));
         }
-        let retry_slot = find_retry_slot(window, self.header.slot, required_us)?;
+        let mut retry_slot = Some(slot);
+        for window in windows.iter() {
+            let window_slot = find_retry_slot(window, slot, required_us)?;
+            retry_slot = retry_slot
+                .zip(window_slot)
+                .map(|(left, right)| left.max(right));
+        }
         Ok(Err(Refusal::AllowanceExceeded {
             height: self.header.height,
             required_us,
@@ -113,6 +148,10 @@ impl ChainState {
             retry_slot,
         }))
     }
+}
+
+fn to_corruption(account: &Name, error: WindowOverflow) -> LocalFault {
+    LocalFault::Corruption(format!("account {account}: {error}"))
 }
 
 impl fmt::Debug for ChainState {

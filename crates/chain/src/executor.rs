@@ -47,10 +47,19 @@ impl<B: Batch> Executor<B> {
             SignedTransaction::prefetch_all(indexes.map(|index| batch.get_transaction(index)));
         }
         let mut state = TransactionState::new(block.get_state(), None);
-        let attempt = match speculation
+        let mut result = speculation
             .as_mut()
-            .and_then(|speculation| speculation.take_result(index, is_cancelled))
+            .and_then(|speculation| speculation.take_result(index, is_cancelled));
+        if let Some(Ok(run)) = result.as_ref().map(|result| &result.attempt.result)
+            && !run.is_sponsor_check_current(
+                &block.get_state(),
+                batch.get_transaction(index),
+                block.context.slot,
+            )?
         {
+            result = None;
+        }
+        let attempt = match result {
             Some(result) => {
                 state.writes = result.writes;
                 result.attempt

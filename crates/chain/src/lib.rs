@@ -13,6 +13,7 @@
     )
 )]
 
+mod abi_check;
 mod authorization;
 mod batch;
 mod block_state;

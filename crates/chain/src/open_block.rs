@@ -126,6 +126,7 @@ impl SharedBlock {
         check_transaction(
             transaction,
             sender,
+            self.rules,
             &self.parent.epoch.parameters,
             self.context.slot,
         )

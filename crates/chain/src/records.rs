@@ -5,8 +5,8 @@ use bytes::Bytes;
 use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::state_key::{ACCOUNT_PREFIX, CONTRACT_PREFIX, with_name_key};
 use meterchain_types::{
-    Account, ContractRecord, ContractVersion, EpochConfig, Hash, LocalFault, Name, decode, encode,
-    state_key,
+    Account, ContractRecord, ContractVersion, EpochConfig, Hash, LocalFault, Name, UsageWindow,
+    decode, encode, state_key,
 };
 
 /// What a row counts against the storage quota in addition to its key and value.
@@ -27,20 +27,48 @@ pub fn read_contract(
     with_name_key(CONTRACT_PREFIX, name, |key| read_record(state, key))
 }
 
-/// Returns the hash of the code that the contract `name` runs in `slot`. Only the end of the record
-/// is decoded, so that a call does not cost more with each upgrade.
-pub(crate) fn read_active_code_hash(
+/// Returns what `sponsor` has paid for `player`, with the allowance that it offers now.
+pub fn read_sponsored_usage(
+    state: &impl StateReader,
+    sponsor_name: &Name,
+    sponsor: &Account,
+    player: &Name,
+) -> Result<UsageWindow, LocalFault> {
+    let stored = read_record(state, &state_key::sponsored_usage(sponsor_name, player))?;
+    Ok(UsageWindow {
+        allowance_us: (sponsor.sponsorship).map_or(0, |offer| offer.player_allowance_us),
+        ..stored.unwrap_or_default()
+    })
+}
+
+/// The code that a contract runs in one slot.
+pub(crate) struct ActiveDeployment {
+    pub code_hash: Hash,
+    pub is_paused: bool,
+}
+
+/// Returns the deployment of the contract `name` that is active in `slot`. Only the end of the
+/// record is decoded, so that a call does not cost more with each upgrade.
+pub(crate) fn read_active_deployment(
     state: &impl StateReader,
     name: &Name,
     slot: u64,
-) -> Result<Option<Hash>, LocalFault> {
+) -> Result<Option<ActiveDeployment>, LocalFault> {
     with_name_key(CONTRACT_PREFIX, name, |key| {
         let record = state.get(key)?.unwrap_or_default();
+        // Only a paused contract has format 2, which appends the flag.
+        let (fields, is_paused) = match &record[..] {
+            [2, fields @ .., 1] => (fields, true),
+            record => (record, false),
+        };
         // The fields before `versions` are shorter than one entry.
-        for entry in record.rchunks_exact(ContractVersion::ENCODED_BYTES) {
+        for entry in fields.rchunks_exact(ContractVersion::ENCODED_BYTES) {
             let version: ContractVersion = decode_record(key, entry)?;
             if version.activation_slot <= slot {
-                return Ok(Some(version.code_hash));
+                return Ok(Some(ActiveDeployment {
+                    code_hash: version.code_hash,
+                    is_paused,
+                }));
             }
         }
         Ok(None)

@@ -1,10 +1,8 @@
 //! Replays a block from its recorded inputs and checks it.
 
 use meterchain_crypto::{verify_seed_proof, verify_signature};
-use meterchain_metering::window::compute_usage;
-use meterchain_metering::{
-    FuelBand, InvalidReceipt, Replayer, TimeRange, Watchdog, find_wrong_draw,
-};
+use meterchain_metering::window::WindowOverflow;
+use meterchain_metering::{InvalidReceipt, Replayer, TimeRange, Watchdog, find_wrong_draw};
 use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::{
     Account, BlockContext, BlockEntry, ErrorCode, LocalFault, Receipt, SignedHeader,
@@ -13,7 +11,7 @@ use meterchain_types::{
 
 use crate::batch::{Attempt, Batch};
 use crate::error::find_differing_field;
-use crate::execution::{Environment, check_allowance, run_transaction};
+use crate::execution::{Environment, check_allowance, read_available_us, run_with_allowance};
 use crate::executor::Executor;
 use crate::open_block::OpenBlock;
 use crate::transaction_state::TransactionState;
@@ -22,7 +20,6 @@ use crate::{BlockError, Chain, ChainState, InvalidBlock, VerifiedEntries};
 #[derive(Clone)]
 struct ReplayedBatch {
     entries: VerifiedEntries,
-    band: FuelBand,
     time_range: TimeRange,
 }
 
@@ -51,12 +48,20 @@ impl Batch for ReplayedBatch {
             transaction,
             receipt,
         } = &self.entries[index];
-        check_recorded_allowance(entry, &sender, environment.slot)
+        let available_us = read_available_us(state, transaction, &sender, environment.slot)?;
+        check_recorded_allowance(entry, available_us)
             .map_err(|error| to_block_error(entry, error))?;
-        let source = Replayer::new(self.band, self.time_range, transaction.max_cpu_us, receipt);
+        let source = Replayer::new(self.time_range, transaction.max_cpu_us, receipt);
         let mut watchdog = Watchdog::new(is_cancelled);
         let source = watchdog.supervise_source(source);
-        let result = run_transaction(environment, state, transaction, sender, source);
+        let result = run_with_allowance(
+            environment,
+            state,
+            transaction,
+            sender,
+            available_us,
+            source,
+        );
         Attempt::from_result(result, &watchdog, |error| to_block_error(entry, error))
     }
 }
@@ -134,7 +139,6 @@ impl BlockReplayer {
     ) -> Result<bool, BlockError> {
         let batch = ReplayedBatch {
             entries: entries.clone(),
-            band: FuelBand::new(&self.block.shared.parent.epoch.parameters),
             time_range: self.block.time_range,
         };
         let worker_count = self.block.shared.chain.speculation_worker_count;
@@ -251,22 +255,20 @@ impl BlockReplayer {
 /// R9, in both directions; [`check_allowance`] quotes the rule.
 fn check_recorded_allowance(
     entry: &BlockEntry,
-    sender: &Account,
-    slot: u64,
+    available_us: Result<u64, WindowOverflow>,
 ) -> Result<(), InvalidReceipt> {
     const EXCEEDED: Option<ErrorCode> = Some(ErrorCode::AllowanceExceeded);
     let (recorded, expected) = (
         entry.receipt.error_code,
-        check_allowance(sender, &entry.transaction, slot).err(),
+        check_allowance(available_us, &entry.transaction).err(),
     );
     if (recorded == EXCEEDED) == (expected == EXCEEDED) {
         return Ok(());
     }
-    let available_us = compute_usage(&sender.window, slot).map_or(0, |usage| usage.available_us);
     Err(InvalidReceipt::AllowanceMismatch {
         recorded,
         max_cpu_us: entry.transaction.max_cpu_us,
-        available_us,
+        available_us: available_us.unwrap_or(0),
     })
 }
 
@@ -275,7 +277,17 @@ fn check_result(recorded: &Receipt, replayed: &Receipt) -> Result<(), InvalidRec
     match find_differing_field!(
         recorded,
         replayed,
-        [error_code, fuel, cpu_us, return_value, events, scaled_usage]
+        [
+            error_code,
+            fuel,
+            cpu_us,
+            return_value,
+            events,
+            scaled_usage,
+            resource_us,
+            cold_key_count,
+            failed_calls
+        ]
     ) {
         Some((field, recorded, replayed)) => Err(InvalidReceipt::ResultMismatch {
             field,

@@ -1,15 +1,14 @@
 //! Runs an unsigned transaction without storing anything.
 
-use meterchain_metering::window::compute_usage;
 use meterchain_metering::{FuelBand, Recorder, RecorderConfig, TimeRange};
 use meterchain_platform::Clocks;
 use meterchain_types::{
-    Account, Authorization, ErrorCode, Hash, Input, LocalFault, Parameters, PublicKey, Receipt,
-    Refusal, Signature, SignedTransaction, Transaction, Version,
+    Account, Authorization, ErrorCode, Hash, Input, LocalFault, PublicKey, Receipt, Refusal, Rules,
+    Signature, SignedTransaction, Transaction, Version,
 };
 
-use crate::authorization::check_max_cpu;
-use crate::execution::{Environment, TransactionOutput, execute_transaction};
+use crate::authorization::{check_max_cpu, check_options, compute_max_cpu_range};
+use crate::execution::{Environment, PayerWindows, TransactionOutput, execute_with_allowance};
 use crate::{Chain, ChainState};
 
 /// The predicted result of a transaction.
@@ -37,7 +36,7 @@ pub enum SimulationWarning {
     )]
     ReservationOverrun { fuel: u64, reserved_fuel: u64 },
     #[error(
-        "the suggested max_cpu_us {suggested_us} exceeds the sender's available allowance of {available_us} us"
+        "the suggested max_cpu_us {suggested_us} exceeds the payer's available allowance of {available_us} us"
     )]
     InsufficientAllowance {
         suggested_us: u64,
@@ -80,15 +79,21 @@ impl TransactionOutput {
         failure.into_iter().chain(overrun).collect()
     }
 
-    /// Returns the band's ceiling for the used or reserved fuel plus 25%, within the valid range.
-    pub fn suggest_max_cpu_us(&self, parameters: &Parameters) -> u64 {
-        let fuel = self.receipt.fuel.max(self.reserved_fuel.unwrap_or(0));
-        let ceiling_us =
-            FuelBand::new(parameters).compute_ceiling_us(fuel.saturating_add(fuel / 4));
-        ceiling_us.clamp(
-            parameters.min_transaction_cpu_us,
-            parameters.max_transaction_cpu_us,
-        )
+    /// Returns what covers, with a margin of 25%, the band's ceiling for the used fuel, the
+    /// reservation, and the resource charge with the sender's `unpaid_us`.
+    fn compute_safe_limit_us(&self, rules: &Rules, band: FuelBand, unpaid_us: u64) -> u64 {
+        let add_margin = |amount: u64| amount.saturating_add(amount / 4);
+        let reserved_fuel = self.reserved_fuel.unwrap_or(0);
+        let reservation_us = match &rules.resources {
+            Some(rules) => add_margin(
+                band.compute_reservation_us(reserved_fuel, rules.discounted_reservation_fuel),
+            ),
+            None => band.compute_ceiling_us(add_margin(reserved_fuel)),
+        };
+        let owed_us = add_margin(self.receipt.resource_us.into()).saturating_add(unpaid_us);
+        (band.compute_ceiling_us(add_margin(self.receipt.fuel)))
+            .max(reservation_us)
+            .max(owed_us)
     }
 }
 
@@ -110,12 +115,30 @@ impl Chain {
                 account: transaction.sender,
             }));
         };
-        let requested_us = Some(transaction.max_cpu_us).filter(|max_cpu_us| *max_cpu_us != 0);
-        if let Some(Err(refusal)) =
-            requested_us.map(|max_cpu_us| check_max_cpu(max_cpu_us, parameters))
-        {
+        let rules = head.epoch.get_rules()?;
+        let sign_with_limit = |max_cpu_us| {
+            let transaction = Transaction {
+                max_cpu_us,
+                ..transaction.clone()
+            };
+            attach_placeholder_signatures(transaction, &sender)
+        };
+        let requested = sign_with_limit(transaction.max_cpu_us);
+        let has_limit = transaction.max_cpu_us != 0;
+        let (minimum_us, maximum_us) = compute_max_cpu_range(&requested, rules, parameters);
+        let unlimited = sign_with_limit(maximum_us);
+        let checked = if has_limit { &requested } else { &unlimited };
+        let validity = check_options(transaction, rules)
+            .and_then(|()| check_max_cpu(checked, rules, parameters));
+        if let Err(refusal) = validity {
             return Ok(Err(refusal));
         }
+        let Some(windows) = PayerWindows::read(&head.state, transaction, &sender)? else {
+            return Ok(Err(Refusal::NotSponsored {
+                sponsor: transaction.get_payer(),
+                contract: transaction.contract,
+            }));
+        };
         let (height, slot) = (
             head.header.height.saturating_add(1),
             head.header.slot.saturating_add(1),
@@ -126,50 +149,49 @@ impl Chain {
         let config = RecorderConfig::new(clocks, parameters, time_range, seed);
         let environment = Environment {
             runner: &self.engine,
-            rules: head.epoch.get_rules()?,
+            rules,
             epoch: &head.epoch,
             history: &head.history,
             height,
             slot,
         };
-        let execute = |limit_us: Option<u64>| {
-            let mut sender = sender.clone();
-            if limit_us.is_none() {
-                sender.window.allowance_us = u64::MAX;
-            }
-            let max_cpu_us = limit_us.unwrap_or(parameters.max_transaction_cpu_us);
-            let signed = attach_placeholder_signatures(
-                Transaction {
-                    max_cpu_us,
-                    ..transaction.clone()
-                },
-                &sender,
-            );
-            execute_transaction(
+        let execute = |signed: &SignedTransaction, available_us| {
+            let source = Recorder::new(&config, signed.id(), signed.max_cpu_us);
+            execute_with_allowance(
                 &environment,
                 &head.state,
-                &signed,
-                sender,
-                Recorder::new(&config, signed.id(), max_cpu_us),
+                signed,
+                sender.clone(),
+                available_us,
+                source,
             )
         };
+        let suggest_limit = |output: &TransactionOutput| {
+            (output.compute_safe_limit_us(rules, FuelBand::new(parameters), sender.unpaid_us))
+                .clamp(minimum_us, maximum_us)
+        };
 
-        let output = execute(requested_us)?;
+        let output = if has_limit {
+            execute(&requested, windows.compute_available_us(slot))?
+        } else {
+            execute(&unlimited, Ok(u64::MAX))?
+        };
         let suggested_us = match output.receipt.error_code {
             Some(
                 ErrorCode::AllowanceExceeded
                 | ErrorCode::CpuExceeded { .. }
-                | ErrorCode::ReservationExceeded,
-            ) if requested_us.is_some() => execute(None)?.suggest_max_cpu_us(parameters),
-            _ => output.suggest_max_cpu_us(parameters),
+                | ErrorCode::ReservationExceeded
+                | ErrorCode::ResourcesExceeded,
+            ) if has_limit => suggest_limit(&execute(&unlimited, Ok(u64::MAX))?),
+            _ => suggest_limit(&output),
         };
         let mut warnings = output.find_draw_warnings();
-        if let Ok(usage) = compute_usage(&sender.window, head.header.slot)
-            && suggested_us > usage.available_us
+        if let Ok(available_us) = windows.compute_available_us(head.header.slot)
+            && suggested_us > available_us
         {
             warnings.push(SimulationWarning::InsufficientAllowance {
                 suggested_us,
-                available_us: usage.available_us,
+                available_us,
             });
         }
         Ok(Ok(Simulation {

@@ -97,11 +97,17 @@ impl<'a> TransactionState<'a> {
         }
     }
 
-    fn intern_key(&self, key: &[u8]) -> Result<KeyId, LocalFault> {
+    /// Returns the state that the block's earlier transactions left. Its reads are not recorded, so
+    /// a speculative run must repeat them at its turn.
+    pub fn get_block_state(&self) -> BlockState<'a> {
+        self.block
+    }
+
+    pub fn intern_key(&self, key: &[u8]) -> Result<KeyId, LocalFault> {
         self.block.writes.map.intern_key(key, self.block.parent)
     }
 
-    fn read_by_id(&self, id: KeyId) -> Result<Option<Bytes>, LocalFault> {
+    pub fn read_by_id(&self, id: KeyId) -> Result<Option<Bytes>, LocalFault> {
         if let Some(value) = self.writes.get_value(id) {
             return Ok(copy_value(value));
         }
@@ -121,13 +127,12 @@ impl<'a> TransactionState<'a> {
         self.writes.set_value(id, value.map(SmallVec::from_slice));
     }
 
-    /// Returns the previous value. A `value` of `None` removes `key`.
+    /// Returns the previous value. A `value` of `None` removes the key.
     pub fn replace_value(
         &mut self,
-        key: &[u8],
+        id: KeyId,
         value: Option<&[u8]>,
     ) -> Result<Option<Bytes>, LocalFault> {
-        let id = self.intern_key(key)?;
         let previous_value = self.read_by_id(id)?;
         self.write_by_id(id, value);
         Ok(previous_value)

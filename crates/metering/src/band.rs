@@ -33,4 +33,15 @@ impl FuelBand {
     pub fn compute_ceiling_us(&self, fuel: u64) -> u64 {
         fuel.div_ceil(self.min_fuel_per_us.get()).max(1)
     }
+
+    /// Returns the `max_cpu_us` that a reservation of `fuel` needs: the ceiling, except that the
+    /// first `discounted_fuel` count at the geometric mean of the two rates.
+    pub fn compute_reservation_us(&self, fuel: u64, discounted_fuel: u64) -> u64 {
+        let mean_rate = (self.min_fuel_per_us.saturating_mul(self.max_fuel_per_us)).isqrt();
+        let discounted_us = fuel.min(discounted_fuel).div_ceil(mean_rate.get());
+        (fuel.saturating_sub(discounted_fuel))
+            .div_ceil(self.min_fuel_per_us.get())
+            .saturating_add(discounted_us)
+            .min(self.compute_ceiling_us(fuel))
+    }
 }

@@ -5,15 +5,12 @@ use std::convert::Infallible;
 use meterchain_platform::Clocks;
 use meterchain_types::{Hash, Input, Parameters, TransactionId};
 
-use crate::{
-    Checkpoint, CheckpointKind, FuelBand, InputSource, MeterValue, TimeRange, derive_draw,
-};
+use crate::{Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange, derive_draw};
 
 /// What the recorders of one block share.
 #[derive(Clone)]
 pub struct RecorderConfig {
     clocks: Clocks,
-    band: FuelBand,
     time_range: TimeRange,
     seed: Hash,
     /// Above this fuel a transaction stops as soon as the band permits, whatever the clock says.
@@ -31,7 +28,6 @@ impl RecorderConfig {
     pub fn new(clocks: Clocks, parameters: &Parameters, time_range: TimeRange, seed: Hash) -> Self {
         Self {
             clocks,
-            band: FuelBand::new(parameters),
             time_range,
             seed,
             fuel_limit: parameters.fuel_per_slot,
@@ -92,18 +88,20 @@ impl InputSource for Recorder<'_> {
 
     fn run_checkpoint(
         &mut self,
-        Checkpoint { kind, fuel, .. }: Checkpoint,
+        Checkpoint {
+            kind,
+            fuel,
+            floor_us,
+            ceiling_us,
+            ..
+        }: Checkpoint,
     ) -> Result<MeterValue, Infallible> {
-        let ceiling_us = self.config.band.compute_ceiling_us(fuel);
         let can_exceed = ceiling_us > self.max_cpu_us;
         // The clock is a system call, so it is skipped where no measurement could change the result.
         if can_exceed || kind != CheckpointKind::Interval {
             self.sample_cpu_clock();
         }
-        let meter_us = self
-            .measured_ns
-            .div_ceil(1_000)
-            .clamp(self.config.band.compute_floor_us(fuel), ceiling_us);
+        let meter_us = self.measured_ns.div_ceil(1_000).clamp(floor_us, ceiling_us);
         if meter_us > self.max_cpu_us || (can_exceed && fuel > self.config.fuel_limit) {
             return Ok(MeterValue::Exceeded);
         }

@@ -2,7 +2,7 @@
 
 use meterchain_types::{ErrorCode, Input, Receipt};
 
-use crate::{Checkpoint, CheckpointKind, FuelBand, InputSource, MeterValue, TimeRange};
+use crate::{Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange};
 
 /// Why a receipt makes its block invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -95,7 +95,6 @@ impl InvalidReceipt {
 ///
 /// Random bytes are taken on trust here, because the seed is secret until the block is sealed.
 pub struct Replayer<'a> {
-    band: FuelBand,
     time_range: TimeRange,
     max_cpu_us: u64,
     receipt: &'a Receipt,
@@ -106,14 +105,8 @@ pub struct Replayer<'a> {
 
 impl<'a> Replayer<'a> {
     /// Returns the replayer for `receipt`, whose transaction has `max_cpu_us`.
-    pub fn new(
-        band: FuelBand,
-        time_range: TimeRange,
-        max_cpu_us: u64,
-        receipt: &'a Receipt,
-    ) -> Self {
+    pub fn new(time_range: TimeRange, max_cpu_us: u64, receipt: &'a Receipt) -> Self {
         Self {
-            band,
             time_range,
             max_cpu_us,
             receipt,
@@ -166,7 +159,7 @@ impl<'a> Replayer<'a> {
         let (cpu_us, max_cpu_us) = (self.receipt.cpu_us, self.max_cpu_us);
         let is_stop = checkpoint.index == checkpoint_index;
         let is_valid = if is_stop {
-            cpu_us == max_cpu_us && self.band.compute_ceiling_us(checkpoint.fuel) > max_cpu_us
+            cpu_us == max_cpu_us && checkpoint.ceiling_us > max_cpu_us
         } else {
             checkpoint.kind != CheckpointKind::Exit
         };
@@ -190,7 +183,14 @@ impl InputSource for Replayer<'_> {
         if self.is_recorded_stop(checkpoint)? {
             return Ok(MeterValue::Exceeded);
         }
-        let Checkpoint { kind, index, fuel } = checkpoint;
+        let Checkpoint {
+            kind,
+            index,
+            fuel,
+            floor_us,
+            ceiling_us,
+            ..
+        } = checkpoint;
         // The fuel count of R10 is checked early, so that replay does no more work than is recorded.
         if fuel > self.receipt.fuel {
             return Err(InvalidReceipt::ResultMismatch {
@@ -199,10 +199,6 @@ impl InputSource for Replayer<'_> {
                 replayed: format!("at least {fuel}"),
             });
         }
-        let (floor_us, ceiling_us) = (
-            self.band.compute_floor_us(fuel),
-            self.band.compute_ceiling_us(fuel),
-        );
         let meter_us = match kind {
             CheckpointKind::Interval => floor_us,
             CheckpointKind::Reading => self.take_reading()?,

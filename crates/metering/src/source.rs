@@ -39,6 +39,12 @@ pub struct Checkpoint {
     pub index: u32,
     /// The transaction's fuel so far.
     pub fuel: u64,
+    /// The lowest valid meter value: the fuel band's floor, or at the exit the resource charge.
+    pub floor_us: u64,
+    /// The highest valid meter value. Only above `max_cpu_us` does it let the producer stop the run.
+    pub ceiling_us: u64,
+    /// Whether `fuel` is within a reservation, where no producer may stop the run.
+    pub is_reserved: bool,
 }
 
 /// The result of a [`Checkpoint`].

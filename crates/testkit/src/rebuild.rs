@@ -3,15 +3,15 @@
 use std::convert::Infallible;
 use std::slice;
 
-use meterchain_chain::execution::{Environment, execute_transaction};
+use meterchain_chain::execution::{Environment, execute_with_allowance};
 use meterchain_chain::records::read_account;
 use meterchain_chain::{Chain, ChainState};
 use meterchain_crypto::ProducerKeys;
 use meterchain_metering::{Checkpoint, CheckpointKind, InputSource, MeterValue};
 use meterchain_platform::WorkerPool;
 use meterchain_types::{
-    Account, Block, BlockEntry, BlockHeader, BodyCommitments, ErrorCode, Input, Receipt,
-    SignedHeader, decode, encode, get_block_time_us, state_key,
+    Block, BlockEntry, BlockHeader, BodyCommitments, ErrorCode, Input, Receipt, SignedHeader,
+    get_block_time_us,
 };
 use meterchain_vm::Engine;
 
@@ -95,7 +95,7 @@ pub fn rebuild_block(parent: &ChainState, header: &mut BlockHeader, entries: &mu
         receipt,
     } in entries
     {
-        let mut sender = read_account(&state, &transaction.sender)
+        let sender = read_account(&state, &transaction.sender)
             .unwrap()
             .expect("the sender exists");
         let claimed_allowance_us = if receipt.error_code == Some(ErrorCode::AllowanceExceeded) {
@@ -103,7 +103,6 @@ pub fn rebuild_block(parent: &ChainState, header: &mut BlockHeader, entries: &mu
         } else {
             u64::MAX
         };
-        let allowance_us = std::mem::replace(&mut sender.window.allowance_us, claimed_allowance_us);
         let source = UncheckedSource {
             receipt,
             block_time_us: get_block_time_us(header.slot).unwrap(),
@@ -111,16 +110,15 @@ pub fn rebuild_block(parent: &ChainState, header: &mut BlockHeader, entries: &mu
             readings: receipt.inputs.iter(),
             draws: receipt.inputs.iter(),
         };
-        let mut output =
-            execute_transaction(&environment, &state, transaction, sender, source).unwrap();
-        if let Some(Some(value)) = output
-            .writes
-            .get_mut(&state_key::account(&transaction.sender))
-        {
-            let mut account: Account = decode(value).unwrap();
-            account.window.allowance_us = allowance_us;
-            *value = encode(&account).into();
-        }
+        let output = execute_with_allowance(
+            &environment,
+            &state,
+            transaction,
+            sender,
+            Ok(claimed_allowance_us),
+            source,
+        )
+        .unwrap();
         state = state.apply(output.writes, &WorkerPool::inline()).unwrap();
         header.fuel_bucket = header.fuel_bucket.saturating_sub(output.receipt.fuel);
         let claimed_stop = receipt

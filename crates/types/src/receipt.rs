@@ -248,6 +248,14 @@ impl Receipt {
         }
     }
 
+    /// Sets `error_code` and drops what only a success keeps.
+    pub fn record_failure(&mut self, error_code: ErrorCode) {
+        self.error_code = Some(error_code);
+        self.return_value.clear();
+        self.events.clear();
+        self.failed_calls.clear();
+    }
+
     /// Returns what entered the payer's usage window.
     pub fn charged_us(&self) -> u64 {
         if self.outcome() == Outcome::Rejected {

@@ -64,7 +64,7 @@ impl From<ErrorCode> for Halt {
 /// host never has to undo a nested call alone.
 pub trait Host {
     /// Returns the hash of the code that is active for `contract`.
-    fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, LocalFault>;
+    fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, Halt>;
 
     /// Returns the module with `code_hash`. Called only when it is not in the code cache.
     fn load_code(&mut self, contract: &Name, code_hash: &Hash) -> Result<Bytes, LocalFault>;

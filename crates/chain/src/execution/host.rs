@@ -6,19 +6,22 @@ use bytes::Bytes;
 use meterchain_metering::{CheckpointKind, InputSource};
 use meterchain_state::StateReader;
 use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key, with_row_key};
-use meterchain_types::{ErrorCode, Hash, LocalFault, Name, state_key};
+use meterchain_types::{ErrorCode, Hash, LocalFault, Name, get_encoded_length, state_key};
 use meterchain_vm::{Halt, Host};
 
 use super::Environment;
 use super::meter::Meter;
+use super::resources::{AccessedKeys, ResourceCounter};
 use crate::records;
 use crate::transaction_state::TransactionState;
+use crate::versioned_map::KeyId;
 
 pub(super) struct TransactionHost<'a, 'block, S: InputSource> {
     pub environment: &'a Environment<'a>,
     pub state: &'a mut TransactionState<'block>,
     pub meter: Meter<S>,
     pub storage_deltas: &'a mut BTreeMap<Name, i64>,
+    pub accessed_keys: AccessedKeys,
 }
 
 impl<S: InputSource> TransactionHost<'_, '_, S> {
@@ -28,6 +31,16 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
         Ok(value)
     }
 
+    /// Returns the id of a key that a contract accesses, and counts it if it is cold.
+    fn access_key(&mut self, key: &[u8]) -> Result<KeyId, Halt> {
+        let id = self.state.intern_key(key)?;
+        let map = &self.state.get_block_state().writes.map;
+        if self.environment.rules.resources.is_some() && self.accessed_keys.record_access(id, map) {
+            self.meter.use_resources(ResourceCounter::add_cold_key)?;
+        }
+        Ok(id)
+    }
+
     fn write_row(
         &mut self,
         contract: &Name,
@@ -35,9 +48,8 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
         value: Option<&[u8]>,
     ) -> Result<(), Halt> {
         // A failure below ends the transaction, which discards this write.
-        let old_value = with_row_key(contract, row_key, |key| {
-            self.state.replace_value(key, value)
-        })?;
+        let id = with_row_key(contract, row_key, |key| self.access_key(key))?;
+        let old_value = self.state.replace_value(id, value)?;
         let compute_bytes = |value: Option<&[u8]>| {
             value
                 .map_or(Some(0), |value| records::compute_row_bytes(row_key, value))
@@ -56,8 +68,11 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
 }
 
 impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
-    fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, LocalFault> {
-        records::read_active_code_hash(self.state, contract, self.environment.slot)
+    fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, Halt> {
+        match records::read_active_deployment(self.state, contract, self.environment.slot)? {
+            Some(deployment) if deployment.is_paused => Err(ErrorCode::ContractPaused.into()),
+            deployment => Ok(deployment.map(|deployment| deployment.code_hash)),
+        }
     }
 
     fn load_code(&mut self, _: &Name, code_hash: &Hash) -> Result<Bytes, LocalFault> {
@@ -69,12 +84,14 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
     }
 
     fn has_account(&mut self, name: &Name) -> Result<bool, Halt> {
-        let account = with_name_key(ACCOUNT_PREFIX, name, |key| self.state.get(key))?;
+        let id = with_name_key(ACCOUNT_PREFIX, name, |key| self.access_key(key))?;
+        let account = self.state.read_by_id(id)?;
         self.finish_access(account.is_some())
     }
 
     fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, Halt> {
-        let value = with_row_key(contract, key, |key| self.state.get(key))?;
+        let id = with_row_key(contract, key, |key| self.access_key(key))?;
+        let value = self.state.read_by_id(id)?;
         self.finish_access(value)
     }
 
@@ -93,10 +110,13 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
         after: Option<&[u8]>,
     ) -> Result<Option<Bytes>, Halt> {
         let after = after.map(|after| state_key::row(contract, after));
-        let row = self
-            .state
-            .scan(&state_key::row(contract, prefix), after.as_deref(), 1)?
-            .pop();
+        let prefix = state_key::row(contract, prefix);
+        let row = self.state.scan(&prefix, after.as_deref(), 1)?.pop();
+        if self.environment.rules.resources.is_some() {
+            // A scan accesses the key that it finds, or else the key at which it starts.
+            let start = after.as_ref().unwrap_or(&prefix);
+            self.access_key(row.as_ref().map_or(start, |(key, _)| key))?;
+        }
         self.finish_access(row.map(|(key, _)| key.slice(state_key::row(contract, &[]).len()..)))
     }
 
@@ -114,11 +134,15 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
     }
 
     fn read_time_us(&mut self) -> Result<u64, Halt> {
-        Ok(self.meter.read_source(S::read_time_us)?)
+        let time_us = self.meter.read_source(S::read_time_us)?;
+        self.meter.count_input(size_of_val(&time_us))?;
+        Ok(time_us)
     }
 
     fn read_cpu_us(&mut self, fuel: u64) -> Result<u64, Halt> {
-        Ok(self.meter.run_checkpoint(CheckpointKind::Reading, fuel)?)
+        let reading_us = self.meter.run_checkpoint(CheckpointKind::Reading, fuel)?;
+        self.meter.count_input(size_of_val(&reading_us))?;
+        Ok(reading_us)
     }
 
     fn check_reservation(&mut self, total_fuel: u64) -> Result<(), Halt> {
@@ -126,8 +150,8 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
     }
 
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt> {
-        Ok(self
-            .meter
-            .read_source(|source| source.draw_random(output))?)
+        self.meter
+            .read_source(|source| source.draw_random(output))?;
+        Ok(self.meter.count_input(get_encoded_length(output))?)
     }
 }

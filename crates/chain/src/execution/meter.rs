@@ -1,8 +1,11 @@
-//! Numbers a transaction's checkpoints and turns the input source's answers into outcomes.
+//! Numbers a transaction's checkpoints, bounds the meter at each, and turns the input source's
+//! answers into outcomes.
 
 use meterchain_metering::{Checkpoint, CheckpointKind, FuelBand, InputSource, MeterValue};
-use meterchain_types::{ErrorCode, Receipt};
+use meterchain_types::{ErrorCode, Receipt, get_encoded_length};
 use meterchain_vm::Execution;
+
+use super::resources::ResourceCounter;
 
 pub(super) struct Meter<S: InputSource> {
     pub source: S,
@@ -10,10 +13,23 @@ pub(super) struct Meter<S: InputSource> {
     max_cpu_us: u64,
     checkpoint_count: u32,
     source_error: Option<S::Error>,
+    /// `None` under rules that bill only CPU time.
+    resources: Option<ResourceCounter>,
+    /// What the sender's earlier bills left unpaid.
+    unpaid_us: u64,
+    reserved_fuel: u64,
+    /// Whether the fuel was within a reservation at the latest checkpoint.
+    is_reserved: bool,
 }
 
 impl<S: InputSource> Meter<S> {
-    pub fn start(mut source: S, band: FuelBand, max_cpu_us: u64) -> Self {
+    pub fn start(
+        mut source: S,
+        band: FuelBand,
+        max_cpu_us: u64,
+        resources: Option<ResourceCounter>,
+        unpaid_us: u64,
+    ) -> Self {
         source.set_meter_running(true);
         Self {
             source,
@@ -21,6 +37,10 @@ impl<S: InputSource> Meter<S> {
             max_cpu_us,
             checkpoint_count: 0,
             source_error: None,
+            resources,
+            unpaid_us,
+            reserved_fuel: 0,
+            is_reserved: false,
         }
     }
 
@@ -36,11 +56,57 @@ impl<S: InputSource> Meter<S> {
         })
     }
 
+    /// Applies `record` to the resources, and stops the run once their charge passes `max_cpu_us`.
+    /// A stop within a reservation could cancel a draw, so there the excess stays unpaid for now.
+    pub fn use_resources(
+        &mut self,
+        record: impl FnOnce(&mut ResourceCounter),
+    ) -> Result<(), ErrorCode> {
+        let Some(resources) = &mut self.resources else {
+            return Ok(());
+        };
+        record(resources);
+        if !self.is_reserved && resources.compute_charge_us() > self.max_cpu_us {
+            return Err(ErrorCode::ResourcesExceeded);
+        }
+        Ok(())
+    }
+
+    /// Counts an entry of the input log whose value has `value_bytes` bytes.
+    pub fn count_input(&mut self, value_bytes: usize) -> Result<(), ErrorCode> {
+        const TAG_BYTES: usize = 1;
+        self.use_resources(|resources| resources.add_bytes(value_bytes.saturating_add(TAG_BYTES)))
+    }
+
+    fn compute_owed_us(&self) -> u64 {
+        (self.resources.as_ref())
+            .map_or(0, ResourceCounter::compute_charge_us)
+            .saturating_add(self.unpaid_us)
+    }
+
     /// Returns the meter in microseconds.
     pub fn run_checkpoint(&mut self, kind: CheckpointKind, fuel: u64) -> Result<u64, ErrorCode> {
         let index = self.checkpoint_count;
         self.checkpoint_count = index.checked_add(1).ok_or(ErrorCode::ArithmeticOverflow)?;
-        match self.read_source(|source| source.run_checkpoint(Checkpoint { kind, index, fuel }))? {
+        self.is_reserved = fuel <= self.reserved_fuel;
+        let lowest_us = match kind {
+            CheckpointKind::Exit => self.compute_owed_us().min(self.max_cpu_us),
+            CheckpointKind::Interval | CheckpointKind::Reading => 0,
+        };
+        let highest_us = if self.is_reserved {
+            self.max_cpu_us
+        } else {
+            u64::MAX
+        };
+        let checkpoint = Checkpoint {
+            kind,
+            index,
+            fuel,
+            floor_us: (self.band.compute_floor_us(fuel)).clamp(lowest_us, highest_us),
+            ceiling_us: (self.band.compute_ceiling_us(fuel)).clamp(lowest_us, highest_us),
+            is_reserved: self.is_reserved,
+        };
+        match self.read_source(|source| source.run_checkpoint(checkpoint))? {
             MeterValue::Within(meter_us) => Ok(meter_us),
             MeterValue::Exceeded => Err(ErrorCode::CpuExceeded {
                 checkpoint_index: index,
@@ -49,35 +115,69 @@ impl<S: InputSource> Meter<S> {
     }
 
     pub fn check_reservation(&mut self, total_fuel: u64) -> Result<(), ErrorCode> {
-        if self.band.compute_ceiling_us(total_fuel) > self.max_cpu_us {
+        let fuel_us = match &self.resources {
+            Some(resources) => resources.compute_reservation_us(self.band, total_fuel),
+            None => self.band.compute_ceiling_us(total_fuel),
+        };
+        if fuel_us.max(self.compute_owed_us()) > self.max_cpu_us {
             return Err(ErrorCode::ReservationExceeded);
         }
+        self.reserved_fuel = self.reserved_fuel.max(total_fuel);
+        self.is_reserved = true;
         self.read_source(|source| source.record_reservation(total_fuel))
     }
 
     /// Runs the exit checkpoint, where `cpu_exceeded` takes precedence over the action's result.
     pub fn into_receipt(mut self, execution: Execution) -> Result<Receipt, S::Error> {
-        let bill = match execution.result {
-            Err(code)
+        let mut receipt = Receipt {
+            fuel: execution.fuel,
+            events: execution.events,
+            ..Receipt::default()
+        };
+        match execution.result {
+            Ok(return_value) => receipt.return_value = return_value,
+            Err(code) => receipt.error_code = Some(code),
+        }
+        let resources_without_output = self.resources;
+        self.is_reserved = receipt.fuel <= self.reserved_fuel;
+        if self.resources.is_some()
+            && let Err(code) =
+                self.use_resources(|resources| resources.add_bytes(count_output_bytes(&receipt)))
+            && receipt.error_code.is_none()
+        {
+            receipt.record_failure(code);
+        }
+        let bill = match receipt.error_code {
+            Some(code)
                 if self.source_error.is_some() || matches!(code, ErrorCode::CpuExceeded { .. }) =>
             {
                 Err(code)
             }
-            _ => self.run_checkpoint(CheckpointKind::Exit, execution.fuel),
+            _ => self.run_checkpoint(CheckpointKind::Exit, receipt.fuel),
         };
         if let Some(error) = self.source_error {
             return Err(error);
         }
-        let result = bill.and(execution.result);
-        Ok(Receipt {
-            error_code: result.as_ref().err().copied(),
-            fuel: execution.fuel,
-            cpu_us: bill.unwrap_or(self.max_cpu_us),
-            scaled_usage: 0,
-            inputs: self.source.into_inputs()?,
-            return_value: result.unwrap_or_default(),
-            events: execution.events,
-            ..Receipt::default()
-        })
+        receipt.cpu_us = bill.unwrap_or(self.max_cpu_us);
+        if let Err(code) = bill {
+            receipt.record_failure(code);
+        }
+        if let Some(mut resources) = resources_without_output {
+            resources.add_bytes(count_output_bytes(&receipt));
+            // The limits on a call keep the charge far below 2^32.
+            receipt.resource_us = resources.compute_charge_us().try_into().unwrap_or(u32::MAX);
+            receipt.cold_key_count = resources.cold_key_count;
+        }
+        receipt.inputs = self.source.into_inputs()?;
+        Ok(receipt)
     }
+}
+
+/// Returns what the result of an action adds to the encoding of an empty receipt.
+fn count_output_bytes(receipt: &Receipt) -> usize {
+    let error_bytes = receipt.error_code.iter().map(get_encoded_length);
+    (error_bytes.chain([receipt.return_value.len()]))
+        .chain(receipt.events.iter().map(get_encoded_length))
+        .chain(receipt.failed_calls.iter().map(get_encoded_length))
+        .fold(0, usize::saturating_add)
 }

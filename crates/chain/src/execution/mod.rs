@@ -1,18 +1,21 @@
 //! The execution of one transaction, written once for every input source.
 //!
 //! It has two phases. *Running* the action yields uncommitted writes and a bill. *Settling*
-//! applies the storage quota, charges the sender and creates the receipt. Many transactions share a
-//! contract's storage counter, so one that changes it is settled only at its turn in the block.
+//! applies the storage quota, charges the payer and creates the receipt. Many transactions share a
+//! contract's storage counter or a sponsor's window, so one that changes either is settled only at
+//! its turn in the block.
 
+mod allowance;
 mod host;
 mod meter;
+mod resources;
 mod settlement;
 mod system;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use meterchain_metering::window::compute_usage;
+use meterchain_metering::window::WindowOverflow;
 use meterchain_metering::{FuelBand, InputSource};
 use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::{
@@ -21,11 +24,14 @@ use meterchain_types::{
 use meterchain_vm::fuel::compute_transaction_fuel;
 use meterchain_vm::{Call, Engine, Execution, Host};
 
+pub(crate) use self::allowance::{PayerWindows, compute_available_us};
 use self::host::TransactionHost;
 use self::meter::Meter;
+pub(crate) use self::resources::ResourceCounter;
 use self::settlement::Settlement;
 pub(crate) use self::system::create_account;
 use crate::RecentHistory;
+use crate::abi_check::has_matching_abi;
 use crate::block_state::{BlockState, BlockWrites};
 use crate::transaction_state::{PendingWrites, TransactionState};
 
@@ -90,10 +96,27 @@ impl From<ExecutionError<Infallible>> for LocalFault {
 pub(crate) struct TransactionRun {
     receipt: Receipt,
     reserved_fuel: Option<u64>,
+    allowance_verdict: Result<(), ErrorCode>,
     deferred_settlement: Option<Box<Settlement>>,
 }
 
 impl TransactionRun {
+    /// Returns whether the sponsor's allowance still gives the verdict that a speculative run saw.
+    /// That run did not record the read, or each sponsored transaction would invalidate the next.
+    pub fn is_sponsor_check_current(
+        &self,
+        state: &impl StateReader,
+        transaction: &SignedTransaction,
+        slot: u64,
+    ) -> Result<bool, LocalFault> {
+        let Some(sponsor_name) = &transaction.options.sponsor else {
+            return Ok(true);
+        };
+        let windows = PayerWindows::read_sponsored(state, sponsor_name, transaction)?;
+        let verdict = check_allowance(compute_available_us(windows, slot), transaction);
+        Ok(verdict == self.allowance_verdict)
+    }
+
     /// Completes the transaction. `state` holds its writes over those of all earlier transactions.
     pub fn into_output(
         mut self,
@@ -118,6 +141,27 @@ pub fn execute_transaction<S: InputSource>(
     sender: Account,
     source: S,
 ) -> Result<TransactionOutput, ExecutionError<S::Error>> {
+    let windows = PayerWindows::read(state, transaction, &sender)?;
+    let available_us = compute_available_us(windows, environment.slot);
+    execute_with_allowance(
+        environment,
+        state,
+        transaction,
+        sender,
+        available_us,
+        source,
+    )
+}
+
+/// Like [`execute_transaction`], as if the payer had `available_us`.
+pub fn execute_with_allowance<S: InputSource>(
+    environment: &Environment<'_>,
+    state: &impl StateReader,
+    transaction: &SignedTransaction,
+    sender: Account,
+    available_us: Result<u64, WindowOverflow>,
+    source: S,
+) -> Result<TransactionOutput, ExecutionError<S::Error>> {
     let writes = BlockWrites::new(0);
     let mut state = TransactionState::new(
         BlockState {
@@ -126,8 +170,15 @@ pub fn execute_transaction<S: InputSource>(
         },
         None,
     );
-    let output = run_transaction(environment, &mut state, transaction, sender, source)?
-        .into_output(state)?;
+    let output = run_with_allowance(
+        environment,
+        &mut state,
+        transaction,
+        sender,
+        available_us,
+        source,
+    )?
+    .into_output(state)?;
     output.writes.commit_to(&writes.map);
     Ok(TransactionOutput {
         receipt: output.receipt,
@@ -144,10 +195,54 @@ pub(crate) fn run_transaction<S: InputSource>(
     sender: Account,
     source: S,
 ) -> Result<TransactionRun, ExecutionError<S::Error>> {
+    let available_us = read_available_us(state, transaction, &sender, environment.slot)?;
+    run_with_allowance(
+        environment,
+        state,
+        transaction,
+        sender,
+        available_us,
+        source,
+    )
+}
+
+/// See [`TransactionRun::is_sponsor_check_current`] for why it reads the block's state.
+pub(crate) fn read_available_us(
+    state: &TransactionState<'_>,
+    transaction: &SignedTransaction,
+    sender: &Account,
+    slot: u64,
+) -> Result<Result<u64, WindowOverflow>, LocalFault> {
+    let windows = PayerWindows::read(&state.get_block_state(), transaction, sender)?;
+    Ok(compute_available_us(windows, slot))
+}
+
+/// Like [`run_transaction`], with the result of [`read_available_us`].
+pub(crate) fn run_with_allowance<S: InputSource>(
+    environment: &Environment<'_>,
+    state: &mut TransactionState<'_>,
+    transaction: &SignedTransaction,
+    sender: Account,
+    available_us: Result<u64, WindowOverflow>,
+    source: S,
+) -> Result<TransactionRun, ExecutionError<S::Error>> {
     let mut storage_deltas = BTreeMap::new();
-    let (mut receipt, reserved_fuel) = match check_allowance(&sender, transaction, environment.slot)
-    {
-        Ok(()) => run_action(environment, state, &mut storage_deltas, transaction, source)?,
+    let allowance_verdict = check_allowance(available_us, transaction);
+    let verdict = match allowance_verdict {
+        Ok(()) if !has_matching_abi(state, transaction, environment.slot)? => {
+            Err(ErrorCode::AbiMismatch)
+        }
+        verdict => verdict,
+    };
+    let (mut receipt, reserved_fuel) = match verdict {
+        Ok(()) => run_action(
+            environment,
+            state,
+            &mut storage_deltas,
+            transaction,
+            sender.unpaid_us,
+            source,
+        )?,
         Err(code) => {
             let receipt = Receipt {
                 error_code: Some(code),
@@ -162,29 +257,30 @@ pub(crate) fn run_transaction<S: InputSource>(
         slot: environment.slot,
         sender_name: transaction.sender,
         sender,
+        sponsor_name: transaction.options.sponsor,
         storage_deltas,
     };
-    let deferred_settlement = if settlement.storage_deltas.is_empty() {
+    let deferred_settlement = if settlement.has_shared_write() {
+        Some(Box::new(settlement))
+    } else {
         settlement.apply_to(state, &mut receipt)?;
         None
-    } else {
-        Some(Box::new(settlement))
     };
     Ok(TransactionRun {
         receipt,
         reserved_fuel,
+        allowance_verdict,
         deferred_settlement,
     })
 }
 
 /// R9: "A transaction is `rejected: allowance_exceeded` exactly when `max_cpu_us` exceeds its
-/// sender's available allowance."
+/// payer's available allowance."
 pub(crate) fn check_allowance(
-    sender: &Account,
+    available_us: Result<u64, WindowOverflow>,
     transaction: &SignedTransaction,
-    slot: u64,
 ) -> Result<(), ErrorCode> {
-    if transaction.max_cpu_us > compute_usage(&sender.window, slot)?.available_us {
+    if transaction.max_cpu_us > available_us? {
         return Err(ErrorCode::AllowanceExceeded);
     }
     Ok(())
@@ -196,6 +292,7 @@ fn run_action<S: InputSource>(
     state: &mut TransactionState<'_>,
     storage_deltas: &mut BTreeMap<Name, i64>,
     transaction: &SignedTransaction,
+    unpaid_us: u64,
     source: S,
 ) -> Result<(Receipt, Option<u64>), ExecutionError<S::Error>> {
     let call = Call {
@@ -212,12 +309,16 @@ fn run_action<S: InputSource>(
         source,
         FuelBand::new(&environment.epoch.parameters),
         transaction.max_cpu_us,
+        (environment.rules.resources.as_ref())
+            .map(|rules| ResourceCounter::new(rules, transaction)),
+        unpaid_us,
     );
     let mut host = TransactionHost {
         environment,
         state,
         meter,
         storage_deltas,
+        accessed_keys: Default::default(),
     };
     let execution = if transaction.contract == Name::SYSTEM {
         system::run_system_action(&mut host, transaction, call.initial_fuel)?

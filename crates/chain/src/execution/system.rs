@@ -2,16 +2,17 @@
 
 use meterchain_crypto::has_valid_keys;
 use meterchain_metering::InputSource;
-use meterchain_metering::window::{WindowOverflow, add_charge};
+use meterchain_metering::window::{WindowOverflow, add_charge, compute_usage};
 use meterchain_types::{
     Account, AccountKey, ContractRecord, ContractVersion, EpochConfig, ErrorCode, Hash, KeyScope,
-    LocalFault, Name, SystemAction, Transaction, UsageWindow, Version, state_key,
+    LocalFault, Name, Parameters, Producer, Role, RoleGrant, SystemAction, Transaction,
+    UsageWindow, Version, compute_epoch_base, state_key,
 };
 use meterchain_vm::fuel::{CHECKPOINT_INTERVAL, SYSTEM_ACTION, compute_deploy_fuel};
 use meterchain_vm::{Execution, Halt, Host, compute_deployment_interval};
 
 use super::host::TransactionHost;
-use crate::records::{compute_code_bytes, read_account, read_contract};
+use crate::records::{compute_code_bytes, read_account, read_contract, read_epoch};
 use crate::validate_keys;
 
 /// Returns a new account whose carried-over usage `used_us` is charged at `slot`.
@@ -82,19 +83,45 @@ fn require_condition(condition: bool, code: ErrorCode) -> Result<(), ErrorCode> 
     condition.then_some(()).ok_or(code)
 }
 
-fn is_permitted(action: &SystemAction, sender: &Name) -> bool {
+/// Returns whether `role` includes `action`.
+fn is_delegated(role: &Role, action: &SystemAction) -> bool {
     match action {
-        SystemAction::AddKey { .. }
-        | SystemAction::RemoveKey { .. }
-        | SystemAction::Deploy { .. } => true,
-        SystemAction::SetKeys { account, .. } if account == sender => true,
-        _ => *sender == Name::OPERATOR,
+        SystemAction::CreateAccount { allowance_us, .. } => {
+            role.can_create_accounts && *allowance_us <= role.max_allowance_us
+        }
+        SystemAction::SetBanned { .. } => role.can_ban,
+        SystemAction::SetPaused { .. } => role.can_pause,
+        _ => false,
     }
 }
 
 impl<S: InputSource> SystemCall<'_, '_, '_, S> {
+    /// Checks that the sender may run `action`, and counts the use of a delegated right.
+    fn authorize_action(&mut self, action: &SystemAction) -> Result<(), Halt> {
+        let is_open = match action {
+            SystemAction::AddKey { .. }
+            | SystemAction::RemoveKey { .. }
+            | SystemAction::Deploy { .. }
+            | SystemAction::SetSponsorship { .. } => true,
+            SystemAction::SetKeys { account, .. } => *account == self.sender,
+            _ => false,
+        };
+        if is_open || self.sender == Name::OPERATOR {
+            return Ok(());
+        }
+        let (sender_name, slot) = (self.sender, self.host.environment.slot);
+        let mut sender = self.load_account(&sender_name)?;
+        let grant = (sender.role.as_mut())
+            .filter(|grant| is_delegated(&grant.role, action))
+            .ok_or(ErrorCode::Unauthorized)?;
+        let usage = compute_usage(&grant.window, slot).map_err(ErrorCode::from)?;
+        require_condition(usage.available_us > 0, ErrorCode::RoleLimitExceeded)?;
+        grant.window = add_charge(&grant.window, slot, 1).map_err(ErrorCode::from)?;
+        self.write_account(&sender_name, &sender)
+    }
+
     fn run_action(&mut self, action: SystemAction) -> Result<(), Halt> {
-        require_condition(is_permitted(&action, &self.sender), ErrorCode::Unauthorized)?;
+        self.authorize_action(&action)?;
         let environment = self.host.environment;
         match action {
             SystemAction::CreateAccount {
@@ -160,48 +187,108 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
                     account.keys.retain(|key| key.public_key != public_key)
                 })
             }
-            SystemAction::ChangeEpoch { .. }
-            | SystemAction::SetRole { .. }
-            | SystemAction::SetBanned { .. }
-            | SystemAction::SetPaused { .. }
-            | SystemAction::SetSponsorship { .. } => Err(ErrorCode::UnknownAction.into()),
             SystemAction::Deploy { code } => self.deploy_code(code),
             SystemAction::ScheduleEpoch {
                 activation_height,
                 protocol_version,
-                mut producers,
+                producers,
+                parameters,
+            } => self.schedule_epoch(activation_height, protocol_version, producers, parameters),
+            SystemAction::ChangeEpoch {
+                base,
+                activation_height,
+                protocol_version,
+                producers,
                 parameters,
             } => {
-                producers.sort_by_key(|producer| producer.public_key);
-                let epoch = environment
-                    .epoch
-                    .epoch
-                    .checked_add(1)
-                    .ok_or(ErrorCode::ArithmeticOverflow)?;
-                let next_height = environment
-                    .height
-                    .checked_add(1)
-                    .ok_or(ErrorCode::ArithmeticOverflow)?;
-                let config = EpochConfig {
-                    version: Version,
-                    epoch,
-                    activation_height: activation_height.max(next_height),
-                    protocol_version,
-                    producers,
-                    parameters,
-                };
+                let current = environment.epoch;
+                let scheduled = read_epoch(self.host.state, current.epoch.saturating_add(1))?;
+                let current_base = compute_epoch_base(
+                    current.protocol_version,
+                    &current.producers,
+                    &current.parameters,
+                    scheduled.as_ref(),
+                );
+                require_condition(base == current_base, ErrorCode::StaleEpochChange)?;
+                self.schedule_epoch(activation_height, protocol_version, producers, parameters)
+            }
+            SystemAction::SetRole { account, role } => self.update_account(account, |account| {
+                // A changed role keeps its use so far.
+                let window = account.role.take().map(|grant| grant.window);
+                account.role = role.map(|role| {
+                    let window = UsageWindow {
+                        allowance_us: role.actions_per_day.into(),
+                        ..window.unwrap_or_default()
+                    };
+                    Box::new(RoleGrant { role, window })
+                });
+            }),
+            SystemAction::SetBanned { account, is_banned } => {
+                require_condition(account != Name::OPERATOR, ErrorCode::InvalidArguments)?;
+                // One stolen key must not be able to disable the other delegates.
                 require_condition(
-                    config.validate().is_ok()
-                        && config.producers.iter().all(has_valid_keys)
-                        && protocol_version >= environment.epoch.protocol_version,
-                    ErrorCode::InvalidArguments,
+                    self.sender == Name::OPERATOR || self.load_account(&account)?.role.is_none(),
+                    ErrorCode::Unauthorized,
                 )?;
-                self.host
+                self.update_account(account, |account| account.is_banned = is_banned)
+            }
+            SystemAction::SetPaused {
+                contract,
+                is_paused,
+            } => {
+                let record =
+                    read_contract(self.host.state, &contract)?.ok_or(ErrorCode::UnknownContract)?;
+                let record = ContractRecord {
+                    is_paused,
+                    ..record
+                };
+                Ok(self
+                    .host
                     .state
-                    .write_record(&state_key::epoch(epoch), &config)?;
-                Ok(())
+                    .write_record(&state_key::contract(&contract), &record)?)
+            }
+            SystemAction::SetSponsorship { sponsorship } => {
+                self.update_account(self.sender, |account| account.sponsorship = sponsorship)
             }
         }
+    }
+
+    fn schedule_epoch(
+        &mut self,
+        activation_height: u64,
+        protocol_version: u32,
+        mut producers: Vec<Producer>,
+        parameters: Parameters,
+    ) -> Result<(), Halt> {
+        let environment = self.host.environment;
+        producers.sort_by_key(|producer| producer.public_key);
+        let epoch = environment
+            .epoch
+            .epoch
+            .checked_add(1)
+            .ok_or(ErrorCode::ArithmeticOverflow)?;
+        let next_height = environment
+            .height
+            .checked_add(1)
+            .ok_or(ErrorCode::ArithmeticOverflow)?;
+        let config = EpochConfig {
+            version: Version,
+            epoch,
+            activation_height: activation_height.max(next_height),
+            protocol_version,
+            producers,
+            parameters,
+        };
+        require_condition(
+            config.validate().is_ok()
+                && config.producers.iter().all(has_valid_keys)
+                && protocol_version >= environment.epoch.protocol_version,
+            ErrorCode::InvalidArguments,
+        )?;
+        self.host
+            .state
+            .write_record(&state_key::epoch(epoch), &config)?;
+        Ok(())
     }
 
     /// Adds `fuel` in steps of at most one interval, with a checkpoint after each.
@@ -251,6 +338,8 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
         self.charge_fuel(compute_deploy_fuel(code.len()))?;
         let interval_slots =
             compute_deployment_interval(&code).map_err(|_| ErrorCode::InvalidModule)?;
+        let estimated_us = interval_slots.saturating_sub(1).saturating_mul(50_000);
+        (self.host.meter).use_resources(|resources| resources.record_compilation(estimated_us))?;
         let (slot, parameters) = (
             self.host.environment.slot,
             &self.host.environment.epoch.parameters,

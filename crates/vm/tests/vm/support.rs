@@ -183,7 +183,7 @@ impl TestHost {
 }
 
 impl Host for TestHost {
-    fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, LocalFault> {
+    fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, Halt> {
         Ok(self.contracts.get(contract).map(|(hash, _)| *hash))
     }
 

@@ -9,7 +9,6 @@ use meterchain_chain::RecentHistory;
 use meterchain_chain::execution::{Environment, TransactionOutput, execute_transaction};
 use meterchain_chain::records::{ROW_OVERHEAD_BYTES, read_storage_usage};
 use meterchain_crypto::{derive_devnet_key, sign_transaction};
-use meterchain_metering::FuelBand;
 use meterchain_platform::WorkerPool;
 use meterchain_sdk::testing::{self, EmittedEvent, protocol};
 use meterchain_state::{State, StateReader};
@@ -128,9 +127,8 @@ impl Sandbox {
             transaction,
             &[&derive_devnet_key(request.sender.as_str())],
         );
-        let band = FuelBand::new(&self.epoch.parameters);
         let seed = derive_block_seed(request.seed, request.height);
-        let source = ScriptedSource::new(&transaction, request.script, band, request.time_us, seed);
+        let source = ScriptedSource::new(&transaction, request.script, request.time_us, seed);
         let environment = Environment {
             rules: self.epoch.get_rules()?,
             runner: &Engine::shared(),

@@ -3,9 +3,7 @@
 use std::convert::Infallible;
 use std::vec;
 
-use meterchain_metering::{
-    Checkpoint, CheckpointKind, FuelBand, InputSource, MeterValue, derive_draw,
-};
+use meterchain_metering::{Checkpoint, CheckpointKind, InputSource, MeterValue, derive_draw};
 use meterchain_sdk::testing::protocol::Script;
 use meterchain_types::{Hash, Input, SignedTransaction};
 
@@ -13,7 +11,6 @@ use meterchain_types::{Hash, Input, SignedTransaction};
 /// the meter reads the ceiling of the fuel band.
 pub struct ScriptedSource<'a> {
     transaction: &'a SignedTransaction,
-    band: FuelBand,
     seed: Hash,
     times_us: vec::IntoIter<u64>,
     cpu_readings_us: vec::IntoIter<u64>,
@@ -28,13 +25,11 @@ impl<'a> ScriptedSource<'a> {
     pub fn new(
         transaction: &'a SignedTransaction,
         script: Script,
-        band: FuelBand,
         time_us: u64,
         seed: Hash,
     ) -> Self {
         Self {
             transaction,
-            band,
             seed,
             times_us: script.times_us.into_iter(),
             cpu_readings_us: script.cpu_readings_us.into_iter(),
@@ -56,7 +51,7 @@ impl InputSource for ScriptedSource<'_> {
         let is_reading = checkpoint.kind == CheckpointKind::Reading;
         let scripted_us = is_reading.then(|| self.cpu_readings_us.next()).flatten();
         let meter_us = scripted_us
-            .unwrap_or(self.band.compute_ceiling_us(checkpoint.fuel))
+            .unwrap_or(checkpoint.ceiling_us)
             .max(self.cpu_reading_us);
         if meter_us > self.transaction.max_cpu_us {
             return Ok(MeterValue::Exceeded);

@@ -105,7 +105,7 @@ fn trace_entry(chain: &Chain, parent: &ChainState, block: &Block, index: usize) 
     let band = FuelBand::new(&environment.epoch.parameters);
     let time_range = TimeRange::from_slot(slot).with_context(|| format!("invalid slot {slot}"))?;
     let sender = read_account(state, &transaction.sender)?.context("the sender does not exist")?;
-    let source = Replayer::new(band, time_range, transaction.max_cpu_us, receipt);
+    let source = Replayer::new(time_range, transaction.max_cpu_us, receipt);
     let output = execute_transaction(&environment, state, transaction, sender, source)?;
     ensure!(
         output.receipt == *receipt,

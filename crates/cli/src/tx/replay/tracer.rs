@@ -80,7 +80,7 @@ impl TracingHost<'_> {
 }
 
 impl Host for TracingHost<'_> {
-    fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, LocalFault> {
+    fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, Halt> {
         self.record_call("call_contract", contract.to_string());
         self.host.find_code_hash(contract)
     }

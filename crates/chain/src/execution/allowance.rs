@@ -1,0 +1,69 @@
+//! Who pays for a transaction, and how much that payer has left.
+
+use meterchain_metering::window::{WindowOverflow, compute_usage};
+use meterchain_state::StateReader;
+use meterchain_types::{Account, LocalFault, Name, Transaction, UsageWindow};
+
+use crate::records::{read_account, read_sponsored_usage};
+
+/// The usage windows that a transaction is charged to.
+pub(crate) struct PayerWindows {
+    /// The sponsor's own window, or else the sender's.
+    pub payer: UsageWindow,
+    /// What the sponsor has paid for the sender.
+    pub player: Option<UsageWindow>,
+}
+
+impl PayerWindows {
+    /// Returns `None` if `transaction` names a sponsor that does not pay for it.
+    pub fn read(
+        state: &impl StateReader,
+        transaction: &Transaction,
+        sender: &Account,
+    ) -> Result<Option<Self>, LocalFault> {
+        let Some(sponsor_name) = transaction.options.sponsor else {
+            return Ok(Some(Self {
+                payer: sender.window,
+                player: None,
+            }));
+        };
+        Self::read_sponsored(state, &sponsor_name, transaction)
+    }
+
+    pub fn read_sponsored(
+        state: &impl StateReader,
+        sponsor_name: &Name,
+        transaction: &Transaction,
+    ) -> Result<Option<Self>, LocalFault> {
+        let Some(sponsor) = read_account(state, sponsor_name)?.filter(|sponsor| {
+            !sponsor.is_banned
+                && (sponsor.sponsorship).is_some_and(|offer| offer.contract == transaction.contract)
+        }) else {
+            return Ok(None);
+        };
+        let player = read_sponsored_usage(state, sponsor_name, &sponsor, &transaction.sender)?;
+        Ok(Some(Self {
+            payer: sponsor.window,
+            player: Some(player),
+        }))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &UsageWindow> {
+        std::iter::once(&self.payer).chain(&self.player)
+    }
+
+    /// Returns the lowest available allowance among the windows.
+    pub fn compute_available_us(&self, slot: u64) -> Result<u64, WindowOverflow> {
+        self.iter().try_fold(u64::MAX, |lowest_us, window| {
+            Ok(lowest_us.min(compute_usage(window, slot)?.available_us))
+        })
+    }
+}
+
+/// Returns what R9 compares `max_cpu_us` with. It is 0 without `windows`.
+pub(crate) fn compute_available_us(
+    windows: Option<PayerWindows>,
+    slot: u64,
+) -> Result<u64, WindowOverflow> {
+    windows.map_or(Ok(0), |windows| windows.compute_available_us(slot))
+}
