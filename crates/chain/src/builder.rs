@@ -8,8 +8,8 @@ use meterchain_metering::{
 };
 use meterchain_platform::Clocks;
 use meterchain_types::{
-    Account, Block, BlockContext, BlockEntry, LocalFault, Name, Parameters, SLOT_DURATION_US,
-    SeedProof, SignedTransaction, TransactionId,
+    Account, Block, BlockContext, BlockEntry, LocalFault, Name, Outcome, Parameters, ResourceCost,
+    Rules, SLOT_DURATION_US, SeedProof, SignedTransaction, TransactionId,
 };
 use meterchain_vm::limits::{
     MAX_DATA_BYTES, MAX_DRAW_BYTES, MAX_EVENT_DATA_BYTES, MAX_EVENTS, MAX_INPUTS,
@@ -28,6 +28,7 @@ use crate::{BlockError, Chain, ChainState};
 const MAX_RECEIPT_BYTES: usize = MAX_EVENTS * (MAX_EVENT_DATA_BYTES + 70)
     + MAX_INPUTS * (MAX_DRAW_BYTES + 5)
     + MAX_DATA_BYTES
+    + Rules::LATEST.max_deferred_calls * 40
     + 128;
 
 /// The shortest real-time stop: half a slot, which an ordinary run survives on a busy machine.
@@ -99,6 +100,9 @@ pub enum RunStatus {
     Included,
     /// It ran to its end, but the block has too little fuel or too few bytes left.
     DidNotFit,
+    /// It is a rejection that does not fit in the rejections' share of the block. Later blocks skip
+    /// it without a run, and report it with no cost, until one has room for it.
+    RejectionShareExhausted,
     /// It breaks R2 on this branch, so it did not run.
     Invalid,
     /// It has no receipt and no effect. It can be offered to this block again.
@@ -193,8 +197,8 @@ impl BlockBuilder {
         self.block.contains(id)
     }
 
-    /// Returns whether a transaction did not fit. The block then takes no more, and its unused
-    /// fuel stays in the bucket, so small transactions cannot starve a large one.
+    /// Returns whether a transaction did not fit, or the key limit is reached. The block then takes no
+    /// more, and its unused fuel stays in the bucket, so small transactions cannot starve a large one.
     pub fn is_full(&self) -> bool {
         self.is_full
     }
@@ -264,6 +268,14 @@ impl BlockBuilder {
             if self.block.check_duplicate(transaction.id()).is_err() {
                 continue;
             }
+            if self.is_known_excess_rejection(transaction.id()) {
+                runs.push(RunReport {
+                    index,
+                    status: RunStatus::RejectionShareExhausted,
+                    cost: RunCost::default(),
+                });
+                continue;
+            }
             match executor.execute_transaction(index, &|| false) {
                 Ok(Attempt { result, cost }) => {
                     let status = match result {
@@ -292,6 +304,11 @@ impl BlockBuilder {
         })
     }
 
+    fn is_known_excess_rejection(&self, id: TransactionId) -> bool {
+        (self.block.shared.chain.omitted_rejections.get_cost(&id))
+            .is_some_and(|cost| self.block.budget.subtract_rejection(id, cost).is_err())
+    }
+
     /// Appends the transaction if it fits. Leaving it out cancels its draws, so the decision uses
     /// its reservation and the largest possible receipt, which do not depend on what was drawn.
     fn append_output(
@@ -306,23 +323,33 @@ impl BlockBuilder {
             );
         }
         let required_fuel = output.receipt.fuel.max(output.reserved_fuel.unwrap_or(0));
-        let required_bytes = transaction
-            .as_bytes()
-            .len()
-            .saturating_add(MAX_RECEIPT_BYTES);
+        let required_bytes = (transaction.as_bytes().len()).saturating_add(MAX_RECEIPT_BYTES);
+        let required = ResourceCost {
+            fuel: required_fuel,
+            bytes: required_bytes.try_into().unwrap_or(u64::MAX),
+            cold_keys: 0,
+        };
         let entry = BlockEntry {
             transaction: transaction.clone(),
             receipt: output.receipt,
         };
-        let budget = self.block.budget;
+        let (id, budget) = (transaction.id(), self.block.budget);
+        if entry.receipt.outcome() == Outcome::Rejected {
+            let (shared, cost) = (&self.block.shared, ResourceCost::of_entry(&entry));
+            if budget.subtract_rejection(id, cost).is_err() {
+                (shared.chain.omitted_rejections).record_cost(id, cost, shared.context.slot);
+                return RunStatus::RejectionShareExhausted;
+            }
+        }
         match budget
-            .subtract_cost(transaction.id(), required_fuel, required_bytes)
+            .subtract_cost(id, required)
             .and_then(|_| budget.subtract_entry(&entry))
         {
             Ok(budget) => {
                 self.block.budget = budget;
                 self.block.append_entry(&entry, output.writes);
                 self.entries.push(entry);
+                self.is_full = budget.cold_keys == 0;
                 RunStatus::Included
             }
             // A transaction that fits in no block must not close this one.

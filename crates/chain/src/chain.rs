@@ -10,6 +10,7 @@ use meterchain_types::{
 };
 use meterchain_vm::{Engine, MAX_PREFETCH_COUNT};
 
+use crate::omitted_rejections::OmittedRejections;
 use crate::{BlockError, BlockReplayer, ChainState, InvalidBlock, records};
 
 /// More workers mostly wait for dependencies.
@@ -22,6 +23,7 @@ pub struct Chain {
     pub(crate) workers: WorkerPool,
     pub(crate) engine: Engine,
     pub(crate) speculation_worker_count: usize,
+    pub(crate) omitted_rejections: OmittedRejections,
     verifier: TransactionVerifier,
 }
 
@@ -51,6 +53,7 @@ impl Chain {
             verifier: TransactionVerifier::new(chain_id, workers.clone()),
             workers,
             engine: Engine::shared(),
+            omitted_rejections: OmittedRejections::default(),
         }
     }
 

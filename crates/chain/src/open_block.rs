@@ -8,11 +8,12 @@ use meterchain_metering::{TimeRange, compute_seed_input};
 use meterchain_state::{State, StateReader};
 use meterchain_types::{
     Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, LocalFault, Producer, Rules,
-    SeedProof, Signature, SignedHeader, SignedTransaction, TransactionId, get_encoded_length,
+    SeedProof, Signature, SignedHeader, SignedTransaction, TransactionId,
 };
 
 use crate::authorization::check_transaction;
 use crate::block_state::{BlockState, BlockWrites};
+use crate::budget::Budget;
 use crate::error::find_differing_field;
 use crate::execution::Environment;
 use crate::transaction_state::PendingWrites;
@@ -21,67 +22,6 @@ use crate::{BlockError, Chain, ChainState, InvalidBlock, records};
 
 /// The key table has at least this capacity, because a full block can follow an empty one.
 const MIN_EXPECTED_KEY_COUNT: usize = 2_048;
-
-/// The fuel and the bytes that a block can still use.
-#[derive(Clone, Copy)]
-pub(crate) struct Budget {
-    pub fuel: u64,
-    pub bytes: u64,
-}
-
-impl Budget {
-    fn new(parent: &ChainState, slot: u64) -> Self {
-        let parameters = &parent.epoch.parameters;
-        // Saturation is exact here, because the result is capped.
-        let refill = slot
-            .abs_diff(parent.header.slot)
-            .saturating_mul(parameters.fuel_per_slot);
-        let fuel = parent
-            .header
-            .fuel_bucket
-            .saturating_add(refill)
-            .min(parameters.get_bucket_capacity());
-        Self {
-            fuel,
-            bytes: parameters.max_block_bytes,
-        }
-    }
-
-    /// R11: "The block is within its byte limit and fuel budget, counting all outcomes."
-    pub fn subtract_cost(
-        self,
-        id: TransactionId,
-        fuel: u64,
-        byte_count: usize,
-    ) -> Result<Self, InvalidBlock> {
-        let subtract = |resource, remaining: u64, required| {
-            remaining
-                .checked_sub(required)
-                .ok_or(InvalidBlock::LimitExceeded {
-                    id,
-                    resource,
-                    required,
-                    remaining,
-                })
-        };
-        Ok(Self {
-            fuel: subtract("fuel", self.fuel, fuel)?,
-            bytes: subtract(
-                "bytes",
-                self.bytes,
-                byte_count.try_into().unwrap_or(u64::MAX),
-            )?,
-        })
-    }
-
-    pub fn subtract_entry(self, entry: &BlockEntry) -> Result<Self, InvalidBlock> {
-        self.subtract_cost(
-            entry.transaction.id(),
-            entry.receipt.fuel,
-            get_encoded_length(entry),
-        )
-    }
-}
 
 /// The part of an open block that speculating workers read.
 pub(crate) struct SharedBlock {
@@ -208,7 +148,7 @@ impl OpenBlock {
             }),
             leader: leader.clone(),
             time_range,
-            budget: Budget::new(parent, slot),
+            budget: Budget::new(parent, rules, height, slot),
             ids: IndexSet::with_capacity_and_hasher(expected_entry_count, RandomState::new()),
             hasher: BodyHasher::default(),
             folded_state: parent.state.clone(),

@@ -57,11 +57,16 @@ impl PendingWrites {
     fn set_value(&mut self, id: KeyId, value: Value) {
         if let Some(write) = self.inline.iter_mut().find(|write| write.0 == id) {
             write.1 = value;
-        } else if self.inline.len() < INLINE_WRITE_COUNT {
+        } else if self.inline.len() < INLINE_WRITE_COUNT && self.overflow.is_empty() {
             self.inline.push((id, value));
         } else {
             self.overflow.insert(id, value);
         }
+    }
+
+    fn remove_write(&mut self, id: KeyId) {
+        self.inline.retain(|write| write.0 != id);
+        self.overflow.remove(&id);
     }
 
     /// Returns the number of keys that had no earlier write in `map`.
@@ -80,6 +85,8 @@ pub(crate) struct TransactionState<'a> {
     block: BlockState<'a>,
     reads: RefCell<ReadSet>,
     pub writes: PendingWrites,
+    /// Each write since the savepoint, if there is one, with the write that it replaced.
+    undo_log: Option<Vec<(KeyId, Option<Value>)>>,
     /// Built from `writes` by the first scan.
     scan_index: RefCell<Option<ScanIndex>>,
     /// Present in a speculative run, which increments it at each interval checkpoint.
@@ -92,6 +99,7 @@ impl<'a> TransactionState<'a> {
             block,
             reads: RefCell::default(),
             writes: PendingWrites::default(),
+            undo_log: None,
             scan_index: RefCell::default(),
             heartbeat,
         }
@@ -124,7 +132,28 @@ impl<'a> TransactionState<'a> {
             let key = self.block.writes.map.get_key(id);
             index.record_write(&Bytes::copy_from_slice(key), value.is_some());
         }
+        if let Some(undo_log) = &mut self.undo_log {
+            undo_log.push((id, self.writes.get_value(id).cloned()));
+        }
         self.writes.set_value(id, value.map(SmallVec::from_slice));
+    }
+
+    /// Replaces any earlier savepoint.
+    pub fn create_savepoint(&mut self) {
+        self.undo_log.get_or_insert_default().clear();
+    }
+
+    /// Undoes the writes since the savepoint. The reads stay recorded.
+    pub fn revert_to_savepoint(&mut self) {
+        for (id, previous) in self.undo_log.take().into_iter().flatten().rev() {
+            match previous {
+                Some(value) => self.writes.set_value(id, value),
+                None => self.writes.remove_write(id),
+            }
+        }
+        if self.scan_index.get_mut().is_some() {
+            *self.scan_index.get_mut() = Some(self.create_scan_index());
+        }
     }
 
     /// Returns the previous value. A `value` of `None` removes the key.

@@ -114,8 +114,12 @@ impl Engine {
     /// Runs the action of one transaction. An `Err` says nothing about the transaction.
     pub fn call(&self, host: &mut dyn Host, call: Call<'_>) -> Result<Execution, LocalFault> {
         let mut session = Session::new(self, host, call);
-        let frame = Frame::new(&mut session, call.contract, call.args);
-        let result = run_on_stack(|| frame.run_action(call.action))?;
+        let result = run_on_stack(|| {
+            let frame = Frame::new(&mut session, call.contract, call.args);
+            let return_value = frame.run_action(call.action)?;
+            session.run_deferred_calls()?;
+            Ok(return_value)
+        })?;
         session.into_execution(result)
     }
 

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use meterchain_types::{ErrorCode, Event, Name};
 
+use crate::deferred_call::DeferredCall;
 use crate::fuel::{self, Cost};
 use crate::limits::*;
 use crate::session::Session;
@@ -382,7 +383,10 @@ impl Frame<'_, '_> {
         args_len: u32,
     ) -> Result<i32, Halt> {
         // The callee could abort after a loss.
-        if self.session.has_drawn {
+        let is_deferred = self.session.has_drawn && self.session.callers.is_empty();
+        if is_deferred
+            && self.session.deferred_calls.len() >= self.session.call.rules.max_deferred_calls
+        {
             return Err(ErrorCode::CallAfterDraw.into());
         }
         let contract = memory.read_bytes(contract, contract_len, DATA)?;
@@ -395,6 +399,15 @@ impl Frame<'_, '_> {
         self.charge_cost(fuel::CALL_CONTRACT, byte_count)?;
         let contract = Name::from_bytes(contract).map_err(|_| ErrorCode::UnknownContract)?;
         let action = str::from_utf8(action).map_err(|_| ErrorCode::UnknownAction)?;
+        if is_deferred {
+            self.session.deferred_calls.push(DeferredCall {
+                contract,
+                action: action.to_owned(),
+                args: args.to_vec(),
+            });
+            self.call_result.clear();
+            return Ok(0);
+        }
 
         self.session.callers.push(*self.contract);
         if self.session.callers.contains(&contract) {

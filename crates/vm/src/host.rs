@@ -1,7 +1,7 @@
 //! The boundary between the engine and the chain.
 
 use bytes::Bytes;
-use meterchain_types::{ErrorCode, Event, Hash, LocalFault, Name, Rules};
+use meterchain_types::{ErrorCode, Event, FailedCall, Hash, LocalFault, Name, Rules};
 
 /// The top-level action of a transaction.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +33,8 @@ pub struct Execution {
     pub fuel: u64,
     /// The events of all contracts in emission order; empty if `result` is an error.
     pub events: Vec<Event>,
+    /// The calls after a draw that failed; empty if `result` is an error.
+    pub failed_calls: Vec<FailedCall>,
     /// Whether the contract drew random bytes.
     pub has_drawn: bool,
     /// The highest total fuel covered by a `reserve_fuel` call, if there was one.
@@ -60,8 +62,8 @@ impl From<ErrorCode> for Halt {
 ///
 /// The engine checks the size and count limits and the draw restrictions before it calls a
 /// method, and calls no method after one has returned an error. A `fuel` parameter is the
-/// transaction's total so far and never decreases. Any failure ends the whole transaction, so the
-/// host never has to undo a nested call alone.
+/// transaction's total so far and never decreases. Any failure ends the whole transaction, except
+/// within a deferred call, which the host then reverts.
 pub trait Host {
     /// Returns the hash of the code that is active for `contract`.
     fn find_code_hash(&mut self, contract: &Name) -> Result<Option<Hash>, Halt>;
@@ -108,10 +110,19 @@ pub trait Host {
     /// Runs the checkpoint of a CPU reading, then records or replays the reading.
     fn read_cpu_us(&mut self, fuel: u64) -> Result<u64, Halt>;
 
-    /// Fails with `reservation_exceeded` unless `ceiling_us(total_fuel) <= max_cpu_us`.
+    /// Fails with `reservation_exceeded` unless `max_cpu_us` covers `total_fuel`.
     /// `total_fuel` is the fuel used plus the amount that the contract reserves.
     fn check_reservation(&mut self, total_fuel: u64) -> Result<(), Halt>;
 
     /// Records or replays one draw that fills `output`.
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt>;
+
+    /// Starts a call that the action made after a draw. An error fails the transaction.
+    fn begin_deferred_call(&mut self) -> Result<(), Halt>;
+
+    /// Keeps the writes of that call. An error fails only the call.
+    fn commit_deferred_call(&mut self) -> Result<(), Halt>;
+
+    /// Drops the writes of that call.
+    fn revert_deferred_call(&mut self);
 }

@@ -20,6 +20,7 @@ mod compile_queue;
 mod compiler_process;
 mod contract;
 mod counter;
+mod deferred_call;
 mod engine;
 mod frame;
 pub mod fuel;

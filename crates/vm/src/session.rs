@@ -1,8 +1,9 @@
 //! The state that all contracts of one transaction share.
 
-use meterchain_types::{ErrorCode, Event, LocalFault, Name};
+use meterchain_types::{ErrorCode, Event, FailedCall, LocalFault, Name};
 
 use crate::counter::{Counter, STACK_OVERFLOW_BIT};
+use crate::deferred_call::DeferredCall;
 use crate::fuel::{self, CHECKPOINT_INTERVAL};
 use crate::limits::MAX_INPUTS;
 use crate::{Call, Engine, Execution, Halt, Host, to_fault, to_usize};
@@ -17,6 +18,10 @@ pub(crate) struct Session<'a> {
     pub has_drawn: bool,
     pub reserved_fuel: Option<u64>,
     is_meter_paused: bool,
+    pub deferred_calls: Vec<DeferredCall>,
+    pub failed_calls: Vec<FailedCall>,
+    /// The total fuel above which a deferred call fails.
+    fuel_limit: u64,
     remaining_input_count: usize,
     stack_units: i64,
     /// Total fuel when the host last had control.
@@ -35,6 +40,9 @@ impl<'a> Session<'a> {
             events: Vec::new(),
             has_drawn: false,
             reserved_fuel: None,
+            deferred_calls: Vec::new(),
+            failed_calls: Vec::new(),
+            fuel_limit: u64::MAX,
             is_meter_paused: false,
             remaining_input_count: MAX_INPUTS,
             stack_units: 0,
@@ -62,11 +70,37 @@ impl<'a> Session<'a> {
 
     #[cold]
     fn run_checkpoint(&mut self) -> Result<(), Halt> {
+        if self.fuel > self.fuel_limit {
+            return Err(ErrorCode::ReservationExceeded.into());
+        }
         self.checkpoint_fuel = self
             .fuel
             .checked_next_multiple_of(CHECKPOINT_INTERVAL)
-            .ok_or(ErrorCode::ArithmeticOverflow)?;
+            .ok_or(ErrorCode::ArithmeticOverflow)?
+            .min(self.fuel_limit);
         self.host.check_meter(self.fuel)
+    }
+
+    /// Calls `run` on an empty stack, and fails it at the reserved fuel. Neither the host nor the
+    /// receipt sees a higher total, so `run` cannot make the producer stop the transaction.
+    pub fn run_within_reservation(
+        &mut self,
+        run: impl FnOnce(&mut Self) -> Result<(), Halt>,
+    ) -> Result<(), Halt> {
+        self.fuel_limit = self.reserved_fuel.unwrap_or(0);
+        if self.fuel >= self.fuel_limit {
+            return Err(ErrorCode::ReservationExceeded.into());
+        }
+        self.checkpoint_fuel = self.checkpoint_fuel.min(self.fuel_limit);
+        self.stack_units = 0;
+        let result = run(self);
+        let has_overrun = self.fuel > self.fuel_limit;
+        self.fuel = self.fuel.min(self.fuel_limit);
+        result?;
+        if has_overrun {
+            return Err(ErrorCode::ReservationExceeded.into());
+        }
+        Ok(())
     }
 
     /// Returns the counter with which a contract starts or resumes.
@@ -153,15 +187,16 @@ impl<'a> Session<'a> {
     }
 
     pub fn into_execution(self, result: Result<Vec<u8>, Halt>) -> Result<Execution, LocalFault> {
-        let (result, events) = match result {
-            Ok(return_value) => (Ok(return_value), self.events),
-            Err(Halt::Outcome(code)) => (Err(code), Vec::new()),
+        let (result, events, failed_calls) = match result {
+            Ok(return_value) => (Ok(return_value), self.events, self.failed_calls),
+            Err(Halt::Outcome(code)) => (Err(code), Vec::new(), Vec::new()),
             Err(Halt::Fault(fault)) => return Err(fault),
         };
         Ok(Execution {
             result,
             fuel: self.fuel,
             events,
+            failed_calls,
             has_drawn: self.has_drawn,
             reserved_fuel: self.reserved_fuel,
         })

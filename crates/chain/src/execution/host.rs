@@ -12,6 +12,7 @@ use meterchain_vm::{Halt, Host};
 use super::Environment;
 use super::meter::Meter;
 use super::resources::{AccessedKeys, ResourceCounter};
+use super::settlement::check_quota;
 use crate::records;
 use crate::transaction_state::TransactionState;
 use crate::versioned_map::KeyId;
@@ -22,6 +23,8 @@ pub(super) struct TransactionHost<'a, 'block, S: InputSource> {
     pub meter: Meter<S>,
     pub storage_deltas: &'a mut BTreeMap<Name, i64>,
     pub accessed_keys: AccessedKeys,
+    /// `storage_deltas` at the start of the current deferred call.
+    pub saved_storage_deltas: BTreeMap<Name, i64>,
 }
 
 impl<S: InputSource> TransactionHost<'_, '_, S> {
@@ -39,6 +42,12 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
             self.meter.use_resources(ResourceCounter::add_cold_key)?;
         }
         Ok(id)
+    }
+
+    /// Checks now what settling checks later, where a failure would cancel the draw.
+    fn check_quotas(&self) -> Result<(), Halt> {
+        (self.storage_deltas.iter().filter(|(_, delta)| **delta > 0))
+            .try_for_each(|(contract, delta)| check_quota(self.state, contract, *delta).map(drop))
     }
 
     fn write_row(
@@ -153,5 +162,23 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
         self.meter
             .read_source(|source| source.draw_random(output))?;
         Ok(self.meter.count_input(get_encoded_length(output))?)
+    }
+
+    fn begin_deferred_call(&mut self) -> Result<(), Halt> {
+        self.meter.check_source()?;
+        // Otherwise a callee could free its storage only after a win.
+        self.check_quotas()?;
+        self.saved_storage_deltas.clone_from(self.storage_deltas);
+        self.state.create_savepoint();
+        Ok(())
+    }
+
+    fn commit_deferred_call(&mut self) -> Result<(), Halt> {
+        self.check_quotas()
+    }
+
+    fn revert_deferred_call(&mut self) {
+        std::mem::swap(self.storage_deltas, &mut self.saved_storage_deltas);
+        self.state.revert_to_savepoint();
     }
 }

@@ -56,6 +56,14 @@ impl<S: InputSource> Meter<S> {
         })
     }
 
+    /// Fails once the source has, because the engine goes on after a failed deferred call.
+    pub fn check_source(&self) -> Result<(), ErrorCode> {
+        match self.source_error {
+            Some(_) => Err(ErrorCode::InputLimitExceeded),
+            None => Ok(()),
+        }
+    }
+
     /// Applies `record` to the resources, and stops the run once their charge passes `max_cpu_us`.
     /// A stop within a reservation could cancel a draw, so there the excess stays unpaid for now.
     pub fn use_resources(
@@ -132,6 +140,7 @@ impl<S: InputSource> Meter<S> {
         let mut receipt = Receipt {
             fuel: execution.fuel,
             events: execution.events,
+            failed_calls: execution.failed_calls,
             ..Receipt::default()
         };
         match execution.result {

@@ -319,6 +319,7 @@ fn run_action<S: InputSource>(
         meter,
         storage_deltas,
         accessed_keys: Default::default(),
+        saved_storage_deltas: BTreeMap::new(),
     };
     let execution = if transaction.contract == Name::SYSTEM {
         system::run_system_action(&mut host, transaction, call.initial_fuel)?

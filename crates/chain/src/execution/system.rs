@@ -68,6 +68,7 @@ pub(super) fn run_system_action<S: InputSource>(
         result,
         fuel: call.fuel,
         events: Vec::new(),
+        failed_calls: Vec::new(),
         has_drawn: false,
         reserved_fuel: None,
     })

@@ -6,7 +6,7 @@
 use meterchain_testkit::Step::{self, *};
 use meterchain_testkit::{TestChain, parse_name};
 use meterchain_types::{
-    ErrorCode, Hash, Input, Parameters, Receipt, SignedTransaction, SystemAction,
+    ErrorCode, Hash, Input, Parameters, Receipt, Rules, SignedTransaction, SystemAction,
 };
 
 use crate::support::*;
@@ -145,7 +145,9 @@ fn wrappers_fail_whatever_would_be_drawn() {
     );
     let callback = [Reserve(100_000), Draw(1), CallNested(0)];
     assert_eq!(
-        chain.run_script(&callback).error_code,
+        TestChain::with_rules(Rules::V1)
+            .run_script(&callback)
+            .error_code,
         Some(ErrorCode::CallAfterDraw)
     );
 }

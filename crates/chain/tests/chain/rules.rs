@@ -558,10 +558,8 @@ fn r11_fuel_of_all_outcomes_fits_in_the_bucket() {
 fn r11_entries_fit_in_the_byte_limit() {
     let create_entries = |chain: &TestChain| {
         Vec::from_iter((0..3).map(|_| {
-            let transaction =
-                chain.create_transaction("player0", "missing", "run", vec![0; 400_000]);
             chain
-                .build_block(&[chain.sign_transaction(transaction)])
+                .build_block(&[sign_padded_call(chain, 400_000)])
                 .0
                 .entries[0]
                 .clone()

@@ -109,3 +109,11 @@ pub fn create_session_key(key_name: &str, contract: &str, expiry_slot: u64) -> A
         ..derive_full_key(key_name)
     }
 }
+
+/// Returns a call of a missing contract with `byte_count` bytes of arguments and the highest limit.
+pub fn sign_padded_call(chain: &TestChain, byte_count: usize) -> SignedTransaction {
+    chain.sign_transaction(Transaction {
+        max_cpu_us: chain.head.epoch.parameters.max_transaction_cpu_us,
+        ..chain.create_transaction("player0", "missing", "run", vec![0; byte_count])
+    })
+}

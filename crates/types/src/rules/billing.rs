@@ -3,7 +3,7 @@
 
 use serde::Serialize;
 
-use crate::ResourceCost;
+use crate::{Parameters, ResourceCost};
 
 /// A price in microseconds of allowance, with a higher rate for what exceeds ordinary use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -42,11 +42,12 @@ pub struct ResourceRules {
     pub system_extra_us: u64,
     /// This much of a reservation is checked at the middle of the fuel band instead of its ceiling.
     pub discounted_reservation_fuel: u64,
-    /// A block may start one cold key for this much of `fuel_per_slot`.
+    /// A block may access one cold key for this much of `fuel_per_slot`.
     pub refill_fuel_per_cold_key: u64,
     /// What all rejections of a block may cost together.
     pub rejection_share: ResourceCost,
-    /// At each multiple of this height, the block's first rejection may have any cost.
+    /// At each multiple of this height, one rejection of the block may exceed that share, so that
+    /// every rejection can get a receipt.
     pub large_rejection_period: u64,
 }
 
@@ -74,6 +75,11 @@ impl ResourceRules {
         },
         large_rejection_period: 32,
     };
+
+    /// Returns the number of cold keys after which a block takes no further entry.
+    pub fn compute_key_limit(&self, parameters: &Parameters) -> u64 {
+        (parameters.fuel_per_slot).div_ceil(self.refill_fuel_per_cold_key)
+    }
 
     /// Returns the charge for an entry of `byte_count` bytes that accessed `cold_key_count` keys.
     pub fn compute_charge_us(&self, byte_count: u64, cold_key_count: u64) -> u64 {

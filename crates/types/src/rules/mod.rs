@@ -20,6 +20,8 @@ pub struct Rules {
     pub has_transaction_options: bool,
     /// How many variants of [`SystemAction`](crate::SystemAction) exist, counted from the first.
     pub system_action_count: usize,
+    /// How many calls a contract may make after a draw. They run once its action has returned.
+    pub max_deferred_calls: usize,
 }
 
 impl Rules {
@@ -29,6 +31,7 @@ impl Rules {
         resources: None,
         has_transaction_options: false,
         system_action_count: 9,
+        max_deferred_calls: 0,
     };
 
     /// Protocol version 2.
@@ -37,6 +40,7 @@ impl Rules {
         resources: Some(ResourceRules::V2),
         has_transaction_options: true,
         system_action_count: 14,
+        max_deferred_calls: 128,
     };
 
     /// The rules of [`PROTOCOL_VERSION`].

@@ -110,6 +110,7 @@ pub struct TestHost {
     pub engine: Engine,
     pub contracts: BTreeMap<Name, (Hash, Bytes)>,
     pub rows: BTreeMap<Name, BTreeMap<Bytes, Bytes>>,
+    saved_rows: BTreeMap<Name, BTreeMap<Bytes, Bytes>>,
     /// The fuel at each interval checkpoint.
     pub checkpoints: Vec<u64>,
     pub max_fuel: u64,
@@ -129,6 +130,7 @@ impl TestHost {
             engine: Engine::default(),
             contracts: BTreeMap::new(),
             rows: BTreeMap::new(),
+            saved_rows: BTreeMap::new(),
             checkpoints: Vec::new(),
             max_fuel: 100_000_000,
             load_count: 0,
@@ -266,5 +268,18 @@ impl Host for TestHost {
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt> {
         output.fill(0x5a);
         Ok(())
+    }
+
+    fn begin_deferred_call(&mut self) -> Result<(), Halt> {
+        self.saved_rows = self.rows.clone();
+        Ok(())
+    }
+
+    fn commit_deferred_call(&mut self) -> Result<(), Halt> {
+        Ok(())
+    }
+
+    fn revert_deferred_call(&mut self) {
+        self.rows = std::mem::take(&mut self.saved_rows);
     }
 }

@@ -164,4 +164,18 @@ impl Host for TracingHost<'_> {
         let result = self.host.draw_random(output);
         self.record_result("draw_random", result, |()| hex::encode(output))
     }
+
+    fn begin_deferred_call(&mut self) -> Result<(), Halt> {
+        self.record_call("begin_deferred_call", String::new());
+        self.host.begin_deferred_call()
+    }
+
+    fn commit_deferred_call(&mut self) -> Result<(), Halt> {
+        self.host.commit_deferred_call()
+    }
+
+    fn revert_deferred_call(&mut self) {
+        self.record_call("revert_deferred_call", String::new());
+        self.host.revert_deferred_call();
+    }
 }

@@ -1,0 +1,107 @@
+//! R11: "The block is within its byte limit, its fuel budget and its key limit, counting all
+//! outcomes, and its rejections are within their share."
+
+use meterchain_types::{BlockEntry, Outcome, ResourceCost, Rules, TransactionId};
+
+use crate::{ChainState, InvalidBlock};
+
+/// What a block can still use.
+#[derive(Clone, Copy)]
+pub(crate) struct Budget {
+    pub fuel: u64,
+    pub bytes: u64,
+    /// An entry may start while this is positive, so the limit never depends on its draws.
+    pub cold_keys: u64,
+    /// `None` under rules that do not limit rejections.
+    rejection_share: Option<ResourceCost>,
+    /// Whether one rejection may still exceed the share.
+    allows_large_rejection: bool,
+}
+
+fn subtract_amount(
+    id: TransactionId,
+    resource: &'static str,
+    remaining: u64,
+    required: u64,
+) -> Result<u64, InvalidBlock> {
+    remaining
+        .checked_sub(required)
+        .ok_or(InvalidBlock::LimitExceeded {
+            id,
+            resource,
+            required,
+            remaining,
+        })
+}
+
+impl Budget {
+    /// Returns the budget of the child of `parent` at `height` and `slot`.
+    pub fn new(parent: &ChainState, rules: &Rules, height: u64, slot: u64) -> Self {
+        let (parameters, resources) = (&parent.epoch.parameters, rules.resources.as_ref());
+        // Saturation is exact here, because the result is capped.
+        let refill = slot
+            .abs_diff(parent.header.slot)
+            .saturating_mul(parameters.fuel_per_slot);
+        let fuel = parent
+            .header
+            .fuel_bucket
+            .saturating_add(refill)
+            .min(parameters.get_bucket_capacity());
+        Self {
+            fuel,
+            bytes: parameters.max_block_bytes,
+            cold_keys: resources.map_or(u64::MAX, |rules| rules.compute_key_limit(parameters)),
+            rejection_share: resources.map(|rules| rules.rejection_share),
+            allows_large_rejection: resources
+                .is_some_and(|rules| height.is_multiple_of(rules.large_rejection_period)),
+        }
+    }
+
+    /// Subtracts `cost` from the limits that all outcomes share.
+    pub fn subtract_cost(
+        self,
+        id: TransactionId,
+        cost: ResourceCost,
+    ) -> Result<Self, InvalidBlock> {
+        subtract_amount(id, "cold keys", self.cold_keys, 1)?;
+        Ok(Self {
+            fuel: subtract_amount(id, "fuel", self.fuel, cost.fuel)?,
+            bytes: subtract_amount(id, "bytes", self.bytes, cost.bytes)?,
+            cold_keys: self.cold_keys.saturating_sub(cost.cold_keys),
+            ..self
+        })
+    }
+
+    /// Subtracts `cost` from the share of the rejections.
+    pub fn subtract_rejection(
+        mut self,
+        id: TransactionId,
+        cost: ResourceCost,
+    ) -> Result<Self, InvalidBlock> {
+        let Some(share) = self.rejection_share else {
+            return Ok(self);
+        };
+        let subtract_from_share = || {
+            Ok(ResourceCost {
+                fuel: subtract_amount(id, "rejected fuel", share.fuel, cost.fuel)?,
+                bytes: subtract_amount(id, "rejected bytes", share.bytes, cost.bytes)?,
+                cold_keys: subtract_amount(id, "rejected keys", share.cold_keys, cost.cold_keys)?,
+            })
+        };
+        match subtract_from_share() {
+            Ok(share) => self.rejection_share = Some(share),
+            Err(_) if self.allows_large_rejection => self.allows_large_rejection = false,
+            Err(error) => return Err(error),
+        }
+        Ok(self)
+    }
+
+    pub fn subtract_entry(self, entry: &BlockEntry) -> Result<Self, InvalidBlock> {
+        let (id, cost) = (entry.transaction.id(), ResourceCost::of_entry(entry));
+        let budget = self.subtract_cost(id, cost)?;
+        match entry.receipt.outcome() {
+            Outcome::Rejected => budget.subtract_rejection(id, cost),
+            Outcome::Executed | Outcome::Failed => Ok(budget),
+        }
+    }
+}
