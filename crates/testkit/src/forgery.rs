@@ -4,7 +4,7 @@ use meterchain_chain::{BlockError, Chain, ChainState};
 use meterchain_crypto::ProducerKeys;
 use meterchain_metering::FuelBand;
 use meterchain_types::{
-    Block, BlockEntry, ErrorCode, Input, Receipt, SignedTransaction, get_block_time_us,
+    Block, BlockEntry, ErrorCode, FailedCall, Input, Receipt, SignedTransaction, get_block_time_us,
 };
 use meterchain_vm::fuel::{CHECKPOINT_INTERVAL, compute_transaction_fuel};
 
@@ -33,12 +33,20 @@ pub enum Forgery {
     InflatedBill,
     /// A transaction whose `max_cpu_us` covers its ceiling is failed as `cpu_exceeded`.
     FalseCpuExceeded,
+    /// A bill is 1 µs below the charge for the entry's bytes and cold keys.
+    UnpaidResources,
     /// A draw has one bit flipped.
     ChosenDraw,
     /// A transaction within its sender's allowance is rejected as `allowance_exceeded`.
     FalseAllowanceExceeded,
     /// A return value has an extra byte.
     WrongReturnValue,
+    /// A receipt counts one cold key too many.
+    WrongColdKeyCount,
+    /// A receipt lists a failed call that never happened.
+    InventedFailedCall,
+    /// A transaction without a fingerprint is rejected as `abi_mismatch`.
+    FalseAbiMismatch,
     /// A long or endless execution is recorded as a success with the base fuel and the lowest bill.
     LoopWithSmallBill,
     /// A recorded fuel count exceeds the bucket.
@@ -60,10 +68,14 @@ impl Forgery {
             Self::LateTime => "R4",
             Self::DecreasingTime => "R5",
             Self::ReadingAboveBill => "R6",
-            Self::InflatedBill | Self::FalseCpuExceeded => "R7",
+            Self::InflatedBill | Self::FalseCpuExceeded | Self::UnpaidResources => "R7",
             Self::ChosenDraw => "R8",
             Self::FalseAllowanceExceeded => "R9",
-            Self::WrongReturnValue | Self::LoopWithSmallBill => "R10",
+            Self::WrongReturnValue
+            | Self::WrongColdKeyCount
+            | Self::InventedFailedCall
+            | Self::FalseAbiMismatch
+            | Self::LoopWithSmallBill => "R10",
             Self::ExcessFuel => "R11",
             Self::WrongStateRoot => "R12",
         }
@@ -85,6 +97,16 @@ pub fn forge_block(
         Forgery::WrongProducer => header.producer = parse_name("impostor"),
         Forgery::WrongStateRoot => header.state_root.0[0] ^= 1,
         Forgery::WrongReturnValue => entries.last_mut()?.receipt.return_value.push(0),
+        Forgery::WrongColdKeyCount => entries.last_mut()?.receipt.cold_key_count += 1,
+        Forgery::InventedFailedCall => entries.last_mut()?.receipt.failed_calls.push(FailedCall {
+            index: 0,
+            error_code: ErrorCode::Unreachable,
+        }),
+        Forgery::FalseAbiMismatch => {
+            let receipt = &mut entries.last_mut()?.receipt;
+            (receipt.error_code.is_none())
+                .then(|| receipt.record_failure(ErrorCode::AbiMismatch))?;
+        }
         Forgery::ExcessFuel => entries.last_mut()?.receipt.fuel += header.fuel_bucket + 1,
         Forgery::LoopWithSmallBill => {
             let entry = entries
@@ -157,7 +179,12 @@ fn forge_entry(
             *reading_us = bill_us + 1;
             receipt.cpu_us = bill_us;
         }
-        Forgery::InflatedBill => receipt.cpu_us = ceiling_us + 1,
+        Forgery::InflatedBill => receipt.cpu_us = ceiling_us.max(receipt.cpu_us) + 1,
+        Forgery::UnpaidResources => {
+            let bill_us = u64::from(receipt.resource_us.checked_sub(1)?);
+            let reading_us = find_last_reading(receipt).map_or(0, |reading_us| *reading_us);
+            receipt.cpu_us = (reading_us <= bill_us).then_some(bill_us)?;
+        }
         Forgery::FalseCpuExceeded if ceiling_us <= transaction.max_cpu_us => {
             *receipt = Receipt {
                 error_code: Some(ErrorCode::CpuExceeded {
@@ -172,6 +199,9 @@ fn forge_entry(
                 Input::Random(bytes) => bytes.last_mut(),
                 _ => None,
             })? ^= 1;
+            // The middle of the band also suits the path that the other draw takes.
+            let middle_us = floor_us.midpoint(ceiling_us).min(transaction.max_cpu_us);
+            receipt.cpu_us = receipt.cpu_us.max(middle_us);
         }
         Forgery::FalseAllowanceExceeded => {
             *receipt = Receipt {
