@@ -35,6 +35,8 @@ pub enum SimulationWarning {
         "the action used {fuel} fuel but reserved only up to {reserved_fuel}, so a tight max_cpu_us can cancel a loss; reserve more"
     )]
     ReservationOverrun { fuel: u64, reserved_fuel: u64 },
+    #[error("call {index} after the draw failed with {}, which dropped its effects but not those of the action; take a player's stake before drawing, and reserve fuel for these calls", error_code.as_str())]
+    DeferredCallFailed { index: u8, error_code: ErrorCode },
     #[error(
         "the suggested max_cpu_us {suggested_us} exceeds the payer's available allowance of {available_us} us"
     )]
@@ -50,13 +52,14 @@ impl SimulationWarning {
         match self {
             Self::FailureAfterDraw { .. } => "failure_after_draw",
             Self::ReservationOverrun { .. } => "reservation_overrun",
+            Self::DeferredCallFailed { .. } => "deferred_call_failed",
             Self::InsufficientAllowance { .. } => "insufficient_allowance",
         }
     }
 }
 
 impl TransactionOutput {
-    /// Returns the ways in which this execution would let a player cancel a draw.
+    /// Returns the ways in which this execution would let a player cancel a draw or its payments.
     pub fn find_draw_warnings(&self) -> Vec<SimulationWarning> {
         let Receipt {
             error_code,
@@ -76,7 +79,19 @@ impl TransactionOutput {
                 fuel,
                 reserved_fuel,
             });
-        failure.into_iter().chain(overrun).collect()
+        let failed_calls =
+            self.receipt
+                .failed_calls
+                .iter()
+                .map(|call| SimulationWarning::DeferredCallFailed {
+                    index: call.index,
+                    error_code: call.error_code,
+                });
+        failure
+            .into_iter()
+            .chain(overrun)
+            .chain(failed_calls)
+            .collect()
     }
 
     /// Returns what covers, with a margin of 25%, the band's ceiling for the used fuel, the

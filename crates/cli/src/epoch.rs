@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use meterchain_client::ChainInfo;
-use meterchain_types::{EpochConfig, Name, Producer, SystemAction, Version};
+use meterchain_types::{
+    EpochConfig, Name, Producer, Rules, SystemAction, Version, compute_epoch_base,
+};
 
 use crate::options::NetworkOptions;
 use crate::output::{Output, print_json};
@@ -37,7 +39,7 @@ pub struct EpochChanges {
     #[command(flatten)]
     parameters: ParameterOptions,
     /// Activates new rules; nodes that do not implement them stop at the activation height
-    #[arg(long, value_name = "N", requires = "activation_height")]
+    #[arg(long, value_name = "N")]
     protocol_version: Option<u32>,
     /// The height of the new epoch's first block [default: the block after this transaction's]
     #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
@@ -65,19 +67,7 @@ impl EpochCommand {
                 let chain = network.client.get_chain().await?;
                 let next = changes.create_epoch(&chain)?;
                 changes.check_transition(&chain, &next)?;
-                let EpochConfig {
-                    activation_height,
-                    protocol_version,
-                    producers,
-                    parameters,
-                    ..
-                } = next;
-                let action = SystemAction::ScheduleEpoch {
-                    activation_height,
-                    protocol_version,
-                    producers,
-                    parameters,
-                };
+                let action = create_action(&chain, next);
                 let checks = Checks {
                     is_forced: changes.force,
                     replaced_state: Some(describe_epochs(&chain)),
@@ -92,6 +82,38 @@ impl EpochCommand {
                     .await
             }
         }
+    }
+}
+
+/// Where the rules have `change_epoch`, the chain itself refuses the action once `chain` is outdated.
+fn create_action(chain: &ChainInfo, next: EpochConfig) -> SystemAction {
+    let EpochConfig {
+        activation_height,
+        protocol_version,
+        producers,
+        parameters,
+        ..
+    } = next;
+    let action = SystemAction::ChangeEpoch {
+        base: compute_epoch_base(
+            chain.protocol_version,
+            &chain.producers,
+            &chain.parameters,
+            chain.next_epoch.as_ref(),
+        ),
+        activation_height,
+        protocol_version,
+        producers: producers.clone(),
+        parameters: parameters.clone(),
+    };
+    if Rules::find(chain.protocol_version).is_none_or(|rules| action.exists_under(rules)) {
+        return action;
+    }
+    SystemAction::ScheduleEpoch {
+        activation_height,
+        protocol_version,
+        producers,
+        parameters,
     }
 }
 

@@ -8,6 +8,7 @@ mod bench;
 mod chain;
 mod config;
 mod contract;
+mod delegation;
 mod demo;
 mod devnet;
 mod epoch;

@@ -7,8 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use meterchain_crypto::{SecretKey, verify_signature};
 use meterchain_types::{
-    AccountKey, Authorization, Hash, MAX_LIFETIME_SLOTS, Name, PublicKey, SLOT_DURATION_US,
-    Signature, SignedTransaction, SystemAction, Transaction, Version,
+    AbiFingerprint, AccountKey, Authorization, Hash, MAX_LIFETIME_SLOTS, Name, PublicKey,
+    SLOT_DURATION_US, Signature, SignedTransaction, SystemAction, Transaction, TransactionOptions,
+    Version,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -42,6 +43,10 @@ struct Document {
     expiry_slot: u64,
     #[serde(with = "meterchain_types::decimal")]
     salt: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sponsor: Option<Name>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    abi_fingerprint: Option<AbiFingerprint>,
     #[serde(default)]
     replaced_state: ReplacedState,
     #[serde(default)]
@@ -256,6 +261,8 @@ impl PreparedTransaction {
             max_cpu_us,
             expiry_slot,
             salt,
+            sponsor: self.body.options.sponsor,
+            abi_fingerprint: self.body.options.abi_fingerprint,
             replaced_state: self.replaced_state.clone(),
             is_forced: self.is_forced,
             signatures: self.signatures.clone(),
@@ -273,6 +280,8 @@ impl PreparedTransaction {
             max_cpu_us,
             expiry_slot,
             salt,
+            sponsor,
+            abi_fingerprint,
             replaced_state,
             is_forced,
             signatures,
@@ -293,7 +302,10 @@ impl PreparedTransaction {
             max_cpu_us,
             expiry_slot,
             salt,
-            options: Default::default(),
+            options: TransactionOptions {
+                sponsor,
+                abi_fingerprint,
+            },
         };
         for (public_key, signature) in &signatures {
             ensure!(

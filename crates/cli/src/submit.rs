@@ -6,7 +6,7 @@ use anyhow::bail;
 use meterchain_client::{Client, DEFAULT_LIFETIME_SLOTS, Simulation, encode_transaction};
 use meterchain_types::{
     Authorization, Name, PublicKey, Signature, SignedTransaction, SystemAction, Transaction,
-    Version,
+    TransactionOptions, Version,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -26,6 +26,7 @@ pub struct Call {
     pub contract: Name,
     pub action: Name,
     pub args: Vec<u8>,
+    pub options: TransactionOptions,
 }
 
 impl Call {
@@ -35,6 +36,7 @@ impl Call {
             contract: Name::SYSTEM,
             action: action.name(),
             args: action.encode_args(),
+            options: TransactionOptions::default(),
         }
     }
 
@@ -44,6 +46,7 @@ impl Call {
             contract: transaction.contract,
             action: transaction.action,
             args: transaction.args.clone(),
+            options: transaction.options,
         }
     }
 
@@ -68,7 +71,7 @@ impl Call {
             max_cpu_us,
             expiry_slot,
             salt: rand::random(),
-            options: Default::default(),
+            options: self.options,
         }
     }
 

@@ -150,6 +150,12 @@ impl SystemAction {
             .expect("every variant name is a valid name")
     }
 
+    /// Returns whether `rules` have this action.
+    pub fn exists_under(&self, rules: &Rules) -> bool {
+        (Self::VARIANTS.iter().take(rules.system_action_count))
+            .any(|name| *name == <&str>::from(self))
+    }
+
     /// Returns the transaction's `args` field.
     pub fn encode_args(&self) -> Vec<u8> {
         encode(self).split_off(1)

@@ -13,7 +13,7 @@ use crate::time::FutureTime;
 
 #[derive(clap::Subcommand)]
 pub enum ChangeCommand {
-    /// Creates an account; the operator signs
+    /// Creates an account; the operator or an account with the right signs
     Create(Change<Creation>),
     /// Sets the CPU allowance per 24 hours; the operator signs
     SetAllowance(Change<Allowance>),
@@ -46,6 +46,9 @@ pub struct Creation {
     /// The CPU allowance per 24 hours
     #[arg(long, value_name = "N")]
     allowance_us: u64,
+    /// The account that signs
+    #[arg(long, value_name = "NAME", default_value = "operator")]
+    sender: Name,
     #[command(flatten)]
     keys: KeyList,
 }
@@ -104,7 +107,7 @@ impl ChangeCommand {
         let submit = self.get_submit_options();
         let network = &submit.network.connect().await?;
         let (sender, action) = match &self {
-            Self::Create(change) => (Name::OPERATOR, change.to_action(network).await?),
+            Self::Create(change) => (change.details.sender, change.to_action(network).await?),
             Self::SetAllowance(change) => (Name::OPERATOR, change.to_action()?),
             Self::SetQuota(change) => (Name::OPERATOR, change.to_action()),
             Self::AllowDeploy(change) => (Name::OPERATOR, change.to_action()),

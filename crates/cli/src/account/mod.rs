@@ -6,6 +6,7 @@ mod queries;
 
 use meterchain_types::Name;
 
+use crate::delegation::AccountRightsCommand;
 use crate::options::NetworkOptions;
 use crate::output::Output;
 
@@ -25,6 +26,8 @@ pub enum AccountCommand {
     History(queries::HistoryOptions),
     #[command(flatten)]
     Change(Box<changes::ChangeCommand>),
+    #[command(flatten)]
+    Rights(Box<AccountRightsCommand>),
     /// Creates the accounts of a CSV file on a running chain; run it again to resume. The operator signs
     Import(import::ImportOptions),
 }
@@ -39,6 +42,7 @@ impl AccountCommand {
             } => queries::show_account(&network.connect().await?, name, required_us, output).await,
             Self::History(options) => options.run(output).await,
             Self::Change(command) => command.run(output).await,
+            Self::Rights(command) => command.run(output).await,
             Self::Import(options) => options.run(output).await,
         }
     }

@@ -1,7 +1,7 @@
 //! `contract call`: sends or simulates one action with JSON arguments.
 
 use anyhow::{Context, Result, ensure};
-use meterchain_types::{Name, SystemAction};
+use meterchain_types::{Name, SystemAction, TransactionOptions};
 use serde_json::Value;
 
 use crate::output::{Output, print_json};
@@ -17,9 +17,12 @@ pub struct CallOptions {
     /// The arguments, as a JSON object
     #[arg(default_value = "{}")]
     args: String,
-    /// The account that signs and pays
+    /// The account that signs, and pays unless there is a sponsor
     #[arg(long, value_name = "NAME")]
     sender: Name,
+    /// The account that pays, which must have run `account sponsor`
+    #[arg(long, value_name = "NAME")]
+    sponsor: Option<Name>,
     /// Prints the simulated receipt and sends nothing
     #[arg(long, conflicts_with_all = ["max_cpu_us", "prepare"])]
     simulate: bool,
@@ -64,6 +67,10 @@ impl CallOptions {
             contract,
             action,
             args,
+            options: TransactionOptions {
+                sponsor: self.sponsor,
+                abi_fingerprint: None,
+            },
         };
         if self.simulate {
             return print_json(&call.simulate::<Value>(&network.client).await?);

@@ -17,6 +17,7 @@ use serde_json::json;
 
 pub use self::module::check_overflow_protection;
 use self::project::Project;
+use crate::delegation::PauseCommand;
 use crate::output::Output;
 use crate::runtime::block_on;
 
@@ -41,6 +42,8 @@ pub enum ContractCommand {
     Deploy(deploy::DeployOptions),
     /// Sends an action and waits until it is final
     Call(call::CallOptions),
+    #[command(flatten)]
+    Pause(PauseCommand),
     /// Prints a contract's ABI or its rows
     Query(query::QueryOptions),
     /// Serves the pages in ./web on loopback, and forwards every other request to a node
@@ -78,6 +81,7 @@ impl ContractCommand {
             }
             Self::Deploy(options) => block_on(options.run(output)),
             Self::Call(options) => block_on(options.run(output)),
+            Self::Pause(command) => block_on(command.run(output)),
             Self::Query(options) => block_on(options.run(output)),
             Self::Serve(options) => block_on(options.run(output)),
             Self::Harness => harness::serve_requests(),

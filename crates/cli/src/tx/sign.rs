@@ -8,7 +8,7 @@ use anyhow::{Context, bail};
 use meterchain_abi::Abi;
 use meterchain_client::{DEFAULT_LIFETIME_SLOTS, encode_transaction};
 use meterchain_types::{
-    Name, SignedTransaction, SystemAction, Transaction, TransactionId, decimal,
+    Name, SignedTransaction, SystemAction, Transaction, TransactionId, TransactionOptions, decimal,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,7 @@ struct SignRequest {
     args_hex: Option<String>,
     max_cpu_us: Quantity,
     expiry_slot: Option<Quantity>,
+    sponsor: Option<Name>,
 }
 
 #[derive(Serialize)]
@@ -114,6 +115,7 @@ impl RequestEncoder {
             args_hex,
             max_cpu_us,
             expiry_slot,
+            sponsor,
         } = request?;
         let args = match (args, args_hex) {
             (Some(_), Some(_)) => bail!("expected either args or args_hex"),
@@ -132,6 +134,10 @@ impl RequestEncoder {
             contract,
             action,
             args,
+            options: TransactionOptions {
+                sponsor,
+                abi_fingerprint: None,
+            },
         };
         Ok(call.to_transaction(max_cpu_us.0, expiry_slot))
     }
