@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use lru::LruCache;
 use meterchain_abi::{Abi, AbiError};
+use meterchain_chain::ChainState;
 use meterchain_chain::records::{read_code, read_contract};
 use meterchain_state::State;
 use meterchain_types::{Hash, LocalFault, Name};
@@ -17,23 +18,52 @@ const CACHED_ABI_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 /// A module's ABI, or the reason why it has none. A deployment does not need a valid ABI.
 type ParsedAbi = Result<Arc<Abi>, AbiError>;
 
-/// Parsed ABIs by code hash.
-pub struct AbiCache(Mutex<LruCache<Hash, ParsedAbi>>);
+/// `None` if the contract had no code or no valid ABI.
+type ReceiptAbi = Option<Arc<Abi>>;
+
+pub struct AbiCache {
+    by_code_hash: Mutex<LruCache<Hash, ParsedAbi>>,
+    /// By contract and final slot, which spares each receipt a read of the contract's record.
+    by_slot: Mutex<LruCache<(Name, u64), ReceiptAbi>>,
+}
 
 impl Default for AbiCache {
     fn default() -> Self {
-        Self(Mutex::new(LruCache::new(CACHED_ABI_COUNT)))
+        Self {
+            by_code_hash: Mutex::new(LruCache::new(CACHED_ABI_COUNT)),
+            by_slot: Mutex::new(LruCache::new(CACHED_ABI_COUNT)),
+        }
     }
 }
 
 impl AbiCache {
     pub fn load_abi(&self, state: &State, code_hash: &Hash) -> Result<ParsedAbi, LocalFault> {
-        if let Some(abi) = self.0.lock().get(code_hash) {
+        if let Some(abi) = self.by_code_hash.lock().get(code_hash) {
             return Ok(abi.clone());
         }
         let abi = Abi::from_wasm(&read_code(state, code_hash)?).map(Arc::new);
-        self.0.lock().put(*code_hash, abi.clone());
+        self.by_code_hash.lock().put(*code_hash, abi.clone());
         Ok(abi)
+    }
+
+    /// Returns the ABI that decodes the receipts of `slot`. A local fault leaves them undecoded,
+    /// because it must not hide that a transaction is final.
+    pub fn find_receipt_abi(&self, head: &ChainState, contract: Name, slot: u64) -> ReceiptAbi {
+        if let Some(abi) = self.by_slot.lock().get(&(contract, slot)) {
+            return abi.clone();
+        }
+        let abi = find_active_code_hash(&head.state, contract, slot)
+            .and_then(|hash| {
+                hash.map(|hash| self.load_abi(&head.state, &hash))
+                    .transpose()
+            })
+            .inspect_err(|fault| tracing::error!(%fault, %contract, "cannot read an ABI"))
+            .ok()?
+            .and_then(Result::ok);
+        if slot <= head.header.slot {
+            self.by_slot.lock().put((contract, slot), abi.clone());
+        }
+        abi
     }
 
     pub fn load_active_abi(&self, state: &State, contract: Name, slot: u64) -> ApiResult<Arc<Abi>> {

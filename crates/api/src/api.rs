@@ -22,7 +22,6 @@ impl Api {
     }
 
     /// Makes `block` and the state after it visible. The block must already be in the history.
-    /// The cost does not depend on the size of the block.
     pub fn publish_final(&self, block: &FinalBlock, chain_state: &ChainState) {
         self.0.publish_final(block, chain_state);
     }

@@ -1,6 +1,6 @@
 //! The limits of the HTTP interface.
 
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 
 use serde::{Deserialize, Serialize};
 
@@ -15,9 +15,9 @@ pub struct ApiConfig {
     pub max_age_ms: u64,
     /// The largest request body.
     pub max_request_bytes: usize,
-    /// The total size of the request bodies that are being received or admitted.
+    /// The memory of all requests in progress and of all responses that have not been sent.
     pub max_buffered_bytes: u32,
-    /// The number of open connections. At most half of the open-file limit is used.
+    /// The number of open connections. Up to 4,096 of the open-file limit stay free.
     pub max_connections: u32,
     /// The number of open connections of one client; 0 means no limit.
     pub max_connections_per_client: u32,
@@ -29,6 +29,8 @@ pub struct ApiConfig {
     pub max_refusal_rate: NonZeroU32,
     /// The number of open `/v1/stream` responses.
     pub max_streams: u32,
+    /// The number of threads that serve connections. The default is the number of cores, at most 4.
+    pub io_threads: Option<NonZeroUsize>,
     /// The number of threads that read state and history.
     pub read_threads: usize,
     /// The number of threads that run simulations.
@@ -43,11 +45,12 @@ impl Default for ApiConfig {
             max_age_ms: 5_000,
             max_request_bytes: 4 << 20,
             max_buffered_bytes: 256 << 20,
-            max_connections: 16_384,
-            max_connections_per_client: 8_192,
-            max_rate_per_client: 10_000,
+            max_connections: 65_536,
+            max_connections_per_client: 0,
+            max_rate_per_client: 50_000,
             max_refusal_rate: const { NonZeroU32::new(5_000).unwrap() },
-            max_streams: 1_024,
+            max_streams: 32_768,
+            io_threads: None,
             read_threads: 2,
             simulation_threads: 1,
             cors_origins: Vec::new(),
@@ -56,10 +59,9 @@ impl Default for ApiConfig {
 }
 
 impl ApiConfig {
-    /// Returns the defaults without the per-client limits, since all devnet clients share an address.
+    /// Returns the defaults without the rate limit, since all devnet clients share an address.
     pub fn for_devnet() -> Self {
         Self {
-            max_connections_per_client: 0,
             max_rate_per_client: 0,
             ..Self::default()
         }

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use meterchain_models::Freshness;
 use meterchain_types::{Hash, Refusal};
 use serde_json::json;
 use tokio::time::timeout;
 
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::final_head::{FinalHead, Freshness};
+use crate::final_head::FinalHead;
 
 pub const CHAIN_ID: HeaderName = HeaderName::from_static("meterchain-chain-id");
 pub const MIN_HEIGHT: HeaderName = HeaderName::from_static("meterchain-min-height");
@@ -64,7 +65,6 @@ pub async fn wait_for_head(context: &Context, min_height: u64) -> ApiResult<Arc<
 
 pub fn write_headers(context: &Context, freshness: Freshness, headers: &mut HeaderMap) {
     let is_stale = if freshness.stale { "true" } else { "false" };
-    headers.reserve(4);
     headers.insert(CHAIN_ID, context.chain_id_text.clone());
     headers.insert(HEIGHT, freshness.height.into());
     headers.insert(STALE, HeaderValue::from_static(is_stale));

@@ -5,47 +5,49 @@ use std::time::{Duration, Instant};
 
 use axum::http::HeaderValue;
 use meterchain_chain::ChainState;
-use meterchain_types::FinalBlock;
+use meterchain_types::{FinalBlock, LocalFault};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, broadcast, watch};
+use tokio::sync::watch;
 
 use crate::abi_cache::AbiCache;
-use crate::blocking_pool::BlockingPool;
-use crate::client_limits::ClientLimits;
+use crate::block_cache::BlockCache;
 use crate::config::ApiConfig;
-use crate::final_head::{FinalHead, IndexedBlock};
+use crate::final_head::FinalHead;
 use crate::freshness::ArrivalEstimator;
-use crate::lookup_limiter::LookupLimiter;
-use crate::refusal_budget::RefusalBudget;
+use crate::indexed_block::IndexedBlock;
+use crate::limits::{ClientRateLimiter, ConnectionTable, FairPool, RefusalBudget};
 use crate::services::Services;
+use crate::subscribers::Subscribers;
+use crate::waiters::Waiters;
 
 const READ_QUEUE_LENGTH: usize = 4_096;
-const SIMULATION_QUEUE_LENGTH: usize = 256;
-/// Lets a client resend a whole burst of 100,000 transactions.
-const MAX_WAITING_RESUBMISSIONS: usize = 250_000;
-/// A waiting request that falls further behind searches the history instead.
-const BLOCK_CHANNEL_LENGTH: usize = 16;
+const SIMULATION_QUEUE_LENGTH: usize = 1_024;
 
 pub(crate) struct Context {
     pub config: ApiConfig,
     pub services: Services,
-    pub head: watch::Sender<Arc<FinalHead>>,
-    pub final_blocks: broadcast::Sender<Arc<IndexedBlock>>,
-    pub abis: AbiCache,
-    pub reads: BlockingPool,
-    pub simulations: BlockingPool,
-    pub resubmissions: LookupLimiter,
-    pub client_limits: Arc<ClientLimits>,
-    pub refusal_budget: RefusalBudget,
-    pub stream_slots: Arc<Semaphore>,
-    pub body_bytes: Arc<Semaphore>,
     pub chain_id_text: HeaderValue,
+    head: watch::Sender<Arc<FinalHead>>,
     arrivals: Mutex<ArrivalEstimator>,
+    /// The latest final blocks.
+    pub recent_blocks: BlockCache,
+    /// Blocks that were read from the history.
+    pub stored_blocks: BlockCache,
+    pub abis: AbiCache,
+    pub waiters: Waiters,
+    pub subscribers: Subscribers,
+    pub reads: FairPool,
+    pub simulations: FairPool,
+    pub connections: Arc<ConnectionTable>,
+    pub rates: ClientRateLimiter,
+    pub refusal_budget: RefusalBudget,
 }
 
 impl Context {
     pub fn new(config: ApiConfig, services: Services, chain_state: ChainState) -> Self {
+        let chain_id_text = services.chain.id().to_string().try_into();
         Self {
+            chain_id_text: chain_id_text.expect("hex digits are a valid header value"),
             head: watch::Sender::new(Arc::new(FinalHead {
                 chain_state,
                 block: None,
@@ -54,22 +56,21 @@ impl Context {
                 due_time: Instant::now(),
                 max_age: Duration::from_millis(config.max_age_ms),
             })),
-            final_blocks: broadcast::Sender::new(BLOCK_CHANNEL_LENGTH),
+            arrivals: Mutex::new(ArrivalEstimator::new(Instant::now())),
+            recent_blocks: BlockCache::default(),
+            stored_blocks: BlockCache::default(),
             abis: AbiCache::default(),
-            reads: BlockingPool::new("read", config.read_threads, READ_QUEUE_LENGTH),
-            simulations: BlockingPool::new(
+            waiters: Waiters::default(),
+            subscribers: Subscribers::default(),
+            reads: FairPool::new("read", config.read_threads, READ_QUEUE_LENGTH),
+            simulations: FairPool::new(
                 "simulation",
                 config.simulation_threads,
                 SIMULATION_QUEUE_LENGTH,
             ),
-            resubmissions: LookupLimiter::new(MAX_WAITING_RESUBMISSIONS, config.read_threads + 1),
-            client_limits: Arc::new(ClientLimits::new(&config)),
+            connections: Arc::new(ConnectionTable::new(&config)),
+            rates: ClientRateLimiter::new(config.max_rate_per_client),
             refusal_budget: RefusalBudget::new(config.max_refusal_rate, Instant::now()),
-            stream_slots: Arc::new(Semaphore::new(config.max_streams as usize)),
-            body_bytes: Arc::new(Semaphore::new(config.max_buffered_bytes as usize)),
-            chain_id_text: (services.chain.id().to_string().try_into())
-                .expect("hex digits are a valid header value"),
-            arrivals: Mutex::new(ArrivalEstimator::new(Instant::now())),
             config,
             services,
         }
@@ -77,7 +78,8 @@ impl Context {
 
     pub fn publish_final(&self, block: &FinalBlock, chain_state: &ChainState) {
         let block = Arc::new(IndexedBlock::new(block.block.clone()));
-        // A request subscribes and then reads the head, so this order lets it miss no block.
+        // Whoever sees the new head then finds its block.
+        self.recent_blocks.insert_block(block.clone());
         self.update_head(|head| {
             let (slot, now) = (chain_state.header.slot, Instant::now());
             head.due_time = self
@@ -85,10 +87,8 @@ impl Context {
                 .lock()
                 .estimate_due_time(slot, head.is_lagging, now);
             head.chain_state = chain_state.clone();
-            head.block = Some(block.clone());
+            head.block = Some(block);
         });
-        // Sending fails only when no request is waiting.
-        self.final_blocks.send(block).ok();
     }
 
     pub fn update_head(&self, update: impl FnOnce(&mut FinalHead)) {
@@ -109,5 +109,14 @@ impl Context {
             .wait_for(|head| head.chain_state.header.height >= height)
             .await
             .ok();
+    }
+
+    pub fn get_cached_block(&self, height: u64) -> Option<Arc<IndexedBlock>> {
+        (self.recent_blocks.get_block(height)).or_else(|| self.stored_blocks.get_block(height))
+    }
+
+    /// Returns the height of the oldest stored block.
+    pub fn get_first_height(&self) -> Result<u64, LocalFault> {
+        Ok(self.services.history.get_first_height()?.unwrap_or(0))
     }
 }

@@ -4,20 +4,16 @@ use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use meterchain_abi::AbiError;
+use meterchain_models::{ErrorBody, ErrorResponse};
 use meterchain_types::{LocalFault, Name, Refusal};
-use serde::Serialize;
 use serde_json::{Value, json};
 
 /// The failure of a whole request, or of one transaction in a batch.
-#[derive(Clone, Debug, Serialize, thiserror::Error)]
-#[error("{code}: {message}")]
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{body}")]
 pub struct ApiError {
-    #[serde(skip)]
-    status: StatusCode,
-    code: &'static str,
-    message: String,
-    retryable: bool,
-    details: Value,
+    pub status: StatusCode,
+    pub body: Box<ErrorBody>,
 }
 
 pub type ApiResult<T> = Result<T, ApiError>;
@@ -30,24 +26,30 @@ impl ApiError {
                 | StatusCode::TOO_MANY_REQUESTS
                 | StatusCode::SERVICE_UNAVAILABLE
         );
-        Self {
-            status,
-            code,
+        let body = ErrorBody {
+            code: code.into(),
             message: message.to_string(),
             retryable,
             details: json!({}),
-        }
-    }
-
-    pub fn with_details(self, details: Value) -> Self {
-        Self { details, ..self }
-    }
-
-    pub fn into_retryable(self) -> Self {
+        };
         Self {
-            retryable: true,
-            ..self
+            status,
+            body: Box::new(body),
         }
+    }
+
+    pub fn with_details(mut self, details: Value) -> Self {
+        self.body.details = details;
+        self
+    }
+
+    pub fn into_retryable(mut self) -> Self {
+        self.body.retryable = true;
+        self
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.body.code == "overloaded"
     }
 
     pub fn is_not_found(&self) -> bool {
@@ -107,13 +109,9 @@ impl From<Refusal> for ApiError {
             Refusal::NotReady {} => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::BAD_REQUEST,
         };
-        Self {
-            status,
-            code: refusal.code(),
-            message: refusal.to_string(),
-            retryable: refusal.is_retryable(),
-            details: json!(refusal),
-        }
+        let mut error = Self::new(status, refusal.code(), &refusal).with_details(json!(refusal));
+        error.body.retryable = refusal.is_retryable();
+        error
     }
 }
 
@@ -138,8 +136,9 @@ impl From<AbiError> for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let mut response = (self.status, Json(json!({ "error": self }))).into_response();
-        if self.retryable {
+        let is_retryable = self.body.retryable;
+        let mut response = (self.status, Json(ErrorResponse { error: *self.body })).into_response();
+        if is_retryable {
             response
                 .headers_mut()
                 .insert(header::RETRY_AFTER, HeaderValue::from(1));

@@ -1,12 +1,13 @@
 //! The latest final block and the state after it.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ahash::HashMap;
 use meterchain_chain::ChainState;
-use meterchain_types::{Block, BlockEntry, Refusal, TransactionId};
-use serde::Serialize;
+use meterchain_models::Freshness;
+use meterchain_types::Refusal;
+
+use crate::indexed_block::IndexedBlock;
 
 /// What the API answers from.
 #[derive(Clone)]
@@ -24,14 +25,6 @@ pub struct FinalHead {
     pub max_age: Duration,
 }
 
-/// How current a head is.
-#[derive(Clone, Copy, Serialize)]
-pub struct Freshness {
-    pub height: u64,
-    pub stale: bool,
-    pub age_ms: u64,
-}
-
 impl FinalHead {
     pub fn get_freshness(&self) -> Freshness {
         let age = self.due_time.elapsed();
@@ -44,33 +37,5 @@ impl FinalHead {
 
     pub fn check_caught_up(&self) -> Result<(), Refusal> {
         self.has_caught_up.then_some(()).ok_or(Refusal::NotReady {})
-    }
-}
-
-/// A final block in which waiting requests look up their transactions.
-pub struct IndexedBlock {
-    pub block: Block,
-    /// Built by the first lookup, so that a node without waiting clients never builds it.
-    indexes_by_id: OnceLock<HashMap<TransactionId, usize>>,
-}
-
-impl IndexedBlock {
-    pub fn new(block: Block) -> Self {
-        Self {
-            block,
-            indexes_by_id: OnceLock::new(),
-        }
-    }
-
-    pub fn find_entry(&self, id: &TransactionId) -> Option<&BlockEntry> {
-        let entries = &self.block.entries;
-        let indexes_by_id = self.indexes_by_id.get_or_init(|| {
-            entries
-                .iter()
-                .map(|entry| entry.transaction.id())
-                .zip(0..)
-                .collect()
-        });
-        Some(&entries[*indexes_by_id.get(id)?])
     }
 }

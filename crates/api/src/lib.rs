@@ -1,29 +1,34 @@
 //! The node's HTTP interface. `docs/api.md` and `openapi.json` describe it.
 //!
-//! Every answer comes from final state. The node hands each final block to
-//! [`Api::publish_final`], which only swaps a pointer; reads and simulations run on their own
-//! low-priority threads against immutable states, so they never delay replay.
+//! Every answer comes from final state. The node hands each final block to [`Api::publish_final`].
+//! Connections, reads and simulations have their own threads and use immutable states, so they never
+//! delay consensus or replay.
 
 mod abi_cache;
 mod api;
-mod blocking_pool;
-mod client_limits;
+mod block_cache;
 mod config;
-mod connection;
 mod consistency;
 mod context;
+mod dispatch;
 mod error;
 mod extract;
 mod final_head;
 mod freshness;
-mod json;
-mod lookup_limiter;
-mod refusal_budget;
+mod indexed_block;
+mod limits;
+mod payload;
+mod pinned_state;
+mod receipts;
+mod request_body;
 mod request_scope;
 mod routes;
 mod server;
 mod services;
+mod subscribers;
 mod transaction_status;
+mod waiters;
+mod wake_pacing;
 
 pub use api::Api;
 pub use config::ApiConfig;

@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use meterchain_chain::ChainState;
+use axum::response::Response;
+use serde::Serialize;
 
-use crate::connection::Connection;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::final_head::FinalHead;
+use crate::limits::{Connection, Flow, Resource};
+use crate::payload::Payload;
 
 /// The node, the client's connection, and the head that the response's headers describe. A request
 /// that waits must drop it, because the head keeps a state in memory.
@@ -25,23 +27,29 @@ impl RequestScope {
         self.head.chain_state.header.height
     }
 
-    /// Runs `read` on a read thread with the head's state, if the node has caught up since its start.
-    pub async fn read_state<T: Send + 'static>(
+    /// Answers with the JSON of what `read` returns on a read thread.
+    pub async fn read_json<T: Serialize>(
         self,
-        read: impl FnOnce(&Context, &ChainState) -> ApiResult<T> + Send + 'static,
-    ) -> ApiResult<T> {
-        self.head.check_caught_up()?;
-        self.run_read(|scope| read(&scope.context, &scope.head.chain_state))
+        read: impl FnOnce(&Self) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<Response> {
+        self.read_payload(|scope| Ok(Payload::from_json(&read(scope)?)))
             .await
     }
 
-    /// Runs `read` on a read thread.
-    pub async fn run_read<T: Send + 'static>(
-        self,
-        read: impl FnOnce(&Self) -> ApiResult<T> + Send + 'static,
-    ) -> ApiResult<T> {
+    /// Answers with what `read` returns on a read thread.
+    pub async fn read_payload<Read>(self, read: Read) -> ApiResult<Response>
+    where
+        Read: FnOnce(&Self) -> ApiResult<Payload> + Send + 'static,
+    {
+        // Each route has its own closure type, and so is one kind of work.
+        let kind = std::any::TypeId::of::<Read>();
+        let flow = Flow::new(self.connection.client, kind, self.connection.id);
         let context = self.context.clone();
-        context.reads.run_job(move || read(&self)).await
+        let job = move || {
+            self.context.connections.block_for_room(Resource::Bytes);
+            Ok(read(&self)?.into_response(&self.connection))
+        };
+        context.reads.run_job(flow, job).await
     }
 }
 

@@ -1,162 +1,233 @@
-//! Accepts connections and closes idle ones.
+//! Accepts connections on the API's own threads.
 
 use std::convert::Infallible;
 use std::io;
-use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::Router;
 use axum::response::IntoResponse;
-use hyper::Request;
-use hyper::body::Incoming;
+use futures::FutureExt;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{self, Runtime};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{interval, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tower::{Layer, ServiceExt};
 use tower_http::cors::CorsLayer;
 
-use crate::client_limits::ConnectionPermit;
-use crate::connection::Connection;
 use crate::consistency::write_headers;
 use crate::context::Context;
+use crate::dispatch::{Dispatcher, MAX_UNREAD_BYTES};
 use crate::error::ApiError;
-use crate::routes::{create_cors_layer, create_router, dispatch_request};
+use crate::limits::Resource;
+use crate::routes::{create_cors_layer, create_router};
+use crate::subscribers::wake_subscribers;
+use crate::waiters::wake_waiters;
 
-/// A connection is closed after one to two such periods without a complete request.
+const MAX_DEFAULT_IO_THREADS: usize = 4;
+/// A connection is closed after this long without a request, or without reading its response.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The kernel lowers it to `net.core.somaxconn`. Players reconnect all at once after an outage.
+const ACCEPT_BACKLOG: i32 = 65_535;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Beyond this many excess connections, further ones are closed without a response.
 const MAX_REFUSING_CONNECTIONS: usize = 64;
 const MAX_HTTP2_STREAMS: u32 = 1_024;
-const MAX_HTTP1_BUFFER_BYTES: usize = 64 << 10;
+/// Bounds a request's headers, and what a connection buffers in each direction beyond its leases.
+const MAX_BUFFER_BYTES: u32 = 16 << 10;
+/// Bounds the kernel's copy of a response that the client does not read.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 64 << 10;
 /// With an MTU near 64 KiB, a client's receive window can shrink below one segment. Linux then sends
 /// nothing until the client's requests pause for 200 ms (`journal/backlog-order.md`).
 const MAX_SEGMENT_BYTES: u32 = 16 << 10;
 
-pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> io::Result<()> {
-    let router = create_router(context.clone());
-    let cors = create_cors_layer(&context.config.cors_origins)?;
-    if let Err(error) = SockRef::from(&listener).set_tcp_mss(MAX_SEGMENT_BYTES) {
-        tracing::debug!(%error, "cannot limit the segment size of the API's sockets");
+/// Stops the threads without blocking, which a runtime's own `Drop` does not.
+struct IoThreads(Option<Runtime>);
+
+impl Drop for IoThreads {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
     }
-    let refusal_slots = Arc::new(Semaphore::new(MAX_REFUSING_CONNECTIONS));
-    let mut tasks = JoinSet::new();
-    let mut cleanup_timer = interval(IDLE_TIMEOUT);
+}
+
+/// Serves on threads that consensus and the relay do not use, so that no client can delay their tasks.
+pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> io::Result<()> {
+    let thread_count = match context.config.io_threads {
+        Some(thread_count) => thread_count.get(),
+        None => std::thread::available_parallelism()?
+            .get()
+            .min(MAX_DEFAULT_IO_THREADS),
+    };
+    let server = Arc::new(Server {
+        router: create_router(),
+        cors: create_cors_layer(&context.config.cors_origins)?,
+        builder: create_builder(),
+        context: context.clone(),
+    });
+    let listener = listener.into_std()?;
+    let mut threads = IoThreads(None);
+    let runtime = threads.0.insert(
+        runtime::Builder::new_multi_thread()
+            .worker_threads(thread_count)
+            .thread_name("api-io")
+            .enable_all()
+            .build()?,
+    );
+    let listener = {
+        let _guard = runtime.enter();
+        TcpListener::from_std(listener)?
+    };
+    let (mut tasks, handle) = (JoinSet::new(), runtime.handle());
+    tasks.spawn_on(wake_waiters(context.clone()), handle);
+    tasks.spawn_on(wake_subscribers(context.clone()), handle);
+    tasks.spawn_on(remove_idle_clients(context.clone()), handle);
+    tasks.spawn_on(
+        async move { context.connections.run_eviction().await },
+        handle,
+    );
+    tasks.spawn_on(server.accept_connections(listener), handle);
+    // The tasks end only by a panic.
+    tasks.join_next().await.transpose()?;
+    Ok(())
+}
+
+async fn remove_idle_clients(context: Arc<Context>) {
     loop {
-        let accepted = tokio::select! {
-            accepted = listener.accept() => accepted,
-            Some(_) = tasks.join_next() => continue,
-            _ = cleanup_timer.tick() => {
-                context.client_limits.remove_idle_clients();
-                continue;
-            }
-        };
-        let (socket, address) = match accepted {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept an API connection");
-                sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            }
-        };
-        match context.client_limits.admit_connection(address.ip()) {
-            Ok(permit) => {
-                tasks.spawn(serve_connection(
-                    socket,
-                    context.clone(),
-                    permit,
-                    router.clone(),
-                    cors.clone(),
-                ));
-            }
-            Err(error) => {
-                if let Ok(slot) = refusal_slots.clone().try_acquire_owned() {
-                    let context = context.clone();
-                    tasks.spawn(async move {
-                        refuse_connection(socket, &context, error).await;
-                        drop(slot);
+        sleep(CLEANUP_INTERVAL).await;
+        context.rates.remove_idle_clients();
+        context.connections.close_idle_connections(IDLE_TIMEOUT);
+    }
+}
+
+fn create_builder() -> Builder<TokioExecutor> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    // Without vectored writes, hyper would copy each response and end its lease.
+    builder
+        .http1()
+        .max_buf_size(MAX_BUFFER_BYTES as usize)
+        .writev(true);
+    builder
+        .http2()
+        .max_concurrent_streams(MAX_HTTP2_STREAMS)
+        .max_header_list_size(MAX_BUFFER_BYTES)
+        .max_send_buf_size(MAX_BUFFER_BYTES as usize)
+        .initial_connection_window_size(MAX_UNREAD_BYTES);
+    builder
+}
+
+struct Server {
+    context: Arc<Context>,
+    router: Router,
+    cors: Option<CorsLayer>,
+    builder: Builder<TokioExecutor>,
+}
+
+impl Server {
+    async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
+        if let Err(error) = configure_listener(&listener) {
+            tracing::debug!(%error, "cannot set the options of the API's listener");
+        }
+        let connections = &self.context.connections;
+        let refusal_slots = Arc::new(Semaphore::new(MAX_REFUSING_CONNECTIONS));
+        loop {
+            connections.wait_for_room(Resource::Connections).await;
+            let (socket, address) = match listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept an API connection");
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            match connections.admit_connection(address.ip().to_canonical()) {
+                Ok(connection) => {
+                    let dispatcher = Arc::new(Dispatcher {
+                        context: self.context.clone(),
+                        connection: connection.clone(),
+                        router: self.router.clone(),
                     });
+                    let task = tokio::spawn(self.clone().serve_connection(socket, dispatcher));
+                    connection.set_task(task.abort_handle());
+                }
+                Err(error) => {
+                    if let Ok(slot) = refusal_slots.clone().try_acquire_owned() {
+                        let refusal = self.clone().refuse_connection(socket, error);
+                        tokio::spawn(timeout(REFUSAL_TIMEOUT, refusal).map(|_| drop(slot)));
+                    }
                 }
             }
         }
     }
+
+    async fn serve_connection(self: Arc<Self>, socket: TcpStream, dispatcher: Arc<Dispatcher>) {
+        if let Err(error) = configure_socket(&socket) {
+            tracing::debug!(%error, "cannot set the options of an API socket");
+        }
+        let service = service_fn(|request| {
+            let dispatcher = dispatcher.clone();
+            let dispatch = tower::service_fn(move |request| {
+                Box::pin(
+                    dispatcher
+                        .clone()
+                        .dispatch_request(request)
+                        .map(Ok::<_, Infallible>),
+                )
+            });
+            match &self.cors {
+                Some(cors) => Box::pin(cors.layer(dispatch).oneshot(request)).left_future(),
+                None => tower::Service::call(&mut { dispatch }, request).right_future(),
+            }
+        });
+        let _ = self
+            .builder
+            .serve_connection(TokioIo::new(socket), service)
+            .await;
+        // Queued jobs can outlive the socket, and must not cause evictions.
+        dispatcher.connection.close();
+    }
+
+    /// Answers the first request with `error` and closes the connection.
+    async fn refuse_connection(self: Arc<Self>, socket: TcpStream, error: ApiError) {
+        let service = service_fn(|_| {
+            let mut response = error.clone().into_response();
+            write_headers(
+                &self.context,
+                self.context.get_head().get_freshness(),
+                response.headers_mut(),
+            );
+            std::future::ready(Ok::<_, Infallible>(response))
+        });
+        let mut builder = self.builder.clone();
+        builder.http1().keep_alive(false);
+        let _ = builder
+            .serve_connection(TokioIo::new(socket), service)
+            .await;
+    }
+}
+
+fn configure_listener(listener: &TcpListener) -> io::Result<()> {
+    let socket = SockRef::from(listener);
+    socket.listen(ACCEPT_BACKLOG)?;
+    socket.set_tcp_mss(MAX_SEGMENT_BYTES)
 }
 
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    // Closes the connection of a client that stops reading its response.
     #[cfg(target_os = "linux")]
-    SockRef::from(socket).set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
+    {
+        let socket = SockRef::from(socket);
+        socket.set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
+        socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    }
     Ok(())
-}
-
-async fn serve_connection(
-    socket: TcpStream,
-    context: Arc<Context>,
-    permit: ConnectionPermit,
-    router: Router,
-    cors: Option<CorsLayer>,
-) {
-    if let Err(error) = configure_socket(&socket) {
-        tracing::debug!(%error, "cannot set the options of an API socket");
-    }
-    let connection = Arc::new(Connection {
-        permit,
-        was_active: AtomicBool::new(false),
-        last_refusal: Default::default(),
-    });
-    let service = service_fn(|request: Request<Incoming>| {
-        connection.was_active.store(true, Ordering::Relaxed);
-        let (context, connection, router) = (context.clone(), connection.clone(), router.clone());
-        let dispatch = tower::service_fn(move |request| {
-            let response =
-                dispatch_request(context.clone(), connection.clone(), router.clone(), request);
-            async { Ok::<_, Infallible>(response.await) }
-        });
-        tower::util::option_layer(cors.as_ref())
-            .layer(dispatch)
-            .oneshot(request)
-    });
-    let mut builder = Builder::new(TokioExecutor::new());
-    builder.http1().max_buf_size(MAX_HTTP1_BUFFER_BYTES);
-    builder.http2().max_concurrent_streams(MAX_HTTP2_STREAMS);
-    let mut serving = pin!(builder.serve_connection(TokioIo::new(socket), service));
-    while timeout(IDLE_TIMEOUT, &mut serving).await.is_err() {
-        let has_open_request = Arc::strong_count(&connection) > 1;
-        if !connection
-            .was_active
-            .swap(has_open_request, Ordering::Relaxed)
-        {
-            break;
-        }
-    }
-}
-
-/// Answers the first request with `error` and closes the connection.
-async fn refuse_connection(socket: TcpStream, context: &Context, error: ApiError) {
-    let service = service_fn(|_| {
-        let mut response = error.clone().into_response();
-        write_headers(
-            context,
-            context.get_head().get_freshness(),
-            response.headers_mut(),
-        );
-        std::future::ready(Ok::<_, Infallible>(response))
-    });
-    let mut builder = Builder::new(TokioExecutor::new());
-    builder.http1().keep_alive(false);
-    timeout(
-        REFUSAL_TIMEOUT,
-        builder.serve_connection(TokioIo::new(socket), service),
-    )
-    .await
-    .ok();
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use meterchain_chain::Chain;
 use meterchain_mempool::{Admission, Mempool};
 use meterchain_platform::Clocks;
-use meterchain_storage::HistoryStore;
+use meterchain_storage::{HistoryStore, StateStore};
+use meterchain_types::PublicKey;
 
 type SnapshotFuture = futures::future::BoxFuture<'static, Result<bytes::Bytes, String>>;
 
@@ -15,6 +16,8 @@ pub struct Services {
     pub chain: Chain,
     /// Holds the final blocks and their indexes.
     pub history: HistoryStore,
+    /// Holds the states of recent heights.
+    pub state_store: StateStore,
     /// Holds the pending transactions.
     pub mempool: Mempool,
     /// Admits submitted transactions.
@@ -27,6 +30,8 @@ pub struct Services {
     pub render_metrics: Arc<dyn Fn() -> String + Send + Sync>,
     /// Takes the error code of each refused transaction.
     pub record_refusal: Arc<dyn Fn(&str) + Send + Sync>,
+    /// The signing key of a node that is configured as a producer.
+    pub producer_key: Option<PublicKey>,
     /// Whether the genesis allows publicly derivable keys.
     pub is_devnet: bool,
 }

@@ -96,6 +96,7 @@ async fn serve_node(
 ) -> anyhow::Result<()> {
     let resources = open_resources(&config, directory, thread_count)?;
     let (history, clocks) = (resources.history.clone(), resources.clocks.clone());
+    let (state_store, producer_key) = (resources.state_store.clone(), resources.get_producer_key());
     let node = Node::open(&context, config.clone(), &genesis, resources)?;
     let is_devnet = genesis.is_devnet;
     drop(genesis);
@@ -106,11 +107,13 @@ async fn serve_node(
         read_snapshot: Arc::new(move |query| Box::pin(snapshots.clone().answer_query(query))),
         chain: node.chain.clone(),
         history,
+        state_store,
         mempool: node.mempool.clone(),
         admission: node.admission.clone(),
         clocks,
         render_metrics: Arc::new(move || metrics.render_text()),
         record_refusal: Arc::new(move |code| refusal_metrics.record_refusal(code)),
+        producer_key,
         is_devnet,
     };
     let api = Api::new(config.api, services, node.final_state().clone());

@@ -1,132 +1,162 @@
 //! Accounts and their history.
 
-use axum::Json;
-use meterchain_chain::ChainState;
+use axum::response::Response;
+use meterchain_chain::records::read_account;
 use meterchain_metering::window::{compute_usage, find_retry_slot};
+use meterchain_models::{AccountHistory, AccountInfo, CpuUsage, HistoryEntry, schema};
 use meterchain_storage::HistoryCursor;
 use meterchain_types::{Account, Name, Outcome, PRECISION, Refusal, get_block_time_us, state_key};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use utoipa::IntoParams;
 
 use super::proof::create_proof;
-use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{PageLimit, Path, Query};
-use crate::json::{JsonObject, JsonText, ReceiptDetail, ReceiptWriter};
+use crate::pinned_state::{PinnedState, read_pinned};
+use crate::receipts::ReceiptDecoder;
 use crate::request_scope::RequestScope;
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct AccountOptions {
-    #[serde(default)]
-    proof: bool,
-    /// Requests the first slot in which this much allowance is available.
+    /// Read the state after this block, which must be one of the last ten minutes.
+    height: Option<u64>,
+    /// Include a Merkle proof against the state root.
+    proof: Option<bool>,
+    /// Include `cpu.retry_slot` for this `max_cpu_us`.
     required_us: Option<u64>,
 }
 
+/// An account, with its usage decayed to the final slot
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{name}",
+    operation_id = "getAccount",
+    params(("name" = schema::Name, Path, example = "player0"), AccountOptions),
+    responses((status = OK, body = AccountInfo))
+)]
 pub async fn get_account(
     scope: RequestScope,
     Path(name): Path<Name>,
     Query(options): Query<AccountOptions>,
-) -> ApiResult<Json<Value>> {
+) -> ApiResult<Response> {
+    let scope = scope.wait_for_state(options.height).await?;
     scope
-        .read_state(move |_, head| describe_account(head, name, &options))
+        .read_json(move |scope| describe_account(scope, name, &options))
         .await
-        .map(Json)
 }
 
-fn describe_account(head: &ChainState, name: Name, options: &AccountOptions) -> ApiResult<Value> {
-    let account = load_account(head, name)?;
-    let (window, slot) = (&account.window, head.header.slot);
+fn describe_account(
+    scope: &RequestScope,
+    name: Name,
+    options: &AccountOptions,
+) -> ApiResult<AccountInfo> {
+    let pinned = scope.pin_state(options.height)?;
+    let account = load_account(scope, &pinned, name)?;
+    let (window, slot) = (&account.window, pinned.slot);
     let usage = compute_usage(window, slot).map_err(ApiError::internal)?;
-    let mut response = json!({
-        "name": name,
-        "height": head.header.height,
-        "slot": slot,
-        "cpu": {
-            "allowance_us": window.allowance_us.to_string(),
-            "used_us": usage.used_us.to_string(),
-            "available_us": usage.available_us.to_string(),
-            "scaled_usage": window.scaled_usage.to_string(),
-            "last_charged_slot": window.last_charged_slot,
+    let retry_slot = options
+        .required_us
+        .map(|required_us| find_retry_slot(window, slot, required_us));
+    let proof = (options.proof == Some(true))
+        .then(|| create_proof(&scope.head.chain_state, &pinned, &state_key::account(&name)));
+    Ok(AccountInfo {
+        name,
+        height: pinned.height,
+        slot,
+        cpu: CpuUsage {
+            allowance_us: window.allowance_us,
+            used_us: usage.used_us,
+            available_us: usage.available_us,
+            scaled_usage: window.scaled_usage,
+            last_charged_slot: window.last_charged_slot,
+            retry_slot: retry_slot
+                .transpose()
+                .map_err(ApiError::internal)?
+                .flatten(),
         },
-        "keys": account.keys,
-        "threshold": account.threshold,
-        "can_deploy": account.can_deploy,
-        "storage_quota_bytes": account.storage_quota_bytes.to_string(),
-    });
-    if let Some(required_us) = options.required_us {
-        response["cpu"]["retry_slot"] =
-            json!(find_retry_slot(window, slot, required_us).map_err(ApiError::internal)?);
-    }
-    if options.proof {
-        response["proof"] = create_proof(head, &state_key::account(&name))?;
-    }
-    Ok(response)
+        keys: account.keys.to_vec(),
+        threshold: account.threshold,
+        can_deploy: account.can_deploy,
+        storage_quota_bytes: account.storage_quota_bytes,
+        proof: proof.transpose()?,
+    })
 }
 
-pub fn load_account(head: &ChainState, name: Name) -> ApiResult<Account> {
-    Ok(head
-        .get_account(&name)?
-        .ok_or(Refusal::UnknownAccount { account: name })?)
+pub fn load_account(scope: &RequestScope, pinned: &PinnedState, name: Name) -> ApiResult<Account> {
+    let account = read_pinned!(scope, pinned, |state| read_account(state, &name))?;
+    Ok(account.ok_or(Refusal::UnknownAccount { account: name })?)
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct HistoryOptions {
+    /// The `next_cursor` of the previous page.
+    #[param(pattern = "^[0-9]{1,19}-[0-9]{1,9}$")]
     cursor: Option<String>,
     #[serde(default)]
+    #[param(value_type = Option<u32>, minimum = 1, maximum = 1000)]
     limit: PageLimit,
 }
 
+/// An account's transactions, newest first, with the usage after each charge
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{name}/history",
+    operation_id = "listAccountHistory",
+    params(("name" = schema::Name, Path, example = "player0"), HistoryOptions),
+    responses((status = OK, body = AccountHistory))
+)]
 pub async fn list_history(
     scope: RequestScope,
     Path(name): Path<Name>,
     Query(options): Query<HistoryOptions>,
-) -> ApiResult<JsonText> {
+) -> ApiResult<Response> {
     let cursor = options.cursor.map(|text| text.parse()).transpose();
     let cursor = cursor.map_err(|_| ApiError::invalid_cursor())?;
+    scope.head.check_caught_up()?;
     scope
-        .read_state(move |context, head| render_history(context, head, name, cursor, options.limit))
+        .read_json(move |scope| describe_history(scope, name, cursor, options.limit))
         .await
 }
 
-fn render_history(
-    context: &Context,
-    head: &ChainState,
+fn describe_history(
+    scope: &RequestScope,
     name: Name,
     cursor: Option<HistoryCursor>,
     limit: PageLimit,
-) -> ApiResult<JsonText> {
-    load_account(head, name)?;
-    let history = &context.services.history;
-    let page = history.read_account_history(&name, cursor, limit.0)?;
+) -> ApiResult<AccountHistory> {
+    load_account(scope, &scope.pin_state(None)?, name)?;
+    let (context, height) = (&scope.context, scope.get_height());
+    let page = context
+        .services
+        .history
+        .read_account_history(&name, cursor, limit.0)?;
+    let mut decoder = ReceiptDecoder::new(&context.abis, &scope.head.chain_state);
     // The history can be ahead of the head, whose state has the ABIs.
     let transactions = page
         .transactions
         .iter()
-        .filter(|stored| stored.height <= head.header.height);
-    let mut receipts = ReceiptWriter::new(&context.abis, &head.state, ReceiptDetail::Full);
-    let mut output = Vec::new();
-    JsonObject::open(&mut output)
-        .write_value("name", &name)
-        .write_value("height", &head.header.height)
-        .write_value("first_height", &history.get_first_height()?.unwrap_or(0))
-        .write_value(
-            "next_cursor",
-            &page.next_cursor.map(|cursor| cursor.to_string()),
-        )
-        .write_objects("transactions", transactions, |object, stored| {
+        .filter(|stored| stored.height <= height)
+        .map(|stored| {
             let receipt = &stored.entry.receipt;
             // A rejection stores no decay, so its `scaled_usage` belongs to an earlier slot.
             let is_charged = receipt.outcome() != Outcome::Rejected;
-            let used_us =
-                is_charged.then(|| receipt.scaled_usage.div_ceil(PRECISION.into()).to_string());
-            object
-                .write_value("time_us", &get_block_time_us(stored.slot))
-                .write_value("scaled_usage_after", &receipt.scaled_usage.to_string())
-                .write_value("used_us_after", &used_us);
-            receipts.write_receipt(object, stored.height, stored.slot, &stored.entry)
+            HistoryEntry {
+                receipt: decoder.decode_receipt(stored.into()),
+                time_us: get_block_time_us(stored.slot).unwrap_or(u64::MAX),
+                scaled_usage_after: receipt.scaled_usage,
+                used_us_after: is_charged
+                    .then(|| receipt.scaled_usage.div_ceil(PRECISION.into()).to_string()),
+            }
         });
-    Ok(JsonText(output))
+    Ok(AccountHistory {
+        name,
+        height,
+        first_height: context.get_first_height()?,
+        next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
+        transactions: transactions.collect(),
+    })
 }

@@ -1,100 +1,141 @@
 //! Final blocks by height.
 
-use bytes::Bytes;
+use std::sync::Arc;
+
+use axum::response::Response;
+use meterchain_models::{Block, HeaderPage, ReceiptDetail};
 use meterchain_storage::HistoryStore;
-use meterchain_types::{Block, LocalFault};
+use meterchain_types::LocalFault;
 use serde::Deserialize;
 use serde_json::json;
+use utoipa::IntoParams;
 
+use super::openapi::Binary;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{PageLimit, Path, Query};
 use crate::final_head::FinalHead;
-use crate::json::{
-    JsonObject, JsonText, ReceiptDetail, TransactionFilter, write_block, write_header,
-};
+use crate::indexed_block::IndexedBlock;
+use crate::payload::{OCTET_STREAM, Payload};
+use crate::receipts::{FinalEntry, ReceiptDecoder, describe_block, describe_header};
 use crate::request_scope::RequestScope;
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct BlockOptions {
-    #[serde(default)]
-    receipts: ReceiptDetail,
+    receipts: Option<ReceiptDetail>,
 }
 
+/// A final block
+#[utoipa::path(
+    get,
+    path = "/v1/blocks/{height}",
+    operation_id = "getBlock",
+    params(("height" = u64, Path, example = 1), BlockOptions),
+    responses((status = OK, body = Block))
+)]
 pub async fn get_block(
     scope: RequestScope,
     Path(height): Path<u64>,
     Query(options): Query<BlockOptions>,
-) -> ApiResult<JsonText> {
-    let read = move |scope: &RequestScope| {
-        let block = load_block(&scope.context, &scope.head, height)?;
-        let mut output = Vec::new();
-        write_block(
-            &scope.context,
-            &mut output,
-            &block,
-            TransactionFilter::default(),
-            options.receipts,
+) -> ApiResult<Response> {
+    let read = move |RequestScope { context, head, .. }: &RequestScope| {
+        let (block, detail) = (
+            &load_block(context, head, height)?.block,
+            options.receipts.unwrap_or_default(),
         );
-        Ok(JsonText(output))
+        let mut decoder = ReceiptDecoder::new(&context.abis, &head.chain_state);
+        let receipts = (block.entries.iter()).filter_map(|entry| {
+            decoder.select_block_receipt(FinalEntry::new(block, entry), detail)
+        });
+        Ok(describe_block(
+            block,
+            (detail != ReceiptDetail::None).then(|| receipts.collect()),
+        ))
     };
-    scope.run_read(read).await
+    scope.read_json(read).await
 }
 
-pub async fn get_raw_block(scope: RequestScope, Path(height): Path<u64>) -> ApiResult<Bytes> {
-    scope
-        .run_read(move |scope| {
-            read_at_height(
-                &scope.context,
-                &scope.head,
-                height,
-                HistoryStore::read_encoded_block,
-            )
-        })
-        .await
+/// The canonical encoding of a final block and its certificate
+#[utoipa::path(
+    get,
+    path = "/v1/blocks/{height}/raw",
+    operation_id = "getRawBlock",
+    params(("height" = u64, Path, example = 1)),
+    responses((status = OK, body = inline(Binary), content_type = OCTET_STREAM))
+)]
+pub async fn get_raw_block(scope: RequestScope, Path(height): Path<u64>) -> ApiResult<Response> {
+    let read = move |RequestScope { context, head, .. }: &RequestScope| {
+        let bytes = read_at_height(context, head, height, HistoryStore::read_encoded_block)?;
+        Ok(Payload::new(OCTET_STREAM, bytes))
+    };
+    scope.read_payload(read).await
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct HeaderRange {
-    /// By default the range ends at the latest final block.
+    /// By default the page ends at the latest final block.
     from_height: Option<u64>,
     #[serde(default)]
+    #[param(value_type = Option<u32>, minimum = 1, maximum = 1000)]
     limit: PageLimit,
 }
 
+/// Headers of final blocks, in ascending order
+#[utoipa::path(
+    get,
+    path = "/v1/blocks",
+    operation_id = "listHeaders",
+    params(HeaderRange),
+    responses((status = OK, body = HeaderPage))
+)]
 pub async fn list_headers(
     scope: RequestScope,
     Query(range): Query<HeaderRange>,
-) -> ApiResult<JsonText> {
+) -> ApiResult<Response> {
     let read = move |scope: &RequestScope| {
-        let (context, final_height) = (&scope.context, scope.get_height());
-        let first_height = context.services.history.get_first_height()?.unwrap_or(0);
+        let (first_height, final_height) = (scope.context.get_first_height()?, scope.get_height());
         let latest_page_start = (final_height + 1)
             .saturating_sub(range.limit.0 as u64)
             .max(first_height);
         let heights =
             (range.from_height.unwrap_or(latest_page_start)..=final_height).take(range.limit.0);
-        let headers = heights
-            .map(|height| read_at_height(context, &scope.head, height, HistoryStore::read_header))
-            .collect::<ApiResult<Vec<_>>>()?;
-        let mut output = Vec::new();
-        JsonObject::open(&mut output)
-            .write_value("first_height", &first_height)
-            .write_value("final_height", &final_height)
-            .write_objects("blocks", &headers, write_header);
-        Ok(JsonText(output))
+        let blocks = heights.map(|height| {
+            read_at_height(
+                &scope.context,
+                &scope.head,
+                height,
+                HistoryStore::read_header,
+            )
+            .map(|header| describe_header(&header))
+        });
+        Ok(HeaderPage {
+            first_height,
+            final_height,
+            blocks: blocks.collect::<ApiResult<_>>()?,
+        })
     };
-    scope.run_read(read).await
+    scope.read_json(read).await
 }
 
-/// Returns the latest block from memory, and any other from the history.
-pub fn load_block(context: &Context, head: &FinalHead, height: u64) -> ApiResult<Block> {
-    match &head.block {
-        Some(latest) if latest.block.header.height == height => Ok(latest.block.clone()),
-        _ => Ok(read_at_height(context, head, height, HistoryStore::read_block)?.block),
-    }
+/// Returns the block at `height` from memory, or else from the history.
+pub fn load_block(
+    context: &Context,
+    head: &FinalHead,
+    height: u64,
+) -> ApiResult<Arc<IndexedBlock>> {
+    read_at_height(context, head, height, |history, height| {
+        if let Some(block) = context.get_cached_block(height) {
+            return Ok(Some(block));
+        }
+        let block = history
+            .read_block(height)?
+            .map(|block| Arc::new(IndexedBlock::new(block.block)));
+        Ok(block.inspect(|block| context.stored_blocks.insert_block(block.clone())))
+    })
 }
 
 fn read_at_height<T>(
@@ -112,12 +153,11 @@ fn read_at_height<T>(
             .with_details(json!({ "final_height": final_height }))
             .into_retryable());
     }
-    let history = &context.services.history;
-    match read(history, height)? {
+    match read(&context.services.history, height)? {
         Some(value) => Ok(value),
         None => Err(ApiError::history_unavailable(
             &format!("height {height}"),
-            history.get_first_height()?.unwrap_or(0),
+            context.get_first_height()?,
         )),
     }
 }

@@ -1,9 +1,8 @@
 //! Epochs and the liveness of their producers.
 
-use axum::Json;
+use axum::response::Response;
 use meterchain_chain::records::read_epoch;
-use meterchain_types::EpochConfig;
-use serde_json::{Value, json};
+use meterchain_models::{ProducerList, ProducerLiveness, schema};
 
 use crate::error::{ApiError, ApiResult};
 use crate::extract::Path;
@@ -12,24 +11,31 @@ use crate::request_scope::RequestScope;
 /// A producer is live if it made a block in this many rotations' worth of final blocks.
 const LIVENESS_ROTATION_COUNT: u64 = 2;
 
-pub async fn get_epoch(
-    scope: RequestScope,
-    Path(epoch): Path<u64>,
-) -> ApiResult<Json<EpochConfig>> {
+/// A past, current or scheduled epoch
+#[utoipa::path(
+    get,
+    path = "/v1/epochs/{epoch}",
+    operation_id = "getEpoch",
+    params(("epoch" = u64, Path, example = 0)),
+    responses((status = OK, body = schema::Epoch))
+)]
+pub async fn get_epoch(scope: RequestScope, Path(epoch): Path<u64>) -> ApiResult<Response> {
     let read = move |scope: &RequestScope| {
         read_epoch(&scope.head.chain_state.state, epoch)?.ok_or_else(|| {
             ApiError::not_found(format!("epoch {epoch} is not scheduled")).into_retryable()
         })
     };
-    scope.run_read(read).await.map(Json)
+    scope.read_json(read).await
 }
 
-pub async fn list_producers(scope: RequestScope) -> ApiResult<Json<Value>> {
-    scope.run_read(describe_producers).await.map(Json)
+/// Which producers have recently made a final block
+#[utoipa::path(get, path = "/v1/producers", operation_id = "listProducers", responses((status = OK, body = ProducerList)))]
+pub async fn list_producers(scope: RequestScope) -> ApiResult<Response> {
+    scope.read_json(describe_producers).await
 }
 
 /// Counts blocks instead of slots, so that a halt of the chain blames no producer.
-fn describe_producers(scope: &RequestScope) -> ApiResult<Value> {
+fn describe_producers(scope: &RequestScope) -> ApiResult<ProducerList> {
     let (head, height) = (&scope.head.chain_state, scope.get_height());
     let block_count = LIVENESS_ROTATION_COUNT * head.epoch.producers.len() as u64;
     let mut headers = Vec::new();
@@ -47,16 +53,16 @@ fn describe_producers(scope: &RequestScope) -> ApiResult<Value> {
             .find(|header| header.producer == producer.name);
         let had_turns = (oldest_epoch.as_ref())
             .is_some_and(|epoch| epoch.find_producer(&producer.public_key).is_some());
-        json!({
-            "name": producer.name,
-            "last_height": last_header.map(|header| header.height),
-            "is_live": (had_turns || (is_conclusive && last_header.is_some()))
+        ProducerLiveness {
+            name: producer.name,
+            last_height: last_header.map(|header| header.height),
+            is_live: (had_turns || (is_conclusive && last_header.is_some()))
                 .then_some(last_header.is_some()),
-        })
+        }
     });
-    Ok(json!({
-        "height": height,
-        "epoch": head.epoch.epoch,
-        "producers": producers.collect::<Value>(),
-    }))
+    Ok(ProducerList {
+        height,
+        epoch: head.epoch.epoch,
+        producers: producers.collect(),
+    })
 }

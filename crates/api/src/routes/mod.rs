@@ -1,11 +1,14 @@
-//! The routing table. `openapi.json` describes each route except the web pages.
+//! The routing table, from which `openapi.json` is generated. It omits the web pages.
 
 mod accounts;
 mod blocks;
 mod contracts;
 mod epochs;
+mod metrics;
 mod node;
+mod openapi;
 mod proof;
+mod rows;
 mod simulate;
 mod snapshots;
 mod stream;
@@ -13,63 +16,67 @@ mod transactions;
 mod web;
 
 use std::io;
-use std::sync::Arc;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::Body;
-use axum::http::{HeaderValue, Method, Request, StatusCode, Uri, header};
-use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
-use hyper::body::Incoming;
-use tower::ServiceExt;
+use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
+use axum::routing::get;
 use tower_http::cors::{AllowOrigin, CorsLayer};
+use utoipa::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
 
-use crate::connection::Connection;
-use crate::consistency::{
-    AGE_MS, CHAIN_ID, HEIGHT, MIN_HEIGHT, STALE, check_requirements, wait_for_head, write_headers,
-};
-use crate::context::Context;
+pub use self::transactions::{TRANSACTIONS_PATH, answer_submission};
+use crate::consistency::{AGE_MS, CHAIN_ID, HEIGHT, MIN_HEIGHT, STALE};
 use crate::error::ApiError;
-use crate::extract::discard_body;
-use crate::request_scope::RequestScope;
+use crate::payload::JSON;
 
 const CORS_PREFLIGHT_LIFETIME: Duration = Duration::from_secs(3_600);
 
-pub fn create_router(context: Arc<Context>) -> Router {
-    Router::new()
-        .route("/v1/status", get(node::get_status))
-        .route("/v1/chain", get(node::get_chain))
-        .route("/v1/epochs/{epoch}", get(epochs::get_epoch))
-        .route("/v1/producers", get(epochs::list_producers))
-        .route("/v1/transactions", post(transactions::submit_transactions))
-        .route("/v1/transactions/{id}", get(transactions::get_transaction))
-        .route("/v1/simulate", post(simulate::simulate_transaction))
-        .route("/v1/blocks", get(blocks::list_headers))
-        .route("/v1/blocks/{height}", get(blocks::get_block))
-        .route("/v1/blocks/{height}/raw", get(blocks::get_raw_block))
-        .route("/v1/snapshots", get(snapshots::get_manifest))
+fn list_routes() -> OpenApiRouter {
+    OpenApiRouter::with_openapi(openapi::BaseDocument::openapi())
+        .routes(routes!(node::get_status))
+        .routes(routes!(node::get_chain))
+        .routes(routes!(node::get_readiness))
+        .routes(routes!(metrics::get_metrics))
+        .routes(routes!(epochs::get_epoch))
+        .routes(routes!(epochs::list_producers))
+        .routes(routes!(transactions::submit_transactions))
+        .routes(routes!(transactions::get_transaction))
+        .routes(routes!(simulate::simulate_transaction))
+        .routes(routes!(blocks::list_headers))
+        .routes(routes!(blocks::get_block))
+        .routes(routes!(blocks::get_raw_block))
+        .routes(routes!(snapshots::get_manifest))
+        .routes(routes!(snapshots::get_part))
+        .routes(routes!(stream::stream_blocks))
+        .routes(routes!(accounts::get_account))
+        .routes(routes!(accounts::list_history))
+        .routes(routes!(contracts::get_contract))
+        .routes(routes!(contracts::get_abi))
+        .routes(routes!(contracts::get_code))
+        .routes(routes!(rows::list_rows))
+        .routes(routes!(rows::get_row))
+}
+
+/// Returns the text of `/openapi.json`.
+fn render_openapi_document() -> String {
+    let mut document = list_routes().into_openapi();
+    openapi::add_common_parts(&mut document);
+    document
+        .to_pretty_json()
+        .expect("the document has only string keys")
+        + "\n"
+}
+
+pub fn create_router() -> Router {
+    static DOCUMENT: LazyLock<String> = LazyLock::new(render_openapi_document);
+    Router::from(list_routes())
         .route(
-            "/v1/snapshots/{height}/parts/{index}",
-            get(snapshots::get_part),
+            "/openapi.json",
+            get(async || ([(header::CONTENT_TYPE, JSON)], DOCUMENT.as_str())),
         )
-        .route("/v1/stream", get(stream::stream_blocks))
-        .route("/v1/accounts/{name}", get(accounts::get_account))
-        .route("/v1/accounts/{name}/history", get(accounts::list_history))
-        .route("/v1/contracts/{name}", get(contracts::get_contract))
-        .route("/v1/contracts/{name}/abi", get(contracts::get_abi))
-        .route("/v1/contracts/{name}/code", get(contracts::get_code))
-        .route(
-            "/v1/contracts/{name}/tables/{table}/rows",
-            get(contracts::list_rows),
-        )
-        .route(
-            "/v1/contracts/{name}/tables/{table}/rows/{key}",
-            get(contracts::get_row),
-        )
-        .route("/health/ready", get(node::get_readiness))
-        .route("/metrics", get(node::get_metrics))
-        .route("/openapi.json", get(node::get_openapi_document))
         .merge(web::create_router())
         .fallback(async |uri: Uri| {
             ApiError::not_found(format!(
@@ -84,40 +91,6 @@ pub fn create_router(context: Arc<Context>) -> Router {
                 format!("{} does not accept {method}", uri.path()),
             )
         })
-        .with_state(context)
-}
-
-pub async fn dispatch_request(
-    context: Arc<Context>,
-    connection: Arc<Connection>,
-    router: Router,
-    mut request: Request<Incoming>,
-) -> Response {
-    let min_height = (connection.permit.charge_requests(1))
-        .and_then(|()| check_requirements(&context, request.headers()));
-    let head = async { wait_for_head(&context, min_height?).await }.await;
-    let (mut response, freshness) = match head {
-        Ok(head) => {
-            // A transaction's status is read when its wait ends.
-            let is_wait = request.uri().path().starts_with("/v1/transactions");
-            let freshness = (!is_wait).then(|| head.get_freshness());
-            let context = context.clone();
-            request.extensions_mut().insert(RequestScope {
-                context,
-                connection,
-                head,
-            });
-            let Ok(response) = router.oneshot(request).await;
-            (response, freshness)
-        }
-        Err(error) => {
-            discard_body(Body::new(request.into_body()));
-            (error.into_response(), None)
-        }
-    };
-    let freshness = freshness.unwrap_or_else(|| context.get_head().get_freshness());
-    write_headers(&context, freshness, response.headers_mut());
-    response
 }
 
 pub fn create_cors_layer(origins: &[String]) -> io::Result<Option<CorsLayer>> {

@@ -1,65 +1,140 @@
 //! Runs a transaction against the final state without storing anything.
 
+use std::borrow::Cow;
+
+use axum::body::Body;
+use axum::response::Response;
 use meterchain_chain::ChainState;
+use meterchain_models::{Simulation, SimulationWarning, schema};
 use meterchain_types::{
     BlockEntry, Hash, Name, Refusal, SignedTransaction, SystemAction, Transaction, decimal,
 };
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::Value;
+use utoipa::ToSchema;
 
 use super::transactions::{decode_transaction, mask_stale_refusal};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::extract::RequestBody;
-use crate::json::{JsonObject, JsonText, ReceiptDetail, ReceiptWriter};
+use crate::limits::Flow;
+use crate::payload::Payload;
+use crate::receipts::{FinalEntry, ReceiptDecoder};
+use crate::request_body::RequestBody;
 use crate::request_scope::RequestScope;
 
+/// The body of `POST /v1/simulate`.
+#[derive(ToSchema)]
+#[serde(untagged)]
+#[expect(
+    dead_code,
+    reason = "each variant is parsed by itself, which gives exact errors"
+)]
+enum SimulationRequest {
+    Unsigned(UnsignedRequest),
+    Signed(SignedRequest),
+}
+
 /// A line of `tx sign`'s output. The signatures are not checked.
-#[derive(Deserialize)]
+#[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct SignedRequest {
+    /// Base64.
     transaction: String,
     #[serde(default, rename = "id")]
+    #[schema(value_type = Option<schema::Hash>)]
     _id: Option<Hash>,
 }
 
 /// A line of `tx sign`'s input.
-#[derive(Deserialize)]
+#[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct UnsignedRequest {
+    #[schema(value_type = schema::Name)]
     sender: Name,
+    #[schema(value_type = schema::Name)]
     contract: Name,
+    #[schema(value_type = schema::Name)]
     action: Name,
     #[serde(default)]
+    #[schema(value_type = std::collections::BTreeMap<String, Value>)]
     args: serde_json::Map<String, Value>,
+    /// The default is `max_transaction_cpu_us`.
+    #[schema(value_type = Option<schema::Quantity>)]
     max_cpu_us: Option<Quantity>,
+    #[schema(value_type = Option<schema::Quantity>)]
     expiry_slot: Option<Quantity>,
 }
 
 #[derive(Deserialize)]
 struct Quantity(#[serde(with = "decimal")] u64);
 
-pub async fn simulate_transaction(scope: RequestScope, body: RequestBody) -> ApiResult<JsonText> {
-    scope.head.check_caught_up()?;
-    let (context, is_stale) = (scope.context.clone(), scope.head.get_freshness().stale);
-    let simulate = move || run_simulation(&scope.context, &scope.head.chain_state, &body, is_stale);
-    let result = context.simulations.run_job(simulate).await;
-    result.map_err(|error| match error.is_not_found() && is_stale {
-        true => Refusal::NotReady {}.into(),
-        false => error,
-    })
+/// The fields that say whose simulation it is, without the cost of parsing the arguments.
+#[derive(Deserialize)]
+struct RequestSummary<'a> {
+    #[serde(borrow)]
+    transaction: Option<Cow<'a, str>>,
+    sender: Option<Name>,
+    contract: Option<Name>,
+    action: Option<Name>,
+}
+
+/// Run an action on the final state without storing anything
+#[utoipa::path(
+    post,
+    path = "/v1/simulate",
+    operation_id = "simulateTransaction",
+    request_body(content = SimulationRequest, example = json!({ "sender": "player0", "contract": "arcade", "action": "roll" })),
+    responses((status = OK, body = Simulation))
+)]
+pub async fn simulate_transaction(
+    RequestScope {
+        context,
+        connection,
+        head,
+    }: RequestScope,
+    body: Body,
+) -> ApiResult<Response> {
+    drop(head);
+    let body = RequestBody::receive(&context, &connection, body).await?;
+    let head = context.get_head();
+    head.check_caught_up()?;
+    let summary: RequestSummary = body.parse_json()?;
+    let signed = summary
+        .transaction
+        .map(|text| decode_transaction(&text, &mut Vec::new()));
+    let signed = signed
+        .transpose()?
+        .map(|signed| (signed.contract, signed.action, signed.sender));
+    let (contract, action, sender) = match signed {
+        Some((contract, action, sender)) => (Some(contract), Some(action), Some(sender)),
+        None => (summary.contract, summary.action, summary.sender),
+    };
+    let flow = Flow::new(connection.client, (contract, action), sender);
+
+    let (job_context, is_stale) = (context.clone(), head.get_freshness().stale);
+    let simulate = move || {
+        let transaction = match signed {
+            Some(_) => parse_signed_request(&body),
+            None => parse_unsigned_request(&job_context, &head.chain_state, &body),
+        };
+        let transaction = transaction.map_err(|error| match error.is_not_found() && is_stale {
+            true => Refusal::NotReady {}.into(),
+            false => error,
+        })?;
+        let simulation = run_simulation(&job_context, &head.chain_state, transaction, is_stale)?;
+        Ok(Payload::from_json(&simulation).into_response(&connection))
+    };
+    context.simulations.run_job(flow, simulate).await
 }
 
 fn run_simulation(
     context: &Context,
     head: &ChainState,
-    body: &RequestBody,
+    transaction: Transaction,
     is_stale: bool,
-) -> ApiResult<JsonText> {
-    let transaction = parse_request(context, head, body)?;
+) -> ApiResult<Simulation> {
     let services = &context.services;
-    let simulation = services
-        .chain
+    let simulation = (services.chain)
         .simulate(
             head,
             &transaction,
@@ -67,47 +142,37 @@ fn run_simulation(
             Hash(rand::random()),
         )?
         .map_err(|refusal| mask_stale_refusal(refusal, is_stale))?;
-    let entry = BlockEntry {
-        transaction: SignedTransaction::new(transaction, Vec::new()),
-        receipt: simulation.receipt,
+    let entry = FinalEntry {
+        height: head.header.height + 1,
+        slot: head.header.slot + 1,
+        entry: &BlockEntry {
+            transaction: SignedTransaction::new(transaction, Vec::new()),
+            receipt: simulation.receipt,
+        },
     };
-
-    let warnings: Value = simulation
-        .warnings
-        .iter()
-        .map(|warning| json!({ "code": warning.code(), "message": warning.to_string() }))
-        .collect();
-    let mut output = Vec::new();
-    let mut object = JsonObject::open(&mut output);
-    object
-        .write_value("suggested_max_cpu_us", &simulation.suggested_max_cpu_us)
-        .write_value("warnings", &warnings);
-    let mut receipts = ReceiptWriter::new(&context.abis, &head.state, ReceiptDetail::Full);
-    receipts.write_receipt(
-        &mut object,
-        head.header.height + 1,
-        head.header.slot + 1,
-        &entry,
-    );
-    drop(object);
-    Ok(JsonText(output))
+    let warnings = simulation.warnings.iter().map(|warning| SimulationWarning {
+        code: warning.code().to_owned(),
+        message: warning.to_string(),
+    });
+    Ok(Simulation {
+        receipt: ReceiptDecoder::new(&context.abis, head).decode_receipt(entry),
+        suggested_max_cpu_us: simulation.suggested_max_cpu_us,
+        warnings: warnings.collect(),
+    })
 }
 
-fn parse_request(
+fn parse_signed_request(body: &RequestBody) -> ApiResult<Transaction> {
+    let request: SignedRequest = body.parse_json()?;
+    Ok(decode_transaction(&request.transaction, &mut Vec::new())?
+        .body()
+        .clone())
+}
+
+fn parse_unsigned_request(
     context: &Context,
     head: &ChainState,
     body: &RequestBody,
 ) -> ApiResult<Transaction> {
-    #[derive(Deserialize)]
-    struct RequestKind {
-        transaction: Option<serde::de::IgnoredAny>,
-    }
-    if body.parse_json::<RequestKind>()?.transaction.is_some() {
-        let request: SignedRequest = body.parse_json()?;
-        return Ok(decode_transaction(&request.transaction, &mut Vec::new())?
-            .body()
-            .clone());
-    }
     let UnsignedRequest {
         sender,
         contract,

@@ -2,53 +2,88 @@
 
 use std::borrow::Cow;
 use std::cell::LazyCell;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use axum::http::StatusCode;
+use axum::body::Body;
+use axum::http::{StatusCode, Uri};
+use axum::response::Response;
 use base64::Engine;
 use base64::engine::{Simd, general_purpose};
 use meterchain_mempool::{AdmissionResult, Origin};
+use meterchain_models::{
+    ReceiptDetail, SubmissionResults, TransactionResult, TransactionStatus, schema,
+};
 use meterchain_types::{Refusal, SignedTransaction, TransactionId, decode};
 use serde::Deserialize;
 use tokio::time::Instant;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::config::MAX_BATCH_SIZE;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::extract::{Path, Query, RequestBody};
-use crate::json::{JsonObject, JsonText, ReceiptDetail, ReceiptWriter};
+use crate::extract::{Path, Query, parse_query};
+use crate::limits::{Connection, Resource};
+use crate::payload::Payload;
+use crate::request_body::RequestBody;
 use crate::request_scope::RequestScope;
-use crate::transaction_status::{Status, StatusTracker, TransactionResult};
+use crate::transaction_status::{StatusTracker, create_refused_result, create_result};
 
+pub const TRANSACTIONS_PATH: &str = "/v1/transactions";
 /// Exceeds the longest lifetime, so it elapses only while no block becomes final.
 const MAX_WAIT_MS: u64 = 330_000;
+/// The memory of one transaction's result and registration, without what its ABI decodes.
+const RESULT_BYTES: usize = 512;
 
-#[derive(Clone, Copy, Deserialize)]
+/// What a request waits for.
+#[derive(Clone, Copy, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-enum WaitCondition {
+pub enum WaitCondition {
     Final,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct StatusOptions {
+    /// Answer once every transaction is final, expired or refused.
     wait: Option<WaitCondition>,
+    /// Stop waiting after this time and return the current statuses. The default and the maximum are 330000.
     timeout_ms: Option<u64>,
-    #[serde(default)]
-    receipts: ReceiptDetail,
+    receipts: Option<ReceiptDetail>,
 }
 
 impl StatusOptions {
-    fn compute_deadline(&self) -> Instant {
-        Instant::now() + Duration::from_millis(self.timeout_ms.unwrap_or(u64::MAX).min(MAX_WAIT_MS))
+    /// Returns `None` if the request does not wait.
+    fn compute_deadline(&self) -> Option<Instant> {
+        let timeout = Duration::from_millis(self.timeout_ms.unwrap_or(u64::MAX).min(MAX_WAIT_MS));
+        self.wait
+            .map(|WaitCondition::Final| Instant::now() + timeout)
+    }
+
+    fn create_tracker<'a>(
+        &self,
+        context: &'a Arc<Context>,
+        connection: &'a Arc<Connection>,
+        results: Vec<TransactionResult>,
+    ) -> StatusTracker<'a> {
+        StatusTracker {
+            context,
+            connection,
+            lease: connection.acquire_lease(Resource::Bytes, results.len() * RESULT_BYTES),
+            detail: self.receipts.unwrap_or_default(),
+            results,
+        }
     }
 }
 
-#[derive(Deserialize)]
+/// The body of `POST /v1/transactions`.
+#[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct Batch<'a> {
+struct Submission<'a> {
+    /// Signed transactions in base64.
     #[serde(borrow)]
+    #[schema(value_type = Vec<String>, max_items = 1000)]
     transactions: Vec<Base64Text<'a>>,
 }
 
@@ -56,154 +91,157 @@ struct Batch<'a> {
 #[derive(Deserialize)]
 struct Base64Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
+/// Submit signed transactions. Sending the same bytes again is safe
+#[utoipa::path(
+    post,
+    path = TRANSACTIONS_PATH,
+    operation_id = "submitTransactions",
+    params(StatusOptions),
+    request_body = Submission,
+    responses((status = OK, body = SubmissionResults))
+)]
 pub async fn submit_transactions(
     RequestScope {
         context,
         connection,
         head,
     }: RequestScope,
-    options: ApiResult<Query<StatusOptions>>,
-    body: RequestBody,
-) -> ApiResult<JsonText> {
-    // Reported only after the body is read, so that the client receives the error.
-    let Query(options) = options?;
-    head.check_caught_up()?;
+    uri: Uri,
+    body: Body,
+) -> ApiResult<Response> {
     drop(head);
-    let (budget, last_refusal) = (&context.refusal_budget, &connection.last_refusal);
-    if budget.should_shed_request(last_refusal, Instant::now().into()) {
+    let body = RequestBody::receive(&context, &connection, body).await?;
+    answer_submission(&context, &connection, uri, body).await
+}
+
+/// An error means that no transaction was admitted.
+pub async fn answer_submission(
+    context: &Arc<Context>,
+    connection: &Arc<Connection>,
+    uri: Uri,
+    body: RequestBody,
+) -> ApiResult<Response> {
+    let options: StatusOptions = parse_query(&uri)?;
+    // The URI refers to the connection's read buffer, which could otherwise not be reused.
+    drop(uri);
+    let deadline = options.compute_deadline();
+    let (results, transactions) = decode_submission(context, connection, &body)?;
+    let mut tracker = options.create_tracker(context, connection, results);
+    admit_transactions(context, connection, &mut tracker.results, transactions).await;
+    drop(body);
+    match deadline {
+        Some(deadline) => tracker.wait_until_decided(deadline).await,
+        // A failed lookup leaves a result `pending` or `unknown`.
+        None => drop(tracker.update_results().await),
+    }
+    let results = SubmissionResults {
+        results: tracker.results,
+    };
+    Ok(Payload::from_json(&results).into_leased_response(tracker.lease))
+}
+
+/// Returns a result for each item, and the transactions of the results that have an id.
+fn decode_submission(
+    context: &Context,
+    connection: &Connection,
+    body: &RequestBody,
+) -> ApiResult<(Vec<TransactionResult>, Vec<SignedTransaction>)> {
+    context.get_head().check_caught_up()?;
+    if context
+        .refusal_budget
+        .should_shed_request(&connection.last_refusal, Instant::now().into())
+    {
         (context.services.record_refusal)("overloaded");
         return Err(ApiError::overloaded(
             "the mempool has no room for this connection's transactions; retry later or at another node",
         ));
     }
-    let Batch { transactions } = body.parse_json()?;
-    if transactions.len() > MAX_BATCH_SIZE {
+    let Submission {
+        transactions: texts,
+    } = body.parse_json()?;
+    if texts.len() > MAX_BATCH_SIZE {
+        let message = format!(
+            "expected at most {MAX_BATCH_SIZE} transactions, got {}",
+            texts.len()
+        );
         return Err(ApiError::new(
             StatusCode::BAD_REQUEST,
             "batch_too_large",
-            format!(
-                "expected at most {MAX_BATCH_SIZE} transactions, got {}",
-                transactions.len()
-            ),
+            message,
         ));
     }
-    connection
-        .permit
-        .charge_requests(transactions.len().saturating_sub(1))?;
-
-    let deadline = options.compute_deadline();
-    let final_blocks = options.wait.map(|_| context.final_blocks.subscribe());
-    let (results, search_indexes) = admit_transactions(&context, transactions).await;
-    drop(body);
-    budget.charge_refusals(
-        last_refusal,
-        count_capacity_refusals(&context, &results),
-        Instant::now().into(),
-    );
-    let mut tracker = StatusTracker::new(context.clone(), results);
-    // From here on, an error would tell the client that nothing was admitted.
-    if !search_indexes.is_empty() {
-        let search = async {
-            let _permits = context
-                .resubmissions
-                .acquire_permits(search_indexes.len())
-                .await?;
-            tracker.search_history(search_indexes).await
-        };
-        // The affected results stay `unknown`.
-        let _ = search.await;
-    }
-    for result in &tracker.results {
-        if let Status::Refused(refusal) = &result.status {
-            (context.services.record_refusal)(refusal.code());
-        }
-    }
-    if let Some(final_blocks) = final_blocks {
-        tracker
-            .wait_until_decided(final_blocks, deadline, options.receipts)
-            .await;
-    }
-
-    let head = context.get_head();
-    let mut receipts = ReceiptWriter::new(&context.abis, &head.chain_state.state, options.receipts);
-    let mut output = Vec::with_capacity(tracker.results.len() * options.receipts.estimate_bytes());
-    JsonObject::open(&mut output).write_objects("results", &tracker.results, |object, result| {
-        write_result(object, result, &tracker.receipt_text, &mut receipts);
-    });
-    Ok(JsonText(output))
+    context
+        .rates
+        .charge_requests(connection.client, texts.len().saturating_sub(1))?;
+    let (mut transactions, mut buffer) = (Vec::with_capacity(texts.len()), Vec::new());
+    let results =
+        texts.iter().map(
+            |Base64Text(text)| match decode_transaction(text, &mut buffer) {
+                Ok(transaction) => {
+                    let result = create_result(Some(transaction.id()), TransactionStatus::Unknown);
+                    transactions.push(transaction);
+                    result
+                }
+                Err(refusal) => record_refusal(context, None, refusal),
+            },
+        );
+    Ok((results.collect(), transactions))
 }
 
-fn count_capacity_refusals(context: &Context, results: &[TransactionResult]) -> u32 {
-    // In a pool with room, the cause of `pending_limit` is the sender's allowance.
-    let is_nearly_full = LazyCell::new(|| context.services.mempool.is_nearly_full());
-    let is_capacity_refusal = |result: &TransactionResult| match &result.status {
-        Status::Refused(refusal) => match **refusal {
-            Refusal::MempoolFull {} => true,
-            Refusal::PendingLimit { .. } => *is_nearly_full,
-            _ => false,
-        },
-        _ => false,
-    };
-    results.iter().map(is_capacity_refusal).map(u32::from).sum()
-}
-
-/// Returns the result of each item, and the indexes of those that may be final or expired.
+/// Sets the status of each result that has an id. One that may be final or expired stays `unknown`.
 async fn admit_transactions(
     context: &Context,
-    batch: Vec<Base64Text<'_>>,
-) -> (Vec<TransactionResult>, Vec<usize>) {
-    let mut transactions = Vec::with_capacity(batch.len());
-    let mut buffer = Vec::new();
-    let mut decode_item =
-        |Base64Text(text): Base64Text<'_>| match decode_transaction(&text, &mut buffer) {
-            Ok(transaction) => {
-                let id = Some(transaction.id());
-                transactions.push(transaction);
-                TransactionResult {
-                    id,
-                    status: Status::Pending,
-                }
-            }
-            Err(refusal) => TransactionResult {
-                id: None,
-                status: Status::Refused(Box::new(refusal)),
-            },
-        };
-    let mut results: Vec<_> = batch.into_iter().map(&mut decode_item).collect();
-
-    // The mempool learns of a final block after the API does, so it can report a transaction of
-    // this head as pending.
-    let head = context.get_head();
-    let is_stale = head.get_freshness().stale;
+    connection: &Connection,
+    results: &mut [TransactionResult],
+    transactions: Vec<SignedTransaction>,
+) {
+    // Read first: a node that catches up in between may have refused from its earlier state.
+    let was_stale = context.get_head().get_freshness().stale;
     let admissions = context
         .services
         .admission
         .submit(transactions, Origin::Client)
         .await;
+    let head = context.get_head();
+    let (state, is_stale) = (&head.chain_state, was_stale || head.get_freshness().stale);
+    // In a pool with room, the cause of `pending_limit` is the sender's allowance.
+    let is_nearly_full = LazyCell::new(|| context.services.mempool.is_nearly_full());
+    let mut capacity_refusal_count = 0;
     let decoded_results = results
         .iter_mut()
-        .enumerate()
-        .filter_map(|(index, result)| Some((index, result.id?, &mut result.status)));
-    let mut search_indexes = Vec::new();
-    for ((index, id, status), admission) in decoded_results.zip(admissions) {
-        let may_be_final = match admission {
-            AdmissionResult::Pending => head.chain_state.history.contains(&id),
-            AdmissionResult::Final => true,
+        .filter_map(|result| Some((result.id?, result)));
+    for ((id, result), admission) in decoded_results.zip(admissions) {
+        match admission {
+            AdmissionResult::Pending => result.status = TransactionStatus::Pending,
+            AdmissionResult::Final => {}
+            // Admission forgets an id at its expiry, and under overload does not look it up.
+            AdmissionResult::Refused(Refusal::Expired { .. }) => {}
+            AdmissionResult::Refused(_)
+                if id.expiry_slot() <= state.header.slot || state.history.contains(&id) => {}
             AdmissionResult::Refused(refusal) => {
-                // Admission forgets an id at its expiry, and under overload does not look it up.
-                let may_be_final = matches!(refusal, Refusal::Expired { .. })
-                    || id.expiry_slot() <= head.chain_state.header.slot
-                    || head.chain_state.history.contains(&id);
-                *status = Status::Refused(Box::new(mask_stale_refusal(refusal, is_stale)));
-                may_be_final
+                capacity_refusal_count += u32::from(match refusal {
+                    Refusal::MempoolFull {} => true,
+                    Refusal::PendingLimit { .. } => *is_nearly_full,
+                    _ => false,
+                });
+                *result = record_refusal(context, Some(id), mask_stale_refusal(refusal, is_stale));
             }
-        };
-        if may_be_final {
-            *status = Status::Unknown;
-            search_indexes.push(index);
         }
     }
-    (results, search_indexes)
+    (context.refusal_budget).charge_refusals(
+        &connection.last_refusal,
+        capacity_refusal_count,
+        Instant::now().into(),
+    );
+}
+
+fn record_refusal(
+    context: &Context,
+    id: Option<TransactionId>,
+    refusal: Refusal,
+) -> TransactionResult {
+    (context.services.record_refusal)(refusal.code());
+    create_refused_result(id, refusal.into())
 }
 
 /// Replaces a refusal that later blocks could reverse with `not_ready` if the state `is_stale`.
@@ -230,88 +268,44 @@ pub fn decode_transaction(text: &str, buffer: &mut Vec<u8>) -> Result<SignedTran
     })
 }
 
+/// The status of a transaction
+#[utoipa::path(
+    get,
+    path = "/v1/transactions/{id}",
+    operation_id = "getTransaction",
+    params(("id" = schema::Hash, Path), StatusOptions),
+    responses((status = OK, body = TransactionResult))
+)]
 pub async fn get_transaction(
-    RequestScope { context, head, .. }: RequestScope,
+    RequestScope {
+        context,
+        connection,
+        head,
+    }: RequestScope,
     Path(id): Path<TransactionId>,
     Query(options): Query<StatusOptions>,
-) -> ApiResult<JsonText> {
+) -> ApiResult<Response> {
     head.check_caught_up()?;
     drop(head);
     let deadline = options.compute_deadline();
-    let final_blocks = options.wait.map(|_| context.final_blocks.subscribe());
-    // A transaction enters the history before it leaves the mempool, so this order cannot miss it.
-    let status = if context.services.mempool.contains(&id) {
-        Status::Pending
-    } else {
-        Status::Unknown
+    // A transaction reaches the head before it leaves the mempool, so this order cannot miss it.
+    let status = match context.services.mempool.contains(&id) {
+        true => TransactionStatus::Pending,
+        false => TransactionStatus::Unknown,
     };
-    let mut tracker = StatusTracker::new(
-        context.clone(),
-        vec![TransactionResult {
-            id: Some(id),
-            status,
-        }],
-    );
-    tracker.search_history(vec![0]).await?;
-    if let Some(final_blocks) = final_blocks {
-        tracker
-            .wait_until_decided(final_blocks, deadline, options.receipts)
-            .await;
+    let mut tracker =
+        options.create_tracker(&context, &connection, vec![create_result(Some(id), status)]);
+    tracker.update_results().await?;
+    if let Some(deadline) = deadline {
+        tracker.wait_until_decided(deadline).await;
     }
-
-    let result = tracker.results.remove(0);
-    if let Status::HistoryUnavailable(error) | Status::FinalWithoutReceipt(error) = result.status {
-        return Err(*error);
-    }
-    let head = context.get_head();
-    let mut receipts = ReceiptWriter::new(&context.abis, &head.chain_state.state, options.receipts);
-    let mut output = Vec::with_capacity(options.receipts.estimate_bytes());
-    write_result(
-        &mut JsonObject::open(&mut output),
-        &result,
-        &tracker.receipt_text,
-        &mut receipts,
-    );
-    Ok(JsonText(output))
-}
-
-fn write_result(
-    object: &mut JsonObject<'_>,
-    result: &TransactionResult,
-    receipt_text: &[u8],
-    receipts: &mut ReceiptWriter<'_>,
-) {
-    match &result.id {
-        Some(id) => object.write_hex("id", &id.0),
-        None => object.write_value("id", &()),
-    };
-    object.write_unescaped("status", result.status.as_str());
-    match &result.status {
-        Status::Final(range) if receipts.detail != ReceiptDetail::None => {
-            object
-                .write_key("receipt")
-                .extend_from_slice(&receipt_text[range.clone()]);
-        }
-        Status::Stored(stored) if receipts.detail != ReceiptDetail::None => {
-            receipts.write_receipt(
-                &mut object.open_object("receipt"),
-                stored.height,
-                stored.slot,
-                &stored.entry,
-            );
-        }
-        // Written without an `ApiError`, whose allocations would dominate the cost of a flood.
-        Status::Refused(refusal) => {
-            object
-                .open_object("error")
-                .write_unescaped("code", refusal.code())
-                .write_value("message", &format_args!("{refusal}"))
-                .write_value("retryable", &refusal.is_retryable())
-                .write_value("details", refusal);
-        }
-        Status::HistoryUnavailable(error) | Status::FinalWithoutReceipt(error) => {
-            object.write_value("error", error);
-        }
-        _ => {}
+    match tracker.results.remove(0) {
+        TransactionResult {
+            error: Some(body), ..
+        } => Err(ApiError {
+            status: StatusCode::GONE,
+            body,
+        }),
+        result => Ok(Payload::from_json(&result).into_leased_response(tracker.lease)),
     }
 }

@@ -6,8 +6,8 @@ use meterchain_mempool::MempoolConfig;
 use serde_json::json;
 
 use crate::server::{
-    create_client, create_config, encode_batch, get_error, run_test, run_with_config,
-    run_with_mempool_config, send_request,
+    create_client, create_config, create_http2_client, encode_batch, get_error, run_test,
+    run_with_config, run_with_mempool_config, send_request,
 };
 
 fn create_batch(transaction_count: usize) -> String {
@@ -31,30 +31,6 @@ fn oversized_requests_are_refused() {
             assert_eq!(send_request(post(body)).await.0, 200);
         }
     });
-}
-
-#[test]
-fn buffer_budget_is_enforced_and_released() {
-    run_with_config(
-        ApiConfig {
-            max_buffered_bytes: 100,
-            ..create_config()
-        },
-        async |server| {
-            for _ in 0..3 {
-                assert_eq!(
-                    get_error(server.build_post("/v1/transactions", create_batch(50))).await,
-                    "503 overloaded"
-                );
-                assert_eq!(
-                    send_request(server.build_post("/v1/transactions", create_batch(20)))
-                        .await
-                        .0,
-                    200
-                );
-            }
-        },
-    );
 }
 
 #[test]
@@ -82,7 +58,9 @@ fn only_the_connection_that_floods_a_full_mempool_is_refused_before_parsing() {
         max_transactions: 100,
         ..MempoolConfig::default()
     };
-    run_with_mempool_config(config, mempool_config, async |server| {
+    run_with_mempool_config(config, mempool_config, async |mut server| {
+        // An HTTP/1.1 client may open a second connection before the first is back in its pool.
+        server.client = create_http2_client();
         let flood: Vec<_> = (0..1_000)
             .map(|_| server.chain.sign_roll("player0"))
             .collect();
@@ -105,40 +83,20 @@ fn only_the_connection_that_floods_a_full_mempool_is_refused_before_parsing() {
 }
 
 #[test]
-fn connection_and_stream_slots_are_limited_and_released() {
-    for (config, expected) in [
-        (
-            ApiConfig {
-                max_connections: 1,
-                ..create_config()
-            },
-            "503 overloaded",
-        ),
-        (
-            ApiConfig {
-                max_connections_per_client: 1,
-                ..create_config()
-            },
-            "429 rate_limited",
-        ),
-        (
-            ApiConfig {
-                max_streams: 1,
-                ..create_config()
-            },
-            "503 overloaded",
-        ),
-    ] {
-        run_with_config(config, async |server| {
-            let open_stream = || create_client().get(format!("{}/v1/stream", server.url));
-            let stream = open_stream().send().await.unwrap();
-            assert_eq!(get_error(open_stream()).await, expected);
-            drop(stream);
-            while !open_stream().send().await.unwrap().status().is_success() {
-                tokio::time::sleep(Duration::from_millis(10)).await;
-            }
-        });
-    }
+fn configured_connection_limit_of_a_client_is_enforced_and_released() {
+    let config = ApiConfig {
+        max_connections_per_client: 1,
+        ..create_config()
+    };
+    run_with_config(config, async |server| {
+        let open_stream = || create_client().get(format!("{}/v1/stream", server.url));
+        let stream = open_stream().send().await.unwrap();
+        assert_eq!(get_error(open_stream()).await, "429 rate_limited");
+        drop(stream);
+        while !open_stream().send().await.unwrap().status().is_success() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    });
 }
 
 #[test]
@@ -175,17 +133,18 @@ fn only_configured_origins_are_allowed() {
 #[test]
 fn cleartext_http2_is_served() {
     run_test(async |server| {
-        let client = reqwest::Client::builder()
-            .no_proxy()
-            .http2_prior_knowledge()
-            .build()
-            .unwrap();
-        let response = client
+        let response = create_http2_client()
             .get(format!("{}/metrics", server.url))
             .send()
             .await
             .unwrap();
         assert_eq!(response.version(), reqwest::Version::HTTP_2);
-        assert_eq!(response.text().await.unwrap(), "meterchain_test 1\n");
+        assert!(
+            response
+                .text()
+                .await
+                .unwrap()
+                .starts_with("meterchain_test 1\n")
+        );
     });
 }

@@ -1,6 +1,8 @@
 //! Tests of the HTTP interface over loopback, with a real mempool, history and chain.
 
+mod fair_shares;
 mod limits;
+mod openapi;
 mod reads;
 mod server;
 mod staleness;

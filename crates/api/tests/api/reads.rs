@@ -236,3 +236,40 @@ fn invalid_requests_get_json_errors() {
         }
     });
 }
+
+#[test]
+fn reads_and_scans_see_one_pinned_height() {
+    run_test(async |mut server| {
+        let paths = [
+            "/v1/accounts/player0?",
+            "/v1/contracts/arcade?",
+            "/v1/contracts/arcade/tables/balances/rows?limit=3&",
+            "/v1/contracts/arcade/tables/balances/rows/player0?",
+        ];
+        let args = json!({ "to": "player1", "amount": 5 });
+        server.finalize_block(&[server.sign_arcade_call("player0", "transfer", args.clone())]);
+        let mut expected = Vec::new();
+        for path in paths {
+            expected.push(server.get_json(path).await);
+        }
+        // The API receives a block before the state store does.
+        server.publish_block(&[server.sign_arcade_call("player0", "transfer", args)]);
+        for (path, expected) in paths.into_iter().zip(expected) {
+            assert_eq!(server.get_json(&format!("{path}height=1")).await, expected);
+            let latest = server.get_json(path).await;
+            assert_ne!(latest, expected);
+            assert_eq!(server.get_json(&format!("{path}height=2")).await, latest);
+        }
+        for (query, expected) in [
+            ("height=3", "503 not_ready"),
+            ("height=1&proof=true", "400 malformed"),
+        ] {
+            let request = server.build_get(&format!("/v1/accounts/player0?{query}"));
+            assert_eq!(get_error(request).await, expected);
+        }
+        // The state store has never received the state at height 2.
+        server.publish_block(&[]);
+        let request = server.build_get("/v1/accounts/player0?height=2");
+        assert_eq!(get_error(request).await, "410 state_unavailable");
+    });
+}

@@ -11,7 +11,7 @@ use meterchain_abi::Abi;
 use meterchain_api::{Api, ApiConfig, Services};
 use meterchain_mempool::{Admission, AdmissionConfig, Mempool, MempoolConfig};
 use meterchain_platform::Clocks;
-use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem};
+use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem, MemoryStore, StateStore};
 use meterchain_testkit::{ARCADE_CODE, TestChain};
 use meterchain_types::{Block, FinalBlock, SignedTransaction};
 use reqwest::{Client, RequestBuilder};
@@ -26,6 +26,7 @@ pub struct TestServer {
     pub api: Api,
     pub chain: TestChain,
     pub history: HistoryStore,
+    pub state_store: StateStore,
     pub mempool: Mempool,
     pub client: Client,
     pub url: String,
@@ -74,6 +75,8 @@ pub fn run_with_mempool_config(
             certificate: None,
         }])
         .unwrap();
+    let state_store = StateStore::open(Arc::new(MemoryStore::default())).unwrap();
+    state_store.finalize(&chain.head.header, &chain.head.state);
     let mempool = Mempool::new(mempool_config, chain.head.clone());
 
     let directory = tempfile::tempdir().unwrap();
@@ -92,6 +95,8 @@ pub fn run_with_mempool_config(
             ),
             clocks: Clocks::system(),
             is_devnet: true,
+            producer_key: None,
+            state_store: state_store.clone(),
             read_snapshot: Arc::new(|_| Box::pin(async { Err("no snapshot".to_owned()) })),
             record_refusal: Arc::new(|_| {}),
             render_metrics: Arc::new(|| "meterchain_test 1\n".into()),
@@ -105,6 +110,7 @@ pub fn run_with_mempool_config(
             api,
             chain,
             history,
+            state_store,
             mempool,
             client: create_client(),
             url,
@@ -118,6 +124,14 @@ pub fn run_with_mempool_config(
 
 pub fn create_client() -> Client {
     Client::builder().no_proxy().build().unwrap()
+}
+
+pub fn create_http2_client() -> Client {
+    Client::builder()
+        .no_proxy()
+        .http2_prior_knowledge()
+        .build()
+        .unwrap()
 }
 
 pub async fn send_request(request: RequestBuilder) -> (u16, Value) {
@@ -197,6 +211,8 @@ impl TestServer {
     pub fn finalize_block(&mut self, transactions: &[SignedTransaction]) -> FinalBlock {
         let block = self.publish_block(transactions);
         self.mempool.apply_final(&block.block, &self.chain.head);
+        self.state_store
+            .finalize(&block.block.header, &self.chain.head.state);
         block
     }
 

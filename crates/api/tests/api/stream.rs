@@ -5,7 +5,10 @@ use crate::server::run_test;
 
 async fn read_blocks(response: Response) -> Vec<Value> {
     let text = response.text().await.unwrap();
-    let payloads = text.lines().filter_map(|line| line.strip_prefix("data: "));
+    let events = text
+        .split("\n\n")
+        .filter(|event| event.starts_with("event: block"));
+    let payloads = events.map(|event| event.split_once("data: ").unwrap().1);
     payloads
         .map(|payload| serde_json::from_str(payload).unwrap())
         .collect()
@@ -68,6 +71,55 @@ fn filters_select_receipts() {
                 blocks[0]["transactions"].as_array().unwrap().len(),
                 expected_count,
                 "{filter}"
+            );
+        }
+    });
+}
+
+#[test]
+fn large_and_uncached_blocks_equal_their_route_at_every_detail() {
+    run_test(async |mut server| {
+        let batch = Vec::from_iter((0..300).map(|_| server.chain.sign_roll("player0")));
+        server.finalize_block(&batch);
+        for empty_block_count in [0, 40] {
+            for _ in 0..empty_block_count {
+                server.finalize_block(&[]);
+            }
+            for detail in ["full", "brief", "none"] {
+                let path = format!("/v1/stream?from_height=1&to_height=1&receipts={detail}");
+                let response = server.build_get(&path).send().await.unwrap();
+                assert_eq!(response.headers()["x-accel-buffering"], "no");
+                let blocks = read_blocks(response).await;
+                assert_eq!(
+                    blocks,
+                    [server
+                        .get_json(&format!("/v1/blocks/1?receipts={detail}"))
+                        .await]
+                );
+            }
+        }
+    });
+}
+
+#[test]
+fn skip_empty_omits_only_the_blocks_without_a_match() {
+    run_test(async |mut server| {
+        let path = "/v1/stream?from_height=1&to_height=9&sender=player1&skip_empty=true";
+        let live = server.build_get(path).send().await.unwrap();
+        for height in 1..=9 {
+            let sender = if height % 4 == 0 {
+                "player1"
+            } else {
+                "player0"
+            };
+            server.finalize_block(&[server.chain.sign_roll(sender)]);
+            server.get_json("/v1/status").await;
+        }
+        for response in [live, server.build_get(path).send().await.unwrap()] {
+            let blocks = read_blocks(response).await;
+            assert_eq!(
+                Vec::from_iter(blocks.iter().map(|block| &block["height"])),
+                [4, 8]
             );
         }
     });

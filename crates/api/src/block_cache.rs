@@ -1,0 +1,60 @@
+//! Keeps recently published or read blocks in memory.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+
+use crate::indexed_block::IndexedBlock;
+
+/// 16 s of blocks, which covers a client's resends and a stream's reconnection.
+const MAX_BLOCK_COUNT: usize = 32;
+const MAX_CACHED_BYTES: usize = 64 << 20;
+
+/// The most recently inserted blocks. The newest is kept whatever its size.
+#[derive(Default)]
+pub struct BlockCache(RwLock<VecDeque<CachedBlock>>);
+
+struct CachedBlock {
+    height: u64,
+    byte_count: usize,
+    block: Arc<IndexedBlock>,
+}
+
+impl BlockCache {
+    pub fn insert_block(&self, block: Arc<IndexedBlock>) {
+        let (height, byte_count) = (block.block.header.height, block.estimate_bytes());
+        let mut blocks = self.0.write();
+        let mut total_bytes = byte_count;
+        let kept_count = (blocks.iter().take(MAX_BLOCK_COUNT - 1))
+            .take_while(|cached| {
+                total_bytes += cached.byte_count;
+                total_bytes <= MAX_CACHED_BYTES
+            })
+            .count();
+        let evicted = blocks.split_off(kept_count);
+        blocks.push_front(CachedBlock {
+            height,
+            byte_count,
+            block,
+        });
+        // Freeing a block can take milliseconds.
+        drop(blocks);
+        drop(evicted);
+    }
+
+    pub fn get_block(&self, height: u64) -> Option<Arc<IndexedBlock>> {
+        let blocks = self.0.read();
+        let cached = blocks.iter().find(|cached| cached.height == height)?;
+        Some(cached.block.clone())
+    }
+
+    /// Returns the blocks, newest first.
+    pub fn list_blocks(&self) -> Vec<Arc<IndexedBlock>> {
+        self.0
+            .read()
+            .iter()
+            .map(|cached| cached.block.clone())
+            .collect()
+    }
+}

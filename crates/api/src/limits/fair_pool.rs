@@ -1,0 +1,133 @@
+//! Low-priority threads for requests that read the disk or run contracts.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use meterchain_platform::{WorkerPool, lower_thread_priority};
+use parking_lot::Mutex;
+use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
+use tokio::sync::oneshot;
+
+use super::fair_queue::{FairQueue, Flow};
+use crate::error::{ApiError, ApiResult};
+
+type Job = Box<dyn FnOnce() + Send>;
+
+/// A fixed number of threads behind a bounded fair queue. The threads start at the first job.
+pub struct FairPool {
+    name: &'static str,
+    thread_count: usize,
+    threads: OnceLock<Result<ThreadPool, ThreadPoolBuildError>>,
+    queue: Arc<Mutex<FairQueue<Job>>>,
+}
+
+impl FairPool {
+    pub fn new(name: &'static str, thread_count: usize, queue_length: usize) -> Self {
+        Self {
+            name,
+            thread_count: thread_count.max(1),
+            threads: OnceLock::new(),
+            queue: Arc::new(Mutex::new(FairQueue::new(queue_length))),
+        }
+    }
+
+    /// Runs `job`, or fails with `overloaded` if the queue is full and `flow` has the most jobs in it.
+    pub async fn run_job<T: Send + 'static>(
+        &self,
+        flow: Flow,
+        job: impl FnOnce() -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let name = self.name;
+        let threads = self.threads.get_or_init(|| self.start_threads());
+        let threads = threads.as_ref().map_err(ApiError::internal)?;
+        let (sender, receiver) = oneshot::channel();
+        let job = Box::new(move || {
+            // A closed channel means that the client has disconnected.
+            if !sender.is_closed() {
+                let result = catch_unwind(AssertUnwindSafe(job)).unwrap_or_else(|_| {
+                    Err(ApiError::internal(format!("the {name} job panicked")))
+                });
+                drop(sender.send(result));
+            }
+        });
+        let shed_job = self.queue.lock().push_job(flow, job);
+        if shed_job.is_none() {
+            let queue = self.queue.clone();
+            threads.spawn(move || run_next_job(&queue));
+        }
+        drop(shed_job);
+        receiver.await.map_err(|_| {
+            ApiError::overloaded(format!(
+                "the {name} queue is full; retry later or at another node"
+            ))
+        })?
+    }
+
+    fn start_threads(&self) -> Result<ThreadPool, ThreadPoolBuildError> {
+        let name = self.name;
+        ThreadPoolBuilder::new()
+            .num_threads(self.thread_count)
+            .thread_name(move |index| format!("api-{name}-{index}"))
+            .stack_size(WorkerPool::STACK_BYTES)
+            .start_handler(|_| lower_thread_priority())
+            .build()
+    }
+}
+
+fn run_next_job(queue: &Mutex<FairQueue<Job>>) {
+    let Some((flow, job)) = queue.lock().pop_job() else {
+        return;
+    };
+    let start_time = Instant::now();
+    job();
+    let cost_ns = start_time.elapsed().as_nanos() as u64;
+    queue.lock().charge_job(flow, cost_ns);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_flow(kind: &str) -> Flow {
+        Flow::new([127, 0, 0, 1].into(), kind, 0)
+    }
+
+    #[tokio::test]
+    async fn flood_that_fills_the_queue_does_not_refuse_other_work() {
+        let pool = FairPool::new("read", 1, 2);
+        let (started, has_started) = oneshot::channel();
+        let (release, released) = std::sync::mpsc::channel();
+        let mut running = Box::pin(pool.run_job(create_flow("flood"), move || {
+            started.send(()).unwrap();
+            Ok(released.recv().unwrap())
+        }));
+        assert!(futures::poll!(&mut running).is_pending());
+        has_started.await.unwrap();
+
+        let mut queued = ["flood", "flood", "other"]
+            .map(|kind| Box::pin(pool.run_job(create_flow(kind), || Ok(2))));
+        for job in &mut queued {
+            assert!(futures::poll!(job).is_pending());
+        }
+        let [first, second, other] = queued;
+        let error = second.await.unwrap_err();
+        assert!(error.to_string().starts_with("overloaded"), "{error}");
+        release.send(1).unwrap();
+        assert_eq!(
+            [running.await, first.await, other.await].map(Result::unwrap),
+            [1, 2, 2]
+        );
+    }
+
+    #[tokio::test]
+    async fn panicking_job_fails_only_its_request() {
+        let (pool, flow) = (FairPool::new("read", 1, 2), create_flow("any"));
+        let error = pool
+            .run_job::<()>(flow, || panic!("planted"))
+            .await
+            .unwrap_err();
+        assert!(error.to_string().starts_with("internal_error"), "{error}");
+        assert_eq!(pool.run_job(flow, || Ok(1)).await.unwrap(), 1);
+    }
+}

@@ -1,0 +1,15 @@
+//! The bounds on what clients can take from the node, and how clients share what is within them.
+
+mod connection;
+mod connection_table;
+mod fair_pool;
+mod fair_queue;
+mod rate_limiter;
+mod refusal_budget;
+
+pub use connection::{Connection, Lease, Resource};
+pub use connection_table::ConnectionTable;
+pub use fair_pool::FairPool;
+pub use fair_queue::Flow;
+pub use rate_limiter::ClientRateLimiter;
+pub use refusal_budget::RefusalBudget;

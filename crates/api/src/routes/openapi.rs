@@ -1,0 +1,98 @@
+//! Completes the OpenAPI document that the routes' attributes and the models describe.
+
+use meterchain_models::{ErrorResponse, Freshness, ReceiptDetail, schema};
+use utoipa::openapi::header::HeaderBuilder;
+use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
+use utoipa::openapi::{Content, Ref, RefOr, Required, ResponseBuilder};
+use utoipa::{OpenApi, PartialSchema, ToSchema};
+
+use super::transactions::WaitCondition;
+use crate::payload::JSON;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "meterchain node API",
+        version = "1",
+        description = "Every answer comes from final blocks. Quantities that can exceed 2^53 are decimal strings."
+    ),
+    components(schemas(ErrorResponse, Freshness, ReceiptDetail, WaitCondition, schema::Hex))
+)]
+pub struct BaseDocument;
+
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+pub struct Binary(#[expect(dead_code, reason = "only the schema is used")] Vec<u8>);
+
+/// Adds the headers and the errors that all operations have.
+pub fn add_common_parts(document: &mut utoipa::openapi::OpenApi) {
+    let chain_id: RefOr<_> = Ref::from_schema_name("Hash").into();
+    let parameters = [
+        (
+            "Meterchain-Chain-Id",
+            chain_id.clone(),
+            "Fail with `wrong_chain` on any other chain.",
+        ),
+        (
+            "Meterchain-Min-Height",
+            u64::schema(),
+            "Fail with `not_ready` unless the node reaches this height within 1 s.",
+        ),
+    ];
+    let headers = [
+        ("Meterchain-Chain-Id", chain_id, "The node's chain."),
+        (
+            "Meterchain-Height",
+            u64::schema(),
+            "The final height that the answer was read at.",
+        ),
+        (
+            "Meterchain-Stale",
+            bool::schema(),
+            "Whether that height may be far behind the chain's.",
+        ),
+        (
+            "Meterchain-Age-Ms",
+            u64::schema(),
+            "The age of the block at that height.",
+        ),
+    ];
+    let error = ResponseBuilder::new()
+        .description("`docs/api.md` lists the error codes.")
+        .content(
+            JSON,
+            Content::new(Some(Ref::from_schema_name("ErrorResponse"))),
+        )
+        .build();
+    let items = document.paths.paths.values_mut();
+    for operation in items
+        .flat_map(|item| [&mut item.get, &mut item.post])
+        .flatten()
+    {
+        for (name, schema, description) in &parameters {
+            let parameter = ParameterBuilder::new()
+                .name(*name)
+                .parameter_in(ParameterIn::Header)
+                .required(Required::False)
+                .schema(Some(schema.clone()))
+                .description(Some(*description));
+            operation
+                .parameters
+                .get_or_insert_default()
+                .push(parameter.build().into());
+        }
+        let responses = &mut operation.responses.responses;
+        if let Some(RefOr::T(success)) = responses.get_mut("200") {
+            success.description = "Success.".to_owned();
+            for (name, schema, description) in &headers {
+                let header = HeaderBuilder::new()
+                    .schema(Some(schema.clone()))
+                    .description(Some(*description));
+                success
+                    .headers
+                    .insert((*name).to_owned(), header.build().into());
+            }
+        }
+        responses.insert("default".to_owned(), error.clone().into());
+    }
+}

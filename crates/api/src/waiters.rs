@@ -1,0 +1,99 @@
+//! Wakes the requests that wait for transactions, so that a block costs only those that it decides.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use ahash::HashMap;
+use meterchain_types::TransactionId;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tokio::sync::Notify;
+
+use crate::context::Context;
+use crate::wake_pacing::wake_in_batches;
+
+#[derive(Default)]
+pub struct Waiters(Mutex<HashMap<TransactionId, Signals>>);
+
+/// By address, since any number of requests can wait for one id.
+type Signals = SmallVec<[Arc<Notify>; 1]>;
+
+/// A request's interest in some transactions, which ends when it is dropped.
+pub struct Registration<'a> {
+    waiters: &'a Waiters,
+    ids: SmallVec<[TransactionId; 1]>,
+    /// Notified when a block may have decided one of the transactions.
+    pub signal: Arc<Notify>,
+}
+
+impl Waiters {
+    pub fn register_ids(&self, ids: impl Iterator<Item = TransactionId>) -> Registration<'_> {
+        let mut ids: SmallVec<[_; 1]> = ids.collect();
+        ids.sort_unstable();
+        ids.dedup();
+        let (signal, mut waiters) = (Arc::new(Notify::new()), self.0.lock());
+        for id in &ids {
+            let signals = waiters.entry(*id).or_default();
+            let index = signals.partition_point(|other| Arc::as_ptr(other) < Arc::as_ptr(&signal));
+            signals.insert(index, signal.clone());
+        }
+        Registration {
+            waiters: self,
+            ids,
+            signal,
+        }
+    }
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        let mut waiters = self.waiters.0.lock();
+        for id in &self.ids {
+            if let Entry::Occupied(mut entry) = waiters.entry(*id) {
+                let signals = entry.get_mut();
+                if let Ok(index) =
+                    signals.binary_search_by_key(&Arc::as_ptr(&self.signal), Arc::as_ptr)
+                {
+                    signals.remove(index);
+                }
+                if signals.is_empty() {
+                    entry.remove();
+                }
+            }
+        }
+    }
+}
+
+/// Wakes the waiters of each final block's transactions, and of those that it has outlived.
+pub async fn wake_waiters(context: Arc<Context>) {
+    let mut height = context.get_head().chain_state.header.height;
+    loop {
+        context.wait_for_height(height + 1).await;
+        let header = context.get_head().chain_state.header.clone();
+        let blocks: Option<Vec<_>> = (height + 1..=header.height)
+            .map(|height| context.recent_blocks.get_block(height))
+            .collect();
+        height = header.height;
+        let mut signals = Vec::new();
+        {
+            let waiters = context.waiters.0.lock();
+            if !waiters.is_empty() {
+                for block in blocks.iter().flatten() {
+                    let ids = block
+                        .block
+                        .entries
+                        .iter()
+                        .map(|entry| entry.transaction.id());
+                    signals.extend(ids.filter_map(|id| waiters.get(&id)).flatten().cloned());
+                }
+            }
+            // After a gap in the blocks, any transaction may be final.
+            let others = (waiters.iter())
+                .filter(|(id, _)| blocks.is_none() || id.expiry_slot() < header.slot);
+            signals.extend(others.flat_map(|(_, signals)| signals).cloned());
+        }
+        drop(blocks);
+        signals.dedup_by(|left, right| Arc::ptr_eq(left, right));
+        wake_in_batches(signals).await;
+    }
+}

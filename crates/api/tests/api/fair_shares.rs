@@ -1,0 +1,186 @@
+//! One client takes all that it can, and another at the same address must still be served.
+
+use std::time::Duration;
+
+use meterchain_api::ApiConfig;
+use serde_json::json;
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpSocket, TcpStream};
+
+use crate::server::{TestServer, create_client, create_config, run_with_config, send_request};
+
+const MAX_BUFFERED_BYTES: u32 = 8 << 20;
+
+fn run_with_small_buffers(test: impl AsyncFnOnce(TestServer)) {
+    run_with_config(
+        ApiConfig {
+            max_buffered_bytes: MAX_BUFFERED_BYTES,
+            ..create_config()
+        },
+        test,
+    );
+}
+
+/// Sends `request` on a connection that never reads. The node may close it at any time.
+async fn send_and_stall(server: &TestServer, request: &[u8]) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4_096).unwrap();
+    let address = server.url.trim_start_matches("http://").parse().unwrap();
+    let mut stream = socket.connect(address).await.unwrap();
+    let _ = stream.write_all(request).await;
+    stream
+}
+
+async fn read_metric(server: &TestServer, name: &str) -> Option<u32> {
+    let response = create_client()
+        .get(format!("{}/metrics", server.url))
+        .send()
+        .await
+        .ok()?;
+    let (text, prefix) = (
+        response.text().await.ok()?,
+        format!("meterchain_api_{name} "),
+    );
+    text.lines()
+        .find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
+}
+
+async fn wait_for_metric(server: &TestServer, name: &str, is_expected: impl Fn(u32) -> bool) {
+    while !read_metric(server, name).await.is_some_and(&is_expected) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+async fn wait_for_evictions(server: &TestServer, resource: &str, min_count: u32) {
+    let name = format!("evictions_total{{resource=\"{resource}\"}}");
+    wait_for_metric(server, &name, |count| count >= min_count).await;
+}
+
+/// Finalizes a block whose JSON is about 2 MB.
+fn finalize_large_block(server: &mut TestServer) {
+    let batch = ["player0", "player1"].map(|sender| {
+        let transaction =
+            server
+                .chain
+                .create_transaction(sender, "arcade", "roll", vec![0; 500_000]);
+        server.chain.sign_transaction(transaction)
+    });
+    server.finalize_block(&batch);
+}
+
+async fn check_submission_is_served(server: &TestServer) {
+    let results = server.submit_batch("", &[server.chain.sign_roll("player2")]);
+    assert_eq!(results.await.unwrap()[0]["status"], "pending");
+}
+
+#[test]
+fn unread_responses_stay_within_the_memory_limit() {
+    for path in ["/v1/blocks/1", "/v1/stream?from_height=1"] {
+        run_with_small_buffers(async |mut server| {
+            finalize_large_block(&mut server);
+            let request = format!("GET {path} HTTP/1.1\r\nhost: x\r\n\r\n");
+            let mut stalled = Vec::new();
+            for _ in 0..24 {
+                stalled.push(send_and_stall(&server, request.as_bytes()).await);
+            }
+            wait_for_evictions(&server, "buffered_bytes", 16).await;
+            wait_for_metric(&server, "buffered_bytes", |bytes| {
+                bytes <= MAX_BUFFERED_BYTES
+            })
+            .await;
+            check_submission_is_served(&server).await;
+            drop(stalled);
+            wait_for_metric(&server, "buffered_bytes", |bytes| bytes < 16 << 10).await;
+        });
+    }
+}
+
+#[test]
+fn unread_http2_responses_close_only_their_connection() {
+    run_with_small_buffers(async |mut server| {
+        finalize_large_block(&mut server);
+        let batch = [server.chain.sign_roll("player2")];
+        let waiting = server.submit_batch("wait=final", &batch);
+        server.wait_until_pending(&batch[0]).await;
+        let client = reqwest::Client::builder()
+            .no_proxy()
+            .http2_prior_knowledge()
+            .http2_initial_stream_window_size(1_024)
+            .build()
+            .unwrap();
+        let requests = (0..24).map(|_| client.get(format!("{}/v1/blocks/1", server.url)).send());
+        let _unread = futures::future::join_all(requests).await;
+        wait_for_evictions(&server, "buffered_bytes", 1).await;
+        server.finalize_block(&batch);
+        assert_eq!(waiting.await.unwrap()[0]["status"], "final");
+    });
+}
+
+#[test]
+fn incomplete_bodies_do_not_lock_out_other_requests() {
+    run_with_small_buffers(async |server| {
+        let body_bytes = 1 << 20;
+        let mut request = format!(
+            "POST /v1/transactions HTTP/1.1\r\nhost: x\r\ncontent-length: {body_bytes}\r\n\r\n"
+        );
+        request += &" ".repeat(body_bytes - 1);
+        let mut stalled = Vec::new();
+        for _ in 0..24 {
+            stalled.push(send_and_stall(&server, request.as_bytes()).await);
+        }
+        wait_for_evictions(&server, "buffered_bytes", 16).await;
+        check_submission_is_served(&server).await;
+        let body = json!({ "sender": "player0", "contract": "arcade", "action": "roll" });
+        assert_eq!(
+            send_request(server.build_post("/v1/simulate", body))
+                .await
+                .0,
+            200
+        );
+    });
+}
+
+#[test]
+fn newcomer_gets_a_connection_and_a_stream_when_all_are_taken() {
+    let stream_request = "GET /v1/stream HTTP/1.1\r\nhost: x\r\n\r\n";
+    for (resource, request, config) in [
+        (
+            "streams",
+            stream_request,
+            ApiConfig {
+                max_streams: 8,
+                ..create_config()
+            },
+        ),
+        (
+            "connections",
+            "GET /v1/sta",
+            ApiConfig {
+                max_connections: 8,
+                ..create_config()
+            },
+        ),
+    ] {
+        run_with_config(config, async |mut server| {
+            let mut stalled = Vec::new();
+            for _ in 0..24 {
+                stalled.push(send_and_stall(&server, request.as_bytes()).await);
+            }
+            wait_for_evictions(&server, resource, 16).await;
+            let stream = server
+                .build_get("/v1/stream?to_height=1")
+                .send()
+                .await
+                .unwrap();
+            server.finalize_block(&[]);
+            assert!(
+                stream
+                    .text()
+                    .await
+                    .unwrap()
+                    .contains("event: block\nid: 1\n")
+            );
+            wait_for_metric(&server, resource, |count| count <= 8).await;
+        });
+    }
+}

@@ -1,0 +1,118 @@
+//! Accounts and proofs.
+
+use meterchain_types::{AccountKey, Hash, Name, decimal};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+use utoipa::ToSchema;
+
+use crate::{Receipt, schema};
+
+/// The response of `GET /v1/accounts/{name}`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AccountInfo {
+    /// The account's name.
+    #[schema(value_type = schema::Name)]
+    pub name: Name,
+    /// The height that the answer was read at.
+    pub height: u64,
+    /// That block's slot.
+    pub slot: u64,
+    /// The allowance and usage.
+    pub cpu: CpuUsage,
+    /// The full and session keys.
+    #[schema(value_type = Vec<schema::AccountKey>)]
+    pub keys: Vec<AccountKey>,
+    /// How many full keys must sign.
+    pub threshold: u8,
+    /// Whether the account may deploy a contract.
+    pub can_deploy: bool,
+    /// The limit on the size of its contract's rows.
+    #[serde(with = "decimal")]
+    #[schema(value_type = schema::Decimal)]
+    pub storage_quota_bytes: u64,
+    /// Present with `proof=true`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub proof: Option<Proof>,
+}
+
+/// An account's usage window.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct CpuUsage {
+    /// The limit on usage.
+    #[serde(with = "decimal")]
+    #[schema(value_type = schema::Decimal)]
+    pub allowance_us: u64,
+    /// The usage, decayed to the slot of the answer.
+    #[serde(with = "decimal")]
+    #[schema(value_type = schema::Decimal)]
+    pub used_us: u64,
+    /// The largest `max_cpu_us` that the account can send.
+    #[serde(with = "decimal")]
+    #[schema(value_type = schema::Decimal)]
+    pub available_us: u64,
+    /// The stored usage.
+    #[serde(with = "decimal")]
+    #[schema(value_type = schema::Decimal)]
+    pub scaled_usage: u128,
+    /// The slot to which `scaled_usage` refers.
+    pub last_charged_slot: u64,
+    /// The first slot in which `required_us` is available. Null if there is none, or without that parameter.
+    #[schema(required)]
+    pub retry_slot: Option<u64>,
+}
+
+/// The response of `GET /v1/accounts/{name}/history`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AccountHistory {
+    /// The account's name.
+    #[schema(value_type = schema::Name)]
+    pub name: Name,
+    /// The height that the answer was read at.
+    pub height: u64,
+    /// The oldest block that the node stores. Another node may have earlier transactions.
+    pub first_height: u64,
+    /// The `cursor` of the next page. Null on the last page.
+    #[schema(required)]
+    pub next_cursor: Option<String>,
+    /// The transactions, newest first.
+    pub transactions: Vec<HistoryEntry>,
+}
+
+/// A receipt with the sender's usage after it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct HistoryEntry {
+    /// The receipt.
+    #[serde(flatten)]
+    pub receipt: Receipt,
+    /// The time of its block.
+    pub time_us: u64,
+    /// The stored usage after the transaction.
+    #[serde(with = "decimal")]
+    #[schema(value_type = schema::Decimal)]
+    pub scaled_usage_after: u128,
+    /// That usage in microseconds. Null for a rejection, which is not charged.
+    #[schema(value_type = Option<schema::Decimal>, required)]
+    pub used_us_after: Option<String>,
+}
+
+/// A state key, its stored bytes and their Merkle path to a state root.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Proof {
+    /// The block whose header has `state_root`.
+    #[schema(value_type = schema::Hash)]
+    pub block_id: Hash,
+    /// The root that the path leads to.
+    #[schema(value_type = schema::Hash)]
+    pub state_root: Hash,
+    /// The state key.
+    #[schema(value_type = schema::Hex)]
+    pub key: String,
+    /// The stored bytes. Null in a proof of absence.
+    #[schema(value_type = Option<schema::Hex>, required)]
+    pub value: Option<String>,
+    /// The fields of the path, which depend on the protocol version.
+    #[serde(flatten)]
+    #[schema(value_type = std::collections::BTreeMap<String,Value>)]
+    pub path: Map<String, Value>,
+}

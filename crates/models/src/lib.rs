@@ -1,0 +1,22 @@
+//! The JSON bodies of the node's HTTP interface.
+//!
+//! The node serializes these types and the Rust client deserializes them. `openapi.json` is generated
+//! from them, and the TypeScript client's models from that file; `scripts/generate-api` updates both.
+//! A field with `#[serde(default)]` is missing from the responses of earlier releases.
+
+mod account;
+mod block;
+mod contract;
+mod error;
+mod node;
+mod receipt;
+pub mod schema;
+mod transaction;
+
+pub use account::*;
+pub use block::*;
+pub use contract::*;
+pub use error::*;
+pub use node::*;
+pub use receipt::*;
+pub use transaction::*;

@@ -1,0 +1,138 @@
+//! The node and its chain.
+
+use meterchain_types::{EpochConfig, Hash, Name, Parameters, Producer, PublicKey, decimal};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::schema;
+
+/// The response of `GET /v1/status`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    /// Whether the node has caught up and is not stale.
+    pub ready: bool,
+    /// Whether the node's latest final block may be far behind the chain's, or the chain has halted.
+    #[serde(default)]
+    #[schema(required)]
+    pub stale: bool,
+    /// The age of the latest final block, by the node's monotonic clock.
+    #[serde(default)]
+    #[schema(required)]
+    pub age_ms: u64,
+    /// The id that signatures cover.
+    #[serde(default)]
+    #[schema(value_type = schema::Hash, required)]
+    pub chain_id: Option<Hash>,
+    /// The oldest block that the node stores.
+    #[serde(default)]
+    #[schema(required)]
+    pub first_height: u64,
+    /// The height of the latest final block.
+    pub final_height: u64,
+    /// Its slot.
+    pub final_slot: u64,
+    /// Its id.
+    #[schema(value_type = schema::Hash)]
+    pub final_block_id: Hash,
+    /// The state root after it.
+    #[schema(value_type = schema::Hash)]
+    pub state_root: Hash,
+    /// The number of transactions in the mempool.
+    pub pending_count: u64,
+    /// The sum of their `max_cpu_us`.
+    #[serde(with = "decimal")]
+    #[schema(value_type = schema::Decimal)]
+    pub pending_bill_us: u128,
+    /// The signing key of a node that is configured as a producer.
+    #[serde(default)]
+    #[schema(value_type = Option<schema::Hash>, required)]
+    pub producer_key: Option<PublicKey>,
+    /// The newest protocol version that the node implements.
+    #[serde(default)]
+    #[schema(value_type = u32, required)]
+    pub max_protocol_version: Option<u32>,
+    /// The node's release.
+    pub version: String,
+}
+
+/// How current a node is. It is the data of a stream's `status` event.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Freshness {
+    /// The height of the latest final block.
+    pub height: u64,
+    /// Whether that block may be far behind the chain's latest, or the chain has halted.
+    pub stale: bool,
+    /// Its age, by the node's monotonic clock.
+    pub age_ms: u64,
+}
+
+/// The response of `GET /health/ready`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Readiness {
+    /// Always true, since a node that is not ready answers with an error.
+    pub ready: bool,
+}
+
+/// The response of `GET /v1/chain`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ChainInfo {
+    /// The id that signatures cover.
+    #[schema(value_type = schema::Hash)]
+    pub chain_id: Hash,
+    /// The version of the rules in force.
+    pub protocol_version: u32,
+    /// The epoch of the next block.
+    pub epoch: u64,
+    /// The epoch's producers.
+    #[schema(value_type = Vec<schema::Producer>)]
+    pub producers: Vec<Producer>,
+    /// The epoch's parameters.
+    pub parameters: ChainParameters,
+    /// The epoch that the operator has scheduled.
+    #[schema(value_type = Option<schema::Epoch>, required)]
+    pub next_epoch: Option<EpochConfig>,
+    /// Whether the chain allows publicly derivable keys.
+    pub is_devnet: bool,
+}
+
+/// An epoch's parameters and the protocol's constants.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ChainParameters {
+    /// The parameters that the operator can change.
+    #[serde(flatten)]
+    #[schema(value_type = schema::Parameters)]
+    pub epoch: Parameters,
+    /// The slots in which usage decays to zero.
+    pub window_slots: u64,
+    /// The factor between `scaled_usage` and microseconds.
+    pub precision: u64,
+    /// The duration of a slot.
+    pub slot_duration_us: u64,
+    /// The most slots from now to a transaction's `expiry_slot`.
+    pub max_lifetime_slots: u64,
+}
+
+/// The response of `GET /v1/producers`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ProducerList {
+    /// The height that the answer was read at.
+    pub height: u64,
+    /// The epoch of the next block.
+    pub epoch: u64,
+    /// The epoch's producers.
+    pub producers: Vec<ProducerLiveness>,
+}
+
+/// Whether one of n producers made one of the last 2n final blocks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ProducerLiveness {
+    /// The producer's name.
+    #[schema(value_type = schema::Name)]
+    pub name: Name,
+    /// The latest of those blocks that it made.
+    #[schema(required)]
+    pub last_height: Option<u64>,
+    /// Null if the node is stale, or if the producer has not had its turns yet.
+    #[schema(required)]
+    pub is_live: Option<bool>,
+}

@@ -1,0 +1,183 @@
+//! Receipts.
+
+use meterchain_types::{Name, Outcome, TransactionId};
+use serde::{Deserialize, Serialize};
+use serde::{Deserializer, de};
+use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
+use std::borrow::Cow;
+use utoipa::ToSchema;
+
+use crate::schema;
+
+/// The `receipts` query parameter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReceiptDetail {
+    /// Every field.
+    #[default]
+    Full,
+    /// Only the height, the outcome and the bill.
+    Brief,
+    /// No receipt.
+    None,
+}
+
+/// A receipt in the form that the `receipts` parameter selects.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum SelectedReceipt {
+    /// With `receipts=full`.
+    Full(Box<Receipt>),
+    /// With `receipts=brief`.
+    Brief(BriefReceipt),
+}
+
+/// The outcome and the bill of a final transaction.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BriefReceipt {
+    /// Present in a block.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = schema::Hash, required = false)]
+    pub id: Option<TransactionId>,
+    /// The height of the transaction's block.
+    pub height: u64,
+    /// The effect on the state.
+    #[schema(value_type = schema::Outcome)]
+    pub outcome: Outcome,
+    /// Null if the transaction executed.
+    #[schema(value_type = Option<String>, required)]
+    pub error_code: Option<Cow<'static, str>>,
+    /// The bill.
+    pub cpu_us: u64,
+    /// What entered the usage window; 0 for a rejection.
+    pub charged_us: u64,
+}
+
+/// A final transaction, decoded with the ABI that was active in its slot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Receipt {
+    /// The transaction's id.
+    #[schema(value_type = schema::Hash)]
+    pub id: TransactionId,
+    /// The height of its block.
+    pub height: u64,
+    /// The effect on the state.
+    #[schema(value_type = schema::Outcome)]
+    pub outcome: Outcome,
+    /// Null if the transaction executed.
+    #[schema(value_type = Option<String>, required)]
+    pub error_code: Option<Cow<'static, str>>,
+    /// The bill.
+    pub cpu_us: u64,
+    /// What entered the usage window; 0 for a rejection.
+    pub charged_us: u64,
+    /// The slot of its block.
+    pub slot: u64,
+    /// The account that sent it.
+    #[schema(value_type = schema::Name)]
+    pub sender: Name,
+    /// The called contract.
+    #[schema(value_type = schema::Name)]
+    pub contract: Name,
+    /// The called action.
+    #[schema(value_type = schema::Name)]
+    pub action: Name,
+    /// The sender's limit on the bill.
+    pub max_cpu_us: u64,
+    /// The deterministic work count.
+    pub fuel: u64,
+    /// The arguments. Null if `args_hex` is present.
+    #[schema(value_type = Value, required)]
+    pub args: Option<JsonText>,
+    /// The bytes of arguments that do not match the ABI.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = schema::Hex, required = false)]
+    pub args_hex: Option<String>,
+    /// The return value. Null if there is none, or if `return_value_hex` is present.
+    #[schema(value_type = Value, required)]
+    pub return_value: Option<JsonText>,
+    /// The bytes of a return value that does not match the ABI.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = schema::Hex, required = false)]
+    pub return_value_hex: Option<String>,
+    /// Present for `aborted` and `cpu_exceeded`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub error_details: Option<ErrorDetails>,
+    /// What the contract read from the producer, in order.
+    pub inputs: Vec<RecordedInput>,
+    /// The emitted events.
+    pub events: Vec<Event>,
+}
+
+/// Why a transaction failed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum ErrorDetails {
+    /// For `aborted`.
+    Aborted {
+        /// The contract that aborted.
+        #[schema(value_type = schema::Name)]
+        contract: Name,
+        /// The contract-defined error number.
+        code: u32,
+        /// The error's name in the ABI.
+        #[schema(required)]
+        name: Option<String>,
+    },
+    /// For `cpu_exceeded`.
+    CpuExceeded {
+        /// The zero-based index of the checkpoint at which the producer stopped.
+        checkpoint_index: u32,
+    },
+}
+
+/// A value that the producer recorded.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "kind", content = "value", rename_all = "snake_case")]
+pub enum RecordedInput {
+    /// The time in microseconds since the Unix epoch.
+    Time(u64),
+    /// The CPU time in microseconds.
+    Cpu(u64),
+    /// Random bytes in hex.
+    Random(String),
+}
+
+/// An event that a contract emitted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Event {
+    /// The emitting contract.
+    #[schema(value_type = schema::Name)]
+    pub contract: Name,
+    /// The event's name.
+    #[schema(value_type = schema::Name)]
+    pub name: Name,
+    /// The fields. Null if `data_hex` is present.
+    #[schema(value_type = Value, required)]
+    pub data: Option<JsonText>,
+    /// The bytes of fields that do not match the ABI.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = schema::Hex, required = false)]
+    pub data_hex: Option<String>,
+}
+
+/// A JSON value as text, which is how the ABI decoder writes it.
+#[derive(Clone, Debug, Serialize)]
+pub struct JsonText(pub Box<RawValue>);
+
+impl PartialEq for JsonText {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.get() == other.0.get()
+    }
+}
+
+// `RawValue` itself cannot be read inside a flattened or untagged type.
+impl<'de> Deserialize<'de> for JsonText {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        to_raw_value(&Value::deserialize(deserializer)?)
+            .map(Self)
+            .map_err(de::Error::custom)
+    }
+}

@@ -1,0 +1,88 @@
+//! The JSON schemas of the types that `meterchain-types` serializes.
+#![expect(missing_docs, reason = "`meterchain-types` documents the fields")]
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The name of an account, a contract, an action, an event or a producer.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[schema(pattern = "^[a-z0-9][a-z0-9_.-]{0,31}$")]
+pub struct Name(String);
+
+/// 32 bytes in hex. Responses use lowercase.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[schema(pattern = "^[0-9a-fA-F]{64}$")]
+pub struct Hash(String);
+
+/// Bytes in hex.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[schema(pattern = "^([0-9a-fA-F]{2})*$")]
+pub struct Hex(String);
+
+/// An integer that can exceed 2^53.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[schema(pattern = "^[0-9]+$")]
+pub struct Decimal(String);
+
+/// An integer, as a number or as a decimal string.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum Quantity {
+    Number(u64),
+    Text(Decimal),
+}
+
+/// The effect of a transaction on the state.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Executed,
+    Failed,
+    Rejected,
+}
+
+/// One of an account's keys.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct AccountKey {
+    pub public_key: Hash,
+    pub scope: KeyScope,
+}
+
+/// What a key may authorize.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum KeyScope {
+    Full,
+    Session { contract: Name, expiry_slot: u64 },
+}
+
+/// A voting node.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Producer {
+    pub name: Name,
+    pub public_key: Hash,
+    pub seed_key: Hash,
+}
+
+/// The limits and rates that the operator can change between epochs.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Parameters {
+    pub min_fuel_per_us: u64,
+    pub max_fuel_per_us: u64,
+    pub min_transaction_cpu_us: u64,
+    pub max_transaction_cpu_us: u64,
+    pub fuel_per_slot: u64,
+    pub max_block_bytes: u64,
+    pub deployment_delay_slots: u64,
+}
+
+/// The configuration of one epoch.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Epoch {
+    pub version: u8,
+    pub epoch: u64,
+    pub activation_height: u64,
+    pub protocol_version: u32,
+    pub producers: Vec<Producer>,
+    pub parameters: Parameters,
+}
