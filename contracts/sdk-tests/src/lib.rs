@@ -2,7 +2,11 @@
 
 #![no_std]
 
+mod tickets;
+
 use meterchain_sdk::prelude::*;
+
+pub use crate::tickets::{TICKETS, buy_ticket, reveal_prize};
 
 #[table]
 pub const NOTES: Table<(Name, i32), String> = Table::new("notes");
@@ -30,6 +34,8 @@ pub enum Operation {
 #[derive(ContractError)]
 pub enum Error {
     Lost = 1,
+    TicketOutstanding = 2,
+    NoTicket = 3,
 }
 
 #[derive(Data, Debug, PartialEq)]
@@ -119,4 +125,9 @@ pub fn shuffle_cards(cards: [u8; 3]) -> [u8; 3] {
     let mut shuffled = cards;
     reserve_fuel(200_000).shuffle(&mut shuffled);
     shuffled
+}
+
+#[action]
+pub fn fill_stack() -> u8 {
+    core::hint::black_box(&[core::hint::black_box(1_u8); 40_000])[0]
 }

@@ -205,3 +205,32 @@ fn upgrade_to_assemblyscript_keeps_rows_and_checks_arithmetic() {
         u64::MAX
     );
 }
+
+#[test]
+fn documented_reveal_gives_one_prize_per_payment() {
+    let source = include_str!("../src/tickets.rs");
+    let example = &source[source.find("#[table]").unwrap()..];
+    assert!(include_str!("../../../docs/contracts.md").contains(example));
+
+    let mut chain = TestChain::new();
+    chain.send_call("alice", buy_ticket::call()).unwrap();
+    let ticket = chain.get_row(&TICKETS, &ALICE);
+    for block_count in [1, 8] {
+        chain.advance_blocks(block_count);
+        let receipt = chain.send_call("alice", buy_ticket::call());
+        assert!(receipt.has_error(Error::TicketOutstanding));
+    }
+    assert_eq!(chain.get_row(&TICKETS, &ALICE), ticket);
+    chain.send_call("alice", reveal_prize::call()).unwrap();
+    let receipt = chain.send_call("alice", reveal_prize::call());
+    assert!(receipt.has_error(Error::NoTicket));
+    chain.send_call("alice", buy_ticket::call()).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "stack")]
+fn stack_overflow_is_explained() {
+    TestChain::new()
+        .send_call("alice", fill_stack::call())
+        .unwrap();
+}

@@ -93,6 +93,8 @@ impl<T: Data, E: ContractError> ActionOutput for Result<T, E> {
 /// Passes the running action's encoded arguments to `run_action`.
 #[inline]
 pub fn read_arguments(run_action: impl FnOnce(&[u8])) {
+    #[cfg(all(target_arch = "wasm32", not(meterchain_sdk_only)))]
+    crate::panic::install_hook();
     // SAFETY: `read_args` follows the `output, capacity` convention.
     unsafe {
         host::read_result(

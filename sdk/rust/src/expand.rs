@@ -6,7 +6,7 @@ macro_rules! __declare_in_abi {
     ($declaration:expr) => {
         const _: () = {
             const __DECLARATION: $crate::abi::Declaration = $declaration;
-            #[cfg_attr(target_arch = "wasm32", unsafe(link_section = "meterchain.abi"))]
+            #[$crate::__export(link_section = "meterchain.abi")]
             #[allow(dead_code)]
             static __JSON: [u8; __DECLARATION.get_json_length()] = __DECLARATION.to_json();
         };
@@ -38,7 +38,7 @@ macro_rules! __expand_action {
                 $crate::Call::new(stringify!($name))$(.with_argument(&$parameter))*
             }
 
-            #[cfg_attr(target_arch = "wasm32", unsafe(export_name = stringify!($name)))]
+            #[$crate::__export(export_name = stringify!($name))]
             extern "C" fn run_export() {
                 $crate::read_arguments(|mut input| {
                     let input = &mut input;

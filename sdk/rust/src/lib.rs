@@ -22,14 +22,15 @@
 //! }
 //! ```
 //!
-//! A contract is a `#![no_std]` crate; the SDK supplies its allocator and panic handler.
+//! The SDK supplies the allocator and the panic handling. A contract and its dependencies may use
+//! `std`, but a `#![no_std]` crate without dependencies is smaller and cheaper.
 
 #![no_std]
 #![warn(missing_docs, clippy::undocumented_unsafe_blocks)]
 
 extern crate alloc;
 extern crate self as meterchain_sdk;
-#[cfg(not(target_arch = "wasm32"))]
+#[cfg(not(all(target_arch = "wasm32", meterchain_sdk_only)))]
 extern crate std;
 
 pub mod abi;
@@ -40,6 +41,8 @@ mod error;
 mod expand;
 mod host;
 mod name;
+#[cfg(target_arch = "wasm32")]
+mod panic;
 mod random;
 #[cfg(target_arch = "wasm32")]
 mod runtime;
@@ -63,6 +66,8 @@ pub use table::{Key, KeyPart, KeyPrefix, Rows, Table};
 
 #[doc(hidden)]
 pub use call::{ActionOutput, decode_argument, finish_arguments, read_arguments, return_output};
+#[doc(hidden)]
+pub use meterchain_sdk_macros::__export;
 
 /// Everything that a typical contract uses.
 pub mod prelude {

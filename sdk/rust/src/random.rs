@@ -107,7 +107,8 @@ pub fn get_block_seed(height: u64) -> [u8; 32] {
 ///
 /// One action takes the payment and stores the ticket. A later action removes the ticket and calls
 /// [`reveal`](Self::reveal). The result is fixed by then, so failing or repeating the second action
-/// cannot change it. Never refund an expired ticket: its owner has already seen the result.
+/// cannot change it. Never refund an expired ticket: its owner has already seen the result. Never
+/// overwrite one that has not expired, which would lose its payment.
 #[derive(crate::Data, Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RevealTicket {
     reveal_height: u64,

@@ -1,4 +1,4 @@
-//! The allocator and the panic handler of a contract.
+//! The allocator of a contract.
 
 use core::alloc::{GlobalAlloc, Layout};
 use core::arch::wasm32;
@@ -7,16 +7,6 @@ use core::ptr;
 
 const PAGE_BYTES: usize = 65_536;
 const MIN_BLOCK_BYTES: usize = 16;
-
-/// Reports the compiler's overflow checks as `arithmetic_overflow`, and any other panic as a trap.
-#[panic_handler]
-fn handle_panic(info: &core::panic::PanicInfo) -> ! {
-    // Every check panics with a constant message of the form "attempt to add with overflow".
-    match info.message().as_str() {
-        Some(message) if message.ends_with(" with overflow") => crate::abort_overflow(),
-        _ => wasm32::unreachable(),
-    }
-}
 
 unsafe extern "C" {
     /// The end of the stack and the static data, defined by the linker.

@@ -10,20 +10,32 @@ use meterchain_types::Name;
 use serde::Deserialize;
 
 use super::module::read_module;
-use super::toolchain::{CONTRACT_FLAGS, WASM_TARGET, create_wasm_cargo_command};
+use super::toolchain::{WASM_TARGET, create_wasm_cargo_command, list_contract_flags};
 use crate::output::Output;
 
 const MANIFEST_NAME: &str = "Cargo.toml";
+const CAST_LINTS: [&str; 3] = [
+    "clippy::cast_possible_truncation",
+    "clippy::cast_possible_wrap",
+    "clippy::cast_sign_loss",
+];
 
 /// A Cargo package whose name is the contract's name.
 pub struct Project {
     pub name: Name,
     directory: PathBuf,
+    /// Whether it is `no_std` and has no dependency besides the SDK.
+    is_sdk_only: bool,
 }
 
 #[derive(Deserialize)]
 struct Manifest {
     package: Package,
+    #[serde(default)]
+    dependencies: toml::Table,
+    /// Holds platform-specific dependencies.
+    #[serde(default)]
+    target: toml::Table,
 }
 
 #[derive(Deserialize)]
@@ -36,6 +48,22 @@ struct Package {
 struct CargoMessage {
     #[serde(default)]
     filenames: Vec<PathBuf>,
+    message: Option<Diagnostic>,
+}
+
+#[derive(Deserialize)]
+struct Diagnostic {
+    code: Option<DiagnosticCode>,
+    rendered: String,
+}
+
+#[derive(Deserialize)]
+struct DiagnosticCode {
+    code: String,
+}
+
+fn parse_messages(stdout: &[u8]) -> impl DoubleEndedIterator<Item = CargoMessage> {
+    (stdout.split(|byte| *byte == b'\n')).filter_map(|line| serde_json::from_slice(line).ok())
 }
 
 impl Project {
@@ -48,7 +76,12 @@ impl Project {
         let path = directory.join(MANIFEST_NAME);
         let manifest: Manifest = toml::from_str(&fs::read_to_string(&path)?)
             .with_context(|| format!("{} is not the manifest of a contract", path.display()))?;
+        let source = fs::read_to_string(directory.join("src/lib.rs")).unwrap_or_default();
         Ok(Self {
+            is_sdk_only: manifest.dependencies.keys().eq(["meterchain-sdk"])
+                && manifest.target.is_empty()
+                && source.lines().any(|line| line.trim() == "#![no_std]")
+                && !source.contains("extern crate std"),
             name: manifest.package.name,
             directory: directory.into(),
         })
@@ -56,21 +89,25 @@ impl Project {
 
     /// Builds and validates `NAME.wasm`, and returns its path.
     pub fn build_module(&self) -> Result<PathBuf> {
-        let output = create_wasm_cargo_command()?
+        // Once the lock file is current, Cargo does not look for the SDK in a registry. If this
+        // fails, a dependency needs the registry anyway.
+        create_wasm_cargo_command()?
             .current_dir(&self.directory)
-            .args(["rustc", "--lib", "--release", "--target", WASM_TARGET])
+            .args(["update", "--workspace", "--offline"])
+            .output()
+            .context("cannot run cargo")?;
+        let output = self
+            .create_build_command("rustc")?
             .args([
                 "--crate-type=cdylib",
                 "--message-format=json-render-diagnostics",
             ])
-            .env("CARGO_ENCODED_RUSTFLAGS", CONTRACT_FLAGS.join("\x1f"))
             .stderr(Stdio::inherit())
             .output()
             .context("cannot run cargo")?;
         ensure!(output.status.success(), "the build of {} failed", self.name);
-        let artifact = String::from_utf8_lossy(&output.stdout)
-            .lines()
-            .filter_map(|line| serde_json::from_str::<CargoMessage>(line).ok())
+        self.report_lossy_casts()?;
+        let artifact = parse_messages(&output.stdout)
             .flat_map(|message| message.filenames)
             .rfind(|path| {
                 path.extension()
@@ -81,6 +118,39 @@ impl Project {
         fs::write(&path, read_module(&artifact)?)
             .with_context(|| format!("cannot write {}", path.display()))?;
         Ok(path)
+    }
+
+    fn create_build_command(&self, subcommand: &str) -> Result<Command> {
+        let mut command = create_wasm_cargo_command()?;
+        command
+            .current_dir(&self.directory)
+            .args([subcommand, "--lib", "--release", "--target", WASM_TARGET])
+            .env(
+                "CARGO_ENCODED_RUSTFLAGS",
+                list_contract_flags(self.is_sdk_only).join("\x1f"),
+            );
+        Ok(command)
+    }
+
+    /// Prints a warning for each `as` cast that can lose bits, which the compiler does not check.
+    fn report_lossy_casts(&self) -> Result<()> {
+        let output = (self.create_build_command("clippy")?)
+            .args(["--no-deps", "--message-format=json", "--"])
+            .args(CAST_LINTS.map(|lint| format!("--warn={lint}")))
+            .output()
+            .context("cannot run cargo")?;
+        if output.stdout.is_empty() {
+            tracing::warn!("lossy casts were not checked, because `cargo clippy` did not run");
+        }
+        for diagnostic in parse_messages(&output.stdout).filter_map(|line| line.message) {
+            if diagnostic
+                .code
+                .is_some_and(|lint| CAST_LINTS.contains(&&*lint.code))
+            {
+                eprint!("{}", diagnostic.rendered);
+            }
+        }
+        Ok(())
     }
 
     /// Runs `cargo test` natively, with `module` as the contract of each `TestChain`.

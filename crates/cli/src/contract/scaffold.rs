@@ -14,6 +14,7 @@ macro_rules! embed_files {
 
 const SDK_FILES: &[(&str, &str)] = embed_files!("sdk/rust":
     "Cargo.toml",
+    "build.rs",
     "macros/Cargo.toml",
     "macros/src/lib.rs",
     "src/abi.rs",
@@ -25,6 +26,7 @@ const SDK_FILES: &[(&str, &str)] = embed_files!("sdk/rust":
     "src/host.rs",
     "src/lib.rs",
     "src/name.rs",
+    "src/panic.rs",
     "src/random.rs",
     "src/runtime.rs",
     "src/table.rs",
@@ -36,7 +38,9 @@ const SDK_FILES: &[(&str, &str)] = embed_files!("sdk/rust":
 
 /// The suffix `.template` hides a file from Cargo and Git in this repository.
 const TEMPLATE_FILES: &[(&str, &str)] = embed_files!("sdk/rust/template":
+    ".cargo/config.toml.template",
     ".gitignore.template",
+    "Cargo.lock.template",
     "Cargo.toml.template",
     "README.md",
     "src/lib.rs",

@@ -10,13 +10,29 @@ pub const WASM_TARGET: &str = "wasm32-unknown-unknown";
 
 /// These come after the profile's flags, so a project cannot turn overflow checks off. The stack
 /// size keeps a small contract in one memory page. `scripts/build-contracts` has the same flags.
-pub const CONTRACT_FLAGS: [&str; 2] = ["-Coverflow-checks=on", "-Clink-arg=-zstack-size=32768"];
+const CONTRACT_FLAGS: [&str; 2] = ["-Coverflow-checks=on", "-Clink-arg=-zstack-size=32768"];
+
+/// Lets the SDK leave out `std`.
+const SDK_ONLY_FLAG: &str = "--cfg=meterchain_sdk_only";
+
+/// Some crates check for overflow only under debug assertions.
+const DEPENDENCY_FLAG: &str = "-Cdebug-assertions=on";
 
 /// The stack size in [`CONTRACT_FLAGS`].
 pub const STACK_BYTES: i32 = 32_768;
 
 /// The version that `scripts/build-contracts` installs.
 const PINNED_RUST_VERSION: &str = "1.96.0";
+
+/// Returns the compiler flags. `is_sdk_only` means a `no_std` contract with no other dependency.
+pub fn list_contract_flags(is_sdk_only: bool) -> Vec<&'static str> {
+    let mode_flag = if is_sdk_only {
+        SDK_ONLY_FLAG
+    } else {
+        DEPENDENCY_FLAG
+    };
+    [&CONTRACT_FLAGS[..], &[mode_flag]].concat()
+}
 
 /// Returns a `cargo` command of a toolchain that has [`WASM_TARGET`]: the one on `PATH`, or else
 /// the pinned one in the user's cache directory.
@@ -76,6 +92,9 @@ mod tests {
     fn build_script_has_the_same_version_and_flags() {
         let script = include_str!("../../../../scripts/build-contracts");
         assert!(script.contains(&format!("RUST_VERSION={PINNED_RUST_VERSION}\n")));
-        assert!(script.contains(&format!("CONTRACT_FLAGS='{}'", CONTRACT_FLAGS.join(" "))));
+        assert!(script.contains(&format!(
+            "CONTRACT_FLAGS='{}'",
+            list_contract_flags(true).join(" ")
+        )));
     }
 }

@@ -14,7 +14,7 @@ fn get_contract_path(name: &str) -> PathBuf {
 }
 
 /// Returns a command in `directory` whose Cargo has neither a network nor a registry cache.
-fn create_offline_command(
+pub fn create_offline_command(
     workspace: &Workspace,
     directory: impl AsRef<Path>,
     arguments: &str,
@@ -28,7 +28,7 @@ fn create_offline_command(
     command
 }
 
-fn run_to_completion(command: &mut Command) -> Completion {
+pub fn run_to_completion(command: &mut Command) -> Completion {
     let output = command.output().unwrap();
     Completion {
         exit_code: output.status.code(),
@@ -37,7 +37,11 @@ fn run_to_completion(command: &mut Command) -> Completion {
     }
 }
 
-fn run_offline(workspace: &Workspace, directory: impl AsRef<Path>, arguments: &str) -> Completion {
+pub fn run_offline(
+    workspace: &Workspace,
+    directory: impl AsRef<Path>,
+    arguments: &str,
+) -> Completion {
     run_to_completion(&mut create_offline_command(workspace, directory, arguments))
 }
 

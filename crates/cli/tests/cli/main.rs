@@ -5,6 +5,7 @@ mod backup;
 mod bench;
 mod compatibility;
 mod contract;
+mod contract_safety;
 mod day_behind;
 mod demo;
 mod devnet;

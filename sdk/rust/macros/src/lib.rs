@@ -42,10 +42,36 @@ pub fn derive_contract_error(item: TokenStream) -> TokenStream {
     forward_item("__expand_error", item)
 }
 
+/// Applies a linker attribute on WebAssembly, unless this crate is a contract project that another
+/// one depends on. That one uses its types, and must not export its actions or declare its ABI.
+#[doc(hidden)]
+#[proc_macro_attribute]
+pub fn __export(attribute: TokenStream, item: TokenStream) -> TokenStream {
+    let is_project = std::env::var("CARGO_CRATE_NAME").is_ok_and(|name| name == "contract");
+    if is_project && std::env::var_os("CARGO_PRIMARY_PACKAGE").is_none() {
+        return item;
+    }
+    let attribute = append_group("unsafe", Delimiter::Parenthesis, attribute);
+    let mut arguments = parse_tokens(r#"target_arch = "wasm32","#);
+    arguments.extend(attribute);
+    let condition = append_group("cfg_attr", Delimiter::Parenthesis, arguments);
+    TokenStream::from_iter([append_group("#", Delimiter::Bracket, condition), item])
+}
+
 fn forward_item(macro_name: &str, item: TokenStream) -> TokenStream {
-    let mut invocation: TokenStream = format!("::meterchain_sdk::{macro_name}!")
-        .parse()
-        .expect("a macro path is a valid token stream");
-    invocation.extend([TokenTree::Group(Group::new(Delimiter::Brace, item))]);
-    invocation
+    append_group(
+        &format!("::meterchain_sdk::{macro_name}!"),
+        Delimiter::Brace,
+        item,
+    )
+}
+
+fn append_group(prefix: &str, delimiter: Delimiter, content: TokenStream) -> TokenStream {
+    let mut tokens = parse_tokens(prefix);
+    tokens.extend([TokenTree::Group(Group::new(delimiter, content))]);
+    tokens
+}
+
+fn parse_tokens(text: &str) -> TokenStream {
+    text.parse().expect("the text is a valid token stream")
 }

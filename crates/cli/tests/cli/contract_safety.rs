@@ -1,0 +1,188 @@
+//! Builds and upgrades that could wrap or reinterpret data, and contracts with dependencies.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::contract::{create_offline_command, run_offline, run_to_completion};
+use crate::support::{Completion, TestDevnet, Workspace};
+
+const PRELUDE: &str = "#![no_std]\nuse meterchain_sdk::prelude::*;\n";
+const PLAIN_MODULE: &str = "target/wasm32-unknown-unknown/release/contract.wasm";
+
+fn write_source(workspace: &Workspace, project: &str, items: &str) {
+    workspace.write_file(
+        &format!("{project}/src/lib.rs"),
+        format!("{PRELUDE}{items}"),
+    );
+}
+
+fn add_dependency(workspace: &Workspace, project: &str, line: &str) {
+    let path = format!("{project}/Cargo.toml");
+    let manifest = workspace.read_file(&path);
+    workspace.write_file(
+        &path,
+        manifest.replace("[dependencies]", &format!("[dependencies]\n{line}")),
+    );
+}
+
+/// Builds with Cargo alone, from the toolchain that `scripts/build-contracts` installs.
+fn run_plain_cargo(workspace: &Workspace, project: &str, flags: Option<&str>) -> Completion {
+    let script = r#"PATH=$(ls -d "${XDG_CACHE_HOME:-$HOME/.cache}"/meterchain/rust-*/bin | tail -n 1):$PATH
+        cargo rustc --release --target wasm32-unknown-unknown --crate-type cdylib"#;
+    let mut command = Command::new("sh");
+    command
+        .args(["-c", script])
+        .current_dir(workspace.get_path(project))
+        .env("CARGO_HOME", workspace.get_path("cargo-home"))
+        .env("CARGO_TARGET_DIR", workspace.get_path("target"))
+        .env_remove("RUSTFLAGS")
+        .envs(flags.map(|flags| ("RUSTFLAGS", flags)));
+    run_to_completion(&mut command)
+}
+
+fn simulate_call(devnet: &TestDevnet, call: &str) -> Value {
+    devnet.run_json(&format!(
+        "contract call --devnet net --sender player0 --simulate {call}"
+    ))
+}
+
+#[test]
+fn no_build_wraps_and_dependencies_can_use_std() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json("contract new game");
+    std::fs::create_dir_all(devnet.get_path("numbers/src")).unwrap();
+    devnet.write_file(
+        "numbers/Cargo.toml",
+        "[package]\nname = 'numbers'\nedition = '2024'\n",
+    );
+    devnet.write_file(
+        "numbers/src/lib.rs",
+        r#"pub fn decrement(value: u64) -> u64 {
+            debug_assert!(value > 0, "overflow");
+            std::collections::HashMap::from([(1, value)])[&1].wrapping_sub(1)
+        }"#,
+    );
+    add_dependency(&devnet, "game", "numbers = { path = '../numbers' }");
+    write_source(
+        &devnet,
+        "game",
+        "#[action] pub fn subtract(value: u64) -> u64 { value - 1 }
+         #[action] pub fn delegate(value: u64) -> u64 { numbers::decrement(value) }
+         #[action] pub fn narrow(value: u64) -> u32 { value as u32 }",
+    );
+    let build = run_offline(&devnet, "game", "contract build").expect_success();
+    assert!(build.stderr.contains("may truncate"), "{}", build.stderr);
+    let unchecked = run_plain_cargo(&devnet, "game", Some("-Coverflow-checks=on"));
+    assert!(
+        unchecked.exit_code != Some(0) && unchecked.stderr.contains("arithmetic can wrap"),
+        "{unchecked:?}"
+    );
+    run_plain_cargo(&devnet, "game", None).expect_success();
+    for (account, module) in [("game", "game/game.wasm"), ("plain", PLAIN_MODULE)] {
+        devnet.run_json(&format!(
+            "contract deploy --devnet net --account {account} --module {module}"
+        ));
+        for action in ["subtract", "delegate"] {
+            let simulate_with = |value| {
+                simulate_call(
+                    &devnet,
+                    &format!(r#"{account} {action} {{"value":{value}}}"#),
+                )
+            };
+            assert_eq!(simulate_with(5)["return_value"], "4");
+            assert_eq!(simulate_with(0)["error_code"], "arithmetic_overflow");
+        }
+    }
+
+    // The first release's SDK has no such check.
+    devnet.write_file("game/sdk/build.rs", "fn main() {}");
+    run_plain_cargo(&devnet, "game", Some("")).expect_success();
+    devnet
+        .run_command(&format!(
+            "contract deploy --devnet net --account plain --module {PLAIN_MODULE} --force"
+        ))
+        .expect_failure("arithmetic can wrap");
+}
+
+#[test]
+fn project_calls_another_without_exporting_its_actions() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    for name in ["token", "shop"] {
+        devnet.run_json(&format!("contract new {name}"));
+    }
+    write_source(
+        &devnet,
+        "token",
+        r#"#[table] pub const SUPPLY: Table<u8, u64> = Table::new("supply");
+           #[action] pub fn get_price(count: u64) -> u64 { count * 7 }"#,
+    );
+    add_dependency(
+        &devnet,
+        "shop",
+        "token = { package = 'token', path = '../token' }",
+    );
+    write_source(
+        &devnet,
+        "shop",
+        r#"#[action] pub fn quote() -> u64 { token::get_price::call(3).invoke(&Name::new("token")) }"#,
+    );
+    for name in ["token", "shop"] {
+        let mut command = create_offline_command(&devnet, name, "contract deploy --devnet ../net");
+        let completion =
+            run_to_completion(command.env_remove("CARGO_NET_OFFLINE")).expect_success();
+        assert!(
+            !completion.stderr.contains("Updating"),
+            "{}",
+            completion.stderr
+        );
+    }
+    assert_eq!(simulate_call(&devnet, "shop quote")["return_value"], "21");
+    let abi = devnet.run_json("contract query --devnet net shop");
+    let count_items = |kind: &str| abi[kind].as_array().unwrap().len();
+    assert_eq!([count_items("actions"), count_items("tables")], [1, 0]);
+    let request = r#"{"sender": "player0", "contract": "shop", "action": "get_price", "args_hex": "0100000000000000", "max_cpu_us": 5000}"#;
+    let signed = devnet
+        .run_with_input("tx sign --devnet net", request)
+        .parse_json_lines();
+    let results = devnet.submit_signed("p0", &signed, "?wait=final");
+    assert_eq!(results[0]["receipt"]["error_code"], "unknown_action");
+}
+
+#[test]
+fn upgrade_that_reinterprets_bytes_is_refused() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json("epoch schedule --set deployment_delay_slots=1 --devnet net");
+    devnet.run_json("contract new quest");
+    let deploy_version = |fields: Option<&str>, variants: &str, options: &str| {
+        let table = fields.map(|fields| {
+            format!(
+                r#"#[derive(Data)] pub struct Hero {{ {fields} }}
+                   #[table] pub const HEROES: Table<Name, Hero> = Table::new("heroes");"#
+            )
+        });
+        let action = format!(
+            "#[derive(Data)] pub enum Move {{ {variants} }} #[action] pub fn act(choice: Move) -> Move {{ choice }}"
+        );
+        write_source(&devnet, "quest", &(table.unwrap_or_default() + &action));
+        run_offline(
+            &devnet,
+            "quest",
+            &format!("contract deploy --devnet ../net {options}"),
+        )
+    };
+    let (original, swapped) = (Some("gold: u32, level: u32"), Some("level: u32, gold: u32"));
+    let row_change = "table heroes: {gold:u32,level:u32} became {level:u32,gold:u32}";
+    deploy_version(original, "Heal, Flee", "").expect_success();
+    deploy_version(swapped, "Surrender, Heal, Flee", "")
+        .expect_failure(row_change)
+        .expect_failure("action act.choice: enum(heal,flee) became enum(surrender,heal,flee)");
+    deploy_version(None, "Heal, Flee, Surrender", "").expect_success();
+    deploy_version(swapped, "Heal, Flee, Surrender", "").expect_failure(row_change);
+    deploy_version(
+        swapped,
+        "Heal",
+        "--force --max-cpu-us 200000 --prepare ../forced.json",
+    )
+    .expect_success();
+}
