@@ -2,6 +2,11 @@
 //!
 //! Only compiler flags reach every crate of a build and override its profiles, so they are required.
 
+#![allow(
+    clippy::disallowed_methods,
+    reason = "Cargo passes its settings in the environment"
+)]
+
 use std::env;
 
 /// Some crates check for overflow only under debug assertions.

@@ -10,7 +10,7 @@ use meterchain_client::{AccountInfo, Client, ClientError, NodeClient, NodeStatus
 use meterchain_crypto::{SecretKey, derive_devnet_key};
 use meterchain_devnet::{ARCADE_CODE, Devnet};
 use meterchain_node::read_key_file;
-use meterchain_types::{Hash, Name, SignedTransaction, Transaction};
+use meterchain_types::{Hash, Name, Rules, SignedTransaction, Transaction};
 use serde_json::Value;
 
 /// Selects the chain that a command talks to.
@@ -157,6 +157,14 @@ impl Network {
             .find_account(name)
             .await?
             .with_context(|| format!("account {name} does not exist"))
+    }
+
+    /// Returns whether a transaction can name the ABI fingerprint of its arguments, with which the
+    /// chain refuses it after an incompatible upgrade. It is false while no node answers.
+    pub async fn accepts_fingerprints(&self) -> bool {
+        let chain = self.client.get_chain().await.ok();
+        let rules = chain.and_then(|chain| Rules::find(chain.protocol_version));
+        rules.is_some_and(|rules| rules.has_transaction_options)
     }
 
     /// For a devnet's `arcade` contract, the genesis ABI applies while no node is ready.

@@ -1,7 +1,7 @@
 //! `contract call`: sends or simulates one action with JSON arguments.
 
 use anyhow::{Context, Result, ensure};
-use meterchain_types::{Name, SystemAction, TransactionOptions};
+use meterchain_types::{AbiFingerprint, Name, SystemAction, TransactionOptions};
 use serde_json::Value;
 
 use crate::output::{Output, print_json};
@@ -41,6 +41,7 @@ impl CallOptions {
         let args: Value = serde_json::from_str(&self.args)
             .context(r#"the arguments are not JSON, such as '{"amount": 5}'"#)?;
         let network = self.submit.network.connect().await?;
+        let mut abi_fingerprint = None;
         let args = if contract == Name::SYSTEM {
             let action = SystemAction::from_json(action.as_str(), &args)?;
             check_new_points(&action)?;
@@ -57,10 +58,13 @@ impl CallOptions {
             );
             action.encode_args()
         } else {
-            network
-                .get_abi(contract)
-                .await?
-                .encode_args(action.as_str(), &args)?
+            let abi = network.get_abi(contract).await?;
+            if network.accepts_fingerprints().await {
+                abi_fingerprint = Some(AbiFingerprint(
+                    abi.get_action(action.as_str())?.compute_fingerprint(),
+                ));
+            }
+            abi.encode_args(action.as_str(), &args)?
         };
         let call = Call {
             sender,
@@ -69,7 +73,7 @@ impl CallOptions {
             args,
             options: TransactionOptions {
                 sponsor: self.sponsor,
-                abi_fingerprint: None,
+                abi_fingerprint,
             },
         };
         if self.simulate {

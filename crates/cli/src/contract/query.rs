@@ -30,7 +30,9 @@ pub struct QueryOptions {
 
 impl QueryOptions {
     pub async fn run(self, output: Output) -> Result<()> {
-        let network = self.network.connect().await?;
+        let network = self.network.open()?;
+        // The first release reports no chain id in its status, and cannot read at a given height.
+        let can_pin_height = network.select_node().await?.chain_id.is_some();
         let abi = network.get_abi(self.contract).await?;
         if self.typescript {
             let module = format!(
@@ -55,6 +57,7 @@ impl QueryOptions {
         }
 
         let (mut rows, mut next_cursor) = (Vec::new(), Some(String::new()));
+        let mut height_query = String::new();
         while let Some(cursor) = &next_cursor
             && rows.len() < self.limit
         {
@@ -62,9 +65,12 @@ impl QueryOptions {
             let page: RowPage = network
                 .client
                 .get_json(&format!(
-                    "{path}?prefix={key}&limit={limit}&cursor={cursor}"
+                    "{path}?prefix={key}&limit={limit}&cursor={cursor}{height_query}"
                 ))
                 .await?;
+            if can_pin_height {
+                height_query = format!("&height={}", page.height);
+            }
             rows.extend(page.rows);
             next_cursor = page.next_cursor;
         }
@@ -87,6 +93,7 @@ impl QueryOptions {
 
 #[derive(serde::Deserialize)]
 struct RowPage {
+    height: u64,
     rows: Vec<Value>,
     next_cursor: Option<String>,
 }

@@ -8,7 +8,8 @@ use anyhow::{Context, bail};
 use meterchain_abi::Abi;
 use meterchain_client::{DEFAULT_LIFETIME_SLOTS, encode_transaction};
 use meterchain_types::{
-    Name, SignedTransaction, SystemAction, Transaction, TransactionId, TransactionOptions, decimal,
+    AbiFingerprint, Name, SignedTransaction, SystemAction, Transaction, TransactionId,
+    TransactionOptions, decimal,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -66,6 +67,7 @@ impl SignOptions {
         let keys = self.keys.load_keys(&network).await?;
         let chain_id = network.get_chain_id().await?;
         let mut encoder = RequestEncoder {
+            accepts_fingerprints: network.accepts_fingerprints().await,
             network,
             abis: BTreeMap::new(),
         };
@@ -99,6 +101,7 @@ impl SignOptions {
 
 struct RequestEncoder {
     network: Network,
+    accepts_fingerprints: bool,
     abis: BTreeMap<Name, (Abi, Instant)>,
 }
 
@@ -117,9 +120,9 @@ impl RequestEncoder {
             expiry_slot,
             sponsor,
         } = request?;
-        let args = match (args, args_hex) {
+        let (args, abi_fingerprint) = match (args, args_hex) {
             (Some(_), Some(_)) => bail!("expected either args or args_hex"),
-            (None, Some(text)) => hex::decode(text).context("invalid args_hex")?,
+            (None, Some(text)) => (hex::decode(text).context("invalid args_hex")?, None),
             (args, None) => {
                 self.encode_args(contract, action, &args.unwrap_or(json!({})))
                     .await?
@@ -136,7 +139,7 @@ impl RequestEncoder {
             args,
             options: TransactionOptions {
                 sponsor,
-                abi_fingerprint: None,
+                abi_fingerprint,
             },
         };
         Ok(call.to_transaction(max_cpu_us.0, expiry_slot))
@@ -147,14 +150,14 @@ impl RequestEncoder {
         contract: Name,
         action: Name,
         args: &Value,
-    ) -> anyhow::Result<Vec<u8>> {
+    ) -> anyhow::Result<(Vec<u8>, Option<AbiFingerprint>)> {
         if contract == Name::SYSTEM {
             let action = SystemAction::from_json(action.as_str(), args)?;
             check_new_points(&action)?;
             if let SystemAction::Deploy { code } = &action {
                 check_overflow_protection(code)?;
             }
-            return Ok(action.encode_args());
+            return Ok((action.encode_args(), None));
         }
         (self.abis).retain(|_, (_, loaded_at)| loaded_at.elapsed() < ABI_LIFETIME);
         let (abi, _) = match self.abis.entry(contract) {
@@ -163,6 +166,13 @@ impl RequestEncoder {
                 entry.insert((self.network.get_abi(contract).await?, Instant::now()))
             }
         };
-        Ok(abi.encode_args(action.as_str(), args)?)
+        let fingerprint = if self.accepts_fingerprints {
+            Some(AbiFingerprint(
+                abi.get_action(action.as_str())?.compute_fingerprint(),
+            ))
+        } else {
+            None
+        };
+        Ok((abi.encode_args(action.as_str(), args)?, fingerprint))
     }
 }

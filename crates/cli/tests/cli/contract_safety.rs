@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::contract::{create_offline_command, run_offline, run_to_completion};
 use crate::support::{Completion, TestDevnet, Workspace};
@@ -179,10 +179,14 @@ fn upgrade_that_reinterprets_bytes_is_refused() {
         .expect_failure("action act.choice: enum(heal,flee) became enum(surrender,heal,flee)");
     deploy_version(None, "Heal, Flee, Surrender", "").expect_success();
     deploy_version(swapped, "Heal, Flee, Surrender", "").expect_failure(row_change);
-    deploy_version(
-        swapped,
-        "Heal",
-        "--force --max-cpu-us 200000 --prepare ../forced.json",
-    )
-    .expect_success();
+
+    // A forced upgrade still does not misread what was signed before it.
+    let request = json!({ "sender": "player0", "contract": "quest", "action": "act", "args": { "choice": "heal" }, "max_cpu_us": 5_000, "expiry_slot": devnet.get_json("p0", "/v1/status")["final_slot"].as_u64().unwrap() + 590 });
+    let signed = devnet.sign_requests(&[request]);
+    deploy_version(swapped, "Surrender, Heal", "--force").expect_success();
+    let results = devnet.submit_signed("p0", &signed, "?wait=final");
+    assert!(
+        results[0].to_string().contains("abi_mismatch"),
+        "{results:?}"
+    );
 }

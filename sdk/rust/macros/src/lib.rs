@@ -46,6 +46,10 @@ pub fn derive_contract_error(item: TokenStream) -> TokenStream {
 /// one depends on. That one uses its types, and must not export its actions or declare its ABI.
 #[doc(hidden)]
 #[proc_macro_attribute]
+#[allow(
+    clippy::disallowed_methods,
+    reason = "Cargo passes its settings in the environment"
+)]
 pub fn __export(attribute: TokenStream, item: TokenStream) -> TokenStream {
     let is_project = std::env::var("CARGO_CRATE_NAME").is_ok_and(|name| name == "contract");
     if is_project && std::env::var_os("CARGO_PRIMARY_PACKAGE").is_none() {
