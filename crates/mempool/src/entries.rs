@@ -7,6 +7,7 @@ use meterchain_types::{Name, Refusal, SignedTransaction, TransactionId};
 use serde::{Deserialize, Serialize};
 
 use crate::cost::Lane;
+use crate::pending_bills::{Allowances, PendingBills};
 
 /// The pool is nearly full when less than this fraction of it is free.
 const NEARLY_FULL_DIVISOR: usize = 4;
@@ -80,6 +81,7 @@ pub(crate) struct Entries {
     next_sequence: u64,
     totals: MempoolStatus,
     light_totals: MempoolStatus,
+    bills: PendingBills,
     sender_totals: HashMap<Name, MempoolStatus>,
 }
 
@@ -155,13 +157,13 @@ impl Entries {
     }
 
     /// Checks that `transaction` fits the pool, the part of it that `lane` may use, its sender's
-    /// share and, if given, `available_us`.
+    /// share and, if given, `allowances`.
     pub fn check_limits(
         &self,
         config: &MempoolConfig,
         transaction: &SignedTransaction,
         lane: Lane,
-        available_us: Option<u64>,
+        allowances: Option<Allowances>,
     ) -> Result<(), Refusal> {
         let sender = self.sender_totals.get(&transaction.sender);
         let sender = sender.copied().unwrap_or_default();
@@ -177,13 +179,9 @@ impl Entries {
         if lane != Lane::Light && other_space.used[0] > 0 {
             other_space.check_limits(transaction, &sender)?;
         }
-        let bill_us = sender.pending_bill_us + u128::from(transaction.max_cpu_us);
-        if available_us.is_some_and(|available_us| bill_us > u128::from(available_us)) {
-            return Err(Refusal::PendingLimit {
-                account: transaction.sender,
-            });
-        }
-        Ok(())
+        allowances.map_or(Ok(()), |allowances| {
+            self.bills.check_bill(transaction, allowances)
+        })
     }
 
     /// Adds `transaction`, which must have passed [`Self::check_limits`], unless its id is present.
@@ -192,6 +190,7 @@ impl Entries {
             return;
         }
         self.totals.add_transaction(&transaction);
+        self.bills.add_bill(&transaction);
         let sender_totals = self.sender_totals.entry(transaction.sender).or_default();
         sender_totals.add_transaction(&transaction);
         let entry = Entry {
@@ -209,6 +208,7 @@ impl Entries {
             return;
         };
         self.totals.subtract_transaction(&transaction);
+        self.bills.release_bill(&transaction);
         if let hash_map::Entry::Occupied(mut totals) = self.sender_totals.entry(transaction.sender)
         {
             totals.get_mut().subtract_transaction(&transaction);

@@ -11,6 +11,7 @@ mod entries;
 mod fair_queue;
 mod mempool;
 mod misfits;
+mod pending_bills;
 mod scheduler;
 mod selection;
 mod throttle;

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use meterchain_chain::ChainState;
 use meterchain_crypto::TransactionVerifier;
-use meterchain_types::{Block, Name, Refusal, SignedTransaction, TransactionId};
+use meterchain_types::{Block, LocalFault, Name, Refusal, SignedTransaction, TransactionId};
 use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
 use crate::cost::Lane;
 use crate::cost_history::CostHistory;
 use crate::entries::Entries;
+use crate::pending_bills::Allowances;
 use crate::throttle::Throttle;
 use crate::{Cursor, MempoolConfig, MempoolStatus, SelectionLimit};
 
@@ -59,8 +60,8 @@ struct Pool {
     included_count: u64,
 }
 
-/// The limit on the sender's pending bills if a transaction has passed so far, or its answer.
-type Check = Result<Option<u64>, AdmissionResult>;
+/// The limits on the pending bills if a transaction has passed so far, or its answer.
+type Check = Result<Option<Allowances>, AdmissionResult>;
 
 impl Mempool {
     /// Creates an empty pool on top of `final_state`.
@@ -171,6 +172,13 @@ impl Mempool {
         }
     }
 
+    /// Counts a rejection of `fuel` that this node ran as leader, and that its block had no room for.
+    pub(crate) fn record_excess_rejection(&self, transaction: &SignedTransaction, fuel: u64) {
+        let mut pool = self.pool.write();
+        let slot = pool.final_state.header.slot;
+        pool.throttle.record_rejection(transaction, fuel, slot);
+    }
+
     /// Calls `read` with the cost estimates and a function that returns a transaction's lane.
     pub(crate) fn read_costs<T>(
         &self,
@@ -257,35 +265,31 @@ impl Mempool {
         let mut unverified = Vec::new();
         {
             let pool = self.pool.read();
-            refine_checks(&mut checks, batch, |transaction, _, available_us| {
-                pool.check_limits(transaction, available_us)
+            refine_checks(&mut checks, batch, |transaction, _, allowances| {
+                pool.check_limits(transaction, allowances)
                     .inspect(|_| unverified.push(transaction))
             });
         }
         let mut verdicts = verify_signatures(&unverified).into_iter();
-        refine_checks(&mut checks, batch, |_, _, available_us| {
+        refine_checks(&mut checks, batch, |_, _, allowances| {
             match verdicts.next() {
-                Some(true) => Ok(available_us),
+                Some(true) => Ok(allowances),
                 _ => Err(AdmissionResult::Refused(Refusal::InvalidSignature {})),
             }
         });
         if checks.iter().any(Check::is_ok) {
             let mut pool = self.pool.write();
-            refine_checks(
-                &mut checks,
-                batch,
-                |transaction, origin, mut available_us| {
-                    pool.check_not_pending(transaction)?;
-                    if pool.final_state.header.height != state.header.height {
-                        available_us = check_against_state(&pool.final_state, transaction, origin)?;
-                    }
-                    pool.check_limits(transaction, available_us)?;
-                    let lane = pool.select_lane(transaction);
-                    pool.throttle.consume_budget(transaction);
-                    pool.entries.insert(transaction.clone(), lane);
-                    Ok(available_us)
-                },
-            );
+            refine_checks(&mut checks, batch, |transaction, origin, mut allowances| {
+                pool.check_not_pending(transaction)?;
+                if pool.final_state.header.height != state.header.height {
+                    allowances = check_against_state(&pool.final_state, transaction, origin)?;
+                }
+                pool.check_limits(transaction, allowances)?;
+                let lane = pool.select_lane(transaction);
+                pool.throttle.consume_budget(transaction);
+                pool.entries.insert(transaction.clone(), lane);
+                Ok(allowances)
+            });
         }
         let inserted_count = checks.iter().flatten().count();
         if inserted_count > 0 {
@@ -338,15 +342,19 @@ impl Pool {
         }
     }
 
-    fn check_limits(&self, transaction: &SignedTransaction, available_us: Option<u64>) -> Check {
+    fn check_limits(
+        &self,
+        transaction: &SignedTransaction,
+        allowances: Option<Allowances>,
+    ) -> Check {
         let lane = self.select_lane(transaction);
         self.throttle
             .check_budget(transaction)
             .map_err(AdmissionResult::Refused)?;
         self.entries
-            .check_limits(&self.config, transaction, lane, available_us)
+            .check_limits(&self.config, transaction, lane, allowances)
             .map_err(AdmissionResult::Refused)?;
-        Ok(available_us)
+        Ok(allowances)
     }
 }
 
@@ -354,13 +362,31 @@ impl Pool {
 fn refine_checks<'a>(
     checks: &mut [Check],
     batch: &[(&'a SignedTransaction, Origin)],
-    mut next_check: impl FnMut(&'a SignedTransaction, Origin, Option<u64>) -> Check,
+    mut next_check: impl FnMut(&'a SignedTransaction, Origin, Option<Allowances>) -> Check,
 ) {
     for (check, (transaction, origin)) in checks.iter_mut().zip(batch) {
-        if let Ok(available_us) = *check {
-            *check = next_check(transaction, *origin, available_us);
+        if let Ok(allowances) = *check {
+            *check = next_check(transaction, *origin, allowances);
         }
     }
+}
+
+fn read_allowances(
+    state: &ChainState,
+    transaction: &SignedTransaction,
+) -> Result<Result<Allowances, Refusal>, LocalFault> {
+    let payer_us = match state.check_admission(transaction)? {
+        Ok(payer_us) => payer_us,
+        Err(refusal) => return Ok(Err(refusal)),
+    };
+    let sponsored_us = match &transaction.options.sponsor {
+        Some(sponsor) => state.get_sponsored_available_us(sponsor, &transaction.sender)?,
+        None => u64::MAX,
+    };
+    Ok(Ok(Allowances {
+        payer_us,
+        sponsored_us,
+    }))
 }
 
 /// The checks whose answer depends only on the final block, and so is the same at every node.
@@ -372,12 +398,12 @@ fn check_against_state(
     if state.history.contains(&transaction.id()) {
         return Err(AdmissionResult::Final);
     }
-    let verdict = state.check_admission(transaction).unwrap_or_else(|fault| {
+    let verdict = read_allowances(state, transaction).unwrap_or_else(|fault| {
         tracing::error!(%fault, "admission cannot read the final state");
         Err(Refusal::NotReady {})
     });
     match (verdict, origin) {
-        (Ok(available_us), Origin::Client) => Ok(Some(available_us)),
+        (Ok(allowances), Origin::Client) => Ok(Some(allowances)),
         (Ok(_), _) => Ok(None),
         (Err(Refusal::AllowanceExceeded { .. }), Origin::Relay | Origin::StaleClient) => Ok(None),
         // Later blocks cannot change these two.

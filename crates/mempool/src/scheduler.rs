@@ -311,7 +311,8 @@ impl Scheduler {
         if lane == Lane::Light {
             self.reserved_light_fuel = self.reserved_light_fuel.saturating_sub(run.cost.fuel);
         }
-        let is_rejected = entry.is_some_and(|entry| entry.receipt.outcome() == Outcome::Rejected);
+        let is_rejected = run.status == RunStatus::RejectionShareExhausted
+            || entry.is_some_and(|entry| entry.receipt.outcome() == Outcome::Rejected);
         let is_abandoned = matches!(run.status, RunStatus::Abandoned(_));
         let proper_lane = match lane {
             Lane::Light if is_abandoned || cost_ns / 1_000 > LIGHT_TRIAL.elapsed_us => Lane::Heavy,
@@ -332,6 +333,11 @@ impl Scheduler {
             }
             RunStatus::Abandoned(AbandonReason::TrialFuel) => {
                 self.is_heavy_blocked = batch.is_limited_by_budget;
+            }
+            RunStatus::RejectionShareExhausted => {
+                (self.mempool).record_excess_rejection(transaction, run.cost.fuel);
+                // The sender's other transactions in this block go last.
+                self.queues[lane as usize].correct_cost(&transaction.sender, 0, MAX_HEAVY_NS);
             }
             _ => {}
         }

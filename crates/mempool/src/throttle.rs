@@ -1,6 +1,6 @@
 //! Limits the free work of senders whose transactions keep being rejected.
 //!
-//! The only evidence is receipts in final blocks. Those transactions were authorized, so a forged
+//! The evidence is receipts in final blocks, and this node's own runs as leader. Those transactions were authorized, so a forged
 //! sender name has no effect, and a restarted node learns from the rejections at other nodes.
 
 use ahash::HashMap;
@@ -74,22 +74,29 @@ impl Throttle {
                         self.records.remove(&sender);
                     }
                 }
-            } else if self.records.len() < MAX_RECORD_COUNT || self.records.contains_key(&sender) {
-                let record = self.records.entry(sender).or_default();
-                if !record.covers_action(&entry.transaction) {
-                    record
-                        .actions
-                        .push((entry.transaction.contract, entry.transaction.action));
-                }
-                record.rejection_count += 1;
-                record.unpaid_fuel = record.unpaid_fuel.saturating_add(fuel);
-                record.max_fuel = record.max_fuel.max(fuel);
-                record.last_rejection_slot = slot;
+            } else {
+                self.record_rejection(&entry.transaction, fuel, slot);
             }
         }
         self.records.retain(|_, record| {
             slot.saturating_sub(record.last_rejection_slot) < RECORD_LIFETIME_SLOTS
         });
+    }
+
+    pub fn record_rejection(&mut self, transaction: &Transaction, fuel: u64, slot: u64) {
+        let sender = transaction.sender;
+        if self.records.len() < MAX_RECORD_COUNT || self.records.contains_key(&sender) {
+            let record = self.records.entry(sender).or_default();
+            if !record.covers_action(transaction) {
+                record
+                    .actions
+                    .push((transaction.contract, transaction.action));
+            }
+            record.rejection_count += 1;
+            record.unpaid_fuel = record.unpaid_fuel.saturating_add(fuel);
+            record.max_fuel = record.max_fuel.max(fuel);
+            record.last_rejection_slot = slot;
+        }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -3,9 +3,46 @@ use std::slice::from_ref;
 use commonware_runtime::{Runner, deterministic};
 use futures::future::join_all;
 use meterchain_mempool::{Admission, AdmissionConfig, MempoolConfig, MempoolStatus, Origin};
-use meterchain_types::ErrorCode;
+use meterchain_types::{ErrorCode, Name, Sponsorship, SystemAction};
 
 use crate::fixture::*;
+
+#[test]
+fn pending_bills_count_against_the_sponsor_and_each_players_limit_with_it() {
+    let mut node = TestNode::with_defaults();
+    let sponsor = get_player_name(LIMITED_PLAYER);
+    let action = SystemAction::SetSponsorship {
+        sponsorship: Some(Sponsorship {
+            contract: "probe".parse().unwrap(),
+            player_allowance_us: MAX_CPU_US * 3 / 2,
+        }),
+    };
+    node.submit_batch(&[node.sign_modified(LIMITED_PLAYER, |body| {
+        (body.contract, body.action) = (Name::SYSTEM, action.name());
+        body.args = action.encode_args();
+    })]);
+    node.produce_block();
+    let sign_sponsored = |node: &TestNode, players: &[usize]| -> Vec<_> {
+        let sign_call = |player: &usize| {
+            node.sign_modified(*player, |body| body.options.sponsor = Some(sponsor))
+        };
+        players.iter().map(sign_call).collect()
+    };
+    // The system action has left the sponsor a little less than three bills.
+    assert_eq!(
+        node.submit_batch(&sign_sponsored(&node, &[0, 0, 1, 2])),
+        ["pending", "pending_limit", "pending", "pending_limit"]
+    );
+    assert_eq!(
+        node.submit_batch(&node.sign_calls([0, LIMITED_PLAYER], "play")),
+        ["pending", "pending_limit"]
+    );
+    node.produce_block();
+    assert_eq!(
+        node.submit_batch(&sign_sponsored(&node, &[0, 2])),
+        ["pending"; 2]
+    );
+}
 
 #[test]
 fn stale_node_makes_no_refusal_from_its_state() {
