@@ -282,3 +282,156 @@ fn receipts_of_every_trap_are_stable() {
     });
     assert_encoding("trap_receipts", &receipts);
 }
+
+#[test]
+fn formats_of_version_2_are_stable() {
+    let chain = TestChain::new(&create_fixed_genesis());
+    let (account, contract) = (parse_name("alice"), parse_name("arcade"));
+    let mut transaction = chain.create_transaction("player0", "arcade", "raid", vec![1, 0, 0, 0]);
+    transaction.options = TransactionOptions {
+        sponsor: Some(contract),
+        abi_fingerprint: Some(AbiFingerprint([1, 2, 3, 4, 5, 6, 7, 8])),
+    };
+    assert_encoding(
+        "v2_signed_transaction",
+        &chain.sign_transaction(transaction),
+    );
+
+    let receipt = Receipt {
+        fuel: 1,
+        cpu_us: 2,
+        scaled_usage: 3,
+        resource_us: 4,
+        cold_key_count: 5,
+        ..Receipt::default()
+    };
+    assert_eq!(get_encoded_length(&receipt) as u64, Receipt::EMPTY_BYTES);
+    let codes = [
+        ErrorCode::TimeExceeded {
+            checkpoint_index: 6,
+        },
+        ErrorCode::ResourcesExceeded,
+        ErrorCode::AbiMismatch,
+        ErrorCode::ContractPaused,
+        ErrorCode::RoleLimitExceeded,
+        ErrorCode::StaleEpochChange,
+    ];
+    assert_encoding("v2_error_codes", &codes);
+    let failed_calls = vec![FailedCall {
+        index: 7,
+        error_code: ErrorCode::Unreachable,
+    }];
+    let receipts = [
+        Receipt {
+            failed_calls,
+            ..receipt.clone()
+        },
+        Receipt {
+            error_code: Some(codes[1]),
+            ..receipt
+        },
+    ];
+    assert_encoding("v2_receipts", &receipts);
+
+    let role = Role {
+        can_create_accounts: true,
+        max_allowance_us: 8,
+        can_ban: false,
+        can_pause: true,
+        actions_per_day: 9,
+    };
+    let sponsorship = Some(Sponsorship {
+        contract,
+        player_allowance_us: 10,
+    });
+    let record = chain.get_account("player0");
+    let record = Account {
+        is_banned: true,
+        unpaid_us: 11,
+        role: Some(Box::new(RoleGrant {
+            role,
+            window: record.window,
+        })),
+        sponsorship,
+        ..record
+    };
+    assert_encoding("v2_account", &record);
+    let versions = vec![ContractVersion {
+        activation_slot: 12,
+        code_hash: Hash::of_bytes(MODULE),
+    }];
+    assert_encoding(
+        "v2_contract",
+        &ContractRecord {
+            latest_deployment_slot: 13,
+            versions,
+            is_paused: true,
+        },
+    );
+    assert_golden(
+        "v2_sponsored_usage_key",
+        state_key::sponsored_usage(&contract, &account),
+    );
+
+    let producers = vec![create_producer("p0")];
+    let actions = [
+        SystemAction::ChangeEpoch {
+            base: compute_epoch_base(2, &producers, &PARAMETERS, Some(&chain.head.epoch)),
+            activation_height: 14,
+            protocol_version: 2,
+            producers,
+            parameters: PARAMETERS,
+        },
+        SystemAction::SetRole {
+            account,
+            role: Some(role),
+        },
+        SystemAction::SetBanned {
+            account,
+            is_banned: true,
+        },
+        SystemAction::SetPaused {
+            contract,
+            is_paused: true,
+        },
+        SystemAction::SetSponsorship { sponsorship },
+    ];
+    assert_encoding(
+        "v2_system_actions",
+        &actions
+            .each_ref()
+            .map(|action| (action.name(), action.encode_args())),
+    );
+    for action in actions {
+        let name = action.name();
+        assert_eq!(
+            SystemAction::from_json(name.as_str(), &action.to_json()).unwrap(),
+            action
+        );
+        assert_eq!(
+            SystemAction::decode(&name, &action.encode_args()),
+            Ok(action)
+        );
+    }
+}
+
+/// A second encoding of one value would give one transaction two ids.
+#[test]
+fn format_2_without_a_new_field_does_not_decode() {
+    let chain = TestChain::default();
+    let extend =
+        |bytes: Vec<u8>, zero_count: usize| [&[2], &bytes[1..], &vec![0; zero_count][..]].concat();
+    let transaction = encode(&chain.create_script("player0", &[]));
+    let errors = [
+        decode::<Transaction>(&extend(transaction, 2)).unwrap_err(),
+        decode::<Receipt>(&extend(encode(&Receipt::default()), 12)).unwrap_err(),
+        decode::<Account>(&extend(encode(&Account::default()), 11)).unwrap_err(),
+        decode::<ContractRecord>(&extend(encode(&ContractRecord::default()), 1)).unwrap_err(),
+    ];
+    for error in errors {
+        assert!(
+            error.to_string().contains("sets none of its fields"),
+            "{error}"
+        );
+    }
+}

@@ -1,8 +1,10 @@
 //! Tests of building and replaying blocks.
 
 mod abandonment;
+mod abi_fingerprints;
 mod billing;
 mod builder;
+mod deferred_calls;
 mod deployment_limits;
 mod fair_draws;
 mod formats;
@@ -10,8 +12,13 @@ mod genesis;
 mod history;
 mod honest_blocks;
 mod parallel;
+mod protocol_versions;
+mod rejections;
+mod resources;
+mod roles;
 mod rows;
 mod rules;
 mod simulation;
+mod sponsors;
 mod support;
 mod system_actions;

@@ -11,7 +11,7 @@ use meterchain_testkit::Step::*;
 use meterchain_testkit::{
     Forgery, Mix, TestChain, Workload, compile_probe, derive_full_key, forge_block, parse_name,
 };
-use meterchain_types::{Block, SignedTransaction, SystemAction};
+use meterchain_types::{Block, SignedTransaction, Sponsorship, SystemAction};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -171,6 +171,32 @@ fn builder_takes_results_from_workers() {
             chain.append_block(&sign_contending_scripts(&chain, &mut rng))
         ))
     );
+}
+
+/// Each transaction charges the sponsor, so a recorded read of its window would void every result.
+#[test]
+fn builder_takes_results_from_workers_when_one_sponsor_pays_for_all() {
+    let (mut chain, sponsor) = (
+        create_parallel_fork(&TestChain::default()),
+        parse_name("probe"),
+    );
+    let sponsorship = Some(Sponsorship {
+        contract: sponsor,
+        player_allowance_us: u64::MAX,
+    });
+    chain.run_system_action("probe", &SystemAction::SetSponsorship { sponsorship });
+    chain.clocks.cpu = Arc::new(SlowWorkerClock(thread::current().id()));
+    let band = get_band(&chain);
+    assert!((0..5_000).any(|_| {
+        let transactions = Vec::from_iter((0..100).map(|index| {
+            let mut transaction =
+                chain.create_script(&format!("player{}", index % 8), &[Loop(100_000)]);
+            transaction.options.sponsor = Some(sponsor);
+            chain.sign_transaction(transaction)
+        }));
+        (chain.append_block(&transactions).entries.iter())
+            .any(|entry| entry.receipt.cpu_us == band.compute_ceiling_us(entry.receipt.fuel))
+    }));
 }
 
 #[test]

@@ -7,8 +7,8 @@ use meterchain_testkit::{
     Step, TestChain, create_steady_clocks, derive_full_key, parse_name, rebuild_block, sign_block,
 };
 use meterchain_types::{
-    AccountKey, Block, BlockEntry, BlockHeader, KeyScope, Receipt, SignedTransaction, Transaction,
-    decode,
+    AccountKey, Block, BlockEntry, BlockHeader, Hash, KeyScope, Receipt, SignedTransaction,
+    Transaction, decode,
 };
 use proptest::test_runner::{Config, RngSeed};
 
@@ -115,5 +115,31 @@ pub fn sign_padded_call(chain: &TestChain, byte_count: usize) -> SignedTransacti
     chain.sign_transaction(Transaction {
         max_cpu_us: chain.head.epoch.parameters.max_transaction_cpu_us,
         ..chain.create_transaction("player0", "missing", "run", vec![0; byte_count])
+    })
+}
+
+/// Returns the `max_cpu_us` that a client gets from a simulation of `transaction`.
+pub fn suggest_limit(chain: &TestChain, transaction: &Transaction) -> u64 {
+    let unlimited = Transaction {
+        max_cpu_us: 0,
+        ..transaction.clone()
+    };
+    let simulation =
+        (chain.chain).simulate(&chain.head, &unlimited, chain.clocks.clone(), Hash::ZERO);
+    simulation.unwrap().unwrap().suggested_max_cpu_us
+}
+
+/// Returns the verdict on a block that holds all of `transactions`, whatever its limits. None may draw.
+pub fn check_forced_block(chain: &TestChain, transactions: &[SignedTransaction]) -> Verdict {
+    check_edited(chain, &chain.build_block(&[]).0, |header, entries| {
+        let build_alone = |transaction| {
+            chain
+                .build_block(std::slice::from_ref(transaction))
+                .0
+                .entries[0]
+                .clone()
+        };
+        entries.extend(transactions.iter().map(build_alone));
+        rebuild_block(&chain.head, header, entries);
     })
 }

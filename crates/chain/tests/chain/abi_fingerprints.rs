@@ -1,0 +1,98 @@
+//! Arguments that were encoded for one ABI are never read under an incompatible one.
+
+use meterchain_abi::Abi;
+use meterchain_testkit::TestChain;
+use meterchain_types::{AbiFingerprint, ErrorCode, Outcome, SystemAction, Transaction};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+fn create_module(args: &Value, other_action: &str) -> Vec<u8> {
+    let abi = json!({ "version": 1, "actions": [{ "name": "act", "args": args }, { "name": other_action }] });
+    let text = format!(
+        r#"(module (memory 1) (func (export "act")) (@custom "meterchain.abi" {:?}))"#,
+        abi.to_string()
+    );
+    wat::parse_str(text).unwrap()
+}
+
+fn create_move_args(variants: &[&str]) -> Value {
+    json!([{ "name": "choice", "type": { "enum": { "name": "Move", "variants": variants } } }])
+}
+
+#[test]
+fn only_a_compatible_upgrade_accepts_earlier_transactions() {
+    let original = create_move_args(&["attack", "heal"]);
+    let code = create_module(&original, "first");
+    let fingerprint = Abi::from_wasm(&code)
+        .unwrap()
+        .get_action("act")
+        .unwrap()
+        .compute_fingerprint();
+    let base = TestChain::with_genesis(|genesis| genesis.contracts[1].code = code);
+    let mut extended = original.clone();
+    extended
+        .as_array_mut()
+        .unwrap()
+        .push(json!({ "name": "count", "type": "u8" }));
+    for (code, is_compatible) in [
+        (create_module(&original, "second"), true),
+        (
+            create_module(&create_move_args(&["attack", "heal", "surrender"]), "first"),
+            true,
+        ),
+        (
+            create_module(&create_move_args(&["attack", "surrender", "heal"]), "first"),
+            false,
+        ),
+        (create_module(&extended, "first"), false),
+        (
+            wat::parse_str(r#"(module (memory 1) (func (export "act")))"#).unwrap(),
+            false,
+        ),
+    ] {
+        let mut chain = base.clone();
+        let create_call = |chain: &TestChain| {
+            let mut transaction = chain.create_transaction("player0", "probe", "act", vec![1]);
+            transaction.options.abi_fingerprint = Some(AbiFingerprint(fingerprint));
+            transaction
+        };
+        assert_eq!(
+            chain
+                .run_system_action("probe", &SystemAction::Deploy { code })
+                .error_code,
+            None
+        );
+        assert_eq!(chain.run_transaction(create_call(&chain)).error_code, None);
+
+        // It was admitted before the activation, and reaches a block after it.
+        let pending = chain.sign_transaction(create_call(&chain));
+        advance_slots(&mut chain, 20);
+        let admission = chain.head.check_admission(&pending).unwrap();
+        assert_eq!(
+            admission.err().map(|refusal| refusal.code()),
+            (!is_compatible).then_some("abi_mismatch")
+        );
+        let (block, head) = chain.build_block(&[pending]);
+        let receipt = &block.entries[0].receipt;
+        assert_eq!(get_verdict(&chain, &block), Ok(()));
+        if is_compatible {
+            assert_eq!(receipt.error_code, None);
+            continue;
+        }
+        assert_eq!(
+            (receipt.error_code, receipt.outcome()),
+            (Some(ErrorCode::AbiMismatch), Outcome::Rejected)
+        );
+        assert_eq!(head.state.root(), chain.head.state.root());
+        let verdict = check_edited(&chain, &block, |_, entries| {
+            entries[0].receipt.error_code = None
+        });
+        assert_eq!(verdict, Err("R10"));
+        let unchecked = Transaction {
+            options: Default::default(),
+            ..create_call(&chain)
+        };
+        assert_eq!(chain.run_transaction(unchecked).error_code, None);
+    }
+}

@@ -1,0 +1,234 @@
+//! Delegated rights, bans and pauses.
+
+use meterchain_state::StateReader;
+use meterchain_testkit::Step::*;
+use meterchain_testkit::{TestChain, derive_full_key, parse_name};
+use meterchain_types::ErrorCode::{self, *};
+use meterchain_types::SystemAction::{self, *};
+use meterchain_types::{Role, WINDOW_SLOTS, state_key};
+
+use crate::support::*;
+
+const SIGN_UP: Role = Role {
+    can_create_accounts: true,
+    max_allowance_us: 9_000,
+    can_ban: false,
+    can_pause: false,
+    actions_per_day: 100,
+};
+
+fn set_role(chain: &mut TestChain, account: &str, role: Option<Role>) {
+    let action = SetRole {
+        account: parse_name(account),
+        role,
+    };
+    assert_eq!(run_action(chain, "operator", &action), None);
+}
+
+fn run_action(chain: &mut TestChain, sender: &str, action: &SystemAction) -> Option<ErrorCode> {
+    chain.run_system_action(sender, action).error_code
+}
+
+fn create_account(name: &str, allowance_us: u64) -> SystemAction {
+    CreateAccount {
+        name: parse_name(name),
+        keys: vec![derive_full_key(name)],
+        threshold: 1,
+        allowance_us,
+        used_us: 0,
+    }
+}
+
+fn set_banned(account: &str, is_banned: bool) -> SystemAction {
+    SetBanned {
+        account: parse_name(account),
+        is_banned,
+    }
+}
+
+fn set_paused(contract: &str, is_paused: bool) -> SystemAction {
+    SetPaused {
+        contract: parse_name(contract),
+        is_paused,
+    }
+}
+
+#[test]
+fn each_right_allows_only_its_action_until_it_is_revoked() {
+    let account = parse_name("player1");
+    let actions = [
+        create_account("alice", 9_000),
+        set_banned("player1", true),
+        set_paused("arcade", true),
+        create_account("bob", 9_001),
+        SetRole {
+            account: parse_name("player0"),
+            role: Some(SIGN_UP),
+        },
+        SetAllowance {
+            account,
+            allowance_us: 1,
+        },
+        SetKeys {
+            account,
+            keys: vec![derive_full_key("player0")],
+            threshold: 1,
+        },
+    ];
+    for right_index in 0..3 {
+        let mut chain = TestChain::default();
+        let role = Role {
+            can_create_accounts: right_index == 0,
+            can_ban: right_index == 1,
+            can_pause: right_index == 2,
+            ..SIGN_UP
+        };
+        set_role(&mut chain, "player0", Some(role));
+        for (index, action) in actions.iter().enumerate() {
+            let expected = (index != right_index).then_some(Unauthorized);
+            assert_eq!(
+                run_action(&mut chain, "player0", action),
+                expected,
+                "{action:?}"
+            );
+        }
+        set_role(&mut chain, "player0", None);
+        assert_eq!(
+            run_action(&mut chain, "player0", &actions[right_index]),
+            Some(Unauthorized)
+        );
+    }
+}
+
+#[test]
+fn role_has_a_daily_limit_on_its_successes() {
+    let mut chain = TestChain::default();
+    let role = Role {
+        actions_per_day: 2,
+        ..SIGN_UP
+    };
+    set_role(&mut chain, "player0", Some(role));
+    for (name, expected) in [
+        ("a", None),
+        ("a", Some(AccountExists)),
+        ("b", None),
+        ("c", Some(RoleLimitExceeded)),
+    ] {
+        assert_eq!(
+            run_action(&mut chain, "player0", &create_account(name, 0)),
+            expected
+        );
+    }
+    set_role(&mut chain, "player0", Some(role));
+    assert_eq!(
+        run_action(&mut chain, "player0", &create_account("c", 0)),
+        Some(RoleLimitExceeded)
+    );
+    advance_slots(&mut chain, WINDOW_SLOTS / 2);
+    for (name, expected) in [("c", None), ("d", Some(RoleLimitExceeded))] {
+        assert_eq!(
+            run_action(&mut chain, "player0", &create_account(name, 0)),
+            expected
+        );
+    }
+}
+
+#[test]
+fn r2_banned_account_sends_nothing() {
+    let mut chain = TestChain::default();
+    let roll = chain.sign_roll("player1");
+    let entry = chain.build_block(std::slice::from_ref(&roll)).0.entries[0].clone();
+    assert_eq!(
+        run_action(&mut chain, "operator", &set_banned("player1", true)),
+        None
+    );
+    assert_eq!(
+        chain
+            .head
+            .check_admission(&roll)
+            .unwrap()
+            .unwrap_err()
+            .code(),
+        "account_banned"
+    );
+    let (block, _) = chain.build_block(std::slice::from_ref(&roll));
+    assert!(block.entries.is_empty());
+    assert_eq!(
+        check_edited(&chain, &block, |_, entries| entries.push(entry)),
+        Err("R2")
+    );
+
+    assert_eq!(
+        run_action(&mut chain, "operator", &set_banned("player1", false)),
+        None
+    );
+    assert_eq!(
+        chain.append_block(&[roll]).entries[0].receipt.error_code,
+        None
+    );
+}
+
+#[test]
+fn nobody_bans_the_operator_and_only_it_bans_a_delegate() {
+    let mut chain = TestChain::default();
+    set_role(
+        &mut chain,
+        "player0",
+        Some(Role {
+            can_ban: true,
+            ..SIGN_UP
+        }),
+    );
+    set_role(&mut chain, "player1", Some(SIGN_UP));
+    for (sender, account, expected) in [
+        ("operator", "operator", Some(InvalidArguments)),
+        ("player0", "operator", Some(InvalidArguments)),
+        ("player0", "player1", Some(Unauthorized)),
+        ("player0", "nobody", Some(UnknownAccount)),
+        ("operator", "player1", None),
+    ] {
+        assert_eq!(
+            run_action(&mut chain, sender, &set_banned(account, true)),
+            expected
+        );
+    }
+}
+
+#[test]
+fn paused_contract_runs_no_call_keeps_its_rows_and_can_be_upgraded() {
+    let mut chain = TestChain::default();
+    chain.run_script(&[CallNested(1), SetRow(1)]);
+    assert_eq!(
+        run_action(&mut chain, "operator", &set_paused("system", true)),
+        Some(UnknownContract)
+    );
+    assert_eq!(
+        run_action(&mut chain, "operator", &set_paused("callee", true)),
+        None
+    );
+    let direct = chain.create_transaction("player0", "callee", "run", Vec::new());
+    let admission = chain
+        .head
+        .check_admission(&chain.sign_transaction(direct.clone()));
+    assert_eq!(admission.unwrap().unwrap_err().code(), "contract_paused");
+    assert_eq!(
+        chain.run_transaction(direct).error_code,
+        Some(ContractPaused)
+    );
+
+    let code = meterchain_testkit::compile_probe();
+    assert_eq!(run_action(&mut chain, "callee", &Deploy { code }), None);
+    advance_slots(&mut chain, 20);
+    assert_eq!(
+        chain.run_script(&[CallNested(0)]).error_code,
+        Some(ContractPaused)
+    );
+    let row_key = state_key::row(&parse_name("callee"), &[1]);
+    assert!(chain.head.state.get(&row_key).unwrap().is_some());
+
+    assert_eq!(
+        run_action(&mut chain, "operator", &set_paused("callee", false)),
+        None
+    );
+    assert_eq!(chain.run_script(&[CallNested(0)]).error_code, None);
+}

@@ -1,0 +1,211 @@
+//! A sponsor pays for its players, within its own window and one for each player.
+
+use meterchain_chain::Chain;
+use meterchain_platform::WorkerPool;
+use meterchain_testkit::Step::{self, *};
+use meterchain_testkit::{TestChain, parse_name};
+use meterchain_types::{
+    ErrorCode, Receipt, Refusal, SignedTransaction, Sponsorship, SystemAction, Transaction,
+};
+
+use crate::support::*;
+
+/// Returns a chain whose players have no allowance, and on which `callee` pays for calls of `probe`.
+fn create_sponsored_chain(sponsor_allowance_us: u64, player_allowance_us: u64) -> TestChain {
+    let mut chain = TestChain::with_genesis(|genesis| {
+        genesis.accounts[..8]
+            .iter_mut()
+            .for_each(|player| player.allowance_us = 0);
+    });
+    set_sponsorship(&mut chain, Some(player_allowance_us));
+    let allowance = SystemAction::SetAllowance {
+        account: parse_name("callee"),
+        allowance_us: get_usage(&chain, "callee").used_us + sponsor_allowance_us,
+    };
+    chain.run_system_action("operator", &allowance);
+    chain
+}
+
+fn set_sponsorship(chain: &mut TestChain, player_allowance_us: Option<u64>) {
+    let sponsorship = player_allowance_us.map(|player_allowance_us| Sponsorship {
+        contract: parse_name("probe"),
+        player_allowance_us,
+    });
+    let transaction = Transaction {
+        max_cpu_us: 100,
+        ..chain.create_system_transaction("callee", &SystemAction::SetSponsorship { sponsorship })
+    };
+    assert_eq!(chain.run_transaction(transaction).error_code, None);
+}
+
+fn add_sponsor(mut transaction: Transaction, max_cpu_us: u64) -> Transaction {
+    (transaction.options.sponsor, transaction.max_cpu_us) =
+        (Some(parse_name("callee")), max_cpu_us);
+    transaction
+}
+
+fn sign_sponsored(
+    chain: &TestChain,
+    sender: &str,
+    script: &[Step],
+    max_cpu_us: u64,
+) -> SignedTransaction {
+    chain.sign_transaction(add_sponsor(chain.create_script(sender, script), max_cpu_us))
+}
+
+fn get_player_available_us(chain: &TestChain, player: &str) -> u64 {
+    (chain.head)
+        .get_sponsored_available_us(&parse_name("callee"), &parse_name(player))
+        .unwrap()
+}
+
+#[test]
+fn sponsor_is_charged_once_and_the_player_is_not() {
+    let mut chain = create_sponsored_chain(100_000, 1_000);
+    let (player, available_us) = (
+        chain.get_account("player0"),
+        get_usage(&chain, "callee").available_us,
+    );
+    let transactions = [&[SetRow(1)], &[Abort(1)], &[Overflow]]
+        .map(|script| sign_sponsored(&chain, "player0", script, 500));
+    assert_eq!(
+        chain.head.check_admission(&transactions[0]),
+        Ok(Ok(available_us))
+    );
+    let block = chain.append_block(&[transactions.clone(), transactions.clone()].concat());
+    assert!(chain.append_block(&transactions).entries.is_empty());
+    let receipts = Vec::from_iter(block.entries.iter().map(|entry| &entry.receipt));
+    let charged_us: u64 = receipts.iter().copied().map(Receipt::charged_us).sum();
+    assert_eq!(
+        (receipts.len(), charged_us),
+        (3, receipts[0].cpu_us + receipts[1].cpu_us)
+    );
+    assert_eq!(
+        get_usage(&chain, "callee").available_us,
+        available_us - charged_us
+    );
+    assert_eq!(
+        receipts[2].scaled_usage,
+        chain.get_account("callee").window.scaled_usage
+    );
+    assert_eq!(
+        get_player_available_us(&chain, "player0"),
+        1_000 - charged_us
+    );
+    assert_eq!(get_player_available_us(&chain, "player1"), 1_000);
+    assert_eq!(chain.get_account("player0"), player);
+}
+
+#[test]
+fn r9_both_windows_must_cover_the_limit() {
+    for (sponsor_us, player_us) in [(700, 5_000), (5_000, 700)] {
+        let chain = create_sponsored_chain(sponsor_us, player_us);
+        let (covered, uncovered) = (
+            sign_sponsored(&chain, "player0", &[], 700),
+            sign_sponsored(&chain, "player0", &[], 701),
+        );
+        assert!(matches!(
+            chain.head.check_admission(&uncovered),
+            Ok(Err(Refusal::AllowanceExceeded {
+                available_us: 700,
+                ..
+            }))
+        ));
+        for (transaction, expected) in [
+            (covered, None),
+            (uncovered, Some(ErrorCode::AllowanceExceeded)),
+        ] {
+            let (block, _) = chain.build_block(&[transaction]);
+            assert_eq!(
+                (
+                    block.entries[0].receipt.error_code,
+                    get_verdict(&chain, &block)
+                ),
+                (expected, Ok(()))
+            );
+            let verdict = check_rebuilt(&chain, &block, |entry| {
+                entry.receipt.error_code = expected.xor(Some(ErrorCode::AllowanceExceeded));
+                entry.receipt.cpu_us = if expected.is_some() { 8 } else { 0 };
+            });
+            assert_eq!(verdict, Err("R9"));
+        }
+    }
+}
+
+#[test]
+fn only_a_current_offer_for_the_called_contract_pays() {
+    let chain = create_sponsored_chain(100_000, 1_000);
+    let (mut ended, mut banned) = (chain.clone(), chain.clone());
+    set_sponsorship(&mut ended, None);
+    banned.run_system_action(
+        "operator",
+        &SystemAction::SetBanned {
+            account: parse_name("callee"),
+            is_banned: true,
+        },
+    );
+    for (mut chain, contract, sponsor) in [
+        (chain.clone(), "arcade", "callee"),
+        (chain.clone(), "probe", "operator"),
+        (chain, "probe", "nobody"),
+        (ended, "probe", "callee"),
+        (banned, "probe", "callee"),
+    ] {
+        let mut transaction = add_sponsor(
+            chain.create_transaction("player0", contract, "run", Vec::new()),
+            100,
+        );
+        transaction.options.sponsor = Some(parse_name(sponsor));
+        let admission = chain
+            .head
+            .check_admission(&chain.sign_transaction(transaction.clone()));
+        assert_eq!(admission.unwrap().unwrap_err().code(), "not_sponsored");
+        let root = chain.head.state.root();
+        assert_eq!(
+            chain.run_transaction(transaction).error_code,
+            Some(ErrorCode::AllowanceExceeded)
+        );
+        assert_eq!(chain.head.state.root(), root);
+    }
+}
+
+#[test]
+fn a_new_offer_keeps_what_each_player_has_used() {
+    let mut chain = create_sponsored_chain(100_000, 1_000);
+    let block = chain.append_block(&[sign_sponsored(&chain, "player0", &[Loop(u64::MAX)], 600)]);
+    assert_eq!(block.entries[0].receipt.cpu_us, 600);
+    set_sponsorship(&mut chain, None);
+    set_sponsorship(&mut chain, Some(700));
+    assert_eq!(get_player_available_us(&chain, "player0"), 100);
+}
+
+#[test]
+fn parallel_execution_equals_serial_execution_while_the_sponsor_runs_out() {
+    let mut serial = create_sponsored_chain(30_000, 6_000);
+    let mut rejection_count = 0;
+    for _ in 0..12 {
+        let mut parallel = serial.clone();
+        parallel.chain =
+            Chain::new(serial.chain.id(), WorkerPool::new(4).unwrap()).with_speculation_workers(4);
+        let sign_next = |index: u64| {
+            sign_sponsored(
+                &serial,
+                &format!("player{}", index % 8),
+                &[Loop(100_000)],
+                1_000 + index * 7 % 300,
+            )
+        };
+        let transactions = Vec::from_iter((0..128).map(sign_next));
+        let block = serial.append_block(&transactions);
+        assert_eq!(parallel.append_block(&transactions), block);
+        rejection_count += block
+            .entries
+            .iter()
+            .filter(|entry| entry.receipt.error_code.is_some())
+            .count();
+    }
+    assert!(
+        (1..1_000).contains(&rejection_count),
+        "{rejection_count} rejections"
+    );
+}
