@@ -7,7 +7,7 @@ use meterchain_types::{Hash, Rules};
 use meterchain_vm::{Engine, validate_module};
 
 libfuzzer_sys::fuzz_target!(|code: &[u8]| -> Corpus {
-    if validate_module(code).is_err() {
+    if validate_module(Rules::LATEST, code).is_err() {
         return Corpus::Reject;
     }
     let (engine, code_hash) = (Engine::default(), Hash::of_bytes(code));

@@ -2,8 +2,9 @@
 
 #![no_main]
 
+use meterchain_types::Rules;
 use meterchain_vm::validate_module;
 
 libfuzzer_sys::fuzz_target!(|code: &[u8]| {
-    assert_eq!(validate_module(code), validate_module(code));
+    assert_eq!(validate_module(Rules::LATEST, code), validate_module(Rules::LATEST, code));
 });

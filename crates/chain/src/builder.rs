@@ -3,17 +3,13 @@
 use std::sync::Arc;
 
 use meterchain_crypto::ProducerKeys;
-use meterchain_metering::{
-    AbandonReason, FuelBand, Recorder, RecorderConfig, RunCost, TrialLimit, Watchdog,
-};
+use meterchain_metering::{AbandonReason, Recorder, RecorderConfig, RunCost, TrialLimit, Watchdog};
 use meterchain_platform::Clocks;
 use meterchain_types::{
-    Account, Block, BlockContext, BlockEntry, LocalFault, Name, Outcome, Parameters, ResourceCost,
-    Rules, SLOT_DURATION_US, SeedProof, SignedTransaction, TransactionId,
+    Account, Block, BlockContext, BlockEntry, LocalFault, Name, Outcome, ResourceCost, Rules,
+    SeedProof, SignedTransaction, TransactionId,
 };
-use meterchain_vm::limits::{
-    MAX_DATA_BYTES, MAX_DRAW_BYTES, MAX_EVENT_DATA_BYTES, MAX_EVENTS, MAX_INPUTS,
-};
+use meterchain_vm::limits::{MAX_DATA_BYTES, MAX_DRAW_BYTES, MAX_INPUTS, MAX_TOTAL_EVENT_BYTES};
 
 use crate::batch::{Attempt, Batch};
 use crate::execution::{Environment, TransactionOutput, run_transaction};
@@ -24,15 +20,13 @@ use crate::speculation::MIN_HEAVY_FUEL;
 use crate::transaction_state::{PendingWrites, TransactionState};
 use crate::{BlockError, Chain, ChainState};
 
-/// An upper bound on an encoded receipt. The added constants cover names, tags and lengths.
-const MAX_RECEIPT_BYTES: usize = MAX_EVENTS * (MAX_EVENT_DATA_BYTES + 70)
-    + MAX_INPUTS * (MAX_DRAW_BYTES + 5)
-    + MAX_DATA_BYTES
-    + Rules::LATEST.max_deferred_calls * 40
-    + 128;
-
-/// The shortest real-time stop: half a slot, which an ordinary run survives on a busy machine.
-const MIN_STOP_US: u64 = SLOT_DURATION_US / 2;
+/// Returns an upper bound on an encoded receipt. The added constants cover names, tags and lengths.
+fn compute_max_receipt_bytes(rules: &Rules) -> usize {
+    let record_count = (rules.engine.max_events).saturating_add(rules.max_deferred_calls);
+    (record_count.saturating_mul(70)).saturating_add(
+        MAX_TOTAL_EVENT_BYTES + MAX_INPUTS * (MAX_DRAW_BYTES + 5) + MAX_DATA_BYTES + 128,
+    )
+}
 
 /// The estimate for an action that has had no heavy call in this block.
 const LIGHT_ACTION_FUEL: u64 = 60_000;
@@ -43,13 +37,6 @@ type HeavyActions = rpds::RedBlackTreeMapSync<(Name, Name), u64>;
 fn estimate_fuel(heavy_actions: &HeavyActions, transaction: &SignedTransaction) -> u64 {
     let fuel = heavy_actions.get(&(transaction.contract, transaction.action));
     fuel.copied().unwrap_or(LIGHT_ACTION_FUEL)
-}
-
-/// Returns the real time after which a run is abandoned, even if it has drawn. A run that keeps to
-/// the fuel band has ended well before, at the latest as `cpu_exceeded`.
-fn compute_stop_us(parameters: &Parameters) -> u64 {
-    let max_bill_us = parameters.max_transaction_cpu_us;
-    (max_bill_us.saturating_add(max_bill_us / 4)).max(MIN_STOP_US)
 }
 
 #[derive(Clone)]
@@ -84,9 +71,13 @@ impl Batch for RecordedBatch {
         let transaction = &self.transactions[index];
         let source = Recorder::new(&self.config, transaction.id(), transaction.max_cpu_us);
         let mut watchdog = Watchdog::new(is_cancelled);
-        let stop_us = compute_stop_us(&environment.epoch.parameters);
-        let band = FuelBand::new(&environment.epoch.parameters);
-        watchdog.start_timer(&*self.config.get_clocks().cpu, band, self.trial, stop_us);
+        let (rules, parameters) = (environment.rules, &environment.epoch.parameters);
+        watchdog.start_timer(
+            &*self.config.get_clocks().cpu,
+            rules,
+            parameters,
+            self.trial,
+        );
         let source = watchdog.supervise_source(source);
         let result = run_transaction(environment, state, transaction, sender, source);
         Attempt::from_result(result, &watchdog, |error| match error {})
@@ -323,7 +314,8 @@ impl BlockBuilder {
             );
         }
         let required_fuel = output.receipt.fuel.max(output.reserved_fuel.unwrap_or(0));
-        let required_bytes = (transaction.as_bytes().len()).saturating_add(MAX_RECEIPT_BYTES);
+        let required_bytes = (transaction.as_bytes().len())
+            .saturating_add(compute_max_receipt_bytes(self.block.shared.rules));
         let required = ResourceCost {
             fuel: required_fuel,
             bytes: required_bytes.try_into().unwrap_or(u64::MAX),

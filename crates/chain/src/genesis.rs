@@ -178,7 +178,9 @@ fn write_contract(
     let quota_bytes = find_account(genesis, &name)
         .ok_or(GenesisError::MissingOwner { name })?
         .storage_quota_bytes;
-    validate_module(&contract.code).map_err(|error| GenesisError::InvalidModule { name, error })?;
+    let rules = Rules::resolve(genesis.protocol_version, 0)?;
+    validate_module(rules, &contract.code)
+        .map_err(|error| GenesisError::InvalidModule { name, error })?;
     let code_hash = Hash::of_bytes(&contract.code);
     let versions = vec![ContractVersion {
         activation_slot: genesis.slot,

@@ -45,5 +45,6 @@ pub use error::{BlockError, InvalidBlock};
 pub use genesis::GenesisError;
 pub use history::RecentHistory;
 pub use meterchain_metering::{AbandonReason, RunCost, TrialLimit};
+pub use meterchain_vm::LogEntry;
 pub use replayer::BlockReplayer;
 pub use simulation::{Simulation, SimulationWarning};

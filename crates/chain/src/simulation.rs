@@ -1,14 +1,17 @@
 //! Runs an unsigned transaction without storing anything.
 
-use meterchain_metering::{FuelBand, Recorder, RecorderConfig, TimeRange};
+use meterchain_metering::{FuelBand, Recorder, RecorderConfig, TimeRange, TrialLimit, Watchdog};
 use meterchain_platform::Clocks;
 use meterchain_types::{
     Account, Authorization, ErrorCode, Hash, Input, LocalFault, PublicKey, Receipt, Refusal, Rules,
     Signature, SignedTransaction, Transaction, Version,
 };
+use meterchain_vm::LogEntry;
 
 use crate::authorization::{check_max_cpu, check_options, compute_max_cpu_range};
-use crate::execution::{Environment, PayerWindows, TransactionOutput, execute_with_allowance};
+use crate::execution::{
+    Environment, ExecutionError, PayerWindows, TransactionOutput, execute_with_allowance,
+};
 use crate::{Chain, ChainState};
 
 /// The predicted result of a transaction.
@@ -20,6 +23,8 @@ pub struct Simulation {
     pub suggested_max_cpu_us: u64,
     /// Problems that the outcome alone does not show.
     pub warnings: Vec<SimulationWarning>,
+    /// The contracts' debug messages.
+    pub logs: Vec<LogEntry>,
 }
 
 /// A problem that a simulation found.
@@ -172,14 +177,36 @@ impl Chain {
         };
         let execute = |signed: &SignedTransaction, available_us| {
             let source = Recorder::new(&config, signed.id(), signed.max_cpu_us);
-            execute_with_allowance(
+            let mut watchdog = Watchdog::new(&|| false);
+            watchdog.start_timer(
+                &*config.get_clocks().cpu,
+                rules,
+                parameters,
+                TrialLimit::NONE,
+            );
+            let result = execute_with_allowance(
                 &environment,
                 &head.state,
                 signed,
                 sender.clone(),
                 available_us,
-                source,
-            )
+                watchdog.supervise_source(source),
+            );
+            match result {
+                Ok(output) => Ok(output),
+                Err(ExecutionError::Fault(fault)) => Err(fault),
+                // No leader would include the transaction.
+                Err(ExecutionError::Input(_)) => Ok(TransactionOutput {
+                    receipt: Receipt {
+                        error_code: Some(ErrorCode::TimeExceeded {
+                            checkpoint_index: 0,
+                        }),
+                        fuel: watchdog.measure_cost().fuel,
+                        ..Receipt::default()
+                    },
+                    ..TransactionOutput::default()
+                }),
+            }
         };
         let suggest_limit = |output: &TransactionOutput| {
             (output.compute_safe_limit_us(rules, FuelBand::new(parameters), sender.unpaid_us))
@@ -213,6 +240,7 @@ impl Chain {
             receipt: output.receipt,
             suggested_max_cpu_us: suggested_us,
             warnings,
+            logs: output.logs,
         }))
     }
 }

@@ -3,9 +3,25 @@
 use std::convert::Infallible;
 
 use meterchain_platform::Clocks;
-use meterchain_types::{Hash, Input, Parameters, TransactionId};
+use meterchain_types::{Hash, Input, Parameters, SLOT_DURATION_US, TransactionId};
 
-use crate::{Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange, derive_draw};
+use crate::{
+    Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange, TimeStop, derive_draw,
+};
+
+/// Outside a reservation, a run is too slow once its CPU time is this many times the band's ceiling,
+const SLOW_CEILING_FACTOR: u64 = 4;
+/// ... and at least this long.
+const MIN_SLOW_CPU_US: u64 = 20_000;
+/// How long a run may go on after it has accessed more cold keys than an ordinary one.
+const MAX_EXCESS_KEY_TIME_NS: u64 = 100_000_000;
+
+/// Returns the time by which every run that keeps to the fuel band has ended, with a margin. It is
+/// at least half a slot, which an ordinary run survives on a busy machine.
+pub fn compute_max_run_us(parameters: &Parameters) -> u64 {
+    let max_bill_us = parameters.max_transaction_cpu_us;
+    (max_bill_us.saturating_add(max_bill_us / 4)).max(SLOT_DURATION_US / 2)
+}
 
 /// What the recorders of one block share.
 #[derive(Clone)]
@@ -16,6 +32,7 @@ pub struct RecorderConfig {
     /// Above this fuel a transaction stops as soon as the band permits, whatever the clock says.
     /// Otherwise a fast endless loop would fit in no block, and so would never be billed.
     fuel_limit: u64,
+    max_run_us: u64,
 }
 
 impl RecorderConfig {
@@ -31,6 +48,7 @@ impl RecorderConfig {
             time_range,
             seed,
             fuel_limit: parameters.fuel_per_slot,
+            max_run_us: compute_max_run_us(parameters),
         }
     }
 }
@@ -48,6 +66,8 @@ pub struct Recorder<'a> {
     measured_ns: u64,
     /// The latest sample of the CPU clock, while the meter is running.
     previous_sample_ns: Option<u64>,
+    /// The real time of the first checkpoint with [`TimeStop::ManyColdKeys`].
+    many_keys_start_ns: Option<u64>,
 }
 
 impl<'a> Recorder<'a> {
@@ -62,7 +82,26 @@ impl<'a> Recorder<'a> {
             draw_count: 0,
             measured_ns: 0,
             previous_sample_ns: None,
+            many_keys_start_ns: None,
         }
+    }
+
+    /// Judges by CPU time wherever it can, so that a producer that is paused or preempted fails nobody.
+    fn is_too_slow(&mut self, checkpoint: Checkpoint) -> bool {
+        if checkpoint.time_stop == TimeStop::ManyColdKeys {
+            let now_ns = self.config.clocks.cpu.monotonic_ns();
+            let start_ns = *self.many_keys_start_ns.get_or_insert(now_ns);
+            if now_ns.saturating_sub(start_ns) > MAX_EXCESS_KEY_TIME_NS {
+                return true;
+            }
+        }
+        let slow_us = match checkpoint.is_reserved {
+            true => u64::MAX,
+            false => {
+                (checkpoint.ceiling_us.saturating_mul(SLOW_CEILING_FACTOR)).max(MIN_SLOW_CPU_US)
+            }
+        };
+        self.measured_ns / 1_000 > slow_us.min(self.config.max_run_us)
     }
 
     /// Saturation only affects a faulty clock, whose measurement is clamped into the band anyway.
@@ -86,24 +125,28 @@ impl InputSource for Recorder<'_> {
         }
     }
 
-    fn run_checkpoint(
-        &mut self,
-        Checkpoint {
+    fn run_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<MeterValue, Infallible> {
+        let Checkpoint {
             kind,
             fuel,
             floor_us,
             ceiling_us,
+            time_stop,
             ..
-        }: Checkpoint,
-    ) -> Result<MeterValue, Infallible> {
+        } = checkpoint;
         let can_exceed = ceiling_us > self.max_cpu_us;
         // The clock is a system call, so it is skipped where no measurement could change the result.
-        if can_exceed || kind != CheckpointKind::Interval {
+        let can_time_out = time_stop != TimeStop::Forbidden;
+        let is_running = self.previous_sample_ns.is_some();
+        if is_running && (can_exceed || can_time_out || kind != CheckpointKind::Interval) {
             self.sample_cpu_clock();
         }
         let meter_us = self.measured_ns.div_ceil(1_000).clamp(floor_us, ceiling_us);
         if meter_us > self.max_cpu_us || (can_exceed && fuel > self.config.fuel_limit) {
             return Ok(MeterValue::Exceeded);
+        }
+        if can_time_out && self.is_too_slow(checkpoint) {
+            return Ok(MeterValue::TimeExceeded);
         }
         if kind == CheckpointKind::Reading {
             self.inputs.push(Input::Cpu(meter_us));

@@ -2,7 +2,7 @@
 
 use meterchain_types::{ErrorCode, Input, Receipt};
 
-use crate::{Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange};
+use crate::{Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange, TimeStop};
 
 /// Why a receipt makes its block invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,6 +58,8 @@ pub enum InvalidReceipt {
         cpu_us: u64,
         max_cpu_us: u64,
     },
+    #[error("replay does not allow time_exceeded at checkpoint {checkpoint_index}")]
+    FalseTimeExceeded { checkpoint_index: u32 },
     #[error(
         "error code {recorded:?} is wrong for max_cpu_us {max_cpu_us} and an available allowance of {available_us} us"
     )]
@@ -84,6 +86,7 @@ impl InvalidReceipt {
             Self::ReadingOutOfOrder { .. } => "R6",
             Self::OutsideFuelBand { .. }
             | Self::AboveMaxCpu { .. }
+            | Self::FalseTimeExceeded { .. }
             | Self::FalseCpuExceeded { .. } => "R7",
             Self::AllowanceMismatch { .. } => "R9",
             Self::ResultMismatch { .. } => "R10",
@@ -172,6 +175,21 @@ impl<'a> Replayer<'a> {
         }
         Ok(is_stop)
     }
+
+    /// R7, for `time_exceeded`: "Replay reaches the recorded checkpoint, and the run is not protected
+    /// there." R10 checks the bill.
+    fn is_recorded_time_stop(&self, checkpoint: Checkpoint) -> Result<bool, InvalidReceipt> {
+        let Some(ErrorCode::TimeExceeded { checkpoint_index }) = self.receipt.error_code else {
+            return Ok(false);
+        };
+        let is_stop = checkpoint.index == checkpoint_index;
+        if is_stop && checkpoint.time_stop == TimeStop::Forbidden
+            || checkpoint.kind == CheckpointKind::Exit
+        {
+            return Err(InvalidReceipt::FalseTimeExceeded { checkpoint_index });
+        }
+        Ok(is_stop)
+    }
 }
 
 impl InputSource for Replayer<'_> {
@@ -182,6 +200,9 @@ impl InputSource for Replayer<'_> {
     fn run_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<MeterValue, InvalidReceipt> {
         if self.is_recorded_stop(checkpoint)? {
             return Ok(MeterValue::Exceeded);
+        }
+        if self.is_recorded_time_stop(checkpoint)? {
+            return Ok(MeterValue::TimeExceeded);
         }
         let Checkpoint {
             kind,

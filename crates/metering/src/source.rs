@@ -43,8 +43,21 @@ pub struct Checkpoint {
     pub floor_us: u64,
     /// The highest valid meter value. Only above `max_cpu_us` does it let the producer stop the run.
     pub ceiling_us: u64,
-    /// Whether `fuel` is within a reservation, where no producer may stop the run.
+    /// Whether `fuel` is within a reservation, where the run cannot end as `cpu_exceeded`.
     pub is_reserved: bool,
+    /// Whether the run can end as `time_exceeded`.
+    pub time_stop: TimeStop,
+}
+
+/// Whether, and on what ground, a producer may end a run as `time_exceeded`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TimeStop {
+    /// It may not.
+    Forbidden,
+    /// The run has passed the fuel that is protected.
+    MuchFuel,
+    /// The run has accessed so many keys that it can have waited long for the disk.
+    ManyColdKeys,
 }
 
 /// The result of a [`Checkpoint`].
@@ -54,6 +67,8 @@ pub enum MeterValue {
     Within(u64),
     /// The transaction stops here, and its bill is `max_cpu_us`.
     Exceeded,
+    /// The transaction stops here because it is too slow, and its bill is the band's ceiling.
+    TimeExceeded,
 }
 
 /// Supplies the time, the CPU meter and random bytes to one transaction.

@@ -4,9 +4,11 @@
 //! is always a local decision. It never yields a verdict, so clocks and settings may reach it.
 
 use meterchain_platform::CpuClock;
-use meterchain_types::Input;
+use meterchain_types::{Input, Parameters, Rules};
 
-use crate::{Checkpoint, CheckpointKind, FuelBand, InputSource, MeterValue};
+use crate::{Checkpoint, CheckpointKind, FuelBand, InputSource, MeterValue, compute_max_run_us};
+
+const LAST_RESORT_DELAY_US: u64 = 150_000;
 
 /// What a run may use before the caller decides whether it is worth more.
 ///
@@ -86,20 +88,26 @@ impl<'a> Watchdog<'a> {
         }
     }
 
-    /// Starts timing the run, which also ends at `trial` and after `stop_us` of real time.
+    /// Starts timing the run, which also ends at `trial` and at the real-time stop.
     pub fn start_timer(
         &mut self,
         clock: &'a dyn CpuClock,
-        band: FuelBand,
+        rules: &Rules,
+        parameters: &Parameters,
         trial: TrialLimit,
-        stop_us: u64,
     ) {
+        // Where a slow run can get a receipt, that has priority, and the stop is a last resort.
+        let delay_us = rules
+            .engine
+            .time
+            .as_ref()
+            .map_or(0, |_| LAST_RESORT_DELAY_US);
         self.timer = Some(Timer {
             clock,
-            band,
+            band: FuelBand::new(parameters),
             start_ns: clock.monotonic_ns(),
             trial,
-            stop_us,
+            stop_us: compute_max_run_us(parameters).saturating_add(delay_us),
         });
     }
 

@@ -6,7 +6,7 @@ use meterchain_metering::FuelBand;
 use meterchain_types::{
     Block, BlockEntry, ErrorCode, FailedCall, Input, Receipt, SignedTransaction, get_block_time_us,
 };
-use meterchain_vm::fuel::{CHECKPOINT_INTERVAL, compute_transaction_fuel};
+use meterchain_vm::fuel::CHECKPOINT_INTERVAL;
 
 use crate::{parse_name, rebuild_block, sign_block};
 
@@ -114,7 +114,10 @@ pub fn forge_block(
                 .max_by_key(|entry| entry.receipt.fuel)
                 .filter(|entry| entry.receipt.fuel > CHECKPOINT_INTERVAL)?;
             entry.receipt.error_code = None;
-            entry.receipt.fuel = compute_transaction_fuel(entry.transaction.as_bytes().len());
+            entry.receipt.fuel = meterchain_chain::execution::compute_transaction_fuel(
+                parent.epoch.get_rules().ok()?,
+                &entry.transaction,
+            );
             entry.receipt.cpu_us =
                 find_last_reading(&mut entry.receipt).map_or(1, |reading_us| *reading_us);
         }

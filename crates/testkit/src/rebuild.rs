@@ -37,6 +37,10 @@ impl InputSource for UncheckedSource<'_> {
         {
             return Ok(MeterValue::Exceeded);
         }
+        let checkpoint_index = checkpoint.index;
+        if self.receipt.error_code == Some(ErrorCode::TimeExceeded { checkpoint_index }) {
+            return Ok(MeterValue::TimeExceeded);
+        }
         if checkpoint.kind == CheckpointKind::Reading
             && let Some(Input::Cpu(reading_us)) =
                 self.readings.find(|input| matches!(input, Input::Cpu(_)))

@@ -5,7 +5,7 @@ mod common;
 use common::support::build_module;
 use common::{ARCADE, measure_us};
 use meterchain_types::{Hash, Rules};
-use meterchain_vm::{Engine, compute_deployment_interval, validate_module};
+use meterchain_vm::{Engine, validate_module};
 
 /// Each statement is repeated with `#` replaced by a local's index.
 const SHAPES: [(&str, u32, &str); 11] = [
@@ -53,18 +53,20 @@ const SHAPES: [(&str, u32, &str); 11] = [
 /// Returns the largest count for which `build` gives a valid module.
 fn find_largest_count(limit: u32, build: impl Fn(u32) -> Vec<u8>) -> u32 {
     let counts: Vec<_> = (1..=limit).collect();
-    counts.partition_point(|&count| validate_module(&build(count)).is_ok()) as u32
+    counts.partition_point(|&count| validate_module(Rules::LATEST, &build(count)).is_ok()) as u32
 }
 
 fn print_times(label: &str, code: &[u8]) {
-    let validate_ms = measure_us(3, || validate_module(code).unwrap()) / 1e3;
+    let validate_ms = measure_us(3, || drop(validate_module(Rules::LATEST, code))) / 1e3;
     let compile_ms = measure_us(1, || {
         Engine::default().prefetch_code(Rules::V1, Hash::of_bytes(code), code.to_vec().into())
     }) / 1e3;
     println!(
         "{label:<18} {:>6} bytes, validate {validate_ms:>5.2} ms, compile {compile_ms:>5.0} ms, interval {} slots",
         code.len(),
-        compute_deployment_interval(code).unwrap()
+        validate_module(Rules::LATEST, code)
+            .unwrap()
+            .deployment_interval_slots
     );
 }
 

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
-use meterchain_types::{Hash, LocalFault, Rules};
+use meterchain_types::{ErrorCode, Hash, LocalFault, Rules};
 
 use crate::instrument::encode_module;
 use crate::interpreter::InterpretedCode;
 use crate::memory_image::MemoryImage;
 use crate::native::NativeCode;
-use crate::to_fault;
 use crate::validate::ValidModule;
+use crate::{Halt, to_fault};
 
 /// Identifies a [`Contract`] in every cache. Instrumentation writes a version's prices into the code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +40,23 @@ pub(crate) struct PreparedModule {
     pub maximum_pages: u64,
     /// Whether the compiler is known to need little time and memory for it.
     pub is_cheap_to_compile: bool,
+    /// Whether [`classify_failure`] applies.
+    pub has_stack_pointer: bool,
+}
+
+/// The export of global 0, in which LLVM keeps the pointer to its stack in memory.
+pub(crate) const STACK_POINTER_EXPORT: &str = "global0";
+/// LLVM's leaf functions use this much stack without moving the pointer.
+pub(crate) const RED_ZONE_BYTES: i32 = 128;
+
+/// Names the cause of an access outside memory if the stack, which grows down to 0, is exhausted.
+pub(crate) fn classify_failure(halt: Halt, stack_pointer: Option<i32>) -> Halt {
+    match (halt, stack_pointer) {
+        (Halt::Outcome(ErrorCode::MemoryOutOfBounds), Some(..RED_ZONE_BYTES)) => {
+            ErrorCode::StackOverflow.into()
+        }
+        (halt, _) => halt,
+    }
 }
 
 impl PreparedModule {
@@ -49,12 +66,14 @@ impl PreparedModule {
         let action_names = source.actions.iter().map(|(name, _)| (*name).to_owned());
         Ok(Self {
             key: CodeKey::new(rules, code_hash),
-            instrumented: encode_module(&source).map_err(to_fault)?.into(),
+            instrumented: encode_module(rules, &source).map_err(to_fault)?.into(),
             action_indices: action_names.zip(0..).collect(),
             memory_image: MemoryImage::new(&source.data),
             initial_pages: source.initial_pages,
             maximum_pages: source.maximum_pages,
-            is_cheap_to_compile: source.is_cheap_to_compile(),
+            is_cheap_to_compile: source.check_merges(Rules::LATEST).is_ok(),
+            has_stack_pointer: rules.engine.detects_memory_stack_overflow
+                && source.has_stack_pointer(),
         })
     }
 }

@@ -166,12 +166,12 @@ impl Engine {
             return loaded.run_action(action_index, frame);
         };
         let Compiler::Background(queue) = &*self.compiler else {
-            return code.run_action(action_index, module.maximum_pages, frame);
+            return code.run_action(action_index, module, frame);
         };
         // A sender does not pay for this node's delay in compiling.
         let was_paused = frame.session.set_meter_paused(code.is_awaiting_compiler());
         let start_fuel = frame.session.get_fuel();
-        let result = code.run_action(action_index, module.maximum_pages, frame);
+        let result = code.run_action(action_index, module, frame);
         frame.session.set_meter_paused(was_paused);
         if code.record_fuel(frame.session.get_fuel().saturating_sub(start_fuel)) {
             queue.add_hot_contract(module.key);

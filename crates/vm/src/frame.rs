@@ -5,13 +5,12 @@
 
 use std::ops::Range;
 
-use meterchain_types::{ErrorCode, Event, Name};
+use meterchain_types::{ErrorCode, Event, FuelCost, FuelSchedule, Hash, Name};
 
 use crate::deferred_call::DeferredCall;
-use crate::fuel::{self, Cost};
 use crate::limits::*;
 use crate::session::Session;
-use crate::{Halt, to_fault, to_usize};
+use crate::{Halt, debug_log, to_fault, to_usize};
 
 /// The result for something absent, and the `after_len` that starts a scan.
 const ABSENT: i32 = -1;
@@ -25,6 +24,7 @@ const DATA: LengthLimit = LengthLimit(MAX_DATA_BYTES, ErrorCode::DataLimitExceed
 const ACCOUNT_NAME: LengthLimit = LengthLimit(Name::MAX_LENGTH, ErrorCode::DataLimitExceeded);
 const EVENT_NAME: LengthLimit = LengthLimit(Name::MAX_LENGTH, ErrorCode::EventLimitExceeded);
 const EVENT_DATA: LengthLimit = LengthLimit(MAX_EVENT_DATA_BYTES, ErrorCode::EventLimitExceeded);
+const MEMORY: LengthLimit = LengthLimit(usize::MAX, ErrorCode::MemoryOutOfBounds);
 const DRAW: LengthLimit = LengthLimit(MAX_DRAW_BYTES, ErrorCode::InputLimitExceeded);
 
 impl LengthLimit {
@@ -54,6 +54,14 @@ impl<'a> GuestMemory<'a> {
         self.0
             .get(limit.check_range(pointer, length)?)
             .ok_or(ErrorCode::MemoryOutOfBounds)
+    }
+
+    fn read_array<const N: usize>(&self, pointer: u32) -> Result<[u8; N], ErrorCode> {
+        let bytes = self
+            .0
+            .get(to_usize(pointer)..)
+            .and_then(<[u8]>::first_chunk);
+        bytes.copied().ok_or(ErrorCode::MemoryOutOfBounds)
     }
 
     fn into_slice(self, range: Range<usize>) -> Result<&'a mut [u8], ErrorCode> {
@@ -86,7 +94,8 @@ impl<'a, 'session> Frame<'a, 'session> {
         let loaded = engine.load_contract(self.session, self.contract)?;
         let module = &loaded.contract.module;
         let action_index = *(module.action_indices.get(action)).ok_or(ErrorCode::UnknownAction)?;
-        self.charge_cost(fuel::INSTANTIATE, to_usize(module.initial_pages))?;
+        self.session
+            .charge_entry(self.contract, module.initial_pages)?;
         engine.run_action(loaded, action_index, &mut self)?;
         Ok(self.return_value)
     }
@@ -100,13 +109,31 @@ impl<'a, 'session> Frame<'a, 'session> {
         function: impl FnOnce(&mut Self, GuestMemory<'_>) -> Result<R, Halt>,
     ) -> Result<(R, i64), Halt> {
         self.session.set_counter(counter)?;
-        self.session.charge_fuel(fuel::HOST_CALL)?;
+        self.session.charge_fuel(self.session.prices.host_call)?;
         let result = function(self, memory)?;
         Ok((result, self.session.get_counter()?))
     }
 
-    fn charge_cost(&mut self, cost: Cost, unit_count: usize) -> Result<(), Halt> {
+    fn charge_cost(&mut self, cost: FuelCost, unit_count: usize) -> Result<(), Halt> {
         self.session.charge_fuel(cost.compute_fuel(unit_count))
+    }
+
+    fn charge_write(&mut self, key_len: usize, value_len: usize) -> Result<(), Halt> {
+        let prices = self.session.prices;
+        let excess_len = key_len.saturating_sub(FuelSchedule::SHORT_KEY_BYTES);
+        let fuel = prices
+            .write_row
+            .compute_fuel(key_len.saturating_add(value_len));
+        (self.session)
+            .charge_fuel(fuel.saturating_add(prices.write_long_key.compute_fuel(excess_len)))
+    }
+
+    /// Its price and outcome do not depend on whether the message is kept.
+    fn log_message(&mut self, memory: GuestMemory<'_>, range: Range<usize>, is_panic: bool) {
+        if self.session.call.collects_logs {
+            let message = memory.0.get(range).unwrap_or(b"<outside memory>");
+            debug_log::append_entry(&mut self.session.logs, *self.contract, message, is_panic);
+        }
     }
 
     /// Copies at most `capacity` bytes of `value` to `output` and returns the length of `value`.
@@ -119,7 +146,7 @@ impl<'a, 'session> Frame<'a, 'session> {
     ) -> Result<i32, Halt> {
         let length = value.len().min(to_usize(capacity));
         let destination = memory.into_slice(to_range(output, length))?;
-        self.charge_cost(fuel::COPY, length)?;
+        self.charge_cost(self.session.prices.copy, length)?;
         destination.copy_from_slice(&value[..length]);
         Ok(value.len().try_into().map_err(to_fault)?)
     }
@@ -146,7 +173,7 @@ impl Frame<'_, '_> {
         value_len: u32,
     ) -> Result<(), Halt> {
         let value = memory.read_bytes(value, value_len, DATA)?;
-        self.charge_cost(fuel::RETURN_VALUE, value.len())?;
+        self.charge_cost(self.session.prices.return_value, value.len())?;
         value.clone_into(&mut self.return_value);
         Ok(())
     }
@@ -189,7 +216,7 @@ impl Frame<'_, '_> {
         name_len: u32,
     ) -> Result<i32, Halt> {
         let name = memory.read_bytes(name, name_len, ACCOUNT_NAME)?;
-        self.session.charge_fuel(fuel::READ_ACCOUNT)?;
+        self.session.charge_fuel(self.session.prices.read_account)?;
         match Name::from_bytes(name) {
             Ok(name) => Ok(self.session.host.has_account(&name)?.into()),
             Err(_) => Ok(0),
@@ -206,22 +233,29 @@ impl Frame<'_, '_> {
 
     pub fn get_time_us(&mut self, _: GuestMemory<'_>) -> Result<u64, Halt> {
         self.session.count_input()?;
-        self.session.charge_fuel(fuel::READ_TIME)?;
+        self.session.charge_fuel(self.session.prices.read_time)?;
         self.session.host.read_time_us()
     }
 
     pub fn get_cpu_us(&mut self, _: GuestMemory<'_>) -> Result<u64, Halt> {
         self.session.count_input()?;
-        self.session.charge_fuel(fuel::READ_CPU)?;
+        self.session.charge_fuel(self.session.prices.read_cpu)?;
         self.session.host.read_cpu_us(self.session.get_fuel())
     }
 
-    pub fn reserve_fuel(&mut self, _: GuestMemory<'_>, fuel: u64) -> Result<(), Halt> {
+    pub fn reserve_fuel(&mut self, memory: GuestMemory<'_>, fuel: u64) -> Result<(), Halt> {
         let total_fuel = self
             .session
             .get_fuel()
             .checked_add(fuel)
             .ok_or(ErrorCode::ReservationExceeded)?;
+        // No producer may stop a run within its reservation, so that must be unable to take long.
+        if let Some(rules) = &self.session.call.rules.engine.time
+            && memory.0.len() / PAGE_BYTES > to_usize(rules.small_memory_pages)
+            && total_fuel > rules.max_large_memory_fuel
+        {
+            return Err(ErrorCode::ReservationExceeded.into());
+        }
         self.session.host.check_reservation(total_fuel)?;
         // Only the contract that draws knows how much it needs afterwards.
         if self.session.callers.is_empty() {
@@ -246,7 +280,7 @@ impl Frame<'_, '_> {
         }
         let output = memory.into_slice(DRAW.check_range(output, length)?)?;
         self.session.count_input()?;
-        self.charge_cost(fuel::DRAW, output.len())?;
+        self.charge_cost(self.session.prices.draw, output.len())?;
         self.session.has_drawn = true;
         self.session.host.draw_random(output)
     }
@@ -257,7 +291,7 @@ impl Frame<'_, '_> {
         height: u64,
         output: u32,
     ) -> Result<(), Halt> {
-        self.session.charge_fuel(fuel::READ_SEED)?;
+        self.session.charge_fuel(self.session.prices.read_seed)?;
         let seed = self
             .session
             .host
@@ -278,7 +312,10 @@ impl Frame<'_, '_> {
         let key = memory.read_bytes(key, key_len, ROW_KEY)?;
         let value = self.session.host.get_row(self.contract, key)?;
         let value_len = value.as_ref().map_or(0, |value| value.len());
-        self.charge_cost(fuel::READ_ROW, key.len().saturating_add(value_len))?;
+        self.charge_cost(
+            self.session.prices.read_row,
+            key.len().saturating_add(value_len),
+        )?;
         value.map_or(Ok(ABSENT), |value| {
             self.write_output(memory, output, capacity, &value)
         })
@@ -294,7 +331,7 @@ impl Frame<'_, '_> {
     ) -> Result<(), Halt> {
         let key = memory.read_bytes(key, key_len, ROW_KEY)?;
         let value = memory.read_bytes(value, value_len, ROW_VALUE)?;
-        self.charge_cost(fuel::WRITE_ROW, key.len().saturating_add(value.len()))?;
+        self.charge_write(key.len(), value.len())?;
         self.session.host.set_row(self.contract, key, value)
     }
 
@@ -305,7 +342,7 @@ impl Frame<'_, '_> {
         key_len: u32,
     ) -> Result<(), Halt> {
         let key = memory.read_bytes(key, key_len, ROW_KEY)?;
-        self.charge_cost(fuel::WRITE_ROW, key.len())?;
+        self.charge_write(key.len(), 0)?;
         self.session.host.remove_row(self.contract, key)
     }
 
@@ -324,7 +361,7 @@ impl Frame<'_, '_> {
             ABSENT => None,
             _ => Some(memory.read_bytes(after, after_len, ROW_KEY)?),
         };
-        self.session.charge_fuel(fuel::SCAN_ROW)?;
+        self.session.charge_fuel(self.session.prices.scan_row)?;
         let key = self
             .session
             .host
@@ -342,14 +379,18 @@ impl Frame<'_, '_> {
         data: u32,
         data_len: u32,
     ) -> Result<(), Halt> {
-        if self.session.events.len() >= MAX_EVENTS {
+        if self.session.events.len() >= self.session.call.rules.engine.max_events {
             return Err(ErrorCode::EventLimitExceeded.into());
         }
         let name = memory.read_bytes(name, name_len, EVENT_NAME)?;
         let name = Name::from_bytes(name).map_err(|_| ErrorCode::EventLimitExceeded)?;
         let data = memory.read_bytes(data, data_len, EVENT_DATA)?;
+        self.session.event_bytes = self.session.event_bytes.saturating_add(data.len());
+        if self.session.event_bytes > MAX_TOTAL_EVENT_BYTES {
+            return Err(ErrorCode::EventLimitExceeded.into());
+        }
         self.charge_cost(
-            fuel::EMIT_EVENT,
+            self.session.prices.emit_event,
             to_usize(name_len).saturating_add(data.len()),
         )?;
         self.session.events.push(Event {
@@ -396,7 +437,7 @@ impl Frame<'_, '_> {
             .len()
             .saturating_add(action.len())
             .saturating_add(args.len());
-        self.charge_cost(fuel::CALL_CONTRACT, byte_count)?;
+        self.charge_cost(self.session.prices.call_contract, byte_count)?;
         let contract = Name::from_bytes(contract).map_err(|_| ErrorCode::UnknownContract)?;
         let action = str::from_utf8(action).map_err(|_| ErrorCode::UnknownAction)?;
         if is_deferred {
@@ -431,5 +472,56 @@ impl Frame<'_, '_> {
         let length = self.write_output(memory, output, capacity, &call_result);
         self.call_result = call_result;
         length
+    }
+
+    pub fn compute_sha256(
+        &mut self,
+        memory: GuestMemory<'_>,
+        input: u32,
+        input_len: u32,
+        output: u32,
+    ) -> Result<(), Halt> {
+        let input = memory.read_bytes(input, input_len, MEMORY)?;
+        self.charge_cost(self.session.prices.sha256, input.len())?;
+        let digest = Hash::of_bytes(input);
+        self.write_output(memory, output, u32::MAX, &digest.0)
+            .map(drop)
+    }
+
+    pub fn verify_ed25519(
+        &mut self,
+        memory: GuestMemory<'_>,
+        public_key: u32,
+        signature: u32,
+        message: u32,
+        message_len: u32,
+    ) -> Result<i32, Halt> {
+        let public_key: [u8; 32] = memory.read_array(public_key)?;
+        let signature: [u8; 64] = memory.read_array(signature)?;
+        let message = memory.read_bytes(message, message_len, MEMORY)?;
+        self.charge_cost(self.session.prices.ed25519, message.len())?;
+        let result = ed25519_zebra::VerificationKey::try_from(public_key)
+            .and_then(|key| key.verify(&signature.into(), message));
+        Ok(result.is_ok().into())
+    }
+
+    pub fn debug_log(
+        &mut self,
+        memory: GuestMemory<'_>,
+        message: u32,
+        message_len: u32,
+    ) -> Result<(), Halt> {
+        self.log_message(memory, to_range(message, to_usize(message_len)), false);
+        Ok(())
+    }
+
+    pub fn abort_panic(
+        &mut self,
+        memory: GuestMemory<'_>,
+        message: u32,
+        message_len: u32,
+    ) -> Result<(), Halt> {
+        self.log_message(memory, to_range(message, to_usize(message_len)), true);
+        Err(ErrorCode::Unreachable.into())
     }
 }

@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use meterchain_types::{ErrorCode, Event, FailedCall, Hash, LocalFault, Name, Rules};
 
+use crate::LogEntry;
+
 /// The top-level action of a transaction.
 #[derive(Clone, Copy, Debug)]
 pub struct Call<'a> {
@@ -20,8 +22,10 @@ pub struct Call<'a> {
     pub height: u64,
     /// The slot of the block.
     pub slot: u64,
-    /// Fuel used before the call, normally [`crate::fuel::compute_transaction_fuel`].
+    /// Fuel used before the call, normally that of the transaction's bytes.
     pub initial_fuel: u64,
+    /// Whether to fill [`Execution::logs`]. Nothing else depends on it.
+    pub collects_logs: bool,
 }
 
 /// The result of a [`Call`]. It is equal on all nodes whose [`Host`] gives equal answers.
@@ -35,6 +39,8 @@ pub struct Execution {
     pub events: Vec<Event>,
     /// The calls after a draw that failed; empty if `result` is an error.
     pub failed_calls: Vec<FailedCall>,
+    /// The contracts' messages, also after a failure.
+    pub logs: Vec<LogEntry>,
     /// Whether the contract drew random bytes.
     pub has_drawn: bool,
     /// The highest total fuel covered by a `reserve_fuel` call, if there was one.
@@ -103,6 +109,9 @@ pub trait Host {
     /// of [`crate::fuel::CHECKPOINT_INTERVAL`]. Only an error from here ends an endless loop.
     /// The exit checkpoint is the caller's, at [`Execution::fuel`].
     fn check_meter(&mut self, fuel: u64) -> Result<(), Halt>;
+
+    /// Called when a contract is entered with, or grows to, `page_count` pages of memory.
+    fn record_memory_size(&mut self, page_count: u64);
 
     /// Records or replays the time.
     fn read_time_us(&mut self) -> Result<u64, Halt>;

@@ -29,7 +29,7 @@ macro_rules! flatten_results {
 pub(crate) use flatten_results;
 
 /// Passes the table to the macro `$callback`. Each entry is implemented by the method of
-/// [`crate::frame::Frame`] with the same name.
+/// [`crate::frame::Frame`] with the same name. A protocol version has a prefix of the table.
 macro_rules! list_host_functions {
     ($callback:ident) => {
         $callback! {
@@ -59,6 +59,10 @@ macro_rules! list_host_functions {
                 contract: u32, contract_len: u32, action: u32, action_len: u32, args: u32, args_len: u32
             ) -> i32;
             read_call_result(output: u32, capacity: u32) -> i32;
+            compute_sha256(input: u32, input_len: u32, output: u32);
+            verify_ed25519(public_key: u32, signature: u32, message: u32, message_len: u32) -> i32;
+            debug_log(message: u32, message_len: u32);
+            abort_panic(message: u32, message_len: u32);
         }
     };
 }
@@ -67,6 +71,8 @@ pub(crate) use list_host_functions;
 
 macro_rules! define_find_host_signature {
     ($($name:ident($($parameter:ident: $type:ty),*) $(-> $result:ty)?;)*) => {
+        pub(crate) const HOST_FUNCTION_NAMES: &[&str] = &[$(stringify!($name)),*];
+
         pub(crate) fn find_host_signature(name: &str) -> Option<FuncType> {
             match name {
                 $(stringify!($name) => Some(FuncType::new(

@@ -10,7 +10,7 @@ use wasmi::{
     Caller, Config, Engine, Error, Extern, Func, Instance, Memory, Module, Store, TrapCode,
 };
 
-use crate::contract::PreparedModule;
+use crate::contract::{PreparedModule, STACK_POINTER_EXPORT, classify_failure};
 use crate::frame::{Frame, GuestMemory};
 use crate::imports::{flatten_results, list_host_functions};
 use crate::instrument::MEMORY_EXPORT;
@@ -92,14 +92,14 @@ impl InterpretedCode {
     pub fn run_action(
         &self,
         action_index: usize,
-        maximum_pages: u64,
+        module: &PreparedModule,
         frame: &mut Frame<'_, '_>,
     ) -> Result<(), Halt> {
         let counter = frame.session.get_counter()?;
         let data = StoreData {
             frame,
             memory: None,
-            maximum_pages,
+            maximum_pages: module.maximum_pages,
         };
         let mut store = Store::new(&self.engine, data);
         let imports = (self.module.imports())
@@ -111,8 +111,11 @@ impl InterpretedCode {
             .get_typed_func::<i64, i64>(&store, &action_index.to_string())
             .map_err(to_fault)?;
         let result = action.call(&mut store, counter);
+        let stack_pointer = (instance.get_global(&store, STACK_POINTER_EXPORT))
+            .filter(|_| module.has_stack_pointer)
+            .and_then(|global| global.get(&store).i32());
         let session = &mut *store.into_data().frame.session;
-        match result {
+        let result = match result {
             Ok(counter) => Ok(session.set_counter(counter)?),
             Err(error) if error.downcast_ref::<Halt>().is_some() => Err(error
                 .downcast()
@@ -121,7 +124,8 @@ impl InterpretedCode {
                 session.round_up_fuel();
                 Err(classify_trap(&error)?.into())
             }
-        }
+        };
+        result.map_err(|halt| classify_failure(halt, stack_pointer))
     }
 }
 

@@ -20,6 +20,7 @@ mod compile_queue;
 mod compiler_process;
 mod contract;
 mod counter;
+pub mod debug_log;
 mod deferred_call;
 mod engine;
 mod frame;
@@ -37,9 +38,10 @@ mod validate;
 
 pub use compile_queue::MAX_PREFETCH_COUNT;
 pub use compiler_process::CompilerProcess;
+pub use debug_log::LogEntry;
 pub use engine::{Compilation, DEFAULT_CACHE_BYTES, Engine};
 pub use host::{Call, Execution, Halt, Host};
-pub use validate::{ValidationError, compute_deployment_interval, validate_module};
+pub use validate::{ModuleSummary, ValidationError, validate_module};
 
 /// Converts a failure of wasmtime, wasmi or the operating system into a local fault.
 fn to_fault(error: impl std::fmt::Display) -> meterchain_types::LocalFault {

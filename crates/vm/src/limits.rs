@@ -1,4 +1,5 @@
-//! Protocol limits on modules and calls. Changing one changes which blocks are valid.
+//! The limits on modules and calls that all protocol versions share; the others are in
+//! [`EngineRules`](meterchain_types::EngineRules). Changing one changes which blocks are valid.
 
 /// Size of a module, custom sections included.
 pub const MAX_MODULE_BYTES: usize = 512 * 1024;
@@ -31,8 +32,6 @@ pub const MAX_OPERAND_STACK_HEIGHT: usize = 256;
 /// Bounds compile time: the sum over all functions of
 /// `branches × (branches / 8 + locals + operand stack height)`.
 pub const MAX_COMPLEXITY: usize = 4_000_000;
-/// Bounds the compiler's memory: `branches × (locals + operand stack height)` of one function.
-pub const MAX_FUNCTION_MERGES: usize = 150_000;
 /// Estimated compile time for each byte of a function body. A unit of complexity adds 1 µs.
 pub const COMPILE_US_PER_BYTE: usize = 8;
 /// Estimated compile time of an empty function.
@@ -51,14 +50,17 @@ pub const FRAME_BASE_UNITS: usize = 64;
 /// Contracts on the call stack.
 pub const MAX_CALL_DEPTH: usize = 8;
 
+/// A contract is cold if a transaction has entered this many others, and none of the latest is it.
+pub const WARM_CONTRACT_COUNT: usize = 7;
+
 /// Length of a row key or scan prefix.
 pub const MAX_ROW_KEY_BYTES: usize = 256;
 /// Length of a row value.
 pub const MAX_ROW_VALUE_BYTES: usize = 16_384;
 /// Length of a return value, or of the arguments of a nested call.
 pub const MAX_DATA_BYTES: usize = 16_384;
-/// Events in a transaction.
-pub const MAX_EVENTS: usize = 64;
+/// Length of the data of all events in a transaction.
+pub const MAX_TOTAL_EVENT_BYTES: usize = 256 * 1024;
 /// Length of event data.
 pub const MAX_EVENT_DATA_BYTES: usize = 4096;
 /// Entries in a transaction's input log.

@@ -1,12 +1,12 @@
 //! The state that all contracts of one transaction share.
 
-use meterchain_types::{ErrorCode, Event, FailedCall, LocalFault, Name};
+use meterchain_types::{ErrorCode, Event, FailedCall, FuelSchedule, LocalFault, Name};
 
 use crate::counter::{Counter, STACK_OVERFLOW_BIT};
 use crate::deferred_call::DeferredCall;
-use crate::fuel::{self, CHECKPOINT_INTERVAL};
-use crate::limits::MAX_INPUTS;
-use crate::{Call, Engine, Execution, Halt, Host, to_fault, to_usize};
+use crate::fuel::CHECKPOINT_INTERVAL;
+use crate::limits::{MAX_INPUTS, WARM_CONTRACT_COUNT};
+use crate::{Call, Engine, Execution, Halt, Host, LogEntry, to_fault, to_usize};
 
 pub(crate) struct Session<'a> {
     pub engine: &'a Engine,
@@ -14,7 +14,13 @@ pub(crate) struct Session<'a> {
     pub call: Call<'a>,
     /// The contracts that wait for a nested call, outermost first.
     pub callers: Vec<Name>,
+    pub prices: &'static FuelSchedule,
+    /// The contracts that nested calls entered last, least recent first.
+    recent_callees: Vec<Name>,
     pub events: Vec<Event>,
+    /// The data of all events, those of failed deferred calls included.
+    pub event_bytes: usize,
+    pub logs: Vec<LogEntry>,
     pub has_drawn: bool,
     pub reserved_fuel: Option<u64>,
     is_meter_paused: bool,
@@ -37,7 +43,11 @@ impl<'a> Session<'a> {
             host,
             call,
             callers: Vec::new(),
+            prices: &call.rules.engine.fuel,
+            recent_callees: Vec::new(),
             events: Vec::new(),
+            event_bytes: 0,
+            logs: Vec::new(),
             has_drawn: false,
             reserved_fuel: None,
             deferred_calls: Vec::new(),
@@ -87,7 +97,13 @@ impl<'a> Session<'a> {
         &mut self,
         run: impl FnOnce(&mut Self) -> Result<(), Halt>,
     ) -> Result<(), Halt> {
-        self.fuel_limit = self.reserved_fuel.unwrap_or(0);
+        if self.fuel_limit == u64::MAX {
+            // The callee can be the player's, and must not outlast the producer's real-time stop.
+            let time_rules = self.call.rules.engine.time.as_ref();
+            let max_fuel = time_rules.map_or(u64::MAX, |rules| rules.max_large_memory_fuel);
+            self.fuel_limit =
+                (self.reserved_fuel.unwrap_or(0)).min(self.fuel.saturating_add(max_fuel));
+        }
         if self.fuel >= self.fuel_limit {
             return Err(ErrorCode::ReservationExceeded.into());
         }
@@ -156,10 +172,27 @@ impl<'a> Session<'a> {
         }
         self.set_counter(counter)?;
         if page_count > 0 {
-            self.charge_fuel(fuel::GROW_MEMORY.compute_fuel(to_usize(page_count)))?;
+            self.charge_fuel(self.prices.grow_memory.compute_fuel(to_usize(page_count)))?;
+            (self.host).record_memory_size(previous_pages.saturating_add(page_count.into()));
         }
         let previous_pages = i32::try_from(previous_pages).map_err(to_fault)?;
         Ok((previous_pages, self.get_counter()?))
+    }
+
+    /// Charges for entering `contract`, whose memory has `page_count` pages.
+    pub fn charge_entry(&mut self, contract: &Name, page_count: u64) -> Result<(), Halt> {
+        self.host.record_memory_size(page_count);
+        let page_count = to_usize(page_count);
+        let mut fuel = self.prices.instantiate.compute_fuel(page_count);
+        if !self.callers.is_empty() {
+            self.recent_callees.retain(|callee| callee != contract);
+            if self.recent_callees.len() >= WARM_CONTRACT_COUNT {
+                self.recent_callees.remove(0);
+                fuel = fuel.saturating_add(self.prices.instantiate_cold.compute_fuel(page_count));
+            }
+            self.recent_callees.push(*contract);
+        }
+        self.charge_fuel(fuel)
     }
 
     /// Returns whether the meter was paused before.
@@ -197,6 +230,7 @@ impl<'a> Session<'a> {
             fuel: self.fuel,
             events,
             failed_calls,
+            logs: self.logs,
             has_drawn: self.has_drawn,
             reserved_fuel: self.reserved_fuel,
         })

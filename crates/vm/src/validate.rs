@@ -1,12 +1,14 @@
 //! Decides whether a module may be deployed, in time linear in its size.
 
+use meterchain_types::Rules;
 use wasmparser::{
     BinaryReaderError, ConstExpr, DataKind, ElementItems, ElementKind, ExternalKind, FuncType,
     FuncValidator, FunctionBody, Global, Import, Operator, Parser, Payload, TypeRef, ValidPayload,
     Validator, ValidatorResources, WasmFeatures,
 };
 
-use crate::imports::{HOST_MODULE, find_host_signature};
+use crate::contract::RED_ZONE_BYTES;
+use crate::imports::{HOST_FUNCTION_NAMES, HOST_MODULE, find_host_signature};
 use crate::limits::*;
 use crate::to_usize;
 
@@ -44,6 +46,14 @@ pub enum ValidationError {
         /// The import's name.
         name: String,
     },
+    /// An import is a host function of a later protocol version.
+    #[error("protocol version {protocol_version} does not have the host function `{name}`")]
+    UnavailableImport {
+        /// The import's name.
+        name: String,
+        /// The version of the chain.
+        protocol_version: u32,
+    },
     /// An imported or exported function has the wrong type.
     #[error("function `{name}` has type {actual}; expected {expected}")]
     SignatureMismatch {
@@ -71,25 +81,39 @@ impl From<BinaryReaderError> for ValidationError {
     }
 }
 
-/// Checks that `code` may be deployed. The verdict depends on `code` alone.
-pub fn validate_module(code: &[u8]) -> Result<(), ValidationError> {
-    ValidModule::parse(code).map(drop)
+/// What deploying a valid module costs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ModuleSummary {
+    /// An estimate of the compile time, fitted to the most expensive shapes of code.
+    pub compile_us: u64,
+    /// How many slots must separate the deployment from the contract's previous one. That limits
+    /// the share of each node's compiler that one deployer can use.
+    pub deployment_interval_slots: u64,
 }
 
-/// Validates `code` and returns how many slots must separate its deployment from the contract's
-/// previous one. That limits the share of each node's compiler that one deployer can use.
-pub fn compute_deployment_interval(code: &[u8]) -> Result<u64, ValidationError> {
+/// Checks that `code` may be deployed under `rules`. Code that is already stored runs under any.
+pub fn validate_module(rules: &Rules, code: &[u8]) -> Result<ModuleSummary, ValidationError> {
     let module = ValidModule::parse(code)?;
+    module.check_merges(rules)?;
+    let host_functions = &HOST_FUNCTION_NAMES[..rules.engine.host_function_count];
+    if let Some(name) = (module.imports.iter()).find(|name| !host_functions.contains(name)) {
+        return Err(ValidationError::UnavailableImport {
+            name: (*name).to_owned(),
+            protocol_version: rules.version,
+        });
+    }
     let costs_us = module.functions.iter().map(|function| {
         (function.body.as_bytes().len())
             .saturating_mul(COMPILE_US_PER_BYTE)
             .saturating_add(COMPILE_US_PER_FUNCTION)
             .saturating_add(function.complexity)
     });
-    let slot_count = costs_us
-        .fold(0, usize::saturating_add)
-        .div_ceil(COMPILE_US_PER_SLOT);
-    Ok(slot_count.max(1).try_into().unwrap_or(u64::MAX))
+    let compile_us = costs_us.fold(0, usize::saturating_add);
+    let to_u64 = |value: usize| value.try_into().unwrap_or(u64::MAX);
+    Ok(ModuleSummary {
+        compile_us: to_u64(compile_us),
+        deployment_interval_slots: to_u64(compile_us.div_ceil(COMPILE_US_PER_SLOT).max(1)),
+    })
 }
 
 /// The contents of a module that passed validation.
@@ -154,8 +178,23 @@ impl<'a> ValidModule<'a> {
         Ok(module)
     }
 
-    pub fn is_cheap_to_compile(&self) -> bool {
-        (self.functions.iter()).all(|function| function.merge_count <= MAX_FUNCTION_MERGES)
+    pub fn check_merges(&self, rules: &Rules) -> Result<(), ValidationError> {
+        let quantity = "branches × (locals + operand stack height) of a function";
+        let counts = self.functions.iter().map(|function| function.merge_count);
+        check_limit(
+            quantity,
+            counts.max().unwrap_or(0),
+            rules.engine.max_function_merges,
+        )
+    }
+
+    /// Returns whether global 0 looks like the stack pointer of a compiler.
+    pub fn has_stack_pointer(&self) -> bool {
+        self.globals.first().is_some_and(|global| {
+            let initial_value = global.init_expr.get_operators_reader().read();
+            global.ty.mutable
+                && matches!(initial_value, Ok(Operator::I32Const { value }) if value > RED_ZONE_BYTES)
+        })
     }
 
     /// Returns the type of a function whose index has been validated.

@@ -11,7 +11,7 @@ use meterchain_vm::{Halt, Host};
 
 use super::Environment;
 use super::meter::Meter;
-use super::resources::{AccessedKeys, ResourceCounter};
+use super::resources::AccessedKeys;
 use super::settlement::check_quota;
 use crate::records;
 use crate::transaction_state::TransactionState;
@@ -39,7 +39,7 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
         let id = self.state.intern_key(key)?;
         let map = &self.state.get_block_state().writes.map;
         if self.environment.rules.resources.is_some() && self.accessed_keys.record_access(id, map) {
-            self.meter.use_resources(ResourceCounter::add_cold_key)?;
+            self.meter.count_cold_key()?;
         }
         Ok(id)
     }
@@ -142,6 +142,12 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
         Ok(())
     }
 
+    fn record_memory_size(&mut self, page_count: u64) {
+        if let Some(guard) = &mut self.meter.stop_guard {
+            guard.record_memory_size(page_count);
+        }
+    }
+
     fn read_time_us(&mut self) -> Result<u64, Halt> {
         let time_us = self.meter.read_source(S::read_time_us)?;
         self.meter.count_input(size_of_val(&time_us))?;
@@ -166,6 +172,9 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
 
     fn begin_deferred_call(&mut self) -> Result<(), Halt> {
         self.meter.check_source()?;
+        if let Some(guard) = &mut self.meter.stop_guard {
+            guard.begin_deferred_calls();
+        }
         // Otherwise a callee could free its storage only after a win.
         self.check_quotas()?;
         self.saved_storage_deltas.clone_from(self.storage_deltas);

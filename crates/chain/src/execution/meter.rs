@@ -1,11 +1,14 @@
 //! Numbers a transaction's checkpoints, bounds the meter at each, and turns the input source's
 //! answers into outcomes.
 
-use meterchain_metering::{Checkpoint, CheckpointKind, FuelBand, InputSource, MeterValue};
+use meterchain_metering::{
+    Checkpoint, CheckpointKind, FuelBand, InputSource, MeterValue, TimeStop,
+};
 use meterchain_types::{ErrorCode, Receipt, get_encoded_length};
 use meterchain_vm::Execution;
 
 use super::resources::ResourceCounter;
+use super::stop_guard::StopGuard;
 
 pub(super) struct Meter<S: InputSource> {
     pub source: S,
@@ -20,6 +23,8 @@ pub(super) struct Meter<S: InputSource> {
     reserved_fuel: u64,
     /// Whether the fuel was within a reservation at the latest checkpoint.
     is_reserved: bool,
+    /// `None` if the run cannot end as `time_exceeded`.
+    pub stop_guard: Option<StopGuard>,
 }
 
 impl<S: InputSource> Meter<S> {
@@ -29,6 +34,7 @@ impl<S: InputSource> Meter<S> {
         max_cpu_us: u64,
         resources: Option<ResourceCounter>,
         unpaid_us: u64,
+        stop_guard: Option<StopGuard>,
     ) -> Self {
         source.set_meter_running(true);
         Self {
@@ -41,6 +47,7 @@ impl<S: InputSource> Meter<S> {
             unpaid_us,
             reserved_fuel: 0,
             is_reserved: false,
+            stop_guard,
         }
     }
 
@@ -80,6 +87,17 @@ impl<S: InputSource> Meter<S> {
         Ok(())
     }
 
+    fn get_cold_key_count(&self) -> u32 {
+        (self.resources.as_ref()).map_or(0, |resources| resources.cold_key_count)
+    }
+
+    /// Counts a cold key.
+    pub fn count_cold_key(&mut self) -> Result<(), ErrorCode> {
+        let previous_count = self.get_cold_key_count();
+        self.use_resources(ResourceCounter::add_cold_key)?;
+        (self.stop_guard.as_ref()).map_or(Ok(()), |guard| guard.check_cold_keys(previous_count))
+    }
+
     /// Counts an entry of the input log whose value has `value_bytes` bytes.
     pub fn count_input(&mut self, value_bytes: usize) -> Result<(), ErrorCode> {
         const TAG_BYTES: usize = 1;
@@ -113,10 +131,19 @@ impl<S: InputSource> Meter<S> {
             floor_us: (self.band.compute_floor_us(fuel)).clamp(lowest_us, highest_us),
             ceiling_us: (self.band.compute_ceiling_us(fuel)).clamp(lowest_us, highest_us),
             is_reserved: self.is_reserved,
+            time_stop: match (&self.stop_guard, kind) {
+                (Some(guard), CheckpointKind::Interval) => {
+                    guard.classify_checkpoint(fuel, self.reserved_fuel, self.get_cold_key_count())
+                }
+                _ => TimeStop::Forbidden,
+            },
         };
         match self.read_source(|source| source.run_checkpoint(checkpoint))? {
             MeterValue::Within(meter_us) => Ok(meter_us),
             MeterValue::Exceeded => Err(ErrorCode::CpuExceeded {
+                checkpoint_index: index,
+            }),
+            MeterValue::TimeExceeded => Err(ErrorCode::TimeExceeded {
                 checkpoint_index: index,
             }),
         }
@@ -161,6 +188,12 @@ impl<S: InputSource> Meter<S> {
                 if self.source_error.is_some() || matches!(code, ErrorCode::CpuExceeded { .. }) =>
             {
                 Err(code)
+            }
+            // The producer has no choice of bill, so nothing but the stop needs to be recorded.
+            Some(ErrorCode::TimeExceeded { .. }) => {
+                Ok((self.band.compute_ceiling_us(receipt.fuel))
+                    .max(self.compute_owed_us())
+                    .min(self.max_cpu_us))
             }
             _ => self.run_checkpoint(CheckpointKind::Exit, receipt.fuel),
         };

@@ -10,6 +10,7 @@ mod host;
 mod meter;
 mod resources;
 mod settlement;
+mod stop_guard;
 mod system;
 
 use std::collections::BTreeMap;
@@ -21,14 +22,15 @@ use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::{
     Account, EpochConfig, ErrorCode, LocalFault, Name, Receipt, Rules, SignedTransaction,
 };
-use meterchain_vm::fuel::compute_transaction_fuel;
-use meterchain_vm::{Call, Engine, Execution, Host};
+use meterchain_vm::{Call, Engine, Execution, Host, LogEntry};
+use parking_lot::Mutex;
 
 pub(crate) use self::allowance::{PayerWindows, compute_available_us};
 use self::host::TransactionHost;
 use self::meter::Meter;
 pub(crate) use self::resources::ResourceCounter;
 use self::settlement::Settlement;
+use self::stop_guard::StopGuard;
 pub(crate) use self::system::create_account;
 use crate::RecentHistory;
 use crate::abi_check::has_matching_abi;
@@ -45,6 +47,26 @@ impl ContractRunner for Engine {
     fn run_call(&self, host: &mut dyn Host, call: Call<'_>) -> Result<Execution, LocalFault> {
         self.call(host, call)
     }
+}
+
+/// Keeps the messages of the calls that it passes on.
+struct LoggingRunner<'a> {
+    runner: &'a dyn ContractRunner,
+    logs: Mutex<Vec<LogEntry>>,
+}
+
+impl ContractRunner for LoggingRunner<'_> {
+    fn run_call(&self, host: &mut dyn Host, mut call: Call<'_>) -> Result<Execution, LocalFault> {
+        call.collects_logs = true;
+        let mut execution = self.runner.run_call(host, call)?;
+        self.logs.lock().append(&mut execution.logs);
+        Ok(execution)
+    }
+}
+
+/// Returns the fuel that `transaction` uses before its action runs.
+pub fn compute_transaction_fuel(rules: &Rules, transaction: &SignedTransaction) -> u64 {
+    (rules.engine.fuel.transaction).compute_fuel(transaction.as_bytes().len())
 }
 
 /// What is equal for all transactions of one block.
@@ -73,6 +95,8 @@ pub struct TransactionOutput<W = WriteSet> {
     pub writes: W,
     /// The highest total fuel that the top-level contract reserved.
     pub reserved_fuel: Option<u64>,
+    /// The contracts' debug messages. They are not collected while a block is built or replayed.
+    pub logs: Vec<LogEntry>,
 }
 
 /// Why a transaction has no receipt.
@@ -129,6 +153,7 @@ impl TransactionRun {
             receipt: self.receipt,
             writes: state.writes,
             reserved_fuel: self.reserved_fuel,
+            logs: Vec::new(),
         })
     }
 }
@@ -162,6 +187,14 @@ pub fn execute_with_allowance<S: InputSource>(
     available_us: Result<u64, WindowOverflow>,
     source: S,
 ) -> Result<TransactionOutput, ExecutionError<S::Error>> {
+    let runner = LoggingRunner {
+        runner: environment.runner,
+        logs: Mutex::default(),
+    };
+    let environment = &Environment {
+        runner: &runner,
+        ..*environment
+    };
     let writes = BlockWrites::new(0);
     let mut state = TransactionState::new(
         BlockState {
@@ -184,6 +217,7 @@ pub fn execute_with_allowance<S: InputSource>(
         receipt: output.receipt,
         writes: writes.to_write_set(),
         reserved_fuel: output.reserved_fuel,
+        logs: runner.logs.into_inner(),
     })
 }
 
@@ -246,7 +280,7 @@ pub(crate) fn run_with_allowance<S: InputSource>(
         Err(code) => {
             let receipt = Receipt {
                 error_code: Some(code),
-                fuel: compute_transaction_fuel(transaction.as_bytes().len()),
+                fuel: compute_transaction_fuel(environment.rules, transaction),
                 inputs: source.into_inputs().map_err(ExecutionError::Input)?,
                 ..Receipt::default()
             };
@@ -303,8 +337,12 @@ fn run_action<S: InputSource>(
         args: &transaction.args,
         height: environment.height,
         slot: environment.slot,
-        initial_fuel: compute_transaction_fuel(transaction.as_bytes().len()),
+        initial_fuel: compute_transaction_fuel(environment.rules, transaction),
+        collects_logs: false,
     };
+    let is_system = transaction.contract == Name::SYSTEM;
+    // No system action can loop.
+    let time_rules = (environment.rules.engine.time.as_ref()).filter(|_| !is_system);
     let meter = Meter::start(
         source,
         FuelBand::new(&environment.epoch.parameters),
@@ -312,6 +350,7 @@ fn run_action<S: InputSource>(
         (environment.rules.resources.as_ref())
             .map(|rules| ResourceCounter::new(rules, transaction)),
         unpaid_us,
+        time_rules.map(StopGuard::new),
     );
     let mut host = TransactionHost {
         environment,
@@ -321,7 +360,7 @@ fn run_action<S: InputSource>(
         accessed_keys: Default::default(),
         saved_storage_deltas: BTreeMap::new(),
     };
-    let execution = if transaction.contract == Name::SYSTEM {
+    let execution = if is_system {
         system::run_system_action(&mut host, transaction, call.initial_fuel)?
     } else {
         environment.runner.run_call(&mut host, call)?

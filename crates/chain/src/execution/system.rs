@@ -8,8 +8,8 @@ use meterchain_types::{
     LocalFault, Name, Parameters, Producer, Role, RoleGrant, SystemAction, Transaction,
     UsageWindow, Version, compute_epoch_base, state_key,
 };
-use meterchain_vm::fuel::{CHECKPOINT_INTERVAL, SYSTEM_ACTION, compute_deploy_fuel};
-use meterchain_vm::{Execution, Halt, Host, compute_deployment_interval};
+use meterchain_vm::fuel::CHECKPOINT_INTERVAL;
+use meterchain_vm::{Execution, Halt, Host, validate_module};
 
 use super::host::TransactionHost;
 use crate::records::{compute_code_bytes, read_account, read_contract, read_epoch};
@@ -52,13 +52,15 @@ pub(super) fn run_system_action<S: InputSource>(
         sender: transaction.sender,
         fuel: initial_fuel,
     };
-    let result = call.charge_fuel(SYSTEM_ACTION).and_then(|()| {
-        call.run_action(SystemAction::decode_under(
-            rules,
-            &transaction.action,
-            &transaction.args,
-        )?)
-    });
+    let result = call
+        .charge_fuel(rules.engine.fuel.system_action)
+        .and_then(|()| {
+            call.run_action(SystemAction::decode_under(
+                rules,
+                &transaction.action,
+                &transaction.args,
+            )?)
+        });
     let result = match result {
         Ok(()) => Ok(Vec::new()),
         Err(Halt::Outcome(code)) => Err(code),
@@ -69,6 +71,7 @@ pub(super) fn run_system_action<S: InputSource>(
         fuel: call.fuel,
         events: Vec::new(),
         failed_calls: Vec::new(),
+        logs: Vec::new(),
         has_drawn: false,
         reserved_fuel: None,
     })
@@ -336,10 +339,10 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
             self.load_account(&self.sender)?.can_deploy,
             ErrorCode::Unauthorized,
         )?;
-        self.charge_fuel(compute_deploy_fuel(code.len()))?;
-        let interval_slots =
-            compute_deployment_interval(&code).map_err(|_| ErrorCode::InvalidModule)?;
-        let estimated_us = interval_slots.saturating_sub(1).saturating_mul(50_000);
+        let rules = self.host.environment.rules;
+        self.charge_fuel(rules.engine.fuel.deploy.compute_fuel(code.len()))?;
+        let summary = validate_module(rules, &code).map_err(|_| ErrorCode::InvalidModule)?;
+        let estimated_us = summary.compile_us;
         (self.host.meter).use_resources(|resources| resources.record_compilation(estimated_us))?;
         let (slot, parameters) = (
             self.host.environment.slot,
@@ -351,7 +354,7 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
         let code_hash = Hash::of_bytes(&code);
         let mut record = read_contract(self.host.state, &self.sender)?.unwrap_or_default();
         require_condition(
-            slot.saturating_sub(record.latest_deployment_slot) >= interval_slots,
+            slot.saturating_sub(record.latest_deployment_slot) >= summary.deployment_interval_slots,
             ErrorCode::DeploymentTooSoon,
         )?;
         record.latest_deployment_slot = slot;

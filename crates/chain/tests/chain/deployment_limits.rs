@@ -3,7 +3,7 @@
 use meterchain_chain::records::{compute_code_bytes, read_contract, read_storage_usage};
 use meterchain_testkit::{ARCADE_CODE, TestChain, compile_probe, parse_name};
 use meterchain_types::{ContractRecord, ErrorCode, SystemAction};
-use meterchain_vm::compute_deployment_interval;
+use meterchain_vm::validate_module;
 
 use crate::support::advance_slots;
 
@@ -41,7 +41,9 @@ fn each_distinct_module_counts_against_the_quota() {
 #[test]
 fn deployments_are_spaced_by_their_compile_cost() {
     let mut chain = TestChain::default();
-    let interval_slots = compute_deployment_interval(ARCADE_CODE).unwrap();
+    let interval_slots = validate_module(meterchain_types::Rules::LATEST, ARCADE_CODE)
+        .unwrap()
+        .deployment_interval_slots;
     // An ordinary contract can be upgraded as soon as its previous version is active.
     assert!((2..=chain.head.epoch.parameters.deployment_delay_slots).contains(&interval_slots));
     assert_eq!(deploy_code(&mut chain, &compile_probe()), None);

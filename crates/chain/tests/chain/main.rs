@@ -19,6 +19,7 @@ mod roles;
 mod rows;
 mod rules;
 mod simulation;
+mod slow_calls;
 mod sponsors;
 mod support;
 mod system_actions;

@@ -28,13 +28,18 @@ fn simulate_transaction(
 
 #[test]
 fn suggestion_covers_every_arcade_action_on_the_slowest_producer() {
-    let chain = TestChain::default();
+    check_arcade_suggestions(TestChain::with_rules(meterchain_types::Rules::V1), 20_000);
+    // A longer battle passes the fuel that a reservation protects from `time_exceeded`.
+    check_arcade_suggestions(TestChain::default(), 5_000);
+}
+
+fn check_arcade_suggestions(chain: TestChain, round_count: u32) {
     let other = parse_name("player1");
     for (action, args) in [
         ("roll", Vec::new()),
         ("transfer", encode(&(other, 1_u64))),
         ("raid", encode(&0_u32)),
-        ("battle", encode(&(other, 20_000_u32))),
+        ("battle", encode(&(other, round_count))),
         ("open_pack", encode(&50_u32)),
     ] {
         let transaction = chain.create_transaction("player0", "arcade", action, args);

@@ -13,7 +13,8 @@ use super::toolchain::STACK_BYTES;
 pub fn read_module(path: &Path) -> Result<Vec<u8>> {
     let code = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let describe_failure = || format!("{} is not a valid contract", path.display());
-    meterchain_vm::validate_module(&code).with_context(describe_failure)?;
+    meterchain_vm::validate_module(meterchain_types::Rules::LATEST, &code)
+        .with_context(describe_failure)?;
     Abi::from_wasm(&code).with_context(describe_failure)?;
     check_overflow_protection(&code).with_context(describe_failure)?;
     Ok(code)

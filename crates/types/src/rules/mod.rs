@@ -1,8 +1,10 @@
 //! Everything that differs between protocol versions. No other code compares version numbers.
 
 mod billing;
+mod engine;
 
 pub use self::billing::{ResourceRules, TieredPrice};
+pub use self::engine::{EngineRules, FuelCost, FuelSchedule, InstructionPrices, TimeRules};
 use crate::LocalFault;
 
 /// The newest protocol version that this build implements. New chains start on it.
@@ -14,6 +16,8 @@ pub struct Rules {
     /// The protocol version. It identifies the rules in headers, messages and cache keys; a rule
     /// that depends on it gets a field of its own.
     pub version: u32,
+    /// The prices, limits and imports of contracts.
+    pub engine: EngineRules,
     /// The prices and limits of bytes, cold keys, compilation and rejections, if there are any.
     pub resources: Option<ResourceRules>,
     /// Whether a transaction may name a sponsor or an ABI fingerprint.
@@ -28,6 +32,7 @@ impl Rules {
     /// Protocol version 1. It is released, so no value may change.
     pub const V1: &'static Self = &Self {
         version: 1,
+        engine: EngineRules::V1,
         resources: None,
         has_transaction_options: false,
         system_action_count: 9,
@@ -37,6 +42,7 @@ impl Rules {
     /// Protocol version 2.
     pub const V2: &'static Self = &Self {
         version: 2,
+        engine: EngineRules::V2,
         resources: Some(ResourceRules::V2),
         has_transaction_options: true,
         system_action_count: 14,

@@ -5,6 +5,7 @@
 //! entry, loop headers and bulk memory instructions. `journal/fuel-instrumentation.md` has what
 //! each detail of these sequences gains.
 
+use meterchain_types::InstructionPrices;
 use wasm_encoder::reencode::{self, Reencode, RoundtripReencoder};
 use wasm_encoder::{BlockType, BranchHint, Function, Instruction, InstructionSink, ValType};
 use wasmparser::Operator;
@@ -25,6 +26,7 @@ enum CheckSite {
 
 /// Returns the new body, and hints that mark its added branches as not taken.
 pub(super) fn instrument_function(
+    prices: &InstructionPrices,
     module: &ValidModule<'_>,
     function: &ValidFunction<'_>,
     types: TypeLayout,
@@ -57,7 +59,9 @@ pub(super) fn instrument_function(
     let mut deferred_fuel = function.local_count;
     let mut check = Some(CheckSite::FunctionEntry);
     for segment in operators.split_inclusive(ends_segment) {
-        let costs = segment.iter().map(get_instruction_fuel);
+        let costs = segment
+            .iter()
+            .map(|operator| get_instruction_fuel(prices, operator));
         deferred_fuel = costs.fold(deferred_fuel, u32::saturating_add);
         let can_defer = matches!(segment.last(), Some(Operator::BrIf { .. }))
             && is_panic_exit.next() == Some(true)

@@ -7,6 +7,7 @@
 
 mod function;
 
+use meterchain_types::Rules;
 use wasm_encoder::reencode::{self, Reencode, RoundtripReencoder};
 use wasm_encoder::{
     BranchHints, CodeSection, ConstExpr, DataSection, ElementSection, Elements, EntityType,
@@ -27,8 +28,8 @@ const GROW_MEMORY_FUNCTION: u32 = 1;
 const METER_FUNCTION_COUNT: u32 = 2;
 
 /// Validates `code` and returns the instrumented module.
-pub fn instrument_module(code: &[u8]) -> Result<Vec<u8>, ValidationError> {
-    encode_module(&ValidModule::parse(code)?)
+pub fn instrument_module(rules: &Rules, code: &[u8]) -> Result<Vec<u8>, ValidationError> {
+    encode_module(rules, &ValidModule::parse(code)?)
         .map_err(|error| ValidationError::Invalid(error.to_string()))
 }
 
@@ -55,7 +56,10 @@ fn shift_function_index(index: u32) -> u32 {
     index.saturating_add(METER_FUNCTION_COUNT)
 }
 
-pub(crate) fn encode_module(module: &ValidModule<'_>) -> Result<Vec<u8>, reencode::Error> {
+pub(crate) fn encode_module(
+    rules: &Rules,
+    module: &ValidModule<'_>,
+) -> Result<Vec<u8>, reencode::Error> {
     let (mut types, layout) = encode_types(module)?;
     let mut imports = ImportSection::new();
     let grow_types = &[ValType::I32, ValType::I64][..];
@@ -96,7 +100,12 @@ pub(crate) fn encode_module(module: &ValidModule<'_>) -> Result<Vec<u8>, reencod
     let mut branch_hints = BranchHints::new();
     let mut code = CodeSection::new();
     for function in &module.functions {
-        let (body, hints) = function::instrument_function(module, function, layout)?;
+        let (body, hints) = function::instrument_function(
+            &rules.engine.fuel.instructions,
+            module,
+            function,
+            layout,
+        )?;
         branch_hints.function_hints(shift_function_index(function.index), hints);
         code.function(&body);
     }

@@ -11,7 +11,7 @@ use meterchain_types::LocalFault;
 use wasmtime::{Global, Memory, Store, TypedFunc, Val};
 
 use super::bridge::{StoreData, call_action};
-use crate::contract::{Code, CodeKey, Contract, PreparedModule};
+use crate::contract::{Code, CodeKey, Contract, PreparedModule, classify_failure};
 use crate::frame::Frame;
 use crate::instrument::MEMORY_EXPORT;
 use crate::{Halt, to_fault};
@@ -65,6 +65,16 @@ impl LoadedContract {
             None => self.instance.insert(Instance::new(&self.contract)?),
         };
         let result = instance.run_action(action_index, module.maximum_pages, frame);
+        let result = result.map_err(|halt| {
+            let global = instance
+                .globals
+                .first()
+                .filter(|_| module.has_stack_pointer);
+            classify_failure(
+                halt,
+                global.and_then(|(global, _)| global.get(&mut instance.store).i32()),
+            )
+        });
         let has_grown = instance.memory.size(&instance.store) != module.initial_pages;
         if !has_grown && !matches!(result, Err(Halt::Fault(_))) {
             self.store_idle();
@@ -96,7 +106,7 @@ struct Instance {
     store: Store<StoreData>,
     exports: wasmtime::Instance,
     memory: Memory,
-    /// Every mutable global with its initial value.
+    /// Every mutable global, in order, with its initial value.
     globals: Vec<(Global, Val)>,
     /// The actions by index, each resolved at its first call.
     actions: Vec<Option<TypedFunc<i64, i64>>>,

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 
-use meterchain_types::ErrorCode;
+use meterchain_types::{ErrorCode, Rules};
 use meterchain_vm::instrument::instrument_module;
 use meterchain_vm::validate_module;
 use rand::{Rng, RngExt, SeedableRng};
@@ -246,7 +246,7 @@ fn compare_engines(code: &[u8], seed: u64) -> Option<ErrorCode> {
     if execution.result == Err(ErrorCode::UnknownAction) {
         return execution.result.err();
     }
-    let reference = run_instrumented(&instrument_module(code).unwrap(), MAX_FUEL);
+    let reference = run_instrumented(&instrument_module(Rules::V1, code).unwrap(), MAX_FUEL);
     assert_eq!(execution.result, reference.result, "seed {seed}");
     assert_eq!(execution.fuel, reference.fuel, "seed {seed}");
     assert_eq!(host.checkpoints, reference.checkpoints, "seed {seed}");
@@ -265,6 +265,8 @@ fn compare_engines(code: &[u8], seed: u64) -> Option<ErrorCode> {
             "original module, seed {seed}"
         );
     }
+    host.rules = Rules::V2;
+    assert_eq!(host.run_action("run").fuel, execution.fuel, "seed {seed}");
     execution.result.err()
 }
 
@@ -274,7 +276,7 @@ fn generated_modules_give_equal_results_and_fuel_on_both_engines() {
     let mut valid_count = 0;
     for seed in 0..get_seed_count() {
         let code = generate_module(&mut ChaCha8Rng::seed_from_u64(seed));
-        if validate_module(&code).is_ok() {
+        if validate_module(Rules::V1, &code).is_ok() {
             valid_count += 1;
             outcomes.insert(compare_engines(&code, seed).map_or("executed", |code| code.as_str()));
         }
@@ -306,7 +308,7 @@ fn mutated_modules_are_refused_or_run_equally_on_both_engines() {
                 1 => code[index] = random.random(),
                 _ => code[index] ^= 1 << random.random_range(0..8),
             }
-            if validate_module(&code).is_ok() {
+            if validate_module(Rules::V1, &code).is_ok() {
                 valid_count += 1;
                 compare_engines(&code, seed);
             } else {

@@ -82,7 +82,7 @@ fn account_lookup_is_priced_and_accepts_invalid_names() {
     for (name_len, expected) in [(5, 1), (4, 0), (6, 0), (0, 0)] {
         let execution = find_account(name_len);
         assert_eq!(decode_integer(&execution), expected, "name_len {name_len}");
-        assert!(execution.fuel > meterchain_vm::fuel::READ_ACCOUNT);
+        assert!(execution.fuel > V1_PRICES.read_account);
     }
     assert_eq!(find_account(33).result, Err(ErrorCode::DataLimitExceeded));
 }
@@ -237,7 +237,7 @@ fn count_limits_span_nested_calls() {
     for (statement, limit, code) in [
         (
             format_call("emit_event", &[0, 1, 0, 0]).as_str(),
-            MAX_EVENTS,
+            meterchain_types::Rules::V1.engine.max_events,
             ErrorCode::EventLimitExceeded,
         ),
         (

@@ -10,3 +10,4 @@ mod stack;
 mod support;
 mod validation;
 mod version_1;
+mod version_2;

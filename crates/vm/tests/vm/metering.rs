@@ -1,7 +1,7 @@
 //! Fuel counts, checkpoints, traps and floating point results.
 
 use meterchain_types::ErrorCode;
-use meterchain_vm::fuel::{self, CHECKPOINT_INTERVAL};
+use meterchain_vm::fuel::CHECKPOINT_INTERVAL;
 use wasmparser::Operator;
 
 use crate::support::*;
@@ -12,11 +12,15 @@ fn measure_fuel(body: &str) -> u64 {
 
 #[test]
 fn only_executed_instructions_are_charged() {
-    let branch_fuel = u64::from(fuel::get_instruction_fuel(&Operator::BrIf {
-        relative_depth: 0,
-    }));
+    let branch_fuel = u64::from(meterchain_vm::fuel::get_instruction_fuel(
+        &V1_PRICES.instructions,
+        &Operator::BrIf { relative_depth: 0 },
+    ));
     let work = "(drop (i32.const 0))";
-    assert_eq!(run_action("", "").fuel, fuel::INSTANTIATE.compute_fuel(1));
+    assert_eq!(
+        run_action("", "").fuel,
+        V1_PRICES.instantiate.compute_fuel(1)
+    );
     assert_eq!(measure_fuel(work), 2);
     assert_eq!(measure_fuel("(local i32 i64 f64)"), 3);
     assert_eq!(measure_fuel(&format!("(return) {work}")), 1);
@@ -136,7 +140,7 @@ fn memory_grows_up_to_the_limit_and_is_charged() {
     );
     assert_eq!(
         grow(31).fuel - grow(0).fuel,
-        fuel::GROW_MEMORY.compute_fuel(31)
+        V1_PRICES.grow_memory.compute_fuel(31)
     );
 }
 

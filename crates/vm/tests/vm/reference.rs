@@ -1,7 +1,7 @@
 //! A second implementation of the meter on wasmi, following `docs/contract-engine.md`.
 
 use meterchain_types::ErrorCode;
-use meterchain_vm::fuel::{self, CHECKPOINT_INTERVAL};
+use meterchain_vm::fuel::CHECKPOINT_INTERVAL;
 use meterchain_vm::instrument::{Counter, MEMORY_EXPORT, METER_MODULE};
 use meterchain_vm::limits::{MAX_DATA_BYTES, MAX_MEMORY_PAGES, PAGE_BYTES};
 use wasm_encoder::reencode::{self, Reencode};
@@ -9,7 +9,7 @@ use wasmi::{
     Caller, Config, Engine, Error, Linker, Module, Store, StoreLimits, StoreLimitsBuilder, TrapCode,
 };
 
-use crate::support::CPU_EXCEEDED;
+use crate::support::{CPU_EXCEEDED, V1_PRICES};
 
 pub struct ReferenceRun {
     pub result: Result<Vec<u8>, ErrorCode>,
@@ -84,7 +84,7 @@ fn grow_memory(
     let run = caller.data_mut();
     run.set_counter(counter);
     if result.is_ok() && page_count > 0 {
-        run.charge_fuel(fuel::GROW_MEMORY.compute_fuel(page_count as usize))?;
+        run.charge_fuel(V1_PRICES.grow_memory.compute_fuel(page_count as usize))?;
     }
     Ok((result.map_or(-1, |pages| pages as i32), run.get_counter()))
 }
@@ -98,7 +98,7 @@ fn set_return_value(
     let (pointer, length) = (pointer as usize, length as usize);
     let (bytes, run) = get_memory(&caller).data_and_store_mut(&mut caller);
     run.set_counter(counter);
-    run.charge_fuel(fuel::HOST_CALL)?;
+    run.charge_fuel(V1_PRICES.host_call)?;
     if length > MAX_DATA_BYTES {
         return Err(run.halt_with(ErrorCode::DataLimitExceeded));
     }
@@ -106,7 +106,7 @@ fn set_return_value(
         return Err(run.halt_with(ErrorCode::MemoryOutOfBounds));
     };
     run.result = Ok(value.to_vec());
-    run.charge_fuel(fuel::RETURN_VALUE.compute_fuel(length))?;
+    run.charge_fuel(V1_PRICES.return_value.compute_fuel(length))?;
     Ok(run.get_counter())
 }
 
@@ -169,7 +169,7 @@ pub fn run_instrumented(code: &[u8], max_fuel: u64) -> ReferenceRun {
         .size(&store);
     store
         .data_mut()
-        .charge_fuel(fuel::INSTANTIATE.compute_fuel(page_count as usize))
+        .charge_fuel(V1_PRICES.instantiate.compute_fuel(page_count as usize))
         .unwrap();
     let counter = store.data().get_counter();
     let action = instance.get_typed_func::<i64, i64>(&store, "0").unwrap();

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use meterchain_types::{ErrorCode, Hash, LocalFault, Name, Rules};
 use meterchain_vm::{Call, Compilation, DEFAULT_CACHE_BYTES, Engine, Execution, Halt, Host};
 
+pub const V1_PRICES: &meterchain_types::FuelSchedule = &Rules::V1.engine.fuel;
 pub const HEIGHT: u64 = 70;
 pub const SLOT: u64 = 900;
 pub const TIME_US: u64 = 1_234_567;
@@ -38,6 +39,13 @@ const IMPORTS: [(&str, &str, &str); 22] = [
     ("read_call_result", "i32 i32", "i32"),
 ];
 
+const VERSION_2_IMPORTS: [(&str, &str, &str); 4] = [
+    ("compute_sha256", "i32 i32 i32", ""),
+    ("verify_ed25519", "i32 i32 i32 i32", "i32"),
+    ("debug_log", "i32 i32", ""),
+    ("abort_panic", "i32 i32", ""),
+];
+
 pub fn parse_name(text: &str) -> Name {
     text.parse().unwrap()
 }
@@ -45,17 +53,33 @@ pub fn parse_name(text: &str) -> Name {
 /// Builds a one-page module from `fields`. It imports every host function as `$name`, and defines
 /// `$return`, which makes an `i64` the return value.
 pub fn build_module(fields: &str) -> Vec<u8> {
-    let imports = IMPORTS.map(|(name, parameters, result)| {
+    build_module_with("", fields)
+}
+
+fn format_imports(imports: &[(&str, &str, &str)]) -> String {
+    String::from_iter(imports.iter().map(|(name, parameters, result)| {
         format!(r#"(import "meterchain" "{name}" (func ${name} (param {parameters}) (result {result})))"#)
-    });
+    }))
+}
+
+fn build_module_with(more_imports: &str, fields: &str) -> Vec<u8> {
     let text = format!(
-        "(module {} (memory 1) {fields}
+        "(module {} {more_imports} (memory 1) {fields}
            (func $return (param i64)
              (i64.store (i32.const 60000) (local.get 0))
              (call $set_return_value (i32.const 60000) (i32.const 8))))",
-        imports.concat()
+        format_imports(&IMPORTS)
     );
     wat::parse_str(text).unwrap()
+}
+
+/// Builds a host under version 2 whose action `run` also has the imports of that version.
+pub fn create_version_2_host(fields: &str, body: &str) -> TestHost {
+    let imports = format_imports(&VERSION_2_IMPORTS);
+    let fields = format!(r#"{fields} (func (export "run") {body})"#);
+    let mut host = TestHost::new(build_module_with(&imports, &fields));
+    host.rules = Rules::V2;
+    host
 }
 
 /// Builds a module with `fields` and the action `run`.
@@ -171,6 +195,7 @@ impl TestHost {
             height: HEIGHT,
             slot: SLOT,
             initial_fuel: 0,
+            collects_logs: true,
         };
         self.engine.clone().call(self, call)
     }
@@ -247,6 +272,8 @@ impl Host for TestHost {
             Ok(())
         }
     }
+
+    fn record_memory_size(&mut self, _: u64) {}
 
     fn read_time_us(&mut self) -> Result<u64, Halt> {
         Ok(TIME_US)

@@ -1,5 +1,6 @@
 //! Module limits: the largest allowed module runs, and the next larger one is refused.
 
+use meterchain_types::Rules;
 use meterchain_vm::limits::*;
 use meterchain_vm::{ValidationError, validate_module};
 
@@ -19,7 +20,7 @@ fn build_minimal_module(fields: &str) -> Vec<u8> {
 
 #[track_caller]
 fn assert_limit_exceeded(code: &[u8], expected_limit: usize) {
-    match validate_module(code) {
+    match validate_module(Rules::V1, code) {
         Err(ValidationError::LimitExceeded { limit, .. }) => assert_eq!(limit, expected_limit),
         other => panic!("expected limit {expected_limit} to be exceeded, got {other:?}"),
     }
@@ -105,7 +106,7 @@ fn modules_that_would_be_expensive_to_compile_are_refused() {
     let code = b"\0asm\x01\0\0\0\x01\x04\x01\x60\0\0\x03\x02\x01\0\x05\x03\x01\0\x01\
                  \x0a\x0a\x01\x08\x01\xff\xff\xff\xff\x0f\x7e\x0b";
     assert!(
-        validate_module(code)
+        validate_module(Rules::V1, code)
             .unwrap_err()
             .to_string()
             .contains("too many locals")
@@ -133,7 +134,7 @@ fn unsupported_features_are_refused() {
         "(type (struct))",
         "(global i32 (i32.add (i32.const 1) (i32.const 1)))",
     ] {
-        let result = validate_module(&build_minimal_module(fields));
+        let result = validate_module(Rules::V1, &build_minimal_module(fields));
         assert!(
             matches!(result, Err(ValidationError::Invalid(_))),
             "{fields}: {result:?}"
@@ -166,14 +167,14 @@ fn modules_that_could_fail_to_instantiate_are_refused() {
         (r#"(data (i32.const -1) "")"#, "segment"),
         ("(table 1 funcref) (elem (i32.const 1) 0)", "segment"),
     ] {
-        let message = validate_module(&build_minimal_module(fields))
+        let message = validate_module(Rules::V1, &build_minimal_module(fields))
             .unwrap_err()
             .to_string();
         assert!(message.contains(expected_message), "{fields}: {message}");
     }
-    assert!(validate_module(&build_minimal_module(r#"(data "passive")"#)).is_err());
+    assert!(validate_module(Rules::V1, &build_minimal_module(r#"(data "passive")"#)).is_err());
     assert_eq!(
-        validate_module(b"\0asm\x01\0\0\0"),
+        validate_module(Rules::V1, b"\0asm\x01\0\0\0"),
         Err(ValidationError::MissingMemory)
     );
 }

@@ -2,10 +2,10 @@
 //!
 //! Every number is a literal, so that changing a constant fails here. Never update one.
 
-use meterchain_types::ErrorCode;
-use meterchain_vm::compute_deployment_interval;
+use meterchain_types::{ErrorCode, Rules};
 use meterchain_vm::fuel::*;
 use meterchain_vm::limits::*;
+use meterchain_vm::validate_module;
 
 use crate::support::*;
 
@@ -176,7 +176,8 @@ fn entry_and_traps_keep_their_prices() {
             .fuel,
         64_000
     );
-    let trap = run_action(&globals, "(drop (i32.load (global.get 0)))");
+    let overflow = "(global.set 0 (i32.const -16)) (drop (i32.load (global.get 0)))";
+    let trap = run_action("(global (mut i32) (i32.const 1024))", overflow);
     assert_eq!(
         (trap.result, trap.fuel),
         (Err(ErrorCode::MemoryOutOfBounds), 100_000)
@@ -185,11 +186,19 @@ fn entry_and_traps_keep_their_prices() {
 
 #[test]
 fn transactions_and_deployments_keep_their_prices() {
-    assert_eq!(compute_transaction_fuel(100), 10_000);
-    assert_eq!(compute_deploy_fuel(100), 210_000);
-    assert_eq!((SYSTEM_ACTION, CHECKPOINT_INTERVAL), (40_000, 100_000));
+    assert_eq!(V1_PRICES.transaction.compute_fuel(100), 10_000);
+    assert_eq!(V1_PRICES.deploy.compute_fuel(100), 210_000);
+    assert_eq!(
+        (V1_PRICES.system_action, CHECKPOINT_INTERVAL),
+        (40_000, 100_000)
+    );
     let code = build_nested_merges(3_900, 509, "");
-    assert_eq!(compute_deployment_interval(&code), Ok(87));
+    assert_eq!(
+        validate_module(Rules::V1, &code)
+            .unwrap()
+            .deployment_interval_slots,
+        87
+    );
 }
 
 /// Other tests show that each constant is enforced exactly.
@@ -227,7 +236,7 @@ fn limits_keep_their_values() {
         MAX_ROW_KEY_BYTES,
         MAX_ROW_VALUE_BYTES,
         MAX_DATA_BYTES,
-        MAX_EVENTS,
+        Rules::V1.engine.max_events,
         MAX_EVENT_DATA_BYTES,
         MAX_INPUTS,
         MAX_DRAW_BYTES,

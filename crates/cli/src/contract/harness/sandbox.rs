@@ -59,7 +59,7 @@ impl Sandbox {
         protocol::Deployment { contract, code }: protocol::Deployment,
     ) -> Result<()> {
         let (contract, code_hash) = (contract.as_str().parse()?, Hash::of_bytes(&code));
-        validate_module(&code)?;
+        validate_module(meterchain_types::Rules::LATEST, &code)?;
         self.abis.insert(contract, Abi::from_wasm(&code)?);
         let record = ContractRecord {
             latest_deployment_slot: 0,

@@ -143,6 +143,10 @@ impl Host for TracingHost<'_> {
         self.host.check_meter(fuel)
     }
 
+    fn record_memory_size(&mut self, page_count: u64) {
+        self.host.record_memory_size(page_count);
+    }
+
     fn read_time_us(&mut self) -> Result<u64, Halt> {
         let result = self.host.read_time_us();
         self.record_result("get_time_us", result, u64::to_string)

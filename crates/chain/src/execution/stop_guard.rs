@@ -1,0 +1,61 @@
+//! Decides at which checkpoints a producer may end a run as `time_exceeded`.
+//!
+//! Validators cannot check real time. The answer therefore depends only on what every node counts,
+//! and it is no wherever a run cannot have been slow enough to cost a slot.
+
+use meterchain_metering::TimeStop;
+use meterchain_types::{ErrorCode, TimeRules};
+
+pub(super) struct StopGuard {
+    rules: &'static TimeRules,
+    has_large_memory: bool,
+    /// A callee of a deferred call can be the player's, so no stop may depend on it.
+    is_in_deferred_calls: bool,
+}
+
+impl StopGuard {
+    pub fn new(rules: &'static TimeRules) -> Self {
+        Self {
+            rules,
+            has_large_memory: false,
+            is_in_deferred_calls: false,
+        }
+    }
+
+    pub fn record_memory_size(&mut self, page_count: u64) {
+        self.has_large_memory |= page_count > self.rules.small_memory_pages;
+    }
+
+    pub fn begin_deferred_calls(&mut self) {
+        self.is_in_deferred_calls = true;
+    }
+
+    /// Fails a deferred call that would wait for the disk more often than an ordinary run does.
+    pub fn check_cold_keys(&self, cold_key_count: u32) -> Result<(), ErrorCode> {
+        if self.is_in_deferred_calls && cold_key_count >= self.rules.ordinary_cold_key_count {
+            return Err(ErrorCode::ResourcesExceeded);
+        }
+        Ok(())
+    }
+
+    pub fn classify_checkpoint(
+        &self,
+        fuel: u64,
+        reserved_fuel: u64,
+        cold_key_count: u32,
+    ) -> TimeStop {
+        let max_protected_fuel = match self.has_large_memory {
+            true => self.rules.max_large_memory_fuel,
+            false => self.rules.max_protected_fuel,
+        };
+        if self.is_in_deferred_calls {
+            TimeStop::Forbidden
+        } else if cold_key_count > self.rules.ordinary_cold_key_count {
+            TimeStop::ManyColdKeys
+        } else if fuel > (reserved_fuel.min(max_protected_fuel)).max(self.rules.ordinary_fuel) {
+            TimeStop::MuchFuel
+        } else {
+            TimeStop::Forbidden
+        }
+    }
+}
