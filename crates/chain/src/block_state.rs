@@ -1,11 +1,11 @@
 //! The state that a block's transactions so far have left.
 
 use bytes::Bytes;
-use meterchain_state::{StateReader, WriteSet};
+use meterchain_state::{ScanOrder, StateReader, WriteSet};
 use meterchain_types::LocalFault;
 use parking_lot::Mutex;
 
-use crate::scan_index::ScanIndex;
+use crate::scan_index::{ScanIndex, ScanQuery};
 use crate::versioned_map::{VersionedMap, WriteVersion};
 
 /// What a block adds to its parent's state.
@@ -53,10 +53,11 @@ impl StateReader for BlockState<'_> {
         }
     }
 
-    fn scan(
+    fn scan_in_order(
         &self,
+        order: ScanOrder,
         prefix: &[u8],
-        after: Option<&[u8]>,
+        cursor: Option<&[u8]>,
         limit: usize,
     ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
         let map = &self.writes.map;
@@ -69,6 +70,16 @@ impl StateReader for BlockState<'_> {
             map.find_key(key)
                 .is_some_and(|id| map.get_version(id) != WriteVersion::default())
         };
-        index.scan_rows(self.parent, self, is_written, prefix, after, limit)
+        index.scan_rows(
+            self.parent,
+            self,
+            is_written,
+            ScanQuery {
+                order,
+                prefix,
+                cursor,
+            },
+            limit,
+        )
     }
 }

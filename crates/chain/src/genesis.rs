@@ -2,7 +2,6 @@
 
 use meterchain_crypto::has_valid_keys;
 use meterchain_metering::window::WindowOverflow;
-use meterchain_platform::WorkerPool;
 use meterchain_state::{State, WriteSet};
 use meterchain_types::{
     Block, BlockHeader, BodyCommitments, ContractRecord, ContractVersion, Genesis, GenesisAccount,
@@ -67,18 +66,10 @@ impl Chain {
         genesis: &Genesis,
         empty: State,
     ) -> Result<(Block, ChainState), GenesisError> {
-        self.create_genesis_with(genesis, |writes, workers| empty.apply(writes, workers))
-    }
-
-    /// Like [`Self::create_genesis`], with `create_state` turning the initial entries into a state.
-    pub fn create_genesis_with(
-        &self,
-        genesis: &Genesis,
-        create_state: impl FnOnce(WriteSet, &WorkerPool) -> Result<State, LocalFault>,
-    ) -> Result<(Block, ChainState), GenesisError> {
         genesis.create_epoch_config().validate()?;
-        Rules::resolve(genesis.protocol_version, 0)?;
-        let state = create_state(create_writes(genesis)?, &self.workers)?;
+        let rules = Rules::resolve(genesis.protocol_version, 0)?;
+        let state = (empty.with_commitment(rules.commitment)?)
+            .apply(create_writes(genesis)?, &self.workers)?;
         let mut seed_proof = SeedProof::ZERO;
         seed_proof.0[..32].copy_from_slice(&self.id.0);
         let header = BlockHeader {

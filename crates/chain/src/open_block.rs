@@ -151,7 +151,7 @@ impl OpenBlock {
             budget: Budget::new(parent, rules, height, slot),
             ids: IndexSet::with_capacity_and_hasher(expected_entry_count, RandomState::new()),
             hasher: BodyHasher::default(),
-            folded_state: parent.state.clone(),
+            folded_state: parent.state.with_commitment(rules.commitment)?,
             folded_version: WriteVersion::default(),
             unhashed_write_count: 0,
             written_key_count: 0,

@@ -2,12 +2,37 @@
 //!
 //! `get_next_key` has a fixed price, so it must not visit the same removed keys in every call.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use bytes::Bytes;
-use meterchain_state::StateReader;
+use meterchain_state::{ScanOrder, StateReader};
 use meterchain_types::LocalFault;
+
+/// A key that sorts in the order of a scan.
+#[derive(Clone, PartialEq, Eq)]
+struct OrderedKey(ScanOrder, Bytes);
+
+impl Ord for OrderedKey {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.0.compare_keys(&self.1, &other.1)
+    }
+}
+
+impl PartialOrd for OrderedKey {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// The arguments of [`StateReader::scan_in_order`] that select keys.
+#[derive(Clone, Copy)]
+pub(crate) struct ScanQuery<'a> {
+    pub order: ScanOrder,
+    pub prefix: &'a [u8],
+    pub cursor: Option<&'a [u8]>,
+}
 
 /// The key order of one set of writes over a base state. The base must not change, and a key must
 /// never leave the set.
@@ -15,9 +40,9 @@ use meterchain_types::LocalFault;
 pub(crate) struct ScanIndex {
     /// The written keys that have a value.
     present_keys: BTreeSet<Bytes>,
-    /// Exclusive ranges, by start, in which every key of the base has been written. Each ends at a
-    /// key of the base.
-    written_ranges: BTreeMap<Bytes, Bytes>,
+    /// For each order, the exclusive ranges, by start, in which every key of the base has been
+    /// written. Each ends at a key of the base.
+    written_ranges: [BTreeMap<OrderedKey, OrderedKey>; 2],
 }
 
 impl ScanIndex {
@@ -29,75 +54,95 @@ impl ScanIndex {
         }
     }
 
-    /// Implements [`StateReader::scan`] for `merged`, which is `base` with the writes.
+    /// Implements [`StateReader::scan_in_order`] for `merged`, which is `base` with the writes.
     pub fn scan_rows(
         &mut self,
         base: &dyn StateReader,
         merged: &dyn StateReader,
         is_written: impl Fn(&[u8]) -> bool,
-        prefix: &[u8],
-        after: Option<&[u8]>,
+        query: ScanQuery<'_>,
         limit: usize,
     ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
-        let (mut rows, mut cursor) = (Vec::new(), after.map(Bytes::copy_from_slice));
-        while rows.len() < limit
-            && let Some(key) = self.find_next_key(base, &is_written, prefix, cursor.as_deref())?
-        {
+        let (mut rows, mut last_key) = (Vec::new(), None::<Bytes>);
+        while rows.len() < limit {
+            let cursor = last_key.as_deref().or(query.cursor);
+            let Some(key) = self.find_next_key(base, &is_written, ScanQuery { cursor, ..query })?
+            else {
+                break;
+            };
             rows.extend(merged.get(&key)?.map(|value| (key.clone(), value)));
-            cursor = Some(key);
+            last_key = Some(key);
         }
         Ok(rows)
     }
 
-    /// Returns the first key that exists after the writes, starts with `prefix` and exceeds `after`.
+    /// Returns the first key of `query` that exists after the writes.
     fn find_next_key(
         &mut self,
         base: &dyn StateReader,
         is_written: impl Fn(&[u8]) -> bool,
-        prefix: &[u8],
-        after: Option<&[u8]>,
+        query: ScanQuery<'_>,
     ) -> Result<Option<Bytes>, LocalFault> {
-        let after = after.filter(|after| *after >= prefix);
-        if after.is_none() && !is_written(prefix) && base.get(prefix)?.is_some() {
-            return Ok(Some(Bytes::copy_from_slice(prefix)));
-        }
-        let stored = self.find_unwritten_key(base, is_written, prefix, after.unwrap_or(prefix))?;
-        let written = self
-            .present_keys
-            .range::<[u8], _>((after.map_or(Included(prefix), Excluded), Unbounded))
-            .next()
-            .filter(|key| key.starts_with(prefix));
-        Ok(stored.into_iter().chain(written.cloned()).min())
+        let ScanQuery { order, prefix, .. } = query;
+        let cursor = (query.cursor).filter(|cursor| {
+            cursor.starts_with(prefix) || order.compare_keys(cursor, prefix).is_gt()
+        });
+        let stored = match cursor {
+            Some(cursor) => self.find_unwritten_key(base, is_written, query, cursor)?,
+            None => match base.scan_in_order(order, prefix, None, 1)?.pop() {
+                Some((key, _)) if is_written(&key) => {
+                    self.find_unwritten_key(base, is_written, query, &key)?
+                }
+                first => first.map(|(key, _)| key),
+            },
+        };
+        let written = match order {
+            ScanOrder::Ascending => {
+                let start = cursor.map_or(Included(prefix), Excluded);
+                self.present_keys
+                    .range::<[u8], _>((start, Unbounded))
+                    .next()
+            }
+            ScanOrder::Descending => {
+                let prefix_end = ScanOrder::get_prefix_end(prefix);
+                let end = cursor.or(prefix_end.as_deref()).map_or(Unbounded, Excluded);
+                self.present_keys
+                    .range::<[u8], _>((Unbounded, end))
+                    .next_back()
+            }
+        };
+        let written = written.filter(|key| key.starts_with(prefix)).cloned();
+        Ok((stored.into_iter().chain(written))
+            .min_by(|left, right| order.compare_keys(left, right)))
     }
 
     fn find_unwritten_key(
         &mut self,
         base: &dyn StateReader,
         is_written: impl Fn(&[u8]) -> bool,
-        prefix: &[u8],
-        after: &[u8],
+        ScanQuery { order, prefix, .. }: ScanQuery<'_>,
+        cursor: &[u8],
     ) -> Result<Option<Bytes>, LocalFault> {
-        let mut start = Bytes::copy_from_slice(after);
+        let ranges = &mut self.written_ranges[usize::from(order == ScanOrder::Descending)];
+        let mut start = OrderedKey(order, Bytes::copy_from_slice(cursor));
         let mut end = start.clone();
         let key = loop {
-            match self.written_ranges.range::<Bytes, _>(..=&end).next_back() {
+            match ranges.range(..=&end).next_back() {
                 Some((range_start, range_end)) if end < *range_end => {
                     (start, end) = (start.min(range_start.clone()), range_end.clone());
                 }
-                _ => match base.scan(prefix, Some(&end), 1)?.pop() {
-                    Some((key, _)) => end = key,
+                _ => match base.scan_in_order(order, prefix, Some(&end.1), 1)?.pop() {
+                    Some((key, _)) => end.1 = key,
                     None => break None,
                 },
             }
-            if !is_written(&end) {
-                break end.starts_with(prefix).then(|| end.clone());
+            if !is_written(&end.1) {
+                break end.1.starts_with(prefix).then(|| end.1.clone());
             }
         };
         if start < end {
-            self.written_ranges
-                .extract_if(&start..&end, |_, _| true)
-                .for_each(drop);
-            self.written_ranges.insert(start, end);
+            ranges.extract_if(&start..&end, |_, _| true).for_each(drop);
+            ranges.insert(start, end);
         }
         Ok(key)
     }
@@ -113,6 +158,8 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+
+    const ORDERS: [ScanOrder; 2] = [ScanOrder::Ascending, ScanOrder::Descending];
 
     fn create_state(keys: &BTreeSet<Bytes>) -> State {
         let writes = keys.iter().map(|key| (key.clone(), Some(Bytes::new())));
@@ -142,41 +189,53 @@ mod tests {
                 writes.insert(key);
 
                 let prefix = generate_key(rng, 3).slice(1..);
-                let after = rng.random_ratio(2, 3).then(|| generate_key(rng, 4));
-                let expected = model
-                    .iter()
-                    .find(|key| key.starts_with(&prefix) && Some(*key) > after.as_ref());
-                let actual = index.find_next_key(
-                    &base,
-                    |key| writes.contains(key),
-                    &prefix,
-                    after.as_deref(),
-                );
+                let cursor = rng.random_ratio(2, 3).then(|| generate_key(rng, 4));
+                let order = ORDERS[rng.random_range(0..2)];
+                let follows_cursor = |key: &[u8]| {
+                    (cursor.as_ref()).is_none_or(|cursor| order.compare_keys(key, cursor).is_gt())
+                };
+                let expected = (model.iter())
+                    .filter(|key| key.starts_with(&prefix) && follows_cursor(key))
+                    .min_by(|left, right| order.compare_keys(left, right));
+                let query = ScanQuery {
+                    order,
+                    prefix: &prefix,
+                    cursor: cursor.as_deref(),
+                };
+                let actual = index.find_next_key(&base, |key| writes.contains(key), query);
                 assert_eq!(actual.unwrap().as_ref(), expected, "seed {seed}");
             }
         }
     }
 
     #[test]
-    fn draining_a_queue_visits_each_key_twice() {
-        let keys: BTreeSet<_> = (0..1_000_u16)
-            .map(|number| Bytes::from_owner(number.to_be_bytes()))
-            .collect();
-        let (base, mut writes, mut index) =
-            (create_state(&keys), WriteSet::new(), ScanIndex::default());
-        let visit_count = Cell::new(0);
-        for key in &keys {
-            let is_written = |key: &[u8]| {
-                visit_count.update(|count| count + 1);
-                writes.contains_key(key)
-            };
-            assert_eq!(
-                index.find_next_key(&base, is_written, &[], Some(&[])),
-                Ok(Some(key.clone()))
+    fn draining_a_queue_from_either_end_visits_each_key_three_times() {
+        for order in ORDERS {
+            let mut keys = Vec::from_iter(
+                (0..1_000_u16).map(|number| Bytes::from_owner(number.to_be_bytes())),
             );
-            index.record_write(key, false);
-            writes.insert(key.clone(), None);
+            let base = create_state(&keys.iter().cloned().collect());
+            let (mut writes, mut index, visit_count) =
+                (WriteSet::new(), ScanIndex::default(), Cell::new(0));
+            keys.sort_by(|left, right| order.compare_keys(left, right));
+            for key in &keys {
+                let is_written = |key: &[u8]| {
+                    visit_count.update(|count| count + 1);
+                    writes.contains_key(key)
+                };
+                let query = ScanQuery {
+                    order,
+                    prefix: &[],
+                    cursor: None,
+                };
+                assert_eq!(
+                    index.find_next_key(&base, is_written, query),
+                    Ok(Some(key.clone()))
+                );
+                index.record_write(key, false);
+                writes.insert(key.clone(), None);
+            }
+            assert!(visit_count.get() <= 3 * keys.len(), "{visit_count:?}");
         }
-        assert!(visit_count.get() <= 2 * keys.len(), "{visit_count:?}");
     }
 }

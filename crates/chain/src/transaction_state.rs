@@ -7,12 +7,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use meterchain_state::StateReader;
+use meterchain_state::{ScanOrder, StateReader};
 use meterchain_types::{LocalFault, encode};
 use smallvec::SmallVec;
 
 use crate::block_state::BlockState;
-use crate::scan_index::ScanIndex;
+use crate::scan_index::{ScanIndex, ScanQuery};
 use crate::versioned_map::{KeyId, Value, VersionedMap, WriteVersion, copy_value};
 
 /// A usual transaction makes no more writes, and so needs no allocation for them.
@@ -229,10 +229,11 @@ impl StateReader for TransactionState<'_> {
         self.read_by_id(self.intern_key(key)?)
     }
 
-    fn scan(
+    fn scan_in_order(
         &self,
+        order: ScanOrder,
         prefix: &[u8],
-        after: Option<&[u8]>,
+        cursor: Option<&[u8]>,
         limit: usize,
     ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
         let mut index = self.scan_index.borrow_mut();
@@ -241,7 +242,17 @@ impl StateReader for TransactionState<'_> {
             return Ok(Vec::new());
         }
         let is_written = |key: &[u8]| self.find_write(key).is_some();
-        index.scan_rows(&self.block, self, is_written, prefix, after, limit)
+        index.scan_rows(
+            &self.block,
+            self,
+            is_written,
+            ScanQuery {
+                order,
+                prefix,
+                cursor,
+            },
+            limit,
+        )
     }
 }
 

@@ -1,7 +1,6 @@
 //! What the commands that replay blocks outside a node share.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use futures::{Stream, StreamExt, stream};
@@ -9,7 +8,7 @@ use meterchain_chain::{BlockReplayer, Chain, ChainState};
 use meterchain_client::Client;
 use meterchain_crypto::verify_header;
 use meterchain_platform::WorkerPool;
-use meterchain_storage::{FjallStore, StateStore};
+use meterchain_storage::{StateConfig, StateStore};
 use meterchain_types::{FinalBlock, Hash};
 use tempfile::TempDir;
 
@@ -30,8 +29,12 @@ impl ScratchStore {
             .prefix("meterchain-state-")
             .tempdir()
             .context("cannot create a temporary directory for the state")?;
+        let config = StateConfig {
+            past_height_count: 0,
+            ..StateConfig::default()
+        };
         Ok(Self {
-            store: StateStore::open(Arc::new(FjallStore::open(&directory)?))?,
+            store: StateStore::open_directory(&directory, config)?,
             _directory: directory,
         })
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use commonware_runtime::{Runner, tokio as runtime};
 use meterchain_consensus::{RECORD_PARTITION, authorize_voting};
-use meterchain_storage::{DiskFileSystem, FjallStore, HistoryConfig, HistoryStore, StateStore};
+use meterchain_storage::{DiskFileSystem, HistoryConfig, HistoryStore, StateConfig, StateStore};
 use meterchain_types::{Hash, LocalFault};
 
 use crate::{NodeConfig, copy_detection};
@@ -47,11 +47,11 @@ impl DataDirectory {
         };
         let history_files = DiskFileSystem::open(self.path.join("history"))?;
         let history = HistoryStore::open(Arc::new(history_files), history_config)?;
-        let cache_bytes = config
-            .storage
-            .state_cache_bytes
-            .unwrap_or(StateStore::DEFAULT_CACHE_BYTES);
-        let state_store = self.open_state_store(&history, cache_bytes)?;
+        let mut state_config = StateConfig::default();
+        if let Some(cache_bytes) = config.storage.state_cache_bytes {
+            state_config.cache_bytes = cache_bytes;
+        }
+        let state_store = self.open_state_store(&history, state_config)?;
         Ok((history, state_store))
     }
 
@@ -59,11 +59,10 @@ impl DataDirectory {
     fn open_state_store(
         &self,
         history: &HistoryStore,
-        cache_bytes: usize,
+        config: StateConfig,
     ) -> anyhow::Result<StateStore> {
         let path = self.path.join("state");
-        let open_store =
-            || StateStore::open_with_cache(Arc::new(FjallStore::open(&path)?), cache_bytes);
+        let open_store = || StateStore::open_directory(&path, config);
         let result = match open_store() {
             Err(fault @ LocalFault::Corruption(_)) => {
                 ensure!(
@@ -77,8 +76,6 @@ impl DataDirectory {
                 std::fs::remove_dir_all(&discarded_path).ok();
                 std::fs::rename(&path, &discarded_path)?;
                 std::fs::remove_dir_all(&discarded_path)?;
-                // Creates the directory durably.
-                DiskFileSystem::open(&path)?;
                 open_store()
             }
             result => result,
@@ -86,7 +83,7 @@ impl DataDirectory {
         result.with_context(|| format!("cannot open the state in {}", path.display()))
     }
 
-    /// Opens the directory of the temporary files from which snapshots are served.
+    /// Opens the directory whose free space decides whether snapshots are served.
     pub fn open_snapshot_files(&self) -> std::io::Result<DiskFileSystem> {
         DiskFileSystem::open(self.path.join("snapshots"))
     }

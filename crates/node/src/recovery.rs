@@ -57,9 +57,7 @@ pub fn recover_final_state(
     let mut state = match state_store.load_checkpoint()? {
         Some((header, state)) => restore_checkpoint(history, header, state)?,
         None => {
-            let (block, state) = chain.create_genesis_with(genesis, |writes, workers| {
-                state_store.create_initial_state(writes, workers)
-            })?;
+            let (block, state) = chain.create_genesis(genesis, state_store.get_empty_state())?;
             if history.get_final_height()?.is_none() {
                 history.append_final(&[FinalBlock {
                     block,
@@ -67,6 +65,7 @@ pub fn recover_final_state(
                 }])?;
             }
             state_store.finalize(&state.header, &state.state);
+            state_store.checkpoint()?;
             state
         }
     };

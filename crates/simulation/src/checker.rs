@@ -7,7 +7,7 @@ use std::sync::Arc;
 use meterchain_chain::{Chain, ChainState};
 use meterchain_crypto::verify_certificate;
 use meterchain_platform::WorkerPool;
-use meterchain_storage::{MemoryStore, StateStore};
+use meterchain_storage::{MemoryFileSystem, StateStore};
 use meterchain_types::{
     Block, BlockEntry, FinalBlock, Genesis, Hash, Input, Name, SignedHeader, TransactionId,
     get_block_time_us,
@@ -50,7 +50,7 @@ pub(crate) struct Checker {
 impl Checker {
     pub fn new(genesis: &Genesis) -> Self {
         let chain = Chain::new(genesis.compute_chain_id(), WorkerPool::inline());
-        let empty_state = StateStore::open(Arc::new(MemoryStore::default()))
+        let empty_state = StateStore::open(Arc::new(MemoryFileSystem::default()))
             .unwrap()
             .get_empty_state();
         let (_, state) = chain.create_genesis(genesis, empty_state).unwrap();

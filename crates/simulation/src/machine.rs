@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use commonware_runtime::{Clock, deterministic};
 use meterchain_platform::{Clocks, CpuClock, PeerFilter, WallClock};
-use meterchain_storage::{FileSystem, MemoryFileSystem, MemoryStore};
+use meterchain_storage::{FileSystem, MemoryFileSystem};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -22,7 +22,7 @@ pub(crate) const RELAY_PORT: u16 = 9001;
 pub(crate) struct Disk {
     pub history: MemoryFileSystem,
     pub consensus: MemoryFileSystem,
-    pub state: MemoryStore,
+    pub state: MemoryFileSystem,
     /// Whether the operator runs `chain create` or `chain resume` before the next start.
     pub is_authorization_pending: Arc<AtomicBool>,
 }
@@ -32,18 +32,16 @@ impl Disk {
     pub fn lose_power(&self, seed: u64) {
         self.history.crash(seed);
         self.consensus.crash(seed);
-        self.state.crash();
+        self.state.crash(seed);
     }
 
     /// Returns an independent copy, like a volume snapshot.
     pub fn create_backup(&self) -> std::io::Result<Self> {
-        let backup = Self {
-            state: self.state.create_copy(),
-            ..Self::default()
-        };
+        let backup = Self::default();
         for (source, destination) in [
             (&self.history, &backup.history),
             (&self.consensus, &backup.consensus),
+            (&self.state, &backup.state),
         ] {
             for name in source.list_files()? {
                 let (file, copy) = (source.open_file(&name)?, destination.create_file(&name)?);

@@ -1,53 +1,66 @@
-//! Builds the pages of a large new state without holding its tree in memory.
+//! Stores a large new state without holding its trees in memory.
+
+use std::sync::Arc;
 
 use meterchain_platform::WorkerPool;
-use meterchain_types::LocalFault;
+use meterchain_types::{Commitment, LocalFault};
 
 use crate::{
-    Changes, Path, Subtree, Summary, WriteSet,
-    branch::split_by_nibble,
-    bucket::LeafList,
-    build_upper_pages,
-    checkpoint::collect_pages,
-    update::{borrow_writes, sort_updates},
+    PageWriter, Pager, SegmentIds, StoredState, Stream, node::Node, page::PageReference,
+    page_builder::PageBuilder, pager::Page, state::Trees, tree::Tree, update::Updater,
 };
 
-const MAX_SUBTREE_ENTRIES: usize = 1 << 14;
+/// Builds each tree of a state from records in that tree's order.
+pub struct StateBuilder {
+    pager: Arc<Pager>,
+    trees: Trees<PageReference>,
+}
 
-/// Passes the pages and keys of the state that holds only `writes` to `store_subtree`, one subtree
-/// at a time in path order. Returns the summary of the state and the pages above those subtrees.
-pub fn build_pages(
-    writes: &WriteSet,
-    workers: &WorkerPool,
-    mut store_subtree: impl FnMut(Changes) -> Result<(), LocalFault>,
-) -> Result<(Summary, Changes), LocalFault> {
-    let mut updates = sort_updates(borrow_writes(writes), workers)?;
-    updates.retain(|update| update.value.is_some());
-    let mut subtrees = Vec::new();
-    let mut stack = vec![(Path::ROOT, &updates[..])];
-    while let Some((path, updates)) = stack.pop() {
-        if updates.len() > MAX_SUBTREE_ENTRIES {
-            let groups = Vec::from_iter(split_by_nibble(updates, path, |update| &update.key_hash));
-            stack.extend(
-                groups
-                    .into_iter()
-                    .rev()
-                    .map(|(nibble, range)| (path.join(nibble), &updates[range])),
-            );
-            continue;
-        }
-        let mut changes = Changes::default();
-        if let Some(node) = LeafList::default()
-            .merge(None, updates, &mut changes.keys)
-            .build_node(path, 1)
-        {
-            collect_pages(&node, path, 0, &mut changes.pages);
-            subtrees.push(Subtree {
-                path,
-                summary: node.get_summary(),
-            });
-            store_subtree(changes)?;
-        }
+impl StateBuilder {
+    /// Starts an empty state with `commitment`. With [`Commitment::Hashed`], both trees need all records.
+    pub fn new(pager: Arc<Pager>, commitment: Commitment) -> Self {
+        let mut trees = Trees::EMPTY;
+        trees.hashed.take_if(|_| commitment == Commitment::Ordered);
+        Self { pager, trees }
     }
-    Ok(build_upper_pages(&subtrees).expect("only subtrees that exceed a bucket were split"))
+
+    /// Adds `records` to the tree of `commitment`. The earlier pages of `writer` must be readable.
+    /// If the records follow all earlier ones, only the pages on the right edge are written again.
+    pub fn append_records(
+        &mut self,
+        commitment: Commitment,
+        records: &[u8],
+        writer: &mut dyn PageWriter,
+    ) -> Result<(), LocalFault> {
+        let tree = Tree {
+            commitment,
+            pager: Some(&self.pager),
+        };
+        let root = match commitment {
+            Commitment::Hashed => self.trees.hashed.get_or_insert(None),
+            Commitment::Ordered => &mut self.trees.ordered,
+        };
+        let (workers, node) = (&WorkerPool::inline(), root.map(Page::new).map(Node::Page));
+        let updated = tree.parse_entries(records, |entries| {
+            Updater { tree, workers }.update_root(node.as_ref(), entries)
+        });
+        let updated = updated
+            .map_err(|error| LocalFault::Corruption(format!("imported state: {error}")))??;
+        let mut builder = PageBuilder {
+            tree,
+            writer,
+            min_segments: SegmentIds::default(),
+            leaf_stream: Stream::Old,
+            written_pages: &mut Vec::new(),
+        };
+        if let Some(updated) = updated {
+            *root = Some(builder.write_root(&updated, true)?.reference);
+        }
+        Ok(())
+    }
+
+    /// Returns the state built so far.
+    pub fn get_stored_state(&self) -> StoredState {
+        StoredState(self.trees.clone())
+    }
 }

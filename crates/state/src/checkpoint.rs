@@ -1,47 +1,61 @@
-//! The interface between states and the store that keeps their pages.
+//! Stores states, and lets later states replace their nodes with the stored pages.
 
-use std::{
-    collections::BTreeMap,
-    ops::Bound,
-    sync::{Arc, OnceLock},
+use std::sync::{Arc, OnceLock, Weak};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterchain_types::{Commitment, Hash, LocalFault};
+
+use crate::{
+    Lease, PageWriter, Pager, SegmentIds, State, StoredBytes, Stream, Summary,
+    node::Node,
+    page::PageReference,
+    page_builder::{PageBuilder, fits_leaf_page},
+    pager::Page,
+    state::{Backing, Trees},
 };
 
-use bytes::Bytes;
-use meterchain_types::{Hash, LocalFault};
+/// The top pages of a stored state.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StoredState(pub(crate) Trees<PageReference>);
 
-use crate::{Path, State, Summary, eviction::evict_pages, node::Node, overlay::Overlay};
+impl StoredState {
+    /// The state without entries.
+    pub const EMPTY: Self = Self(Trees::EMPTY);
 
-/// An immutable view of one stored state.
-pub trait CheckpointReader: Send + Sync {
-    /// Reads the page stored for `path`.
-    fn read_page(&self, path: &Path) -> Result<Option<Bytes>, LocalFault>;
+    /// Returns the root and the size of the contents.
+    pub fn get_summary(&self) -> Summary {
+        (self.0.get_committed_root()).map_or(Summary::EMPTY, |root| root.summary)
+    }
 
-    /// Reads the pages of `path` and of all paths below it.
-    fn read_subtree_pages(&self, path: &Path) -> Result<BTreeMap<Path, Bytes>, LocalFault>;
+    /// Returns the length of the pages that the state uses.
+    pub fn get_stored_bytes(&self) -> StoredBytes {
+        (self.0.iter_roots()).fold(StoredBytes::default(), |total, root| {
+            total.combine(root.stored_bytes)
+        })
+    }
 
-    /// Returns the first `limit` keys of `range`, in ascending order.
-    fn scan_keys(
-        &self,
-        range: (Bound<&[u8]>, Bound<&[u8]>),
-        limit: usize,
-    ) -> Result<Vec<Bytes>, LocalFault>;
+    /// Returns the oldest segments that hold one of its pages.
+    pub fn get_oldest_segments(&self) -> SegmentIds {
+        (self.0.iter_roots()).fold(SegmentIds::NONE, |oldest, root| {
+            oldest.select_older(root.oldest_segments)
+        })
+    }
+
+    /// Returns the state for reading, with none of its pages in memory. `lease` must keep its segments.
+    pub fn open_reader(&self, pager: &Arc<Pager>, lease: Lease) -> State {
+        let trees = self.0.map_roots(|_, root| Node::Page(Page::new(*root)));
+        State::from_trees(trees, Some(Backing::new(pager.clone(), lease, None)))
+    }
 }
 
-/// The writes that turn one stored state into another. No path or key occurs twice.
-#[derive(Debug, Default)]
-pub struct Changes {
-    /// Pages to write, or to delete (`None`).
-    pub pages: Vec<(Path, Option<Bytes>)>,
-    /// Keys to add to the key index (`true`) or to delete from it (`false`).
-    pub keys: Vec<(Bytes, bool)>,
-}
+#[expect(clippy::disallowed_types, reason = "it is never iterated")]
+type PagesByHash = std::collections::HashMap<Hash, (PageReference, Weak<Page>), ahash::RandomState>;
 
-/// One stored state, linked to the one stored after it.
+/// The pages that one checkpoint wrote, linked to those of the next checkpoint.
 pub(crate) struct Generation {
-    pub reader: Box<dyn CheckpointReader>,
-    pub version: u64,
-    pub root: Hash,
-    pub next: OnceLock<Arc<Generation>>,
+    pages: PagesByHash,
+    lease: Lease,
+    next: OnceLock<Arc<Generation>>,
 }
 
 impl Drop for Generation {
@@ -55,107 +69,161 @@ impl Drop for Generation {
 }
 
 /// A store's handle on its newest stored state.
-pub struct Checkpoint(Arc<Generation>);
+pub struct Checkpoint {
+    pager: Arc<Pager>,
+    generation: Arc<Generation>,
+    /// Keeps the written pages in the cache until later states have adopted them.
+    trees: Trees<Node>,
+}
+
+/// A state whose pages have been appended, but may not be readable or durable yet.
+pub struct PendingCheckpoint {
+    /// What the store has to record.
+    pub stored: StoredState,
+    trees: Trees<Node>,
+    pages: PagesByHash,
+}
 
 impl Checkpoint {
-    /// Opens the stored state that has `summary`. Only its top page is read.
+    /// Opens `stored`, whose segments `lease` keeps. Only its top pages are read.
     pub fn open(
-        reader: Box<dyn CheckpointReader>,
-        summary: &Summary,
+        pager: &Arc<Pager>,
+        stored: &StoredState,
+        lease: Lease,
     ) -> Result<(Self, State), LocalFault> {
+        let reader = stored.open_reader(pager, lease.clone());
+        reader.trees.try_map_roots(|commitment, root| match root {
+            Node::Page(page) => reader.get_tree(commitment).load_page(page),
+            _ => Ok(root.clone()),
+        })?;
         let generation = Arc::new(Generation {
-            reader,
-            version: 0,
-            root: summary.hash,
+            pages: PagesByHash::default(),
+            lease: lease.clone(),
             next: OnceLock::new(),
         });
-        let overlay = Overlay::new(generation.clone());
-        let root = overlay.read_node(Path::ROOT, summary)?;
-        Ok((Self(generation), State::new(root, overlay)))
+        let backing = Backing::new(pager.clone(), lease, Some(generation.clone()));
+        let checkpoint = Self {
+            pager: pager.clone(),
+            generation,
+            trees: Trees::EMPTY,
+        };
+        Ok((checkpoint, State::from_trees(reader.trees, Some(backing))))
     }
 
-    /// Lists the writes that store `state`, which must descend from this checkpoint.
-    pub fn collect_changes(&self, state: &State) -> Result<Changes, LocalFault> {
-        let overlay = self.rebase_descendant(state)?;
-        let mut pages = Vec::new();
-        if let Some(root) = &state.root_node {
-            collect_pages(root, Path::ROOT, self.0.version, &mut pages);
+    /// Returns the lease on the segments of the stored state.
+    pub fn get_lease(&self) -> &Lease {
+        &self.generation.lease
+    }
+
+    /// Appends the pages of `state` that are not stored, or are in segments below `min_segments`.
+    /// Those must not be below the segments of [`Self::get_lease`].
+    pub fn write_state(
+        &self,
+        state: &State,
+        min_segments: SegmentIds,
+        writer: &mut dyn PageWriter,
+    ) -> Result<PendingCheckpoint, LocalFault> {
+        let state = state.adopt_stored_pages();
+        let generation = (state.backing.as_ref()).and_then(|backing| backing.generation.as_ref());
+        if !generation.is_some_and(|generation| Arc::ptr_eq(generation, &self.generation)) {
+            return Err(LocalFault::Storage(format!(
+                "state {} does not descend from a state of this store",
+                state.root()
+            )));
         }
-        let removed_pages: Vec<_> = (overlay.removed_pages.keys())
-            .filter(|removed| {
-                pages
-                    .binary_search_by_key(removed, |(path, _)| path)
-                    .is_err()
-            })
-            .map(|path| (*path, None))
-            .collect();
-        pages.extend(removed_pages);
-        let keys = overlay
-            .key_changes
-            .iter()
-            .map(|(key, change)| (key.clone(), change.is_present));
-        Ok(Changes {
-            pages,
-            keys: keys.collect(),
+        let mut written_pages = Vec::new();
+        let roots = state.trees.try_map_roots(|commitment, root| {
+            let mut builder = PageBuilder {
+                tree: state.get_tree(commitment),
+                writer,
+                min_segments,
+                leaf_stream: Stream::Young,
+                written_pages: &mut written_pages,
+            };
+            builder.write_root(root, false)
+        })?;
+        let pages = written_pages.iter().map(|page| {
+            let reference = page.reference;
+            (reference.summary.hash, (reference, Arc::downgrade(page)))
+        });
+        Ok(PendingCheckpoint {
+            stored: StoredState(roots.map_roots(|_, page| page.reference)),
+            trees: roots.map_roots(|_, page| Node::Page(page.clone())),
+            pages: pages.collect(),
         })
     }
 
-    /// Records that the changes of `state` were written, and that `reader` shows the result.
-    pub fn advance(&mut self, state: &State, reader: Box<dyn CheckpointReader>) {
-        let (version, root) = (state.overlay.version, state.root());
+    /// Records that the pages of `pending` are readable, and that `lease` keeps them.
+    pub fn advance(&mut self, pending: PendingCheckpoint, lease: Lease) {
         let generation = Generation {
-            reader,
-            version,
-            root,
+            pages: pending.pages,
+            lease,
             next: OnceLock::new(),
         };
-        self.0 = self.0.next.get_or_init(|| Arc::new(generation)).clone();
-    }
-
-    /// Evicts the least recently used stored pages of `state`, a descendant of this checkpoint,
-    /// if its pages take more than `budget_bytes`. Returns the bytes that stay in memory.
-    pub fn evict_pages(&self, state: &State, budget_bytes: usize) -> Result<usize, LocalFault> {
-        self.rebase_descendant(state)?;
-        Ok(match &state.root_node {
-            Some(Node::Branch(root)) => evict_pages(root, self.0.version, budget_bytes),
-            _ => 0,
-        })
-    }
-
-    fn rebase_descendant(&self, state: &State) -> Result<Overlay, LocalFault> {
-        let overlay = state.overlay.rebase();
-        if overlay
-            .base
-            .as_ref()
-            .is_some_and(|base| Arc::ptr_eq(base, &self.0))
-        {
-            return Ok(overlay);
-        }
-        Err(LocalFault::Storage(format!(
-            "state {} does not descend from this store's checkpoint {}",
-            state.root(),
-            self.0.root
-        )))
+        let next = self.generation.next.get_or_init(|| Arc::new(generation));
+        self.generation = next.clone();
+        self.trees = pending.trees;
+        self.pager.purge_queue();
     }
 }
 
-/// Appends, in preorder, the pages created after `stored_version`. Those are never evicted.
-pub(crate) fn collect_pages(
-    node: &Node,
-    path: Path,
-    stored_version: u64,
-    pages: &mut Vec<(Path, Option<Bytes>)>,
-) {
-    if node.get_version() <= stored_version {
-        return;
-    }
-    pages.push((path, Some(node.encode())));
-    if let Node::Branch(branch) = node {
-        let children = branch.resident.read().clone();
-        for (nibble, child) in (0..16).zip(&children) {
-            if let Some(child) = child {
-                collect_pages(child, path.join(nibble), stored_version, pages);
-            }
+impl State {
+    /// Returns an equal state in which the pages of all later checkpoints replace the nodes with
+    /// the same hashes. That lets those nodes be evicted, and older segments be deleted.
+    pub(crate) fn adopt_stored_pages(&self) -> Self {
+        let mut state = self.clone();
+        let Some(backing) = &mut state.backing else {
+            return state;
+        };
+        let next = (backing.generation.as_ref()).and_then(|generation| generation.next.get());
+        let generations = Vec::from_iter(std::iter::successors(next, |next| next.next.get()));
+        let Some(newest) = generations.last().copied().cloned() else {
+            return state;
+        };
+        state.trees = self.trees.map_roots(|commitment, root| {
+            replace_stored_nodes(commitment, root, &generations).unwrap_or_else(|| root.clone())
+        });
+        // A page that the checkpoint merged with another has no replacement. The next one moves it.
+        let min_segments = newest.lease.get_oldest_segments();
+        if !(state.trees.iter_roots()).any(|root| root.get_oldest_segments().precedes(min_segments))
+        {
+            backing.lease = newest.lease.clone();
         }
+        backing.generation = Some(newest);
+        state
     }
+}
+
+/// Returns `None` if nothing in the subtree is replaced.
+fn replace_stored_nodes(
+    commitment: Commitment,
+    node: &Node,
+    generations: &[&Arc<Generation>],
+) -> Option<Node> {
+    if let Some(page) = find_page(&node.get_summary().hash, generations) {
+        return Some(Node::Page(page));
+    }
+    let inner = match node {
+        Node::Inner(inner) if !fits_leaf_page(commitment, &inner.summary) => inner,
+        _ => return None,
+    };
+    let [left, right] = &inner.children;
+    let children = match (
+        replace_stored_nodes(commitment, left, generations),
+        replace_stored_nodes(commitment, right, generations),
+    ) {
+        (None, None) => return None,
+        (new_left, new_right) => [
+            new_left.unwrap_or_else(|| left.clone()),
+            new_right.unwrap_or_else(|| right.clone()),
+        ],
+    };
+    Some(Node::new_inner(inner.bit_index, children, inner.summary))
+}
+
+#[inline(never)]
+fn find_page(hash: &Hash, generations: &[&Arc<Generation>]) -> Option<Arc<Page>> {
+    let mut newest_first = generations.iter().rev();
+    let (reference, page) = newest_first.find_map(|generation| generation.pages.get(hash))?;
+    Some(page.upgrade().unwrap_or_else(|| Page::new(*reference)))
 }

@@ -1,13 +1,17 @@
-//! The hash functions of the Merkle tree, and access to the bits of a key hash.
+//! The hash functions of both Merkle trees.
 
-use meterchain_types::Hash;
+use meterchain_types::{Commitment, Hash};
 use sha2::block_api::compress256;
 
-/// The hash of a subtree without entries.
+use crate::key_bits::to_hash_bit_index;
+
+/// The hash of a tree without entries.
 pub(crate) const EMPTY_HASH: Hash = Hash([0; 32]);
 
-const LEAF_TAG: u8 = 0;
-const INNER_TAG: u8 = 1;
+const HASHED_LEAF_TAG: u8 = 0;
+const HASHED_INNER_TAG: u8 = 1;
+const BUCKET_TAG: u8 = 2;
+const INNER_TAG: u8 = 3;
 
 /// FIPS 180-4, section 5.3.3.
 const SHA256_INITIAL_STATE: [u32; 8] = [
@@ -37,38 +41,31 @@ fn hash_pair<const PREFIX_BYTES: usize>(
     bytemuck::cast(state.map(u32::to_be_bytes))
 }
 
+/// Hashes a leaf of the [`Commitment::Hashed`] tree.
 pub(crate) fn hash_leaf(key_hash: &Hash, value_hash: &Hash) -> Hash {
-    hash_pair([LEAF_TAG], key_hash, value_hash)
+    hash_pair([HASHED_LEAF_TAG], key_hash, value_hash)
 }
 
-/// Hashes two subtrees whose key hashes first differ at `bit_index`. If one of them is empty,
-/// there is no inner node at that bit, and the result is the hash of the other.
-pub(crate) fn hash_inner(bit_index: u8, left: &Hash, right: &Hash) -> Hash {
-    if *left == EMPTY_HASH {
-        return *right;
+/// Hashes a leaf of the [`Commitment::Ordered`] tree.
+pub(crate) fn hash_bucket(records: &[u8]) -> Hash {
+    Hash::of_parts(&[&[BUCKET_TAG], records])
+}
+
+/// Hashes two subtrees whose sort keys first differ at `bit_index`.
+pub(crate) fn hash_inner(
+    commitment: Commitment,
+    bit_index: u16,
+    left: &Hash,
+    right: &Hash,
+) -> Hash {
+    match commitment {
+        Commitment::Hashed => {
+            let [index, _] = to_hash_bit_index(bit_index).to_le_bytes();
+            hash_pair([HASHED_INNER_TAG, index], left, right)
+        }
+        Commitment::Ordered => {
+            let [low, high] = bit_index.to_le_bytes();
+            hash_pair([INNER_TAG, low, high], left, right)
+        }
     }
-    if *right == EMPTY_HASH {
-        return *left;
-    }
-    hash_pair([INNER_TAG, bit_index], left, right)
-}
-
-/// Bit 0 is the most significant bit of the first byte.
-pub(crate) fn is_bit_set(hash: &Hash, bit_index: u8) -> bool {
-    hash.0[usize::from(bit_index / 8)] & (0x80 >> (bit_index % 8)) != 0
-}
-
-/// Returns the hexadecimal digit at `depth`, which must be below 64.
-pub(crate) fn get_nibble(hash: &Hash, depth: u8) -> u8 {
-    let byte = hash.0[usize::from(depth / 2)];
-    if depth.is_multiple_of(2) {
-        byte >> 4
-    } else {
-        byte & 0x0f
-    }
-}
-
-/// Returns the first bit, from `start_bit`, at which two hashes differ.
-pub(crate) fn find_first_difference(left: &Hash, right: &Hash, start_bit: u8) -> Option<u8> {
-    (start_bit..=u8::MAX).find(|&index| is_bit_set(left, index) != is_bit_set(right, index))
 }

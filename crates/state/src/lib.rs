@@ -1,10 +1,12 @@
 //! Immutable key-value states with a Merkle root and proofs.
 //!
-//! The root is that of a binary Merkle tree over hashed keys, which `docs/state.md` specifies.
-//! The tree is kept in pages: a *branch* covers four levels, and a *bucket* holds the entries of
-//! a small subtree. [`State::apply`] copies the pages that it changes and shares the others, so a
-//! speculative state costs only its changes. Pages that a [`Checkpoint`] holds can be evicted
-//! from memory. They are loaded on demand and checked against the hash in their parent.
+//! A state is a crit-bit tree in key order, whose leaves are *buckets* of adjacent entries.
+//! `docs/state.md` specifies its root. While a chain runs protocol version 1, each state also has
+//! a tree in the order of the key hashes, which the same code maintains.
+//!
+//! [`State::apply`] copies the nodes that it changes and shares the others, so a speculative state
+//! costs only its changes. A [`Checkpoint`] cuts the changed nodes into *pages* and stores them.
+//! Pages are loaded on demand, checked against the hash in their parent, and evicted by the [`Pager`].
 
 #![cfg_attr(
     not(test),
@@ -16,29 +18,36 @@
     )
 )]
 
-mod branch;
-mod bucket;
 mod bulk_load;
+mod changes;
 mod checkpoint;
-mod empty_ranges;
-mod eviction;
 mod hashing;
+mod key_bits;
 mod node;
-mod overlay;
+mod page;
+mod page_builder;
+mod pager;
+mod past_state;
 mod path;
-mod prefetch;
 mod proof;
 mod record;
 mod scan;
 mod state;
 mod subtree;
+mod tree;
 mod update;
 
-pub use bulk_load::build_pages;
-pub use checkpoint::{Changes, Checkpoint, CheckpointReader};
+pub use bulk_load::StateBuilder;
+pub use changes::ChangeSet;
+pub use checkpoint::{Checkpoint, PendingCheckpoint, StoredState};
 pub use node::Summary;
+pub use page::{Location, SegmentIds, StoredBytes, Stream};
+pub use page_builder::PageWriter;
+pub use pager::{Lease, PageReader, Pager};
+pub use past_state::PastState;
 pub use path::{InvalidPath, Path};
-pub use proof::{Proof, ProofLeaf, ProofStep};
-pub use record::{MAX_KEY_BYTES, decode_records};
+pub use proof::{Proof, ProofEnd, ProofEntry, ProofLeaf, ProofStep};
+pub use record::{MAX_KEY_BYTES, Record, decode_records};
+pub use scan::ScanOrder;
 pub use state::{State, StateReader, WriteSet};
-pub use subtree::{InvalidSubtree, Subtree, build_upper_pages};
+pub use subtree::{InvalidSubtree, Subtree, combine_subtrees};

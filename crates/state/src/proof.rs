@@ -1,24 +1,25 @@
 //! Proofs that a key has a value, or has none, under a root.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterchain_types::{Hash, LocalFault};
+use meterchain_types::{Commitment, Hash, LocalFault};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    State,
-    bucket::{find_split, get_cached_hash},
-    hashing::{EMPTY_HASH, hash_inner, hash_leaf, is_bit_set},
+    Record, State,
+    hashing::{EMPTY_HASH, hash_bucket, hash_inner, hash_leaf},
+    key_bits::{from_hash_bit_index, is_bit_set, to_hash_bit_index},
     node::Node,
 };
 
-/// The route from the root to the leaf that the bits of a key hash select. If that leaf belongs
-/// to another key, the key is absent.
+/// The route from the root to the leaf that the bits of a key select. If that leaf lacks the key,
+/// the key is absent.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Proof {
     /// The inner nodes on the route, starting at the root.
     pub steps: Vec<ProofStep>,
-    /// The leaf at the end of the route. `None` only for the empty state.
-    pub leaf: Option<ProofLeaf>,
+    /// The leaf at the end of the route.
+    #[serde(flatten)]
+    pub end: ProofEnd,
 }
 
 /// One inner node of a [`Proof`].
@@ -26,13 +27,23 @@ pub struct Proof {
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 pub struct ProofStep {
-    /// The bit of the key hash that selects a child.
-    pub bit_index: u8,
+    /// The bit of the key, or of its hash in the hashed tree, that selects a child.
+    pub bit_index: u16,
     /// The hash of the other child.
     pub sibling: Hash,
 }
 
-/// The leaf of a [`Proof`].
+/// The leaf of a [`Proof`]. Its variant tells which tree the proof belongs to.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProofEnd {
+    /// A leaf of the hashed tree. `None` only for the empty state.
+    Leaf(Option<ProofLeaf>),
+    /// The entries of a leaf of the ordered tree, in key order. Empty only for the empty state.
+    Entries(Vec<ProofEntry>),
+}
+
+/// A leaf of the hashed tree.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -43,67 +54,100 @@ pub struct ProofLeaf {
     pub value_hash: Hash,
 }
 
+/// An entry in a leaf of the ordered tree.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ProofEntry {
+    /// The key.
+    #[serde(with = "hex")]
+    pub key: Vec<u8>,
+    /// The value.
+    #[serde(with = "hex")]
+    pub value: Vec<u8>,
+}
+
 impl Proof {
     /// Tells whether this proves that `key` has `value`, or is absent (`None`), under `root`.
     #[must_use]
     pub fn verify(&self, root: &Hash, key: &[u8], value: Option<&[u8]>) -> bool {
-        let Some(leaf) = &self.leaf else {
-            return self.steps.is_empty() && value.is_none() && *root == EMPTY_HASH;
-        };
-        let key_hash = Hash::of_bytes(key);
-        let proven_value_hash = (leaf.key_hash == key_hash).then_some(leaf.value_hash);
-        let mut hash = hash_leaf(&leaf.key_hash, &leaf.value_hash);
-        for ProofStep { bit_index, sibling } in self.steps.iter().rev() {
-            if *sibling == EMPTY_HASH {
-                return false;
+        let computed_root = match &self.end {
+            ProofEnd::Leaf(Some(leaf)) => {
+                let key_hash = Hash::of_bytes(key);
+                let proven_value_hash = (leaf.key_hash == key_hash).then_some(leaf.value_hash);
+                let hash = hash_leaf(&leaf.key_hash, &leaf.value_hash);
+                self.compute_root(Commitment::Hashed, &key_hash.0, hash)
+                    .filter(|_| proven_value_hash == value.map(Hash::of_bytes))
             }
-            hash = if is_bit_set(&key_hash, *bit_index) {
-                hash_inner(*bit_index, sibling, &hash)
-            } else {
-                hash_inner(*bit_index, &hash, sibling)
+            ProofEnd::Entries(entries) if !entries.is_empty() => {
+                let mut records = Vec::new();
+                let is_encoded = (entries.iter())
+                    .all(|entry| Record::write(&entry.key, &entry.value, &mut records).is_ok());
+                let proven_entry = entries.iter().find(|entry| entry.key == key);
+                self.compute_root(Commitment::Ordered, key, hash_bucket(&records))
+                    .filter(|_| is_encoded && proven_entry.map(|entry| &entry.value[..]) == value)
+            }
+            _ => (self.steps.is_empty() && value.is_none()).then_some(EMPTY_HASH),
+        };
+        computed_root == Some(*root)
+    }
+
+    fn compute_root(
+        &self,
+        commitment: Commitment,
+        sort_key: &[u8],
+        leaf_hash: Hash,
+    ) -> Option<Hash> {
+        self.steps.iter().rev().try_fold(leaf_hash, |hash, step| {
+            let bit_index = match commitment {
+                Commitment::Hashed => from_hash_bit_index(step.bit_index.try_into().ok()?),
+                Commitment::Ordered => step.bit_index,
             };
-        }
-        hash == *root && proven_value_hash == value.map(Hash::of_bytes)
+            Some(if is_bit_set(sort_key, bit_index) {
+                hash_inner(commitment, bit_index, &step.sibling, &hash)
+            } else {
+                hash_inner(commitment, bit_index, &hash, &step.sibling)
+            })
+        })
     }
 }
 
 impl State {
     /// Proves the value or the absence of `key`.
     pub fn prove(&self, key: &[u8]) -> Result<Proof, LocalFault> {
-        let key_hash = Hash::of_bytes(key);
-        let mut steps = Vec::new();
-        let mut node = self.root_node.clone();
-        let bucket = loop {
-            node = match node {
-                None => return Ok(Proof { steps, leaf: None }),
-                Some(Node::Bucket(bucket)) => break bucket,
-                Some(Node::Branch(branch)) => branch.load_child(
-                    branch.append_proof_steps(&key_hash, &mut steps),
-                    &self.overlay,
-                )?,
-            };
+        let (commitment, key_hash) = (self.get_commitment(), Hash::of_bytes(key));
+        let (sort_key, convert_bit_index): (_, fn(u16) -> u16) = match commitment {
+            Commitment::Hashed => (&key_hash.0[..], to_hash_bit_index),
+            Commitment::Ordered => (key, std::convert::identity),
         };
-        let mut leaves = bucket.get_contents().0;
-        while let Some((bit_index, left_count)) = find_split(leaves, 0) {
-            let (left, right) = leaves.split_at(left_count);
-            let (selected, other) = if is_bit_set(&key_hash, bit_index) {
-                (right, left)
-            } else {
-                (left, right)
-            };
-            steps.push(ProofStep {
-                bit_index,
-                sibling: get_cached_hash(other, bit_index),
+        let mut steps = Vec::new();
+        let mut node = self.trees.get_committed_root().cloned();
+        let bucket = loop {
+            node = Some(match node {
+                None => break None,
+                Some(Node::Bucket(bucket)) => break Some(bucket),
+                Some(Node::Page(page)) => self.get_tree(commitment).load_page(&page)?,
+                Some(Node::Inner(inner)) => {
+                    let side = is_bit_set(sort_key, inner.bit_index);
+                    steps.push(ProofStep {
+                        bit_index: convert_bit_index(inner.bit_index),
+                        sibling: inner.children[usize::from(!side)].get_summary().hash,
+                    });
+                    inner.children[usize::from(side)].clone()
+                }
             });
-            leaves = selected;
-        }
-        let value_hash = Hash::of_bytes(bucket.get_value(&leaves[0]));
-        Ok(Proof {
-            steps,
-            leaf: Some(ProofLeaf {
-                key_hash: leaves[0].key_hash,
-                value_hash,
-            }),
-        })
+        };
+        let mut records = Record::iter(bucket.as_ref().map_or(&[], |bucket| bucket.get_records()));
+        let end = match commitment {
+            Commitment::Hashed => ProofEnd::Leaf(records.next().map(|record| ProofLeaf {
+                key_hash: Hash::of_bytes(record.key),
+                value_hash: Hash::of_bytes(record.value),
+            })),
+            Commitment::Ordered => {
+                ProofEnd::Entries(Vec::from_iter(records.map(|record| ProofEntry {
+                    key: record.key.to_vec(),
+                    value: record.value.to_vec(),
+                })))
+            }
+        };
+        Ok(Proof { steps, end })
     }
 }

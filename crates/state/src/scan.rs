@@ -1,117 +1,183 @@
-//! Lists keys in key order, by merging the stored key index with the changes since.
+//! Reads the entries of the ordered tree in either direction.
 
-use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::{borrow::Cow, cmp::Ordering};
 
 use bytes::Bytes;
-use meterchain_types::LocalFault;
+use meterchain_types::{Commitment, LocalFault};
+use smallvec::SmallVec;
 
-use crate::empty_ranges::get_successor;
-use crate::overlay::Overlay;
+use crate::{
+    Record, State,
+    key_bits::{find_first_difference, is_bit_set},
+    node::{Bucket, Node},
+    tree::Tree,
+};
 
-const MAX_BATCH_KEYS: usize = 4096;
+/// The direction of a scan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ScanOrder {
+    /// From the least key to the greatest.
+    Ascending,
+    /// From the greatest key to the least.
+    Descending,
+}
 
-pub(crate) fn scan_keys(
-    overlay: &Overlay,
-    prefix: &[u8],
-    after: Option<&[u8]>,
-    limit: usize,
-) -> Result<Vec<Bytes>, LocalFault> {
-    let start = match after {
-        Some(after) if after.starts_with(prefix) => Excluded(after),
-        Some(after) if after > prefix => return Ok(Vec::new()),
-        _ => Included(prefix),
-    };
-    let end = get_prefix_end(prefix);
-    // Contracts scan one key at a time.
-    if let (1, Excluded(end)) = (limit, &end) {
-        let start = match start {
-            Excluded(after) => get_successor(after),
-            _ => Bytes::copy_from_slice(prefix),
-        };
-        let key = overlay.empty_ranges.find_first_key(
-            start,
-            &Bytes::copy_from_slice(end),
-            |start, end| find_first_key(overlay, start, end),
-        )?;
-        return Ok(Vec::from_iter(key));
+impl ScanOrder {
+    /// Returns `Less` if a scan in this order reaches `left` before `right`.
+    pub fn compare_keys(self, left: &[u8], right: &[u8]) -> Ordering {
+        match self {
+            Self::Ascending => left.cmp(right),
+            Self::Descending => right.cmp(left),
+        }
     }
-    let end = end.as_ref().map(Vec::as_slice);
-    let mut changes = overlay
-        .key_changes
-        .range::<[u8], _>((start, end))
-        .peekable();
-    let mut keys = Vec::new();
 
-    let mut cursor = start.map(Bytes::copy_from_slice);
-    let mut batch_size = limit.min(MAX_BATCH_KEYS);
-    while let Some(base) = &overlay.base
-        && keys.len() < limit
-    {
-        let batch = base
-            .reader
-            .scan_keys((cursor.as_ref().map(|key| &key[..]), end), batch_size)?;
-        for stored_key in &batch {
-            let mut is_overridden = false;
-            while keys.len() < limit
-                && let Some((key, change)) = changes.next_if(|(key, _)| *key <= stored_key)
+    /// Returns the least key above all keys that start with `prefix`, if there is one.
+    pub fn get_prefix_end(prefix: &[u8]) -> Option<Vec<u8>> {
+        let index = prefix.iter().rposition(|byte| *byte < u8::MAX)?;
+        Some([&prefix[..index], &[prefix[index].saturating_add(1)]].concat())
+    }
+}
+
+/// The keys that one scan visits.
+pub(crate) struct KeyRange<'a> {
+    pub order: ScanOrder,
+    pub prefix: &'a [u8],
+    /// The key at which the scan starts, or `None` for the greatest key.
+    start: Option<Cow<'a, [u8]>>,
+    includes_start: bool,
+}
+
+impl<'a> KeyRange<'a> {
+    pub fn new(order: ScanOrder, prefix: &'a [u8], cursor: Option<&'a [u8]>) -> Self {
+        let (start, includes_start) = match (order, cursor) {
+            (ScanOrder::Ascending, Some(after)) if after >= prefix => (Some(after.into()), false),
+            (ScanOrder::Ascending, _) => (Some(prefix.into()), true),
+            (ScanOrder::Descending, Some(before))
+                if before < prefix || before.starts_with(prefix) =>
             {
-                is_overridden = key == stored_key;
-                keys.extend(change.is_present.then(|| key.clone()));
+                (Some(before.into()), false)
             }
-            if keys.len() < limit && !is_overridden {
-                keys.push(stored_key.clone());
-            }
+            (ScanOrder::Descending, _) => (ScanOrder::get_prefix_end(prefix).map(Cow::from), false),
+        };
+        Self {
+            order,
+            prefix,
+            start,
+            includes_start,
         }
-        match batch.last() {
-            Some(last) if batch.len() == batch_size => cursor = Excluded(last.clone()),
-            _ => break,
-        }
-        batch_size = batch_size.saturating_mul(4).min(MAX_BATCH_KEYS);
     }
 
-    let inserted_keys = changes
-        .filter(|(_, change)| change.is_present)
-        .map(|(key, _)| key.clone());
-    keys.extend(inserted_keys.take(limit.saturating_sub(keys.len())));
-    Ok(keys)
+    /// Tells whether `key` is at or past the start, in the order of the scan.
+    pub fn has_reached(&self, key: &[u8]) -> bool {
+        self.start.as_ref().is_none_or(|start| {
+            let ordering = self.order.compare_keys(key, start);
+            ordering.is_gt() || (ordering.is_eq() && self.includes_start)
+        })
+    }
 }
 
-/// Returns the first key in `start..end`, without visiting any removed key above it.
-fn find_first_key(
-    overlay: &Overlay,
-    start: &[u8],
-    end: &[u8],
-) -> Result<Option<Bytes>, LocalFault> {
-    let find_stored_key = |range| match &overlay.base {
-        Some(base) => Ok(base.reader.scan_keys(range, 1)?.pop()),
-        None => Ok(None),
-    };
-    let mut cursor = Included(start);
-    for (key, change) in overlay
-        .key_changes
-        .range::<[u8], _>((cursor, Excluded(end)))
-    {
-        if key != start
-            && let Some(stored_key) = find_stored_key((cursor, Excluded(&key[..])))?
-        {
-            return Ok(Some(stored_key));
-        }
-        if change.is_present {
-            return Ok(Some(key.clone()));
-        }
-        cursor = Excluded(key);
-    }
-    find_stored_key((cursor, Excluded(end)))
+pub(crate) struct RangeIterator<'a> {
+    tree: Tree<'a>,
+    range: &'a KeyRange<'a>,
+    /// The subtrees that are still to be visited, with the next one last.
+    subtrees: Vec<Node>,
+    /// The current bucket, and the offsets of its remaining records with the next one last.
+    bucket: Option<(Bucket, SmallVec<[usize; 32]>)>,
 }
 
-/// Returns the upper bound of the keys that start with `prefix`.
-fn get_prefix_end(prefix: &[u8]) -> Bound<Vec<u8>> {
-    let mut end = prefix.to_vec();
-    while let Some(byte) = end.pop() {
-        if let Some(incremented) = byte.checked_add(1) {
-            end.push(incremented);
-            return Excluded(end);
+impl State {
+    pub(crate) fn iter_range<'a>(
+        &'a self,
+        range: &'a KeyRange<'a>,
+    ) -> Result<RangeIterator<'a>, LocalFault> {
+        let mut iterator = RangeIterator {
+            tree: self.get_tree(Commitment::Ordered),
+            range,
+            subtrees: Vec::with_capacity(32),
+            bucket: None,
+        };
+        match (&self.trees.ordered, &range.start) {
+            (Some(root), Some(start)) => iterator.seek_key(root, start)?,
+            (root, _) => iterator.subtrees.extend(root.clone()),
+        }
+        Ok(iterator)
+    }
+}
+
+impl RangeIterator<'_> {
+    /// Lists the subtrees from the key `start` on. Only a first bucket can hold earlier keys.
+    fn seek_key(&mut self, root: &Node, start: &[u8]) -> Result<(), LocalFault> {
+        let first_difference = self.tree.visit_bucket(root, start, |bucket| {
+            find_first_difference(bucket.get_first_sort_key(), start)
+        })?;
+        let first_side = self.range.order == ScanOrder::Descending;
+        let (mut node, mut loaded) = (root, None);
+        loop {
+            node = match node {
+                Node::Page(page) => {
+                    let top = self.tree.load_page(page)?;
+                    loaded.insert(top)
+                }
+                Node::Inner(inner) if inner.bit_index < first_difference => {
+                    let side = is_bit_set(start, inner.bit_index);
+                    if side == first_side {
+                        self.subtrees
+                            .push(inner.children[usize::from(!side)].clone());
+                    }
+                    &inner.children[usize::from(side)]
+                }
+                Node::Inner(_) if is_bit_set(start, first_difference) != first_side => {
+                    return Ok(());
+                }
+                _ => {
+                    self.subtrees.push(node.clone());
+                    return Ok(());
+                }
+            };
         }
     }
-    Unbounded
+
+    fn enter_bucket(&mut self, bucket: Bucket) {
+        let (mut offsets, mut offset) = (SmallVec::new(), 0_usize);
+        for record in Record::iter(bucket.get_records()) {
+            if self.bucket.is_some() || self.range.has_reached(record.key) {
+                offsets.push(offset);
+            }
+            offset = offset.saturating_add(record.encoded.len());
+        }
+        if self.range.order == ScanOrder::Ascending {
+            offsets.reverse();
+        }
+        self.bucket = Some((bucket, offsets));
+    }
+}
+
+impl Iterator for RangeIterator<'_> {
+    type Item = Result<(Bytes, Bytes), LocalFault>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        loop {
+            if let Some((bucket, offsets)) = &mut self.bucket
+                && let Some(offset) = offsets.pop()
+            {
+                let Record { key, value, .. } = Record::read(&mut &bucket.get_records()[offset..])?;
+                return (key.starts_with(self.range.prefix))
+                    .then(|| Ok((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))));
+            }
+            match self.subtrees.pop()? {
+                Node::Bucket(bucket) => self.enter_bucket(bucket),
+                Node::Inner(inner) => {
+                    let mut children = inner.children.clone();
+                    if self.range.order == ScanOrder::Ascending {
+                        children.reverse();
+                    }
+                    self.subtrees.extend(children);
+                }
+                Node::Page(page) => match self.tree.load_page(&page) {
+                    Ok(top) => self.subtrees.push(top),
+                    Err(fault) => return Some(Err(fault)),
+                },
+            }
+        }
+    }
 }

@@ -1,18 +1,20 @@
 //! The immutable state and its point reads.
 
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{collections::BTreeMap, convert::Infallible, fmt, sync::Arc};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use meterchain_platform::WorkerPool;
-use meterchain_types::{Hash, LocalFault};
+use meterchain_types::{Commitment, Hash, LocalFault};
 
 use crate::{
-    Summary,
-    hashing::get_nibble,
-    node::Node,
-    overlay::Overlay,
-    scan::scan_keys,
-    update::{Updater, borrow_writes},
+    ChangeSet, Lease, Pager, ScanOrder, Summary,
+    changes::{Change, ChangeLink},
+    checkpoint::Generation,
+    node::{Entry, Node},
+    scan::KeyRange,
+    tree::Tree,
+    update::Updater,
 };
 
 /// New values by key. `None` removes the key.
@@ -23,58 +25,201 @@ pub trait StateReader {
     /// Returns the value of `key`.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault>;
 
-    /// Returns, in key order, the first `limit` entries whose keys start with `prefix` and are
-    /// greater than `after`, which is a whole key.
+    /// Returns, in `order`, the first `limit` entries whose keys start with `prefix` and follow
+    /// `cursor`, which is a whole key, in that order.
+    fn scan_in_order(
+        &self,
+        order: ScanOrder,
+        prefix: &[u8],
+        cursor: Option<&[u8]>,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Bytes)>, LocalFault>;
+
+    /// [`Self::scan_in_order`] for ascending keys that are greater than `after`.
     fn scan(
         &self,
         prefix: &[u8],
         after: Option<&[u8]>,
         limit: usize,
-    ) -> Result<Vec<(Bytes, Bytes)>, LocalFault>;
+    ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
+        self.scan_in_order(ScanOrder::Ascending, prefix, after, limit)
+    }
+
+    /// [`Self::scan_in_order`] for descending keys that are less than `before`.
+    fn scan_reverse(
+        &self,
+        prefix: &[u8],
+        before: Option<&[u8]>,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
+        self.scan_in_order(ScanOrder::Descending, prefix, before, limit)
+    }
+}
+
+/// The roots of a state's trees. The root of a tree without entries is `None`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Trees<T> {
+    pub ordered: Option<T>,
+    /// Present only under [`Commitment::Hashed`].
+    pub hashed: Option<Option<T>>,
+}
+
+impl<T> Trees<T> {
+    pub const EMPTY: Self = Self {
+        ordered: None,
+        hashed: Some(None),
+    };
+
+    /// Returns the root of the tree that block headers commit to.
+    pub fn get_committed_root(&self) -> Option<&T> {
+        self.hashed.as_ref().unwrap_or(&self.ordered).as_ref()
+    }
+
+    pub fn iter_roots(&self) -> impl Iterator<Item = &T> {
+        self.ordered.iter().chain(self.hashed.iter().flatten())
+    }
+
+    pub fn try_map_roots<R, E>(
+        &self,
+        mut convert: impl FnMut(Commitment, &T) -> Result<R, E>,
+    ) -> Result<Trees<R>, E> {
+        let mut convert_root = |commitment, root: &Option<T>| {
+            root.as_ref()
+                .map(|root| convert(commitment, root))
+                .transpose()
+        };
+        Ok(Trees {
+            ordered: convert_root(Commitment::Ordered, &self.ordered)?,
+            hashed: (self.hashed.as_ref())
+                .map(|root| convert_root(Commitment::Hashed, root))
+                .transpose()?,
+        })
+    }
+
+    pub fn map_roots<R>(&self, mut convert: impl FnMut(Commitment, &T) -> R) -> Trees<R> {
+        let Ok(trees) =
+            self.try_map_roots(|commitment, root| Ok::<_, Infallible>(convert(commitment, root)));
+        trees
+    }
+}
+
+/// The relation of a state to its store.
+#[derive(Clone)]
+pub(crate) struct Backing {
+    pager: Arc<Pager>,
+    /// Keeps all segments that the state's pages are in.
+    pub lease: Lease,
+    /// The newest checkpoint whose pages the state has adopted. `None` if it is only for reading.
+    pub generation: Option<Arc<Generation>>,
+    latest_changes: Option<Arc<ChangeLink>>,
+    dirtied_bytes: usize,
+}
+
+impl Backing {
+    pub fn new(pager: Arc<Pager>, lease: Lease, generation: Option<Arc<Generation>>) -> Self {
+        Self {
+            pager,
+            lease,
+            generation,
+            latest_changes: None,
+            dirtied_bytes: 0,
+        }
+    }
 }
 
 /// Immutable key-value contents with a Merkle root. Cloning is cheap.
 ///
-/// A state stays readable for as long as it is held. Until it is dropped, its store cannot
-/// release the memory and disk space of later writes, so do not hold one for minutes.
+/// A state stays readable for as long as it is held. Until it is dropped, its store cannot release
+/// the disk space of later writes. Hold [`Self::to_reader`] instead if that is for minutes.
 #[derive(Clone)]
 pub struct State {
-    pub(crate) root_node: Option<Node>,
-    pub(crate) overlay: Arc<Overlay>,
+    pub(crate) trees: Trees<Node>,
+    /// `None` for a state that exists only in memory.
+    pub(crate) backing: Option<Backing>,
 }
 
 impl State {
-    /// Returns a state without entries. It and its descendants stay in memory.
+    /// Returns a state without entries, under [`Commitment::Hashed`]. It and its descendants stay
+    /// in memory.
     pub fn empty() -> Self {
-        Self::new(None, Overlay::default())
+        Self::from_trees(Trees::EMPTY, None)
     }
 
-    pub(crate) fn new(root_node: Option<Node>, overlay: Overlay) -> Self {
-        Self {
-            root_node,
-            overlay: Arc::new(overlay),
+    pub(crate) fn from_trees(trees: Trees<Node>, backing: Option<Backing>) -> Self {
+        Self { trees, backing }
+    }
+
+    pub(crate) fn get_tree(&self, commitment: Commitment) -> Tree<'_> {
+        let pager = self.backing.as_ref().map(|backing| &*backing.pager);
+        Tree { commitment, pager }
+    }
+
+    /// Returns the kind of tree that [`Self::root`] belongs to.
+    pub fn get_commitment(&self) -> Commitment {
+        match self.trees.hashed {
+            Some(_) => Commitment::Hashed,
+            None => Commitment::Ordered,
         }
     }
 
-    /// Returns the Merkle root, a function of the contents alone.
+    /// Returns the same contents under `commitment`, in constant time. A state with entries cannot
+    /// return to [`Commitment::Hashed`].
+    pub fn with_commitment(&self, commitment: Commitment) -> Result<Self, LocalFault> {
+        let mut state = self.clone();
+        match (commitment, &self.trees.hashed, &self.trees.ordered) {
+            (Commitment::Ordered, ..) => state.trees.hashed = None,
+            (Commitment::Hashed, Some(_), _) => {}
+            (Commitment::Hashed, None, None) => state.trees = Trees::EMPTY,
+            (Commitment::Hashed, None, Some(_)) => {
+                return Err(LocalFault::Storage(format!(
+                    "state {} no longer has the tree of protocol version 1",
+                    self.root()
+                )));
+            }
+        }
+        Ok(state)
+    }
+
+    /// Returns the Merkle root, a function of the contents and the commitment alone.
     pub fn root(&self) -> Hash {
         self.get_summary().hash
     }
 
     /// Returns the root and the size of the contents.
     pub fn get_summary(&self) -> Summary {
-        Summary::from_node(self.root_node.as_ref())
+        Summary::from_root(self.trees.get_committed_root())
     }
 
     /// Returns a running total over this state's ancestors. Its growth since a checkpoint estimates
-    /// the memory of the changed buckets, which cannot be evicted before the next checkpoint.
+    /// the memory of the changes, which cannot be evicted before the next checkpoint.
     pub fn get_dirtied_bytes(&self) -> usize {
-        self.overlay.dirtied_bytes
+        (self.backing.as_ref()).map_or(0, |backing| backing.dirtied_bytes)
+    }
+
+    /// Returns an equal state that cannot be checkpointed, and whose memory does not grow while
+    /// it is held.
+    pub fn to_reader(&self) -> Self {
+        let mut state = self.adopt_stored_pages();
+        if let Some(backing) = &mut state.backing {
+            (backing.generation, backing.latest_changes) = (None, None);
+        }
+        state
+    }
+
+    /// Returns the writes that led from `ancestor`, a state of the same store, to this state,
+    /// oldest first. They can be taken once. Returns `None` if they are not known.
+    pub fn take_changes_since(&self, ancestor: &Self) -> Option<Vec<Arc<ChangeSet>>> {
+        let [start, end] = [ancestor, self].map(|state| state.backing.as_ref());
+        ChangeLink::take_range(start?.latest_changes.as_ref(), end?.latest_changes.as_ref())
     }
 
     /// Returns the state that results from `writes`.
     pub fn apply(&self, writes: WriteSet, workers: &WorkerPool) -> Result<Self, LocalFault> {
-        self.apply_entries(borrow_writes(&writes), workers)
+        let writes = writes.iter();
+        self.apply_entries(
+            writes.map(|(key, value)| (&key[..], value.as_deref())),
+            workers,
+        )
     }
 
     /// [`Self::apply`] for `writes` in any order. Their keys must be distinct.
@@ -83,73 +228,99 @@ impl State {
         writes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
         workers: &WorkerPool,
     ) -> Result<Self, LocalFault> {
-        let mut overlay = self.overlay.rebase();
-        overlay.version = overlay.version.saturating_add(1);
-        let updater = Updater {
-            overlay: &overlay,
-            workers,
+        let changes = ChangeSet::from_writes(writes)?;
+        let mut state = self.adopt_stored_pages();
+        let previous_bytes = state.get_memory_bytes();
+        let update_ordered_tree = || state.update_ordered_tree(&changes, workers);
+        let (ordered, hashed) = match &state.trees.hashed {
+            None => (update_ordered_tree(), None),
+            Some(root) => workers.join(update_ordered_tree, || {
+                Some(state.update_hashed_tree(root.as_ref(), &changes, workers))
+            }),
         };
-        let (root_node, effects) = updater.apply(self.root_node.as_ref(), writes)?;
-        overlay.record_effects(Summary::from_node(root_node.as_ref()).hash, effects);
-        Ok(Self::new(root_node, overlay))
+        state.trees = Trees {
+            ordered: ordered?,
+            hashed: hashed.transpose()?,
+        };
+        let added_bytes = (state.get_memory_bytes().saturating_sub(previous_bytes))
+            .saturating_add(changes.as_bytes().len());
+        if let Some(backing) = &mut state.backing {
+            backing.dirtied_bytes = backing.dirtied_bytes.saturating_add(added_bytes);
+            if backing.generation.is_some() && !changes.as_bytes().is_empty() {
+                let previous = backing.latest_changes.take();
+                backing.latest_changes = Some(ChangeLink::new(changes, previous));
+            }
+        }
+        Ok(state)
     }
 
-    /// Looks `key_hash` up in resident pages, without touching reference counts. Returns `None`
-    /// if a page has to be loaded.
-    fn get_resident(&self, node: &Node, depth: u8, key_hash: &Hash) -> Option<Option<Bytes>> {
-        let branch = match node {
-            Node::Bucket(bucket) => return Some(bucket.get(key_hash)),
-            Node::Branch(branch) => branch,
-        };
-        let nibble = get_nibble(key_hash, depth);
-        branch.mark_used(nibble, self.overlay.version);
-        match &branch.resident.read()[usize::from(nibble)] {
-            Some(child) => self.get_resident(child, depth.saturating_add(1), key_hash),
-            None => branch.summaries[usize::from(nibble)]
-                .is_empty()
-                .then_some(None),
-        }
+    fn get_memory_bytes(&self) -> usize {
+        self.trees.iter_roots().map(Node::get_memory_bytes).sum()
     }
+
+    fn update_ordered_tree(
+        &self,
+        changes: &ChangeSet,
+        workers: &WorkerPool,
+    ) -> Result<Option<Node>, LocalFault> {
+        let updates = Vec::from_iter(
+            changes
+                .iter()
+                .map(|change| to_update(change, change.record.key)),
+        );
+        let tree = self.get_tree(Commitment::Ordered);
+        Updater { tree, workers }.update_root(self.trees.ordered.as_ref(), &updates)
+    }
+
+    fn update_hashed_tree(
+        &self,
+        root: Option<&Node>,
+        changes: &ChangeSet,
+        workers: &WorkerPool,
+    ) -> Result<Option<Node>, LocalFault> {
+        let hash_key = |change: Change<'_>| Hash::of_bytes(change.record.key);
+        let key_hashes = Vec::from_iter(changes.iter().map(hash_key));
+        let updates = changes.iter().zip(&key_hashes);
+        let mut updates = Vec::from_iter(updates.map(|(change, hash)| to_update(change, &hash.0)));
+        // The integer decides nearly every comparison, without a call to `memcmp`.
+        updates.sort_unstable_by_key(|update| {
+            let start = update.sort_key.first_chunk().copied();
+            (start.map(u64::from_be_bytes), update.sort_key)
+        });
+        let tree = self.get_tree(Commitment::Hashed);
+        Updater { tree, workers }.update_root(root, &updates)
+    }
+}
+
+fn to_update<'a>(change: Change<'a>, sort_key: &'a [u8]) -> Entry<'a> {
+    let record = if change.is_present {
+        change.record.encoded
+    } else {
+        &[]
+    };
+    Entry { sort_key, record }
 }
 
 impl StateReader for State {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
-        let key_hash = Hash::of_bytes(key);
-        if let Some(value) = self
-            .root_node
-            .as_ref()
-            .and_then(|root| self.get_resident(root, 0, &key_hash))
-        {
-            return Ok(value);
-        }
-        let mut node = self.root_node.clone();
-        loop {
-            node = match node {
-                None => return Ok(None),
-                Some(Node::Bucket(bucket)) => return Ok(bucket.get(&key_hash)),
-                Some(Node::Branch(branch)) => {
-                    branch.load_child(get_nibble(&key_hash, branch.path.depth()), &self.overlay)?
-                }
-            };
-        }
+        let Some(root) = &self.trees.ordered else {
+            return Ok(None);
+        };
+        self.get_tree(Commitment::Ordered)
+            .visit_bucket(root, key, |bucket| {
+                bucket.find_value(key).map(Bytes::copy_from_slice)
+            })
     }
 
-    fn scan(
+    fn scan_in_order(
         &self,
+        order: ScanOrder,
         prefix: &[u8],
-        after: Option<&[u8]>,
+        cursor: Option<&[u8]>,
         limit: usize,
     ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
-        let read_entry = |key: Bytes| match self.get(&key)? {
-            Some(value) => Ok((key, value)),
-            None => Err(LocalFault::Corruption(format!(
-                "the state's key index lists key {key:x}, which is not in the tree"
-            ))),
-        };
-        scan_keys(&self.overlay, prefix, after, limit)?
-            .into_iter()
-            .map(read_entry)
-            .collect()
+        let range = KeyRange::new(order, prefix, cursor);
+        self.iter_range(&range)?.take(limit).collect()
     }
 }
 

@@ -1,20 +1,20 @@
 //! Splits a state into subtrees that can be transferred, verified and compared separately.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use meterchain_types::LocalFault;
+use meterchain_platform::WorkerPool;
+use meterchain_types::{Commitment, LocalFault};
 
 use crate::{
-    Changes, Path, State, Summary, branch::Branch, bucket::LeafList, checkpoint::collect_pages,
-    decode_records, node::Node, overlay::Overlay,
+    Path, State, Summary,
+    key_bits::{find_first_difference, is_bit_set},
+    node::Node,
+    tree::Tree,
 };
 
-/// The entries whose key hashes start with one path.
+/// The entries whose sort keys start with one path, in the tree that the state root belongs to.
 #[derive(
     Clone,
-    Copy,
     Debug,
     PartialEq,
     Eq,
@@ -24,7 +24,7 @@ use crate::{
     serde::Deserialize,
 )]
 pub struct Subtree {
-    /// The common start of the key hashes.
+    /// The common start of the sort keys.
     pub path: Path,
     /// The hash and size of the entries.
     pub summary: Summary,
@@ -34,16 +34,18 @@ pub struct Subtree {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages describe the variants")]
 pub enum InvalidSubtree {
-    #[error("the last record is truncated")]
+    #[error("a record is truncated or has too long a key")]
     MalformedRecords,
-    #[error("an entry is out of order or outside of subtree {path}")]
+    #[error("the records are out of order")]
+    UnsortedRecords,
+    #[error("an entry is outside of subtree {path}")]
     MisplacedEntry { path: Path },
     #[error("the records have {actual:?}, expected {expected:?}")]
     SummaryMismatch {
         actual: Box<Summary>,
         expected: Box<Subtree>,
     },
-    #[error("the subtrees below {path} overlap, are out of order or are split too finely")]
+    #[error("subtree {path} is empty, overlaps its predecessor or is out of order")]
     InvalidPartition { path: Path },
 }
 
@@ -51,144 +53,125 @@ impl State {
     /// Partitions the state, in path order, into subtrees of at most `max_bytes`. A bucket is
     /// never split, so a subtree that is one bucket can be larger.
     pub fn list_subtrees(&self, max_bytes: usize) -> Result<Vec<Subtree>, LocalFault> {
-        let mut subtrees = Vec::new();
-        let mut stack = vec![Subtree {
-            path: Path::ROOT,
-            summary: self.get_summary(),
-        }];
-        while let Some(subtree @ Subtree { path, summary }) = stack.pop() {
-            if summary.byte_count > max_bytes
-                && let Some(Node::Branch(branch)) = self.find_node(path)?
-            {
-                let children = (0..16).zip(branch.summaries).rev();
-                stack.extend(children.map(|(nibble, summary)| Subtree {
-                    path: path.join(nibble),
-                    summary,
-                }));
-            } else if !summary.is_empty() {
-                subtrees.push(subtree);
+        let commitment = self.get_commitment();
+        let (tree, mut subtrees) = (self.get_tree(commitment), Vec::new());
+        let mut stack = Vec::from_iter(
+            self.trees
+                .get_committed_root()
+                .map(|root| (root.clone(), 0)),
+        );
+        while let Some((node, bit_count)) = stack.pop() {
+            let summary = node.get_summary();
+            match &node {
+                Node::Page(page) => stack.push((tree.load_page(page)?, bit_count)),
+                Node::Inner(inner)
+                    if summary.byte_count > max_bytes || inner.bit_index < bit_count =>
+                {
+                    let bit_count = Path::count_bits_through(commitment, inner.bit_index);
+                    stack.extend(
+                        inner
+                            .children
+                            .iter()
+                            .rev()
+                            .map(|child| (child.clone(), bit_count)),
+                    );
+                }
+                _ => {
+                    let path = tree.visit_bucket(&node, &[], |bucket| {
+                        Path::new(commitment, bucket.get_first_sort_key(), bit_count)
+                    })?;
+                    subtrees.push(Subtree { path, summary });
+                }
             }
         }
         Ok(subtrees)
     }
 
-    /// Encodes the entries of a subtree from [`State::list_subtrees`], in the order of their key
-    /// hashes. Pages that it has to load do not stay in memory.
+    /// Encodes the entries of a subtree from [`State::list_subtrees`], in tree order. The pages of
+    /// the subtree do not stay in memory.
     pub fn read_records(&self, subtree: &Subtree) -> Result<Bytes, LocalFault> {
-        let node = self
-            .find_node(subtree.path)?
-            .filter(|node| node.get_summary() == subtree.summary);
-        let node =
-            node.ok_or_else(|| LocalFault::Storage(format!("{subtree:?} is not in {self:?}")))?;
-        let mut records = Vec::with_capacity(subtree.summary.byte_count);
-        // One range read costs much less than a point read for each page.
-        let base = self.overlay.base.as_ref();
-        let pages = base
-            .map(|base| base.reader.read_subtree_pages(&subtree.path))
-            .transpose()?;
-        append_records(
-            &node,
-            &self.overlay,
-            &pages.unwrap_or_default(),
-            &mut records,
-        )?;
-        Ok(records.into())
-    }
-
-    fn find_node(&self, path: Path) -> Result<Option<Node>, LocalFault> {
-        path.iter_nibbles()
-            .try_fold(self.root_node.clone(), |node, nibble| match node {
-                Some(Node::Branch(branch)) => branch.peek_child(nibble, &self.overlay),
-                _ => Ok(None),
-            })
-    }
-}
-
-/// Pages that are neither resident nor current in `stored_pages` are read one by one.
-pub(crate) fn append_records(
-    node: &Node,
-    overlay: &Overlay,
-    stored_pages: &BTreeMap<Path, Bytes>,
-    records: &mut Vec<u8>,
-) -> Result<(), LocalFault> {
-    match node {
-        Node::Bucket(bucket) => records.extend_from_slice(bucket.get_contents().1),
-        Node::Branch(branch) => {
-            let resident = branch.resident.read().clone();
-            for ((nibble, summary), child) in (0..16).zip(&branch.summaries).zip(resident) {
-                let path = branch.path.join(nibble);
-                let child = match child
-                    .or_else(|| Node::decode(stored_pages.get(&path)?.clone(), path, summary))
-                {
-                    None => overlay.read_node(path, summary)?,
-                    child => child,
-                };
-                if let Some(child) = child {
-                    append_records(&child, overlay, stored_pages, records)?;
-                }
+        let tree = self.get_tree(self.get_commitment());
+        let mut node = self.trees.get_committed_root().cloned();
+        while let Some(current) = node {
+            if current.get_summary() == subtree.summary {
+                let mut records = Vec::with_capacity(subtree.summary.byte_count);
+                tree.append_records(&current, &mut records)?;
+                return Ok(records.into());
             }
+            node = match &current {
+                Node::Bucket(_) => None,
+                Node::Page(page) => Some(tree.load_page(page)?),
+                Node::Inner(inner) => {
+                    let side = is_bit_set(subtree.path.get_prefix(), inner.bit_index);
+                    Some(inner.children[usize::from(side)].clone())
+                }
+            };
         }
+        Err(LocalFault::Storage(format!(
+            "{subtree:?} is not in {self:?}"
+        )))
     }
-    Ok(())
 }
 
 impl Subtree {
-    /// Checks that untrusted `records` are exactly this subtree, and returns its pages, in path
-    /// order, and its keys.
-    pub fn verify_records(&self, records: &Bytes) -> Result<Changes, InvalidSubtree> {
-        let node = LeafList::decode(records.to_vec(), self.path)?.build_node(self.path, 1);
-        let actual = Summary::from_node(node.as_ref());
-        let Some(node) = node.filter(|_| actual == self.summary) else {
+    /// Checks that untrusted `records` are exactly this subtree of the tree of `commitment`.
+    pub fn verify_records(
+        &self,
+        commitment: Commitment,
+        records: &[u8],
+    ) -> Result<(), InvalidSubtree> {
+        let pager = None;
+        let tree = Tree { commitment, pager };
+        let actual = tree.parse_entries(records, |entries| {
+            let mut outer_entries = entries.first().into_iter().chain(entries.last());
+            (outer_entries.all(|entry| self.path.contains_key(entry.sort_key))).then(|| {
+                Summary::from_root(tree.build_node(entries, &WorkerPool::inline()).as_ref())
+            })
+        })?;
+        let path = self.path.clone();
+        let actual = actual.ok_or(InvalidSubtree::MisplacedEntry { path })?;
+        if actual != self.summary {
             return Err(InvalidSubtree::SummaryMismatch {
                 actual: actual.into(),
-                expected: Box::new(*self),
+                expected: self.clone().into(),
             });
-        };
-        let mut pages = Vec::new();
-        collect_pages(&node, self.path, 0, &mut pages);
-        let keys = decode_records(records)?
-            .into_iter()
-            .map(|(key, _)| (key, true))
-            .collect();
-        Ok(Changes { pages, keys })
+        }
+        Ok(())
     }
 }
 
-/// Combines an untrusted partition into the summary of the whole state, and the pages above the
-/// subtrees. The caller compares the summary's hash with a trusted root.
-pub fn build_upper_pages(subtrees: &[Subtree]) -> Result<(Summary, Changes), InvalidSubtree> {
-    if !subtrees
-        .is_sorted_by(|left, right| left.path < right.path && !left.path.contains(&right.path))
-    {
-        return Err(InvalidSubtree::InvalidPartition { path: Path::ROOT });
-    }
-    let mut changes = Changes::default();
-    let summary = combine_subtrees(Path::ROOT, subtrees, &mut changes)?;
-    Ok((summary, changes))
-}
-
-fn combine_subtrees(
-    path: Path,
-    mut subtrees: &[Subtree],
-    changes: &mut Changes,
+/// Combines an untrusted partition into the summary of the whole state. The caller compares the
+/// summary's hash with a trusted root.
+pub fn combine_subtrees(
+    commitment: Commitment,
+    subtrees: &[Subtree],
 ) -> Result<Summary, InvalidSubtree> {
-    match subtrees {
-        [] => return Ok(Summary::EMPTY),
-        [only] if only.path == path => return Ok(only.summary),
-        _ => {}
+    // The finished subtrees on the left, each with the bit that separates it from the next one.
+    let mut stack = Vec::<(Summary, u16)>::new();
+    for (index, subtree) in subtrees.iter().enumerate() {
+        let create_error = |path: &Path| InvalidSubtree::InvalidPartition { path: path.clone() };
+        if subtree.summary.entry_count == 0 {
+            return Err(create_error(&subtree.path));
+        }
+        let next_bit_index = match subtrees.get(index.saturating_add(1)) {
+            None => None,
+            Some(Subtree { path, .. }) => {
+                let bit_index = find_first_difference(subtree.path.get_prefix(), path.get_prefix());
+                let is_disjoint =
+                    bit_index < subtree.path.get_bit_count().min(path.get_bit_count());
+                if !is_disjoint || subtree.path > *path {
+                    return Err(create_error(path));
+                }
+                Some(bit_index)
+            }
+        };
+        let mut summary = subtree.summary;
+        while let Some((left, bit_index)) =
+            stack.pop_if(|(_, bit_index)| Some(*bit_index) > next_bit_index)
+        {
+            summary = Summary::join(commitment, bit_index, &left, &summary);
+        }
+        stack.push((summary, next_bit_index.unwrap_or_default()));
     }
-    let mut summaries = [Summary::EMPTY; 16];
-    for (nibble, summary) in (0..16).zip(&mut summaries) {
-        let child_path = path.join(nibble);
-        let (inside, rest) = subtrees
-            .split_at(subtrees.partition_point(|subtree| child_path.contains(&subtree.path)));
-        *summary = combine_subtrees(child_path, inside, changes)?;
-        subtrees = rest;
-    }
-    let branch = Branch::from_summaries(path, summaries);
-    if branch.get_summary().fits_bucket() {
-        return Err(InvalidSubtree::InvalidPartition { path });
-    }
-    changes.pages.push((path, Some(branch.encode())));
-    Ok(branch.get_summary())
+    Ok(stack.pop().map_or(Summary::EMPTY, |(summary, _)| summary))
 }

@@ -1,236 +1,107 @@
-//! Applies a write set to the tree by copying the pages that change.
+//! Applies updates to a tree by copying the nodes that change.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
-
-use bytes::Bytes;
 use meterchain_platform::WorkerPool;
-use meterchain_types::{Hash, LocalFault};
+use meterchain_types::LocalFault;
+use smallvec::SmallVec;
 
 use crate::{
-    Path, Summary, WriteSet,
-    branch::{Branch, split_by_nibble},
-    bucket::{Bucket, LeafList},
-    eviction::estimate_bucket_bytes,
-    node::Node,
-    overlay::Overlay,
-    prefetch::{MAX_PREFETCHED_UPDATES, prefetch_updates},
-    record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Record},
-    subtree::append_records,
+    key_bits::{find_first_difference, is_bit_set},
+    node::{Bucket, Entry, Inner, Node},
+    tree::{Tree, join_tasks, split_entries},
 };
 
-/// Below this number of updates, waking the workers costs more than it saves.
-const MIN_PARALLEL_UPDATES: usize = 512;
-const KEYS_PER_TASK: usize = 4096;
+type UpdateResult = Result<Option<Node>, LocalFault>;
 
-pub(crate) struct Update<'a> {
-    pub key_hash: Hash,
-    pub key: &'a [u8],
-    pub value: Option<&'a [u8]>,
-}
-
-impl Update<'_> {
-    /// Returns integers that sort like the key hash, and compare without a call to `memcmp`.
-    fn to_sort_key(&self) -> [u128; 2] {
-        bytemuck::cast::<_, [[u8; 16]; 2]>(self.key_hash).map(u128::from_be_bytes)
-    }
-
-    pub fn to_record(&self) -> Option<Record<'_>> {
-        self.value.map(|value| Record {
-            key: self.key,
-            value,
-        })
-    }
-}
-
-/// A key and its new value. `None` removes the key.
-type Write<'a> = (&'a [u8], Option<&'a [u8]>);
-
-pub(crate) fn borrow_writes(writes: &WriteSet) -> impl Iterator<Item = Write<'_>> {
-    writes
-        .iter()
-        .map(|(key, value)| (&key[..], value.as_deref()))
-}
-
-/// Checks the sizes of `writes`, and returns them in the order of their key hashes.
-pub(crate) fn sort_updates<'a>(
-    writes: impl IntoIterator<Item = Write<'a>>,
-    workers: &WorkerPool,
-) -> Result<Vec<Update<'a>>, LocalFault> {
-    let mut updates = Vec::new();
-    for (key, value) in writes {
-        let (key_bytes, value_bytes) = (key.len(), value.map_or(0, <[u8]>::len));
-        if key_bytes > MAX_KEY_BYTES || value_bytes > MAX_VALUE_BYTES {
-            return Err(LocalFault::Storage(format!(
-                "state entry has a {key_bytes}-byte key and a {value_bytes}-byte value; \
-                     the limits are {MAX_KEY_BYTES} and {MAX_VALUE_BYTES}"
-            )));
-        }
-        updates.push(Update {
-            key_hash: Hash::ZERO,
-            key,
-            value,
-        });
-    }
-    workers.map(updates.chunks_mut(KEYS_PER_TASK), |updates| {
-        for update in &mut *updates {
-            update.key_hash = Hash::of_bytes(update.key);
-        }
-        updates.sort_unstable_by_key(Update::to_sort_key);
-    });
-    // The stable sort only merges the sorted chunks.
-    updates.sort_by_key(Update::to_sort_key);
-    Ok(updates)
-}
-
-/// What a checkpoint needs to know beyond the new pages.
-#[derive(Default)]
-pub(crate) struct Effects {
-    /// Keys that were inserted (`true`) or removed (`false`).
-    pub key_changes: Vec<(Bytes, bool)>,
-    pub removed_pages: Vec<Path>,
-    /// The growth of the buckets that are newer than the checkpoint.
-    pub dirtied_bytes: usize,
-    /// Buffers that the updates of one task reuse.
-    scratch: LeafList,
-}
-
-impl Effects {
-    fn add_dirtied_bytes(&mut self, byte_count: usize) {
-        self.dirtied_bytes = self.dirtied_bytes.saturating_add(byte_count);
-    }
-}
-
+#[derive(Clone, Copy)]
 pub(crate) struct Updater<'a> {
-    /// The overlay of the new state.
-    pub overlay: &'a Overlay,
+    pub tree: Tree<'a>,
     pub workers: &'a WorkerPool,
 }
 
 impl Updater<'_> {
-    pub fn apply<'a>(
-        &self,
-        root: Option<&Node>,
-        writes: impl IntoIterator<Item = Write<'a>>,
-    ) -> Result<(Option<Node>, Effects), LocalFault> {
-        let updates = sort_updates(writes, self.workers)?;
-        let mut effects = Effects::default();
-        let root = self.update_node(root, Path::ROOT, &updates, &mut effects)?;
-        Ok((root, effects))
+    /// Returns the tree after `updates`, whose sort keys strictly ascend.
+    pub fn update_root(&self, root: Option<&Node>, updates: &[Entry<'_>]) -> UpdateResult {
+        match root {
+            Some(root) => self.update_node(root, updates, None),
+            None => Ok(self.merge_updates(None, updates)),
+        }
     }
 
+    /// Nodes do not store the prefix that their keys share. `sample`, any sort key of the subtree,
+    /// stands for it.
     fn update_node(
         &self,
-        node: Option<&Node>,
-        path: Path,
-        updates: &[Update<'_>],
-        effects: &mut Effects,
-    ) -> Result<Option<Node>, LocalFault> {
-        let updated = match node {
-            _ if updates.is_empty() => node.cloned(),
-            None => self.update_bucket(None, path, updates, effects),
-            Some(Node::Bucket(bucket)) => self.update_bucket(Some(bucket), path, updates, effects),
-            Some(Node::Branch(branch)) => self.update_branch(branch, updates, effects)?,
+        node: &Node,
+        updates: &[Entry<'_>],
+        sample: Option<&[u8]>,
+    ) -> UpdateResult {
+        let Some(first) = updates.first() else {
+            return Ok(Some(node.clone()));
         };
-        if node.is_some() && updated.is_none() {
-            effects.removed_pages.push(path);
-        }
-        Ok(updated)
-    }
-
-    fn update_bucket(
-        &self,
-        bucket: Option<&Bucket>,
-        path: Path,
-        updates: &[Update<'_>],
-        effects: &mut Effects,
-    ) -> Option<Node> {
-        let leaves = effects
-            .scratch
-            .merge(bucket, updates, &mut effects.key_changes);
-        let updated = leaves.build_node(path, self.overlay.version);
-        let stored_version = self.overlay.base.as_ref().map_or(0, |base| base.version);
-        let old_dirty_bytes = (bucket.map(Bucket::header))
-            .filter(|header| header.version > stored_version)
-            .map_or(0, |header| estimate_bucket_bytes(&header.summary));
-        let new_bytes = estimate_bucket_bytes(&Summary::from_node(updated.as_ref()));
-        effects.add_dirtied_bytes(new_bytes.saturating_sub(old_dirty_bytes));
-        updated
-    }
-
-    fn update_branch(
-        &self,
-        branch: &Branch,
-        updates: &[Update<'_>],
-        effects: &mut Effects,
-    ) -> Result<Option<Node>, LocalFault> {
-        let update_child = |nibble, range: Range<usize>, effects: &mut Effects| {
-            let child = branch.peek_child(nibble, self.overlay)?;
-            let is_prefetched =
-                updates.len() <= MAX_PREFETCHED_UPDATES && branch.path != Path::ROOT;
-            if !is_prefetched
-                && range.len() <= MAX_PREFETCHED_UPDATES
-                && let Some(child) = &child
-            {
-                prefetch_updates(child, &updates[range.clone()]);
+        match (node, sample) {
+            (Node::Bucket(bucket), _) => Ok(self.merge_updates(Some(bucket), updates)),
+            (Node::Page(page), _) => self.update_node(&self.tree.load_page(page)?, updates, sample),
+            (Node::Inner(inner), Some(sample)) => self.update_inner(node, inner, updates, sample),
+            (Node::Inner(inner), None) => {
+                let bucket = self
+                    .tree
+                    .visit_bucket(node, first.sort_key, Bucket::clone)?;
+                self.update_inner(node, inner, updates, bucket.get_first_sort_key())
             }
-            self.update_node(
-                child.as_ref(),
-                branch.path.join(nibble),
-                &updates[range],
-                effects,
-            )
+        }
+    }
+
+    fn update_inner(
+        &self,
+        node: &Node,
+        inner: &Inner,
+        updates: &[Entry<'_>],
+        sample: &[u8],
+    ) -> UpdateResult {
+        let outer_updates = updates.iter().take(1).chain(updates[1..].last());
+        let bit_index = outer_updates.fold(inner.bit_index, |bit_index, update| {
+            bit_index.min(find_first_difference(sample, update.sort_key))
+        });
+        let (left, right) = split_entries(updates, bit_index);
+        let sample_side = is_bit_set(sample, bit_index);
+        let update_side = |side: bool, updates| {
+            let sample = (side == sample_side).then_some(sample);
+            match sample {
+                _ if bit_index == inner.bit_index => {
+                    self.update_node(&inner.children[usize::from(side)], updates, sample)
+                }
+                // Some updates leave the prefix of the subtree, so a new node goes above it.
+                Some(_) => self.update_node(node, updates, sample),
+                None => Ok(self.merge_updates(None, updates)),
+            }
         };
-        let groups = split_by_nibble(updates, branch.path, |update| &update.key_hash);
-        let mut children = Vec::with_capacity(16);
-        if updates.len() < MIN_PARALLEL_UPDATES {
-            for (nibble, range) in groups {
-                children.push((nibble, update_child(nibble, range, effects)?));
-            }
-        } else {
-            let groups: Vec<_> = groups.collect();
-            let results = self.workers.map(&groups, |(nibble, range)| {
-                let mut effects = Effects::default();
-                (
-                    *nibble,
-                    update_child(*nibble, range.clone(), &mut effects),
-                    effects,
-                )
-            });
-            for (nibble, child, child_effects) in results {
-                children.push((nibble, child?));
-                effects.key_changes.extend(child_effects.key_changes);
-                effects.removed_pages.extend(child_effects.removed_pages);
-                effects.add_dirtied_bytes(child_effects.dirtied_bytes);
-            }
-        }
-        let updated = Arc::new(branch.replace_children(children, self.overlay.version));
-        if updated.get_summary().fits_bucket() {
-            return self.collapse_branch(updated, effects);
-        }
-        Ok(Some(Node::Branch(updated)))
+        let (left, right) = join_tasks(
+            self.workers,
+            [left, right],
+            || update_side(false, left),
+            || update_side(true, right),
+        );
+        self.tree.join_nodes(bit_index, left?, right?)
     }
 
-    /// Replaces a branch that has become small with one bucket.
-    fn collapse_branch(
-        &self,
-        branch: Arc<Branch>,
-        effects: &mut Effects,
-    ) -> Result<Option<Node>, LocalFault> {
-        let path = branch.path;
-        let children = (0..16)
-            .zip(&branch.summaries)
-            .filter(|(_, summary)| !summary.is_empty());
-        effects
-            .removed_pages
-            .extend(children.map(|(nibble, _)| path.join(nibble)));
-        let mut records = Vec::new();
-        append_records(
-            &Node::Branch(branch),
-            self.overlay,
-            &BTreeMap::new(),
-            &mut records,
-        )?;
-        let mut leaves = LeafList::decode(records, path).expect("the children hold sorted records");
-        Ok(leaves.build_node(path, self.overlay.version))
+    /// Its buffer stays out of the recursion's frames.
+    #[inline(never)]
+    fn merge_updates(&self, bucket: Option<&Bucket>, updates: &[Entry<'_>]) -> Option<Node> {
+        let mut merged = SmallVec::<[Entry<'_>; 64]>::new();
+        let mut entries = bucket.into_iter().flat_map(Bucket::iter_entries).peekable();
+        for update in updates {
+            while let Some(entry) = entries.next_if(|entry| entry.sort_key <= update.sort_key) {
+                if entry.sort_key.last() != update.sort_key.last()
+                    || entry.sort_key != update.sort_key
+                {
+                    merged.push(entry);
+                }
+            }
+            if !update.record.is_empty() {
+                merged.push(*update);
+            }
+        }
+        merged.extend(entries);
+        self.tree.build_node(&merged, self.workers)
     }
 }

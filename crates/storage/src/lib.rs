@@ -3,7 +3,6 @@
 pub mod file_system;
 pub mod frame_file;
 mod history;
-pub mod key_value;
 pub mod snapshot;
 mod state_store;
 
@@ -12,5 +11,5 @@ pub use history::{
     AccountHistoryPage, HistoryConfig, HistoryCursor, HistoryStore, InvalidCursor,
     StoredTransaction,
 };
-pub use key_value::{FjallStore, KeyValueStore, MemoryStore};
-pub use state_store::{PastState, StateStore};
+pub use meterchain_state::PastState;
+pub use state_store::{StateConfig, StateImport, StateStatistics, StateStore};

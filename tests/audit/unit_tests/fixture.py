@@ -83,6 +83,7 @@ def create_proof(key: bytes) -> Json:
 def create_block(height: int, entries: list[tuple[Transaction, Receipt]]) -> Block:
     header = Header(
         id=f"id{height}",
+        protocol_version=1,
         epoch=0,
         view=height,
         height=height,

@@ -37,6 +37,9 @@ class FormatsTest(unittest.TestCase):
     def test_root_matches_the_documented_example(self) -> None:
         expected = "f38284db44433640bf4f174fcf5227f684fb0a8cf0c4c552653ec6d6f4a6ff1f"
         self.assertEqual(compute_root({b"a": b"1", b"b": b"2", b"c": b""}), expected)
+        expected = "fcb72026da99aeaacbf73b4ce864ecdb200ed2a419bd98deb4e26e69de63d571"
+        entries = {b"a": b"1", b"ab": b"x" * 1024, b"b": b"2", b"c": b""}
+        self.assertEqual(compute_root(entries, protocol_version=2), expected)
 
     def test_charge_counts_a_quarter_after_two_half_days(self) -> None:
         window = Window(allowance_us=1_000, scaled_usage=0, last_charged_slot=0)

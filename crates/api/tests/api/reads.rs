@@ -126,7 +126,7 @@ fn proofs_verify_against_the_state_root() {
         assert!(!verify_proof(
             &row["proof"],
             &root,
-            &state_key::row(&arcade, b"balances\0player1\0")
+            &state_key::row(&arcade, b"balances\0nobody\0")
         ));
 
         let (_, absent) =

@@ -11,7 +11,7 @@ use meterchain_abi::Abi;
 use meterchain_api::{Api, ApiConfig, Services};
 use meterchain_mempool::{Admission, AdmissionConfig, Mempool, MempoolConfig};
 use meterchain_platform::Clocks;
-use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem, MemoryStore, StateStore};
+use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem, StateStore};
 use meterchain_testkit::{ARCADE_CODE, TestChain};
 use meterchain_types::{Block, FinalBlock, SignedTransaction};
 use reqwest::{Client, RequestBuilder};
@@ -75,7 +75,7 @@ pub fn run_with_mempool_config(
             certificate: None,
         }])
         .unwrap();
-    let state_store = StateStore::open(Arc::new(MemoryStore::default())).unwrap();
+    let state_store = StateStore::open(Arc::new(MemoryFileSystem::default())).unwrap();
     state_store.finalize(&chain.head.header, &chain.head.state);
     let mempool = Mempool::new(mempool_config, chain.head.clone());
 

@@ -65,7 +65,7 @@ impl SnapshotCommand {
                 import_snapshot(&NodeConfig::load(&config)?, &file).await?,
             ),
         };
-        let (header, entry_count) = (manifest.header(), manifest.verify_subtrees()?.0.entry_count);
+        let (header, entry_count) = (manifest.header(), manifest.verify_subtrees()?.entry_count);
         let (height, state_root) = (header.height, header.state_root);
         output.print_result(
             &json!({ "chain_id": manifest.chain_id, "height": height, "block_id": header.id(), "state_root": state_root, "entry_count": entry_count }),

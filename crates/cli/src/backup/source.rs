@@ -14,7 +14,7 @@ use meterchain_types::decode;
 use super::files::open_frames;
 use crate::options::NetworkOptions;
 
-/// The node writes the whole snapshot before it returns the manifest.
+/// A node of storage format 1 writes the whole snapshot before it returns the manifest.
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(3_600);
 
 /// A snapshot whose subtrees match its header. The header itself is not verified.
@@ -87,9 +87,8 @@ impl SnapshotSource {
 
     /// Returns the verified keys and values of the subtree at `index`.
     pub async fn read_entries(&self, index: usize) -> anyhow::Result<Vec<(Bytes, Bytes)>> {
-        let records = self.read_part(index).await?;
-        self.manifest.subtrees[index]
-            .verify_records(&records)
+        let records = (self.manifest)
+            .verify_state_part(index, &self.read_part(index).await?)
             .with_context(|| format!("invalid snapshot part {index}"))?;
         Ok(decode_records(&records)?)
     }

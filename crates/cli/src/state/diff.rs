@@ -55,6 +55,12 @@ impl DiffOptions {
         )
         .await?;
         let headers = [left.manifest.header(), right.manifest.header()];
+        ensure!(
+            left.manifest.get_commitment()? == right.manifest.get_commitment()?,
+            "the states have protocol versions {} and {}, whose trees cannot be compared; compare the sorted outputs of `state dump`",
+            headers[0].protocol_version,
+            headers[1].protocol_version
+        );
         if headers[0].height != headers[1].height {
             tracing::warn!(
                 "the heights differ, so the effects of the blocks between them are listed too"
@@ -178,10 +184,10 @@ fn group_differing_subtrees(sides: [&[Subtree]; 2]) -> Vec<Vec<(usize, usize)>> 
     for (side, other) in [(0, sides[1]), (1, sides[0])] {
         for (index, subtree) in sides[side].iter().enumerate() {
             if !other
-                .binary_search_by_key(&subtree.path, |other| other.path)
+                .binary_search_by_key(&&subtree.path, |other| &other.path)
                 .is_ok_and(|found| other[found] == *subtree)
             {
-                differing.insert((subtree.path, side, index));
+                differing.insert((&subtree.path, side, index));
             }
         }
     }

@@ -80,13 +80,10 @@ fn unusable_backups_are_refused_and_change_nothing() {
         devnet.run_json("snapshot verify --genesis net/genesis.json good.snapshot"),
         exported
     );
-    for extension in ["snapshot", "blocks"] {
+    for (extension, text) in [("snapshot", b"balance"), ("blocks", b"player3")] {
         let mut bytes = std::fs::read(devnet.get_path(format!("good.{extension}"))).unwrap();
         devnet.write_file(&format!("truncated.{extension}"), &bytes[..bytes.len() - 8]);
-        let offset = bytes
-            .windows(7)
-            .rposition(|window| window == b"player3")
-            .unwrap();
+        let offset = bytes.windows(7).rposition(|window| window == text).unwrap();
         bytes[offset + 6] = b'4';
         devnet.write_file(&format!("changed.{extension}"), bytes);
     }

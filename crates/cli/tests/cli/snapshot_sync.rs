@@ -87,7 +87,7 @@ fn corrupt_state_is_rebuilt_from_the_block_log() {
     let signed = devnet.open_packs("f0", 10);
     devnet.run_verb("kill f0");
     let data_directory = devnet.load_config("f0").data_directory;
-    std::fs::write(data_directory.join("state/fjall/keyspaces/0/current"), "").unwrap();
+    std::fs::write(data_directory.join("state/checkpoint"), "").unwrap();
     devnet.run_verb("start f0");
     assert_node_agrees(&devnet, "f0", &signed);
     assert!(

@@ -1,117 +1,120 @@
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Bound,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-};
+//! States over a store in memory that deletes every segment as soon as no lease keeps it.
+
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use meterchain_state::{Checkpoint, CheckpointReader, Path, StateReader, Summary, WriteSet};
-use meterchain_types::LocalFault;
-use proptest::{collection::vec, prelude::*, sample::Index};
+use meterchain_platform::WorkerPool;
+use meterchain_state::*;
+use meterchain_types::{Commitment, LocalFault};
+use parking_lot::Mutex;
+use proptest::{collection::vec, prelude::*, sample::Index, sample::select};
 
 use crate::model::*;
 
-#[derive(Clone, Debug, Default, PartialEq)]
-struct Disk {
-    pages: BTreeMap<Path, Bytes>,
-    keys: BTreeSet<Bytes>,
+type PagesByLocation = BTreeMap<(Stream, u32, u32), Vec<u8>>;
+
+/// Each checkpoint writes one segment of each stream.
+#[derive(Clone, Default)]
+struct Log {
+    pages: Arc<Mutex<PagesByLocation>>,
+    segment_id: u32,
+    page_count: u32,
 }
 
-impl CheckpointReader for Disk {
-    fn read_page(&self, path: &Path) -> Result<Option<Bytes>, LocalFault> {
-        Ok(self.pages.get(path).cloned())
+impl PageReader for Log {
+    fn read_page(&self, location: &Location) -> Result<Vec<u8>, LocalFault> {
+        let key = (location.stream, location.segment_id, location.offset);
+        (self.pages.lock().get(&key).cloned())
+            .ok_or(LocalFault::Corruption(format!("{location:?}")))
+    }
+}
+
+impl PageWriter for Log {
+    fn append_page(&mut self, stream: Stream, page: &[u8]) -> Result<Location, LocalFault> {
+        self.page_count += 1;
+        let (segment_id, offset, length) = (self.segment_id, self.page_count, page.len() as u32);
+        self.pages
+            .lock()
+            .insert((stream, segment_id, offset), page.to_vec());
+        Ok(Location {
+            stream,
+            segment_id,
+            offset,
+            length,
+        })
     }
 
-    fn read_subtree_pages(&self, path: &Path) -> Result<BTreeMap<Path, Bytes>, LocalFault> {
-        let pages = self
-            .pages
-            .range(path..)
-            .take_while(|(other, _)| path.contains(other));
-        Ok(pages.map(|(path, page)| (*path, page.clone())).collect())
-    }
-
-    fn scan_keys(
-        &self,
-        range: (Bound<&[u8]>, Bound<&[u8]>),
-        limit: usize,
-    ) -> Result<Vec<Bytes>, LocalFault> {
-        Ok(self
-            .keys
-            .range::<[u8], _>(range)
-            .take(limit)
-            .cloned()
-            .collect())
+    fn copy_page(&mut self, location: &Location) -> Result<Location, LocalFault> {
+        self.append_page(Stream::Old, &self.read_page(location)?)
     }
 }
 
 struct Store {
-    disk: Disk,
+    log: Log,
+    pager: Arc<Pager>,
     checkpoint: Checkpoint,
-    /// The final states from the checkpoint on.
-    chain: Vec<ModelledState>,
+    stored: StoredState,
 }
 
 impl Store {
-    /// Creates a store whose first checkpoint holds `writes`.
-    fn create(writes: &WriteSet) -> Self {
-        let (checkpoint, empty) =
-            Checkpoint::open(Box::<Disk>::default(), &Summary::EMPTY).unwrap();
-        let mut store = Self {
-            disk: Disk::default(),
-            checkpoint,
-            chain: vec![ModelledState::new(empty).apply(writes)],
+    fn create(commitment: Commitment, cache_bytes: usize) -> (Self, State) {
+        let (log, stored) = (Log::default(), StoredState::EMPTY);
+        let pager = Pager::new(Box::new(log.clone()), cache_bytes);
+        let lease = pager.create_lease(SegmentIds::default());
+        let (checkpoint, state) = Checkpoint::open(&pager, &stored, lease).unwrap();
+        (
+            Self {
+                log,
+                pager,
+                checkpoint,
+                stored,
+            },
+            state.with_commitment(commitment).unwrap(),
+        )
+    }
+
+    /// Stores `state`, and moves the pages that are older than the last `kept_count` checkpoints.
+    fn write_checkpoint(&mut self, state: &State, kept_count: u32) {
+        let oldest = self.checkpoint.get_lease().get_oldest_segments();
+        let min_id = self.log.segment_id.saturating_sub(kept_count);
+        let min_segments = SegmentIds {
+            young: oldest.young.max(min_id),
+            old: oldest.old.max(min_id),
         };
-        store.write_checkpoint(0);
-        store
-    }
-
-    fn write_checkpoint(&mut self, index: usize) {
-        self.chain.drain(..index);
-        let changes = self
+        let pending = self
             .checkpoint
-            .collect_changes(&self.chain[0].state)
+            .write_state(state, min_segments, &mut self.log)
             .unwrap();
-        for (path, page) in changes.pages {
-            self.disk.pages.remove(&path);
-            self.disk.pages.extend(page.map(|page| (path, page)));
-        }
-        for (key, is_present) in changes.keys {
-            self.disk.keys.remove(&key);
-            self.disk.keys.extend(is_present.then_some(key));
-        }
+        self.stored = pending.stored.clone();
         self.checkpoint
-            .advance(&self.chain[0].state, Box::new(self.disk.clone()));
+            .advance(pending, self.pager.create_lease(min_segments));
+        self.log.segment_id += 1;
+        let leased = self.pager.find_oldest_leased_segments();
+        (self.log.pages.lock())
+            .retain(|(stream, segment_id, _), _| *segment_id >= leased.get(*stream));
     }
 
-    fn restart(&mut self) {
-        self.chain.truncate(1);
-        let summary = self.chain[0].state.get_summary();
-        (self.checkpoint, self.chain[0].state) =
-            Checkpoint::open(Box::new(self.disk.clone()), &summary).unwrap();
+    fn open_reader(&self) -> State {
+        self.stored
+            .open_reader(&self.pager, self.checkpoint.get_lease().clone())
     }
 }
 
 #[derive(Clone, Debug)]
 enum Operation {
-    Extend(WriteSet),
-    Fork(Index, WriteSet),
-    Checkpoint(Index),
-    Evict(Index, usize),
-    Read(Index),
-    Restart,
+    Apply(WriteSet),
+    /// Stores a state that is not older than the last stored one, and drops the older ones.
+    Checkpoint(Index, u32),
+    HoldNewest,
+    SwitchCommitment,
 }
 
 fn generate_operation() -> impl Strategy<Value = Operation> {
     prop_oneof![
-        8 => generate_writes().prop_map(Operation::Extend),
-        2 => (any::<Index>(), generate_writes()).prop_map(|(index, writes)| Operation::Fork(index, writes)),
-        5 => any::<Index>().prop_map(Operation::Checkpoint),
-        5 => (any::<Index>(), 0..50_000usize).prop_map(|(index, budget)| Operation::Evict(index, budget)),
-        3 => any::<Index>().prop_map(Operation::Read),
-        1 => Just(Operation::Restart),
+        12 => generate_writes().prop_map(Operation::Apply),
+        9 => (any::<Index>(), 0..4_u32).prop_map(|(index, count)| Operation::Checkpoint(index, count)),
+        1 => Just(Operation::HoldNewest),
+        1 => Just(Operation::SwitchCommitment),
     ]
 }
 
@@ -119,188 +122,156 @@ proptest! {
     #![proptest_config(create_proptest_config())]
 
     #[test]
-    fn held_states_survive_checkpoints_and_eviction(operations in vec(generate_operation(), 1..30), probe_keys in vec(generate_key(), 12)) {
-        let mut store = Store::create(&WriteSet::new());
-        let mut held = store.chain.clone();
+    fn states_survive_checkpoints_eviction_and_collection(
+        operations in vec(generate_operation(), 1..40),
+        probe_keys in vec(generate_key(), 4),
+        commitment in select(&COMMITMENTS),
+        cache_bytes in select(&[0, 30_000, 1 << 30]),
+    ) {
+        let (mut store, empty) = Store::create(commitment, cache_bytes);
+        let (mut branch, mut held) = (vec![ModelledState::new(empty)], Vec::new());
         for operation in operations {
+            let newest = branch.last().unwrap().clone();
             match operation {
-                Operation::Extend(writes) => {
-                    held.push(store.chain.last().unwrap().apply(&writes));
-                    store.chain.extend(held.last().cloned());
+                Operation::Apply(writes) => branch.push(newest.apply(&writes)),
+                Operation::Checkpoint(index, kept_count) => {
+                    drop(newest);
+                    branch.drain(..index.index(branch.len()));
+                    store.write_checkpoint(&branch[0].state, kept_count);
+                    ModelledState { state: store.open_reader(), ..branch[0].clone() }.assert_matches_model(&probe_keys);
                 }
-                Operation::Fork(index, writes) => held.push(index.get(&held).apply(&writes)),
-                Operation::Checkpoint(index) => {
-                    store.write_checkpoint(index.index(store.chain.len()));
-                    let entries = store.chain[0].entries.clone();
-                    let rebuilt = Store::create(&entries.into_iter().map(|(key, value)| (key, Some(value))).collect());
-                    prop_assert!(store.disk == rebuilt.disk, "the stored pages depend on the write history");
+                Operation::HoldNewest => held.push(ModelledState { state: newest.state.to_reader(), ..newest }),
+                Operation::SwitchCommitment => {
+                    let state = newest.state.with_commitment(Commitment::Ordered).unwrap();
+                    branch.push(ModelledState { state, ..newest });
                 }
-                Operation::Evict(index, budget_bytes) => {
-                    store.checkpoint.evict_pages(&index.get(&store.chain).state, budget_bytes).unwrap();
-                }
-                Operation::Read(index) => index.get(&held).assert_matches_model(&probe_keys),
-                Operation::Restart => store.restart(),
             }
+            prop_assert!(store.pager.get_resident_bytes() <= cache_bytes);
         }
-        for state in held { for subtree in state.state.list_subtrees(20_000).unwrap() { prop_assert!(subtree.verify_records(&state.state.read_records(&subtree).unwrap()).is_ok()); }
-            state.assert_matches_model(&probe_keys);
-            state.assert_scan_matches(b"", None, usize::MAX);
-        }
-    }
-}
-
-#[test]
-fn corrupt_missing_or_misplaced_page_gives_a_fault() {
-    let store = Store::create(&create_numbered_writes(400));
-    let read_all = |disk: Disk| {
-        let (_, state) = Checkpoint::open(Box::new(disk), &store.chain[0].state.get_summary())?;
-        state.scan(b"", None, usize::MAX)
-    };
-    assert_eq!(read_all(store.disk.clone()).unwrap().len(), 400);
-    for ((path, page), other_page) in store
-        .disk
-        .pages
-        .iter()
-        .zip(store.disk.pages.values().cycle().skip(1))
-    {
-        let flipped_pages = (0..page.len()).step_by(7).map(|index| {
-            let mut changed = page.to_vec();
-            changed[index] ^= 1 << (index % 8);
-            Some(changed.into())
-        });
-        for replacement in flipped_pages.chain([None, Some(Bytes::new()), Some(other_page.clone())])
-        {
-            let mut disk = store.disk.clone();
-            disk.pages.remove(path);
-            disk.pages.extend(replacement.map(|page| (*path, page)));
-            assert!(
-                matches!(read_all(disk), Err(LocalFault::Corruption(_))),
-                "page {path}"
-            );
+        for modelled in branch.iter().chain(&held) {
+            modelled.assert_matches_model(&probe_keys);
+            modelled.assert_scans_match(&modelled.state, b"", None, usize::MAX);
         }
     }
-    let mut disk = store.disk.clone();
-    disk.keys.insert("unknown".into());
-    assert!(matches!(read_all(disk), Err(LocalFault::Corruption(_))));
-}
-
-#[test]
-fn eviction_keeps_unstored_pages_and_meets_the_budget_otherwise() {
-    let mut store = Store::create(&WriteSet::new());
-    store
-        .chain
-        .push(store.chain[0].apply(&create_numbered_writes(10_000)));
-    let state = store.chain[1].state.clone();
-    assert!(store.checkpoint.evict_pages(&state, 100_000).unwrap() > 1_000_000);
-    store.write_checkpoint(1);
-    let newer = store.chain[0].apply(&WriteSet::new()).state;
-    newer.get(b"key7").unwrap();
-    let resident_bytes = store.checkpoint.evict_pages(&newer, 100_000).unwrap();
-    assert!((1..100_000).contains(&resident_bytes));
-    newer.get(b"key7").unwrap();
-    assert_eq!(
-        store.checkpoint.evict_pages(&newer, 100_000).unwrap(),
-        resident_bytes
-    );
-}
-
-#[test]
-fn checkpoint_refuses_a_state_from_another_branch() {
-    let mut store = Store::create(&WriteSet::new());
-    let abandoned = store.chain[0].apply(&create_numbered_writes(1));
-    store
-        .chain
-        .push(store.chain[0].apply(&create_numbered_writes(2)));
-    store.write_checkpoint(1);
-    for state in [abandoned.state, create_numbered_state(2)] {
-        assert!(
-            store
-                .checkpoint
-                .collect_changes(&state)
-                .unwrap_err()
-                .to_string()
-                .contains("does not descend")
-        );
-    }
-}
-
-/// Counts the `tombstones` that its scans skip, as a store does before compaction.
-struct UncompactedDisk {
-    disk: Disk,
-    tombstones: BTreeSet<Bytes>,
-    skip_count: Arc<AtomicUsize>,
-}
-
-impl CheckpointReader for UncompactedDisk {
-    fn read_page(&self, path: &Path) -> Result<Option<Bytes>, LocalFault> {
-        self.disk.read_page(path)
-    }
-
-    fn read_subtree_pages(&self, path: &Path) -> Result<BTreeMap<Path, Bytes>, LocalFault> {
-        self.disk.read_subtree_pages(path)
-    }
-
-    fn scan_keys(
-        &self,
-        range: (Bound<&[u8]>, Bound<&[u8]>),
-        limit: usize,
-    ) -> Result<Vec<Bytes>, LocalFault> {
-        let keys = self.disk.scan_keys(range, limit)?;
-        let skipped = self
-            .tombstones
-            .range::<[u8], _>(range)
-            .take_while(|tombstone| keys.get(limit - 1).is_none_or(|last| *tombstone < last));
-        self.skip_count
-            .fetch_add(skipped.count(), Ordering::Relaxed);
-        Ok(keys)
-    }
-}
-
-#[test]
-fn scans_across_blocks_skip_each_removed_key_once() {
-    let create_key = |index: usize| Bytes::from(format!("row{index:03}"));
-    let store = Store::create(&[(create_key(999), Some(Bytes::new()))].into());
-    let skip_count = Arc::default();
-    let reader = UncompactedDisk {
-        disk: store.disk.clone(),
-        tombstones: (1..=200).map(create_key).collect(),
-        skip_count: Arc::clone(&skip_count),
-    };
-    let summary = store.chain[0].state.get_summary();
-    let mut head = store.chain[0].clone();
-    head.state = Checkpoint::open(Box::new(reader), &summary).unwrap().1;
-    for index in (0..200).rev().chain(0..200) {
-        let entries = head.state.scan(b"row", Some(&create_key(index)), 1);
-        assert_eq!(entries.unwrap()[0].0, create_key(999));
-        head = head.apply(&WriteSet::new());
-    }
-    assert_eq!(skip_count.load(Ordering::Relaxed), 200);
-}
-
-/// Returns keys from a small set in which many keys are the successor of another.
-fn generate_dense_key() -> impl Strategy<Value = Bytes> {
-    vec(0..2_u8, 1..5).prop_map(Bytes::from)
-}
-
-proptest! {
-    #![proptest_config(create_proptest_config())]
 
     #[test]
-    fn single_key_scans_equal_a_model(steps in vec((generate_dense_key(), any::<bool>(), generate_dense_key(), 0..8_u8), 200)) {
-        let mut store = Store::create(&WriteSet::new());
-        for (key, is_present, after, choice) in steps {
-            let parent = store.chain.last().unwrap().clone();
-            let child = parent.apply(&[(key, is_present.then(Bytes::new))].into());
-            let (prefix, after) = (&after[..after.len().div_ceil(2)], (choice > 1).then_some(&after[..]));
-            for modelled in [&parent, &child] {
-                let expected = modelled.entries.keys().find(|key| key.starts_with(prefix) && Some(&key[..]) > after);
-                let actual = modelled.state.scan(prefix, after, 1).unwrap();
-                prop_assert_eq!(actual.first().map(|(key, _)| key), expected);
-            }
-            store.chain.push(child);
-            if choice == 7 {
-                store.write_checkpoint(store.chain.len() - 1);
-            }
-        }
+    fn past_state_matches_the_model(blocks in vec(generate_writes(), 1..8), probe_keys in vec(generate_key(), 8)) {
+        let (_, empty) = Store::create(Commitment::Ordered, 0);
+        let base = ModelledState::new(empty).apply(&blocks[0]);
+        let newest = blocks[1..].iter().fold(base.clone(), |state, writes| state.apply(writes));
+        let change_sets = newest.state.take_changes_since(&base.state).unwrap();
+        newest.assert_reads_match(&PastState::new(base.state, change_sets), &probe_keys);
     }
+}
+
+fn create_stored_state(commitment: Commitment, writes: WriteSet, cache_bytes: usize) -> Store {
+    let (mut store, empty) = Store::create(commitment, cache_bytes);
+    store.write_checkpoint(&empty.apply(writes, &WorkerPool::inline()).unwrap(), 0);
+    store
+}
+
+#[test]
+fn changed_or_missing_page_gives_a_fault() {
+    let store = create_stored_state(Commitment::Ordered, create_numbered_writes(20_000), 0);
+    let pages = store.log.pages.lock().clone();
+    for (location, page) in pages.iter().step_by(7) {
+        let mut changed = page.clone();
+        changed[1] ^= 1;
+        for replacement in [Some(changed), Some(Vec::new()), None] {
+            store.log.pages.lock().remove(location);
+            store
+                .log
+                .pages
+                .lock()
+                .extend(replacement.map(|page| (*location, page)));
+            let result = store.open_reader().scan(b"", None, usize::MAX);
+            assert!(matches!(result, Err(LocalFault::Corruption(_))));
+        }
+        store.log.pages.lock().insert(*location, page.clone());
+    }
+}
+
+#[test]
+fn checkpoint_refuses_a_state_of_another_store() {
+    let (mut store, _) = Store::create(Commitment::Ordered, 0);
+    for state in [State::empty(), Store::create(Commitment::Ordered, 0).1] {
+        let result = store
+            .checkpoint
+            .write_state(&state, SegmentIds::default(), &mut store.log);
+        assert!(result.is_err());
+    }
+}
+
+#[test]
+fn scan_after_a_mass_removal_reads_only_the_remaining_pages() {
+    for commitment in COMMITMENTS {
+        let (mut store, empty) = Store::create(commitment, 0);
+        let insertions = create_numbered_writes(50_000);
+        let removals = (insertions.keys().take(49_990))
+            .map(|key| (key.clone(), None))
+            .collect();
+        [insertions, removals]
+            .into_iter()
+            .fold(empty, |state, writes| {
+                let state = state.apply(writes, &WorkerPool::inline()).unwrap();
+                store.write_checkpoint(&state, 8);
+                state
+            });
+        let start_count = store.pager.get_read_count();
+        assert_eq!(
+            store.open_reader().scan(b"key", None, 100).unwrap().len(),
+            10
+        );
+        assert!(store.pager.get_read_count() - start_count <= 2);
+    }
+}
+
+#[test]
+fn appending_to_a_large_table_writes_one_path_of_pages() {
+    let (mut store, mut state) = Store::create(Commitment::Ordered, 0);
+    for range in [0..200_000_u64, 200_000..200_050] {
+        let writes =
+            range.map(|serial| (Bytes::from_owner(serial.to_be_bytes()), Some("item".into())));
+        state = state
+            .apply(writes.collect(), &WorkerPool::inline())
+            .unwrap();
+        store.log.page_count = 0;
+        store.write_checkpoint(&state, 8);
+    }
+    assert!(store.log.page_count <= 4, "{}", store.log.page_count);
+}
+
+/// Each key leaves the all-zero key at another bit, which is the deepest tree that keys can cause.
+#[test]
+fn deepest_tree_fits_a_default_stack() {
+    let run_test = || {
+        let zero_key = Bytes::from(vec![0; MAX_KEY_BYTES]);
+        let keys = (0..MAX_KEY_BYTES).flat_map(|length| {
+            let endings = (0..8).map(|bit| vec![1 << bit]).chain([Vec::new()]);
+            endings.map(move |ending| Bytes::from([vec![0; length], ending].concat()))
+        });
+        let value = Bytes::from(vec![7; 1024]);
+        let writes = keys
+            .chain([zero_key.clone()])
+            .map(|key| (key, Some(value.clone())));
+        let (mut store, empty) = Store::create(Commitment::Ordered, 1 << 30);
+        let state = empty
+            .apply(writes.collect(), &WorkerPool::inline())
+            .unwrap();
+        let update = WriteSet::from([(zero_key.clone(), Some(value.slice(1..)))]);
+        let updated = state.apply(update.clone(), &WorkerPool::inline()).unwrap();
+        store.write_checkpoint(&state, 0);
+        store.write_checkpoint(&updated.apply(update, &WorkerPool::inline()).unwrap(), 0);
+
+        let start_count = store.pager.get_read_count();
+        let proof = store.open_reader().prove(&zero_key).unwrap();
+        assert!(proof.verify(&updated.root(), &zero_key, Some(&value[1..])));
+        assert_eq!(proof.steps.len(), 9 * MAX_KEY_BYTES);
+        let read_count = store.pager.get_read_count() - start_count;
+        assert!(read_count <= 100, "{read_count}");
+    };
+    let thread = std::thread::Builder::new()
+        .stack_size(2 << 20)
+        .spawn(run_test);
+    thread.unwrap().join().unwrap();
 }

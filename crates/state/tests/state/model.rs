@@ -4,12 +4,18 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use meterchain_platform::WorkerPool;
-use meterchain_state::{State, StateReader, WriteSet};
-use meterchain_types::Hash;
+use meterchain_state::{ScanOrder, State, StateReader, WriteSet};
+use meterchain_types::{Commitment, Hash, encode};
 use proptest::{collection, option, prelude::*, sample::select};
 
 /// A small alphabet makes write sets overlap, and includes the edge cases of prefix bounds.
 const KEY_ALPHABET: &[u8] = &[0, 1, 0x7f, 0xfe, 0xff];
+
+pub const COMMITMENTS: [Commitment; 2] = [Commitment::Hashed, Commitment::Ordered];
+
+pub fn create_empty_state(commitment: Commitment) -> State {
+    State::empty().with_commitment(commitment).unwrap()
+}
 
 /// A state with the contents that it is expected to have.
 #[derive(Clone)]
@@ -46,35 +52,85 @@ impl ModelledState {
     /// Checks the root, and reads, proofs and scans at each of `probe_keys`.
     pub fn assert_matches_model(&self, probe_keys: &[Bytes]) {
         let root = self.state.root();
-        assert_eq!(root, compute_reference_root(&self.entries));
+        let expected_root = match self.state.get_commitment() {
+            Commitment::Hashed => compute_hashed_root(&self.entries),
+            Commitment::Ordered => compute_ordered_root(self.entries.iter().collect(), 0),
+        };
+        assert_eq!(root, expected_root);
         assert_eq!(self.state.get_summary().entry_count, self.entries.len());
+        for key in probe_keys {
+            let value = self.entries.get(key).map(|value| &value[..]);
+            assert!(self.state.prove(key).unwrap().verify(&root, key, value));
+        }
+        self.assert_reads_match(&self.state, probe_keys);
+    }
+
+    /// Checks reads and scans of `reader` at each of `probe_keys`.
+    pub fn assert_reads_match(&self, reader: &impl StateReader, probe_keys: &[Bytes]) {
         for (index, key) in probe_keys.iter().enumerate() {
-            let value = self.state.get(key).unwrap();
-            assert_eq!(value.as_ref(), self.entries.get(key));
-            assert!(
-                self.state
-                    .prove(key)
-                    .unwrap()
-                    .verify(&root, key, value.as_deref())
-            );
+            assert_eq!(reader.get(key).unwrap().as_ref(), self.entries.get(key));
             let prefix = &key[..key.len().min(index % 3)];
-            for after in [None, Some(&key[..]), Some(&probe_keys[0][..])] {
-                self.assert_scan_matches(prefix, after, index);
+            for cursor in [None, Some(&key[..]), Some(&probe_keys[0][..])] {
+                self.assert_scans_match(reader, prefix, cursor, index * index);
             }
         }
     }
 
-    pub fn assert_scan_matches(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) {
-        let expected: Vec<_> = (self.entries.iter())
-            .filter(|(key, _)| key.starts_with(prefix) && Some(&key[..]) > after)
-            .map(|(key, value)| (key.clone(), value.clone()))
-            .take(limit)
-            .collect();
-        assert_eq!(self.state.scan(prefix, after, limit).unwrap(), expected);
+    pub fn assert_scans_match(
+        &self,
+        reader: &impl StateReader,
+        prefix: &[u8],
+        cursor: Option<&[u8]>,
+        limit: usize,
+    ) {
+        for order in [ScanOrder::Ascending, ScanOrder::Descending] {
+            let mut expected = Vec::from_iter(self.entries.clone());
+            expected.retain(|(key, _)| {
+                key.starts_with(prefix)
+                    && cursor.is_none_or(|cursor| order.compare_keys(key, cursor).is_gt())
+            });
+            if order == ScanOrder::Descending {
+                expected.reverse();
+            }
+            expected.truncate(limit);
+            assert_eq!(
+                reader.scan_in_order(order, prefix, cursor, limit).unwrap(),
+                expected
+            );
+        }
     }
 }
 
-fn compute_reference_root(entries: &BTreeMap<Bytes, Bytes>) -> Hash {
+fn compute_ordered_root(entries: Vec<(&Bytes, &Bytes)>, bit_index: usize) -> Hash {
+    let encode_record = |(key, value): &(&Bytes, &Bytes)| {
+        let lengths = encode(&(key.len() as u16, value.len() as u32));
+        [&lengths[..], key, value].concat()
+    };
+    let byte_count: usize = entries
+        .iter()
+        .map(|(key, value)| 6 + key.len() + value.len())
+        .sum();
+    if entries.is_empty() {
+        return Hash::ZERO;
+    }
+    if entries.len() == 1 || byte_count <= 1024 {
+        return Hash::of_parts(&[
+            &[2],
+            &Vec::from_iter(entries.iter().flat_map(encode_record)),
+        ]);
+    }
+    let (right, left): (Vec<_>, Vec<_>) = entries.iter().partition(|(key, _)| {
+        (key.get(bit_index / 9))
+            .is_some_and(|byte| (256 + usize::from(*byte)) >> (8 - bit_index % 9) & 1 == 1)
+    });
+    if left.is_empty() || right.is_empty() {
+        return compute_ordered_root(entries, bit_index + 1);
+    }
+    let [left, right] = [left, right].map(|half| compute_ordered_root(half, bit_index + 1));
+    Hash::of_parts(&[&[3], &(bit_index as u16).to_le_bytes(), &left.0, &right.0])
+}
+
+fn compute_hashed_root(entries: &BTreeMap<Bytes, Bytes>) -> Hash {
     fn hash_set(leaves: Vec<(Hash, Hash)>, bit_index: usize) -> Hash {
         match &leaves[..] {
             [] => return Hash::ZERO,
@@ -105,10 +161,10 @@ pub fn generate_key() -> impl Strategy<Value = Bytes> {
 }
 
 /// Generates write sets that mostly insert or mostly remove, with values on both sides of the
-/// bucket size limit.
+/// size limits of buckets and pages.
 pub fn generate_writes() -> impl Strategy<Value = WriteSet> {
     select(&[0.05, 0.5, 0.95][..]).prop_flat_map(|insert_probability| {
-        let length = prop_oneof![20 => 0..40usize, 2 => 1000..2500usize, 1 => 4080..4100usize];
+        let length = prop_oneof![20 => 0..40usize, 6 => 480..520usize, 2 => 1000..2500usize, 1 => 8170..8200usize];
         let value =
             (any::<u8>(), length).prop_map(|(byte, length)| Bytes::from(vec![byte; length]));
         collection::vec(
@@ -130,8 +186,8 @@ pub fn create_numbered_writes(entry_count: usize) -> WriteSet {
         .collect()
 }
 
-pub fn create_numbered_state(entry_count: usize) -> State {
-    State::empty()
+pub fn create_numbered_state(commitment: Commitment, entry_count: usize) -> State {
+    create_empty_state(commitment)
         .apply(create_numbered_writes(entry_count), &WorkerPool::inline())
         .unwrap()
 }

@@ -1,8 +1,8 @@
 use bytes::Bytes;
 use meterchain_platform::WorkerPool;
 use meterchain_state::{MAX_KEY_BYTES, State, WriteSet};
-use meterchain_types::Hash;
-use proptest::{collection::vec, prelude::*};
+use meterchain_types::{Commitment, Hash};
+use proptest::{collection::vec, prelude::*, sample::select};
 
 use crate::model::*;
 
@@ -15,6 +15,17 @@ fn root_matches_the_documented_vector() {
         state.root().to_string(),
         "f38284db44433640bf4f174fcf5227f684fb0a8cf0c4c552653ec6d6f4a6ff1f"
     );
+    let writes = WriteSet::from([("ab".into(), Some("x".repeat(1024).into()))]);
+    let state = state.with_commitment(Commitment::Ordered).unwrap();
+    assert_eq!(
+        state
+            .apply(writes, &WorkerPool::inline())
+            .unwrap()
+            .root()
+            .to_string(),
+        "fcb72026da99aeaacbf73b4ce864ecdb200ed2a419bd98deb4e26e69de63d571"
+    );
+    assert!(state.with_commitment(Commitment::Hashed).is_err());
 }
 
 #[test]
@@ -27,14 +38,20 @@ fn parallel_apply_matches_the_model() {
         .map(|key| (key.clone(), None))
         .collect();
     let mut current = ModelledState::new(State::empty());
-    for writes in [insertions, removals] {
-        let entries = current.apply(&writes).entries;
+    for writes in [&insertions, &removals] {
+        let entries = current.apply(writes).entries;
         current = ModelledState {
-            state: current.state.apply(writes, &workers).unwrap(),
+            state: current.state.apply(writes.clone(), &workers).unwrap(),
             entries,
         };
+        let state = current.state.with_commitment(Commitment::Ordered).unwrap();
+        ModelledState {
+            state,
+            ..current.clone()
+        }
+        .assert_matches_model(&["key7".into()]);
         current.assert_matches_model(&["key7".into()]);
-        current.assert_scan_matches(b"", None, usize::MAX);
+        current.assert_scans_match(&current.state, b"", None, usize::MAX);
     }
 }
 
@@ -51,7 +68,7 @@ fn oversized_key_is_refused() {
         apply_key(MAX_KEY_BYTES + 1)
             .unwrap_err()
             .to_string()
-            .contains("16385-byte key")
+            .contains("321-byte key")
     );
 }
 
@@ -59,8 +76,8 @@ proptest! {
     #![proptest_config(create_proptest_config())]
 
     #[test]
-    fn states_in_memory_match_the_model(blocks in vec(generate_writes(), 1..10), probe_keys in vec(generate_key(), 12)) {
-        let mut current = ModelledState::new(State::empty());
+    fn states_in_memory_match_the_model(blocks in vec(generate_writes(), 1..10), probe_keys in vec(generate_key(), 12), commitment in select(&COMMITMENTS)) {
+        let mut current = ModelledState::new(create_empty_state(commitment));
         for writes in &blocks {
             let next = current.apply(writes);
             current.assert_matches_model(&probe_keys);

@@ -1,6 +1,6 @@
 //! Takes a snapshot of a final state.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use meterchain_state::State;
@@ -8,7 +8,10 @@ use meterchain_types::{
     Block, FinalBlock, Hash, LocalFault, SEED_HISTORY_LENGTH, SignedHeader, Version, encode,
 };
 
-use super::{HistoryManifest, Manifest, manifest::precedes_lifetime};
+use super::{
+    HistoryManifest, Manifest,
+    manifest::{encode_state_part, precedes_lifetime},
+};
 use crate::{
     HistoryStore,
     file_system::File,
@@ -20,7 +23,7 @@ const PART_BYTES: usize = 4 << 20;
 
 /// A snapshot whose parts are encoded on demand. Each part is the same on every node.
 ///
-/// It holds a [`State`], so it should be written out and dropped soon.
+/// While it exists, its store cannot release the disk space of later writes.
 pub struct SnapshotExport {
     manifest: Manifest,
     state: State,
@@ -30,6 +33,7 @@ pub struct SnapshotExport {
 impl SnapshotExport {
     /// Takes a snapshot of `state`, the state after `block`, without the recent history.
     pub fn new(chain_id: Hash, block: FinalBlock, state: State) -> Result<Self, LocalFault> {
+        let state = state.to_reader();
         let subtrees = state.list_subtrees(PART_BYTES)?;
         let manifest = Manifest {
             version: Version,
@@ -81,27 +85,22 @@ impl SnapshotExport {
         &self.manifest
     }
 
+    /// Encodes the part at `index`, which must be below [`Manifest::count_parts`].
+    pub fn read_part(&self, index: usize) -> Result<Bytes, LocalFault> {
+        let Some(subtree) = self.manifest.subtrees.get(index) else {
+            return Ok(self.history_parts[index - self.manifest.subtrees.len()].clone());
+        };
+        let records = self.state.read_records(subtree)?;
+        Ok(encode_state_part(self.state.get_commitment(), records))
+    }
+
     /// Encodes the parts, in order.
     pub fn iter_parts(&self) -> impl Iterator<Item = Result<Bytes, LocalFault>> {
-        let state_parts = self
-            .manifest
-            .subtrees
-            .iter()
-            .map(|subtree| self.state.read_records(subtree));
-        state_parts.chain(self.history_parts.iter().cloned().map(Ok))
+        (0..self.manifest.count_parts()).map(|index| self.read_part(index))
     }
 
     /// Writes the manifest and the parts into the empty `file`, without syncing it.
     pub fn write_file(&self, file: Arc<dyn File>) -> Result<(), LocalFault> {
-        self.write_file_with(file, drop)
-    }
-
-    /// Like [`Self::write_file`], and passes the byte range of each written part to `publish_part`.
-    pub fn write_file_with(
-        &self,
-        file: Arc<dyn File>,
-        mut publish_part: impl FnMut(Range<u64>),
-    ) -> Result<(), LocalFault> {
         let convert_error =
             |error| LocalFault::Storage(format!("cannot write a snapshot: {error}"));
         let mut writer = FrameWriter::new(file, FrameFormat::Snapshot).map_err(convert_error)?;
@@ -109,7 +108,7 @@ impl SnapshotExport {
             .append_frame(&encode(&self.manifest))
             .map_err(convert_error)?;
         for part in self.iter_parts() {
-            publish_part(writer.append_frame(&part?).map_err(convert_error)?);
+            writer.append_frame(&part?).map_err(convert_error)?;
         }
         writer.finish().map_err(convert_error)
     }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use meterchain_state::State;
 use meterchain_types::{FinalBlock, Hash, LocalFault, TransactionId};
 
-use super::{ImportError, InvalidSnapshot, Manifest, SnapshotVerifier};
-use crate::{HistoryStore, StateStore, state_store::StateImport};
+use super::{ImportError, Manifest, SnapshotVerifier};
+use crate::{HistoryStore, StateImport, StateStore};
 
 /// An import in progress. Dropping it leaves the node's state and history unchanged.
 pub struct SnapshotImport {
@@ -23,20 +23,20 @@ impl SnapshotImport {
     /// Starts an import with a `verifier` that has seen no part. A store has one import at a time.
     pub fn begin(verifier: SnapshotVerifier, state_store: &StateStore) -> Result<Self, LocalFault> {
         Ok(Self {
+            state: state_store.begin_import(verifier.manifest.header().get_rules()?.commitment)?,
             verifier,
-            state: state_store.begin_import()?,
         })
     }
 
     /// Verifies and stores the next part.
     pub fn import_part(&mut self, part: &Bytes) -> Result<(), ImportError> {
-        Ok(self.state.add_subtree(self.verifier.verify_part(part)?)?)
+        Ok(self.state.add_records(&self.verifier.verify_part(part)?)?)
     }
 
     /// Makes the imported state durable.
     pub fn finish(mut self) -> Result<StagedSnapshot, ImportError> {
         self.verifier.check_complete()?;
-        stage_state(&mut self.state, &self.verifier.manifest)?;
+        self.state.stage(self.verifier.manifest.header().clone())?;
         Ok(StagedSnapshot(Box::new(self)))
     }
 }
@@ -82,7 +82,7 @@ pub fn resume_installation(
     history: &HistoryStore,
     state_store: &StateStore,
 ) -> Result<(), LocalFault> {
-    let Some(staged) = state_store.read_staged_header()? else {
+    let Some(staged) = state_store.get_staged_header() else {
         return Ok(());
     };
     let is_final = history
@@ -105,19 +105,10 @@ pub fn import_state(
     state_store: &StateStore,
 ) -> Result<State, ImportError> {
     manifest.verify_subtrees()?;
-    let mut import = state_store.begin_import()?;
-    for (index, subtree) in manifest.subtrees.iter().enumerate() {
-        import.add_subtree(
-            subtree
-                .verify_records(&read_part(index)?)
-                .map_err(InvalidSnapshot::from)?,
-        )?;
+    let mut import = state_store.begin_import(manifest.get_commitment()?)?;
+    for index in 0..manifest.subtrees.len() {
+        import.add_records(&manifest.verify_state_part(index, &read_part(index)?)?)?;
     }
-    stage_state(&mut import, manifest)?;
+    import.stage(manifest.header().clone())?;
     Ok(state_store.activate_import(manifest.header().id())?)
-}
-
-fn stage_state(import: &mut StateImport, manifest: &Manifest) -> Result<(), ImportError> {
-    let (summary, upper_pages) = manifest.verify_subtrees()?;
-    Ok(import.stage(manifest.header().clone(), summary, upper_pages)?)
 }

@@ -1,12 +1,17 @@
 //! The table of contents of a snapshot.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterchain_state::{Changes, Subtree, Summary, build_upper_pages};
+use bytes::Bytes;
+use meterchain_state::{Subtree, Summary, combine_subtrees};
 use meterchain_types::{
-    BlockHeader, Certificate, FinalBlock, Hash, MAX_LIFETIME_SLOTS, SignedHeader, Version,
+    BlockHeader, Certificate, Commitment, FinalBlock, Hash, MAX_LIFETIME_SLOTS, Rules,
+    SignedHeader, Version,
 };
 
 use super::InvalidSnapshot;
+
+/// Bounds the memory that an untrusted part can claim. It is far above the largest value.
+const MAX_PART_BYTES: usize = 64 << 20;
 
 /// Describes the parts of a snapshot: one for each of `subtrees`, followed by those of `history`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -51,15 +56,42 @@ impl Manifest {
                 .map_or(0, |history| 1 + history.block_counts.len())
     }
 
-    /// Checks `subtrees` against the header's state root. Returns the summary of the state and the
-    /// pages above the subtrees.
-    pub fn verify_subtrees(&self) -> Result<(Summary, Changes), InvalidSnapshot> {
-        let (summary, upper_pages) = build_upper_pages(&self.subtrees)?;
+    /// Returns the kind of tree that `subtrees` belong to.
+    pub fn get_commitment(&self) -> Result<Commitment, InvalidSnapshot> {
+        let version = self.header().protocol_version;
+        let rules = Rules::find(version).ok_or(InvalidSnapshot::UnknownProtocol(version))?;
+        Ok(rules.commitment)
+    }
+
+    /// Checks `subtrees` against the header's state root, and returns the summary of the state.
+    pub fn verify_subtrees(&self) -> Result<Summary, InvalidSnapshot> {
+        let summary = combine_subtrees(self.get_commitment()?, &self.subtrees)?;
         let (actual, expected) = (summary.hash, self.header().state_root);
         if actual != expected {
             return Err(InvalidSnapshot::WrongRoot { actual, expected });
         }
-        Ok((summary, upper_pages))
+        Ok(summary)
+    }
+
+    /// Checks the untrusted `part` of the subtree at `index`, and returns its records.
+    pub fn verify_state_part(&self, index: usize, part: &Bytes) -> Result<Bytes, InvalidSnapshot> {
+        let (commitment, subtree) = (self.get_commitment()?, &self.subtrees[index]);
+        let records = match commitment {
+            Commitment::Hashed => part.clone(),
+            Commitment::Ordered => {
+                lz4_flex::decompress(part, subtree.summary.byte_count.min(MAX_PART_BYTES))?.into()
+            }
+        };
+        subtree.verify_records(commitment, &records)?;
+        Ok(records)
+    }
+}
+
+/// The inverse of [`Manifest::verify_state_part`]. Only records in key order compress well.
+pub(super) fn encode_state_part(commitment: Commitment, records: Bytes) -> Bytes {
+    match commitment {
+        Commitment::Hashed => records,
+        Commitment::Ordered => lz4_flex::compress(&records).into(),
     }
 }
 

@@ -23,6 +23,10 @@ pub use self::{
 pub enum InvalidSnapshot {
     #[error("malformed encoding: {0}")]
     Malformed(#[from] DecodeError),
+    #[error("malformed compression: {0}")]
+    MalformedCompression(#[from] lz4_flex::block::DecompressError),
+    #[error("it needs protocol version {0}, which this build does not implement")]
+    UnknownProtocol(u32),
     #[error("it belongs to chain {actual}, expected {expected}")]
     WrongChain { actual: Hash, expected: Hash },
     #[error("it holds only the state of block {0}, without a certificate or the recent history")]

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use meterchain_crypto::verify_header;
-use meterchain_state::Changes;
 use meterchain_types::{
     BlockHeader, BodyCommitments, EpochConfig, Genesis, Hash, SEED_HISTORY_LENGTH, SignedHeader,
     TransactionId, decode,
@@ -93,9 +92,9 @@ impl SnapshotVerifier {
         })
     }
 
-    /// Verifies the next part, and returns the state pages and keys that it holds. A refused part
+    /// Verifies the next part, and returns the state records that it holds. A refused part
     /// changes nothing, so another copy of it can follow.
-    pub fn verify_part(&mut self, part: &Bytes) -> Result<Changes, InvalidSnapshot> {
+    pub fn verify_part(&mut self, part: &Bytes) -> Result<Bytes, InvalidSnapshot> {
         let index = self.verified_part_count;
         if index == self.manifest.count_parts() {
             return Err(InvalidSnapshot::WrongPartCount {
@@ -103,16 +102,16 @@ impl SnapshotVerifier {
                 expected: index,
             });
         }
-        let mut changes = Changes::default();
+        let mut records = Bytes::new();
         match index.checked_sub(self.manifest.subtrees.len()) {
-            None => changes = self.manifest.subtrees[index].verify_records(part)?,
+            None => records = self.manifest.verify_state_part(index, part)?,
             Some(0) => self.verify_seeds(part)?,
             Some(history_index) => {
                 self.verify_ids(part, self.history.block_counts[history_index - 1].into())?
             }
         }
         self.verified_part_count += 1;
-        Ok(changes)
+        Ok(records)
     }
 
     /// Checks that every part has been verified.

@@ -1,23 +1,71 @@
-//! Keeps the final state on disk, as atomic checkpoints.
+//! Keeps the final state on disk, as atomic checkpoints in a log of pages.
 
+mod collection;
 mod import;
-mod layout;
+mod migration;
+mod page_log;
+mod past_heights;
+mod record;
+mod sorter;
 
-use std::sync::{
-    Arc, Weak,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    path::Path,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
-use meterchain_state::{Checkpoint, State, Summary};
-use meterchain_types::{LocalFault, SignedHeader, Version};
+use meterchain_state::{
+    Checkpoint, Lease, PageWriter, Pager, PastState, SegmentIds, State, StoredState, Stream,
+};
+use meterchain_types::{LocalFault, SignedHeader};
 use parking_lot::Mutex;
 
-pub(crate) use self::import::StateImport;
-use self::layout::{ACTIVE_RECORD, CheckpointRecord, check_markers, create_reader, encode_changes};
-use crate::key_value::{Bank, KeyValueStore};
+pub use self::import::StateImport;
+use self::{
+    collection::Collector,
+    page_log::{PageLog, Segments, convert_error},
+    past_heights::{ChangeCache, PastHeights},
+    record::{CheckpointRecord, StateRecord},
+};
+use crate::{DiskFileSystem, FileSystem};
 
-/// The contents after a recent final block. Use it only as a `StateReader`.
-pub type PastState = State;
+/// A starting node reads this much of its newest segments into the operating system's page cache.
+const MAX_PRELOADED_BYTES: u64 = 2 << 30;
+
+/// The limits of a [`StateStore`].
+#[derive(Clone, Copy, Debug)]
+pub struct StateConfig {
+    /// The memory budget for stored pages.
+    pub cache_bytes: usize,
+    /// The length at which a file is complete. Garbage is collected by whole files.
+    pub segment_bytes: u64,
+    /// How many heights below the newest stay readable.
+    pub past_height_count: u64,
+}
+
+impl Default for StateConfig {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 384 << 20,
+            segment_bytes: 32 << 20,
+            // Ten minutes.
+            past_height_count: 1_200,
+        }
+    }
+}
+
+/// The resource use of a [`StateStore`].
+#[derive(Clone, Copy, Debug)]
+pub struct StateStatistics {
+    /// The memory of the cached pages.
+    pub cached_bytes: usize,
+    /// The length of all segments.
+    pub disk_bytes: u64,
+    /// The number of pages read since the store was opened.
+    pub page_read_count: u64,
+}
 
 /// The durable state. After a crash, the node replays the blocks that follow the checkpoint.
 #[derive(Clone)]
@@ -29,95 +77,156 @@ struct Shared {
     latest: Mutex<Latest>,
     /// [`State::get_dirtied_bytes`] of the stored state.
     stored_dirtied_bytes: AtomicUsize,
-    cache_bytes: usize,
-    store: Arc<dyn KeyValueStore>,
+    change_cache: ChangeCache,
+    config: StateConfig,
+    files: Arc<dyn FileSystem>,
+    pager: Arc<Pager>,
+    segments: Segments,
 }
 
 struct Stored {
+    log: PageLog,
+    /// What is durable.
+    record: CheckpointRecord,
     checkpoint: Checkpoint,
-    bank: Bank,
-    height: Option<u64>,
-    /// Alive while an import writes to the other bank.
-    import: Weak<()>,
+    previous_checkpoint_bytes: u64,
+    /// Alive while an import is in progress.
+    import: Weak<Lease>,
 }
 
-#[derive(Clone)]
 struct Latest {
     /// `None` before genesis.
     header: Option<SignedHeader>,
     state: State,
+    past_heights: PastHeights,
+}
+
+impl Stored {
+    /// Syncs the log, and then durably applies `change` to the record.
+    fn update_record(
+        &mut self,
+        files: &dyn FileSystem,
+        change: impl FnOnce(&mut CheckpointRecord),
+    ) -> Result<(), LocalFault> {
+        let mut record = self.record.clone();
+        record.stream_ends = self.log.sync()?;
+        change(&mut record);
+        record.write(files)?;
+        self.record = record;
+        Ok(())
+    }
 }
 
 impl StateStore {
-    /// The default memory budget for tree pages.
-    pub const DEFAULT_CACHE_BYTES: usize = 384 << 20;
-
-    /// Opens the state in `store` with the default memory budget.
-    pub fn open(store: Arc<dyn KeyValueStore>) -> Result<Self, LocalFault> {
-        Self::open_with_cache(store, Self::DEFAULT_CACHE_BYTES)
+    /// Opens the state in `files` with the default limits.
+    pub fn open(files: Arc<dyn FileSystem>) -> Result<Self, LocalFault> {
+        Self::open_with_config(files, StateConfig::default())
     }
 
-    /// Opens the state in `store`. Each checkpoint evicts the pages that exceed `cache_bytes`.
-    pub fn open_with_cache(
-        store: Arc<dyn KeyValueStore>,
-        cache_bytes: usize,
+    /// Opens the state in `files`.
+    pub fn open_with_config(
+        files: Arc<dyn FileSystem>,
+        config: StateConfig,
     ) -> Result<Self, LocalFault> {
-        let (stored, latest) = open_active_checkpoint(&*store)?;
+        let record = CheckpointRecord::read(&*files)?;
+        let (ends, oldest_segments) = (record.stream_ends, record.get_oldest_segments());
+        let log = PageLog::open(files.clone(), config.segment_bytes, ends, oldest_segments)?;
+        let pager = Pager::new(Box::new(log.segments.clone()), config.cache_bytes);
+        let (checkpoint, latest) = open_active_state(&pager, &record, &log)?;
         Ok(Self(Arc::new(Shared {
-            stored: stored.into(),
+            segments: log.segments.clone(),
+            stored: Mutex::new(Stored {
+                log,
+                record,
+                checkpoint,
+                previous_checkpoint_bytes: 0,
+                import: Weak::new(),
+            }),
             latest: latest.into(),
             stored_dirtied_bytes: AtomicUsize::new(0),
-            cache_bytes,
-            store,
+            change_cache: ChangeCache::default(),
+            config,
+            files,
+            pager,
         })))
+    }
+
+    /// Opens or creates the state in `directory`, and migrates it from an earlier format. Only one
+    /// process at a time can open it.
+    pub fn open_directory(
+        directory: impl AsRef<Path>,
+        config: StateConfig,
+    ) -> Result<Self, LocalFault> {
+        let files = DiskFileSystem::open(&directory).map_err(convert_error)?;
+        let store = Self::open_with_config(Arc::new(files), config)?;
+        migration::migrate_directory(directory.as_ref(), &store)?;
+        let segments = store.0.segments.clone();
+        std::thread::Builder::new()
+            .name("state-preload".to_owned())
+            .spawn(move || preload_newest_segments(&segments))
+            .map_err(convert_error)?;
+        Ok(store)
     }
 
     /// Returns the newest final state, which after `open` is the stored checkpoint. Returns
     /// `None` before genesis.
     pub fn load_checkpoint(&self) -> Result<Option<(SignedHeader, State)>, LocalFault> {
-        let Latest { header, state } = self.0.latest.lock().clone();
-        Ok(header.map(|header| (header, state)))
+        let Latest { header, state, .. } = &*self.0.latest.lock();
+        Ok(header.clone().map(|header| (header, state.clone())))
     }
 
     /// Returns the state to build genesis on. If the store has a final state already, the result
     /// is independent of the store.
     pub fn get_empty_state(&self) -> State {
-        match &*self.0.latest.lock() {
-            Latest {
-                header: None,
-                state,
-            } => state.clone(),
-            _ => State::empty(),
+        let latest = self.0.latest.lock();
+        match latest.header {
+            None => latest.state.clone(),
+            Some(_) => State::empty(),
         }
     }
 
     /// Records the state after the final block `header`, for the next checkpoint. It must descend
     /// from a state of this store. A block that is not above the newest one is ignored.
     pub fn finalize(&self, header: &SignedHeader, state: &State) {
-        let mut replacement = Latest {
-            header: Some(header.clone()),
-            state: state.clone(),
-        };
         let mut latest = self.0.latest.lock();
-        if latest
-            .header
-            .as_ref()
-            .is_none_or(|latest| latest.height < header.height)
-        {
-            // The previous state is freed after the lock is released.
-            std::mem::swap(&mut *latest, &mut replacement);
+        let previous_height = latest.header.as_ref().map(|header| header.height);
+        if previous_height >= Some(header.height) {
+            return;
         }
+        match state.take_changes_since(&latest.state) {
+            Some(change_sets)
+                if previous_height.is_some_and(|height| height + 1 == header.height) =>
+            {
+                latest.past_heights.add_block(header.height, change_sets)
+            }
+            _ => latest.past_heights = PastHeights::new(header.height, state.to_reader()),
+        }
+        latest.header = Some(header.clone());
+        let _previous_state = std::mem::replace(&mut latest.state, state.clone());
+        // The previous state is freed after the lock is released.
+        drop(latest);
     }
 
     /// Returns the contents after the final block `height`, or `None` if they are not retained.
+    /// It may read from the disk.
     pub fn read_state_at(&self, height: u64) -> Result<Option<PastState>, LocalFault> {
-        let latest = self.load_checkpoint()?;
-        Ok(latest.and_then(|(header, state)| (header.height == height).then_some(state)))
+        let latest = self.0.latest.lock();
+        let past_height = match &latest.header {
+            Some(header) if header.height == height => {
+                return Ok(Some(latest.state.clone().into()));
+            }
+            Some(header) if header.height > height => latest.past_heights.find_height(height),
+            _ => None,
+        };
+        drop(latest);
+        let load =
+            |past: past_heights::PastHeight| past.load(&self.0.segments, &self.0.change_cache);
+        past_height.map(load).transpose()
     }
 
     /// Returns the lowest height for which [`Self::read_state_at`] has a result.
     pub fn get_first_readable_height(&self) -> Option<u64> {
-        Some(self.0.latest.lock().header.as_ref()?.height)
+        self.0.latest.lock().past_heights.get_first_height()
     }
 
     /// Estimates the memory of the final changes that no checkpoint holds. It does not wait for one.
@@ -126,60 +235,130 @@ impl StateStore {
         dirtied_bytes.saturating_sub(self.0.stored_dirtied_bytes.load(Relaxed))
     }
 
-    /// Writes and syncs the newest final state, evicts pages from memory, and returns the height
-    /// that is now durable. Blocks its caller, but neither readers nor `finalize`.
+    /// Returns the current resource use. It does not wait for a checkpoint.
+    pub fn get_statistics(&self) -> StateStatistics {
+        StateStatistics {
+            cached_bytes: self.0.pager.get_resident_bytes(),
+            disk_bytes: self.count_bytes_before(SegmentIds::NONE),
+            page_read_count: self.0.pager.get_read_count(),
+        }
+    }
+
+    /// Writes and syncs the newest final state, collects garbage, and returns the height that is
+    /// now durable. Blocks its caller, but neither readers nor `finalize`.
     pub fn checkpoint(&self) -> Result<Option<u64>, LocalFault> {
-        let mut stored = self.0.stored.lock();
+        let stored = &mut *self.0.stored.lock();
         let Some((header, state)) = self.load_checkpoint()? else {
             return Ok(None);
         };
-        let (store, bank, height) = (&*self.0.store, stored.bank, Some(header.height));
-        if stored.height != height {
-            let record = CheckpointRecord {
-                version: Version,
-                bank,
-                header,
-                summary: state.get_summary(),
-            };
-            let mut batch = encode_changes(bank, stored.checkpoint.collect_changes(&state)?);
-            batch.push(record.to_write(ACTIVE_RECORD)?);
-            batch.extend(record.encode_markers(stored.height));
-            store.write(batch)?;
-            store.sync()?;
-            stored
-                .checkpoint
-                .advance(&state, create_reader(store, bank));
-            stored.height = height;
-            (self.0.stored_dirtied_bytes).store(state.get_dirtied_bytes(), Relaxed);
+        let height = header.height;
+        if (stored.record.active.as_ref()).is_none_or(|active| active.header.height != height) {
+            self.write_checkpoint(stored, header, state)?;
+            let leased_segments = self.0.pager.find_oldest_leased_segments();
+            let oldest_segments = leased_segments.select_older(stored.record.get_oldest_segments());
+            stored.log.delete_segments(oldest_segments)?;
         }
-        stored.checkpoint.evict_pages(&state, self.0.cache_bytes)?;
-        Ok(height)
+        Ok(Some(height))
     }
 
-    /// Evicts the stored pages that exceed the memory budget, without writing. Returns the bytes
-    /// that stay in memory.
-    pub fn evict_pages(&self) -> Result<usize, LocalFault> {
-        let stored = self.0.stored.lock();
-        let state = self.0.latest.lock().state.clone();
-        stored.checkpoint.evict_pages(&state, self.0.cache_bytes)
+    fn write_checkpoint(
+        &self,
+        stored: &mut Stored,
+        header: SignedHeader,
+        state: State,
+    ) -> Result<(), LocalFault> {
+        let (height, start_bytes) = (header.height, stored.log.written_bytes);
+        let collector = Collector {
+            segments: &self.0.segments,
+            segment_bytes: self.0.config.segment_bytes,
+            oldest_segments: stored.checkpoint.get_lease().get_oldest_segments(),
+            head_segments: stored.log.get_head_segments(),
+            live_bytes: (stored.record.active.as_ref())
+                .map(|active| active.state.get_stored_bytes())
+                .unwrap_or_default(),
+            previous_checkpoint_bytes: stored.previous_checkpoint_bytes,
+        };
+        let min_segments = collector.select_min_segments();
+        let unstored_changes = self.0.latest.lock().past_heights.list_unstored(height);
+        let change_locations: Vec<_> = (unstored_changes.iter())
+            .map(|(_, changes)| stored.log.append_page(Stream::Young, changes.as_bytes()))
+            .collect::<Result<_, _>>()?;
+        let pending = (stored.checkpoint).write_state(&state, min_segments, &mut stored.log)?;
+        let active = StateRecord::new(header, pending.stored.clone())?;
+        stored.update_record(&*self.0.files, |record| record.active = Some(active))?;
+
+        let lease = create_lease(&self.0.pager, &pending.stored, &stored.log);
+        let reader = pending.stored.open_reader(&self.0.pager, lease.clone());
+        let retained_bytes = self.count_bytes_before(lease.get_oldest_segments());
+        stored.checkpoint.advance(pending, lease);
+        stored.previous_checkpoint_bytes = stored.log.written_bytes - start_bytes;
+        (self.0.stored_dirtied_bytes).store(state.get_dirtied_bytes(), Relaxed);
+        for ((changes, _), location) in unstored_changes.iter().zip(change_locations) {
+            changes.mark_stored(location);
+        }
+
+        // Past heights take at most half of the space that would be free without them.
+        let is_disk_short =
+            retained_bytes > self.0.files.get_available_bytes().map_err(convert_error)?;
+        let past_heights = &mut self.0.latest.lock().past_heights;
+        let min_height = match past_heights.get_first_height() {
+            Some(first_height) if is_disk_short => first_height.midpoint(height + 1),
+            _ => 0,
+        };
+        let min_height = min_height.max(height.saturating_sub(self.0.config.past_height_count));
+        past_heights.add_base(height, reader, min_height);
+        Ok(())
+    }
+
+    fn count_bytes_before(&self, end_segments: SegmentIds) -> u64 {
+        let count_stream_bytes = |stream| {
+            let lengths = self.0.segments.list_lengths(stream).into_iter();
+            let older =
+                lengths.filter(move |(segment_id, _)| *segment_id < end_segments.get(stream));
+            older.map(|(_, length)| length).sum::<u64>()
+        };
+        Stream::ALL.map(count_stream_bytes).iter().sum()
     }
 }
 
-fn open_active_checkpoint(store: &dyn KeyValueStore) -> Result<(Stored, Latest), LocalFault> {
-    let (bank, summary, header) = match CheckpointRecord::read(store, ACTIVE_RECORD)? {
-        Some(record) => (record.bank, record.summary, Some(record.header)),
-        None => (Bank::First, Summary::EMPTY, None),
+/// Keeps the pages of `state`, and all that are appended later.
+fn create_lease(pager: &Pager, state: &StoredState, log: &PageLog) -> Lease {
+    pager.create_lease(
+        state
+            .get_oldest_segments()
+            .select_older(log.get_head_segments()),
+    )
+}
+
+fn open_active_state(
+    pager: &Arc<Pager>,
+    record: &CheckpointRecord,
+    log: &PageLog,
+) -> Result<(Checkpoint, Latest), LocalFault> {
+    let stored = (record.active.as_ref()).map_or(&StoredState::EMPTY, |active| &active.state);
+    let lease = create_lease(pager, stored, log);
+    let (checkpoint, state) = Checkpoint::open(pager, stored, lease.clone())?;
+    let header = record.active.as_ref().map(|active| active.header.clone());
+    let past_heights = (header.as_ref())
+        .map(|header| PastHeights::new(header.height, stored.open_reader(pager, lease)));
+    let latest = Latest {
+        header,
+        state,
+        past_heights: past_heights.unwrap_or_default(),
     };
-    let (checkpoint, state) = Checkpoint::open(create_reader(store, bank), &summary)?;
-    let height = header.as_ref().map(|header| header.height);
-    check_markers(store, bank, height)?;
-    Ok((
-        Stored {
-            checkpoint,
-            bank,
-            height,
-            import: Weak::new(),
-        },
-        Latest { header, state },
-    ))
+    Ok((checkpoint, latest))
+}
+
+/// The newest segments hold the pages that change often, and with them what replay needs first.
+fn preload_newest_segments(segments: &Segments) {
+    let mut remaining_bytes = MAX_PRELOADED_BYTES;
+    for stream in Stream::ALL {
+        for (segment_id, length) in segments.list_lengths(stream).into_iter().rev() {
+            let Some(rest) = remaining_bytes.checked_sub(length) else {
+                return;
+            };
+            remaining_bytes = rest;
+            segments.preload_segment(stream, segment_id);
+        }
+    }
 }

@@ -1,7 +1,7 @@
 //! Integration tests of the storage crate.
 
 mod history;
-mod key_value;
 mod snapshot;
 mod state_header;
+mod state_migration;
 mod state_store;

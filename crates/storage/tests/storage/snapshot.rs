@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use meterchain_state::StateReader;
 use meterchain_storage::{
-    FileSystem, FjallStore, HistoryConfig, HistoryStore, MemoryFileSystem, MemoryStore, StateStore,
-    frame_file::{FrameFormat, FrameReader, read_range},
+    FileSystem, HistoryConfig, HistoryStore, MemoryFileSystem, StateConfig, StateStore,
+    frame_file::{FrameFormat, FrameReader},
     snapshot::*,
 };
 use meterchain_testkit::{TestChain, create_genesis, create_producer};
@@ -55,7 +55,7 @@ impl Source {
         };
         let action = SystemAction::ScheduleEpoch {
             activation_height: 4,
-            protocol_version: 1,
+            protocol_version: genesis.protocol_version,
             producers: vec![create_producer("p9")],
             parameters: genesis.parameters,
         };
@@ -152,7 +152,7 @@ impl Source {
 fn successive_snapshots_replace_the_state_on_disk() {
     let mut source = Source::create();
     let directory = tempfile::tempdir().unwrap();
-    let open_store = || StateStore::open(Arc::new(FjallStore::open(&directory).unwrap())).unwrap();
+    let open_store = || StateStore::open_directory(&directory, StateConfig::default()).unwrap();
     let history = open_history(&MemoryFileSystem::default());
     for _ in 0..3 {
         source.append_blocks(2);
@@ -177,7 +177,7 @@ fn restored_node_serves_identical_snapshots_after_one_lifetime() {
     let history = open_history(&MemoryFileSystem::default());
     source.install_head(
         &history,
-        &StateStore::open(Arc::new(MemoryStore::default())).unwrap(),
+        &StateStore::open(Arc::new(MemoryFileSystem::default())).unwrap(),
     );
     for _ in 0..7 {
         assert_eq!(source.take_snapshot(&history).manifest.history, None);
@@ -273,7 +273,12 @@ fn forged_snapshots_are_refused() {
         ("the records have", |snapshot| {
             snapshot.manifest.subtrees[0].summary.entry_count += 1
         }),
-        ("the records have", |snapshot| snapshot.parts[0].clear()),
+        ("malformed compression", |snapshot| {
+            snapshot.parts[0].clear()
+        }),
+        ("the records have", |snapshot| {
+            snapshot.parts[0] = lz4_flex::compress(&[]).into()
+        }),
         ("has 2 parts, expected 3", |snapshot| {
             _ = snapshot.parts.pop()
         }),
@@ -282,7 +287,7 @@ fn forged_snapshots_are_refused() {
         }),
     ];
     let source = Source::create();
-    let store = StateStore::open(Arc::new(MemoryStore::default())).unwrap();
+    let store = StateStore::open(Arc::new(MemoryFileSystem::default())).unwrap();
     for (expected_message, forge) in forgeries {
         let mut snapshot = source.take_snapshot(&source.history);
         forge(&mut snapshot);
@@ -306,7 +311,7 @@ fn crash_during_installation_leaves_the_old_or_the_new_snapshot() {
     for operation_count in 0.. {
         let (files, disk) = (
             MemoryFileSystem::default(),
-            Arc::new(MemoryStore::default()),
+            Arc::new(MemoryFileSystem::default()),
         );
         let (history, store) = (
             open_history(&files),
@@ -320,7 +325,7 @@ fn crash_during_installation_leaves_the_old_or_the_new_snapshot() {
             .install(&history, &store);
         files.crash(operation_count);
         files.fail_after(None);
-        disk.crash();
+        disk.crash(operation_count);
 
         let (history, store) = (open_history(&files), StateStore::open(disk).unwrap());
         resume_installation(&history, &store).unwrap();
@@ -338,17 +343,6 @@ fn crash_during_installation_leaves_the_old_or_the_new_snapshot() {
         }
         resumed_count += u32::from(is_installed);
     }
-}
-
-#[test]
-fn published_part_is_readable_before_the_file_is_complete() {
-    let source = Source::create();
-    let file = MemoryFileSystem::default().create_file("snapshot").unwrap();
-    let export = source.start_export(&source.history);
-    let mut parts = Vec::new();
-    let read_part = |range| parts.push(read_range(&*file, range).unwrap());
-    export.write_file_with(file.clone(), read_part).unwrap();
-    assert!(export.iter_parts().map(Result::unwrap).eq(parts));
 }
 
 #[test]

@@ -1,8 +1,5 @@
-//! Checkpoints across restarts, crashes and damaged files.
-
 use std::{
     fs,
-    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -12,33 +9,32 @@ use std::{
 use bytes::Bytes;
 use meterchain_platform::WorkerPool;
 use meterchain_state::{State, StateReader, WriteSet};
-use meterchain_storage::{
-    FjallStore, KeyValueStore, MemoryStore, StateStore,
-    key_value::{Bank, Column},
-};
-use meterchain_types::LocalFault;
+use meterchain_storage::{FileSystem, MemoryFileSystem, StateConfig, StateStore};
+use meterchain_types::{Commitment, LocalFault};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::state_header::create_header;
 
-fn apply_block(state: &State, height: u64) -> State {
+/// Small enough for a few blocks to cause evictions and garbage collection.
+pub const SMALL_CONFIG: StateConfig = StateConfig {
+    cache_bytes: 20_000,
+    segment_bytes: 32 << 10,
+    past_height_count: 10,
+};
+
+pub fn apply_block(state: &State, height: u64) -> State {
     let mut random = ChaCha8Rng::seed_from_u64(height);
     let generate_write = |_| {
-        let key = format!("key{}", random.random_range(0..3000)).into();
-        (
-            key,
-            random
-                .random_bool(0.7)
-                .then(|| vec![height as u8; 200].into()),
-        )
+        // Low numbers change in every block, and high ones outlive their segments.
+        let key = format!("key{:04}", 3000_f64.powf(random.random()) as u32).into();
+        let value = random
+            .random_bool(0.7)
+            .then(|| random.random::<[u8; 32]>().repeat(3).into());
+        (key, value)
     };
-    state
-        .apply(
-            (0..300).map(generate_write).collect::<WriteSet>(),
-            &WorkerPool::inline(),
-        )
-        .unwrap()
+    let writes = (0..100).map(generate_write).collect::<WriteSet>();
+    state.apply(writes, &WorkerPool::inline()).unwrap()
 }
 
 fn finalize_block(store: &StateStore, height: u64) -> State {
@@ -51,43 +47,112 @@ fn finalize_block(store: &StateStore, height: u64) -> State {
     state
 }
 
-fn list_entries(state: &State) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
-    state.scan(b"", None, usize::MAX)
+pub fn list_entries(state: &impl StateReader) -> Vec<(Bytes, Bytes)> {
+    state.scan(b"", None, usize::MAX).unwrap()
 }
 
-fn compute_expected_entries(height: u64) -> Vec<(Bytes, Bytes)> {
-    list_entries(&(0..=height).fold(State::empty(), |state, height| apply_block(&state, height)))
-        .unwrap()
+pub fn compute_expected_state(height: u64) -> State {
+    (0..=height).fold(State::empty(), |state, height| apply_block(&state, height))
 }
 
-fn open_on_disk(directory: impl AsRef<Path>) -> Result<StateStore, LocalFault> {
-    StateStore::open_with_cache(Arc::new(FjallStore::open(directory)?), 20_000)
+/// Checks both trees of `state`.
+pub fn assert_state_at(state: &State, height: u64) {
+    let expected = compute_expected_state(height);
+    assert!(
+        list_entries(state) == list_entries(&expected),
+        "height {height}"
+    );
+    let subtree = &expected.list_subtrees(usize::MAX).unwrap()[0];
+    assert!(state.read_records(subtree) == expected.read_records(subtree));
+}
+
+fn open_store(files: &MemoryFileSystem) -> Result<StateStore, LocalFault> {
+    StateStore::open_with_config(Arc::new(files.clone()), SMALL_CONFIG)
 }
 
 #[test]
-fn crash_returns_to_the_last_checkpoint() {
-    let disk = Arc::new(MemoryStore::default());
-    let store = StateStore::open(disk.clone()).unwrap();
-    assert_eq!(store.checkpoint().unwrap(), None);
-    for height in 0..8 {
+fn power_loss_at_any_operation_returns_to_a_confirmed_checkpoint() {
+    let files = MemoryFileSystem::default();
+    let (mut confirmed_height, mut loss_count) = (None, 0);
+    // Each round gets one operation further, through writes, collections and deletions.
+    for operation_count in (0..60).cycle().take(180) {
+        let store = open_store(&files).unwrap();
+        let stored = store.load_checkpoint().unwrap();
+        let stored_height = stored.as_ref().map(|(header, _)| header.height);
+        assert!(stored_height >= confirmed_height);
+        if let Some((header, state)) = stored {
+            assert_state_at(&state, header.height);
+        }
+        files.fail_after(Some(operation_count));
+        for height in stored_height.map_or(0, |height| height + 1).. {
+            finalize_block(&store, height);
+            match store.checkpoint() {
+                Ok(height) => confirmed_height = height,
+                Err(_) => break,
+            }
+        }
+        loss_count += 1;
+        files.crash(loss_count);
+    }
+    assert!(confirmed_height > Some(50), "{confirmed_height:?}");
+    let names = files.list_files().unwrap();
+    assert!(
+        names.iter().any(|name| name.starts_with("old-")),
+        "{names:?}"
+    );
+}
+
+#[test]
+fn disk_use_stops_growing_and_recent_heights_stay_readable() {
+    let store = open_store(&MemoryFileSystem::default()).unwrap();
+    let (mut expected_states, mut disk_sizes) = (vec![State::empty()], Vec::new());
+    for height in 0..600 {
         finalize_block(&store, height);
-        if height % 5 == 0 {
-            assert_eq!(store.checkpoint().unwrap(), Some(height));
+        expected_states.push(apply_block(expected_states.last().unwrap(), height));
+        if height % 4 == 3 {
+            store.checkpoint().unwrap();
+            disk_sizes.push(store.get_statistics().disk_bytes);
+        }
+        let first_height = store.get_first_readable_height().unwrap();
+        assert!((height.saturating_sub(17)..=height.saturating_sub(10)).contains(&first_height));
+        for past_height in (first_height..=height).filter(|_| height % 37 == 2) {
+            let state = store.read_state_at(past_height).unwrap().unwrap();
+            assert!(
+                list_entries(&state) == list_entries(&expected_states[past_height as usize + 1])
+            );
         }
     }
-    disk.crash();
-    let store = StateStore::open(disk).unwrap();
-    let (header, state) = store.load_checkpoint().unwrap().unwrap();
-    assert_eq!(header.height, 5);
-    assert_eq!(list_entries(&state).unwrap(), compute_expected_entries(5));
-    store.finalize(&create_header(6, state.root()), &state);
-    assert_eq!(store.checkpoint().unwrap(), Some(6));
+    for height in [0, 580, 600] {
+        assert!(store.read_state_at(height).unwrap().is_none());
+    }
+    let [earlier, later] =
+        [75..110, 110..150].map(|range| *disk_sizes[range].iter().max().unwrap());
+    assert!(later < earlier + earlier / 5, "{earlier} then {later}");
 }
 
 #[test]
-fn unstored_bytes_count_each_changed_page_once_per_checkpoint() {
-    let store = StateStore::open(Arc::new(MemoryStore::default())).unwrap();
-    let mut state = store.get_empty_state();
+fn past_heights_give_way_when_the_disk_is_nearly_full() {
+    let files = MemoryFileSystem::default();
+    let config = StateConfig {
+        past_height_count: 1_000,
+        ..SMALL_CONFIG
+    };
+    let store = StateStore::open_with_config(Arc::new(files.clone()), config).unwrap();
+    for height in 0..200 {
+        files.set_available_bytes(Some(4_000_000 - store.get_statistics().disk_bytes));
+        finalize_block(&store, height);
+        store.checkpoint().unwrap();
+    }
+    assert!((1..198).contains(&store.get_first_readable_height().unwrap()));
+}
+
+#[test]
+fn unstored_bytes_count_the_changes_since_the_checkpoint() {
+    let store = open_store(&MemoryFileSystem::default()).unwrap();
+    let mut state = store
+        .get_empty_state()
+        .with_commitment(Commitment::Ordered)
+        .unwrap();
     for height in 0..9 {
         let value = Bytes::from(vec![height as u8; 10_000]);
         let writes = (0..100_u8).map(|key| (vec![key].into(), Some(value.clone())));
@@ -95,7 +160,11 @@ fn unstored_bytes_count_each_changed_page_once_per_checkpoint() {
             .apply(writes.collect(), &WorkerPool::inline())
             .unwrap();
         store.finalize(&create_header(height, state.root()), &state);
-        assert!((1_000_000..1_100_000).contains(&store.get_unstored_bytes()));
+        // The changed nodes count once, and the writes of each block once more.
+        assert_eq!(
+            store.get_unstored_bytes() as u64 / 1_000_000,
+            2 + height % 3
+        );
         if height % 3 == 2 {
             store.checkpoint().unwrap();
             assert_eq!(store.get_unstored_bytes(), 0);
@@ -104,139 +173,80 @@ fn unstored_bytes_count_each_changed_page_once_per_checkpoint() {
 }
 
 #[test]
-fn initial_state_larger_than_the_cache_survives_crashes() {
-    let disk = Arc::new(MemoryStore::default());
-    let open_store = || StateStore::open_with_cache(disk.clone(), 0).unwrap();
-    let workers = WorkerPool::inline();
-    let create_writes = |count: u32| {
-        (0..count)
-            .map(|index| (index.to_string().into(), Some(Bytes::new())))
-            .collect()
-    };
-    open_store()
-        .create_initial_state(create_writes(30_000), &workers)
-        .unwrap();
-    disk.sync().unwrap();
-
-    let store = open_store();
-    assert!(store.load_checkpoint().unwrap().is_none());
-    let state = apply_block(
-        &store
-            .create_initial_state(create_writes(20_000), &workers)
-            .unwrap(),
-        1,
-    );
-    store.finalize(&create_header(1, state.root()), &state);
-    store.checkpoint().unwrap();
-    disk.crash();
-
-    let expected = apply_block(
-        &State::empty()
-            .apply(create_writes(20_000), &workers)
-            .unwrap(),
-        1,
-    );
-    let (_, actual) = open_store().load_checkpoint().unwrap().unwrap();
-    assert_eq!(actual.root(), expected.root());
-    assert!(list_entries(&actual).unwrap() == list_entries(&expected).unwrap());
-}
-
-/// Writes enough for fjall to flush and compact while the first states are still held.
-#[test]
 fn states_stay_correct_during_concurrent_checkpoints() {
-    let directory = tempfile::tempdir().unwrap();
-    let store = open_on_disk(&directory).unwrap();
-    let is_finished = Arc::new(AtomicBool::new(false));
-    let background = std::thread::spawn({
-        let (store, is_finished) = (store.clone(), is_finished.clone());
-        move || {
+    let store = open_store(&MemoryFileSystem::default()).unwrap();
+    let is_finished = AtomicBool::new(false);
+    let held = std::thread::scope(|scope| {
+        scope.spawn(|| {
             while !is_finished.load(Ordering::Relaxed) {
                 store.checkpoint().unwrap();
             }
-        }
+        });
+        let states = (0..300).map(|height| (height, finalize_block(&store, height)));
+        let held =
+            Vec::from_iter(states.filter(|(height, _)| [200, 201, 250, 299].contains(height)));
+        is_finished.store(true, Ordering::Relaxed);
+        held
     });
-    let mut held = Vec::new();
-    for height in 0..200 {
-        held.push(finalize_block(&store, height));
-        if height % 3 == 1 {
-            store.checkpoint().unwrap();
-        }
+    for (height, state) in held {
+        assert_state_at(&state, height);
     }
-    is_finished.store(true, Ordering::Relaxed);
-    background.join().unwrap();
-    for height in [0, 1, 50, 120, 199] {
-        assert_eq!(
-            list_entries(&held[height as usize]).unwrap(),
-            compute_expected_entries(height)
-        );
-    }
-    drop((held, store));
-    let store = open_on_disk(&directory).unwrap();
-    assert_eq!(
-        list_entries(&store.load_checkpoint().unwrap().unwrap().1).unwrap(),
-        compute_expected_entries(199)
+}
+
+#[test]
+fn import_in_hash_order_builds_both_trees() {
+    let (files, source) = (MemoryFileSystem::default(), compute_expected_state(100));
+    let (store, header) = (
+        open_store(&files).unwrap(),
+        create_header(100, source.root()),
     );
-}
-
-#[test]
-fn column_that_lost_its_writes_is_detected_on_opening() {
-    for column in [
-        Column::Metadata,
-        Column::Keys(Bank::First),
-        Column::Pages(Bank::First),
-    ] {
-        let disk = Arc::new(MemoryStore::default());
-        let store = StateStore::open(disk.clone()).unwrap();
-        finalize_block(&store, 0);
-        store.checkpoint().unwrap();
-        disk.clear(column).unwrap();
-        assert!(
-            matches!(StateStore::open(disk), Err(LocalFault::Corruption(_))),
-            "{column:?}"
-        );
-    }
-}
-
-fn copy_directory(source: &Path, target: &Path) {
-    fs::create_dir_all(target).unwrap();
-    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
-        let target: PathBuf = target.join(entry.file_name());
-        if entry.path().is_dir() {
-            copy_directory(&entry.path(), &target);
-        } else {
-            fs::copy(entry.path(), target).unwrap();
-        }
-    }
-}
-
-#[test]
-fn damaged_journal_gives_a_fault_or_an_earlier_checkpoint() {
-    let original = tempfile::tempdir().unwrap();
-    for height in 0..3 {
-        let store = open_on_disk(&original).unwrap();
+    let mut import = store.begin_import(Commitment::Hashed).unwrap();
+    for (height, subtree) in (0..).zip(source.list_subtrees(20_000).unwrap()) {
+        import
+            .add_records(&source.read_records(&subtree).unwrap())
+            .unwrap();
+        // The active state goes on, and its collection must spare the import.
         finalize_block(&store, height);
         store.checkpoint().unwrap();
     }
-    let mut random = ChaCha8Rng::seed_from_u64(1);
-    for damaged_length in [1, 4096].repeat(8) {
-        let directory = tempfile::tempdir().unwrap();
-        copy_directory(original.path(), directory.path());
-        let path = directory.path().join("fjall/0.jnl");
-        let mut journal = fs::read(&path).unwrap();
-        let offset = random.random_range(0..journal.len() - damaged_length);
-        journal[offset..][..damaged_length].fill(0xf0);
-        fs::write(path, journal).unwrap();
-        match open_on_disk(&directory) {
-            Err(fault) => assert!(matches!(fault, LocalFault::Corruption(_)), "{fault}"),
-            Ok(store) => {
-                if let Some((header, state)) = store.load_checkpoint().unwrap() {
-                    assert!(header.height < 2);
-                    assert_eq!(
-                        list_entries(&state).unwrap(),
-                        compute_expected_entries(header.height)
-                    );
-                }
+    import.stage(header.clone()).unwrap();
+    files.crash(1);
+    let store = open_store(&files).unwrap();
+    assert_state_at(&store.activate_import(header.id()).unwrap(), 100);
+    assert_state_at(&finalize_block(&store, 101), 101);
+}
+
+#[test]
+fn damaged_or_missing_file_gives_a_fault_or_the_right_state() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || StateStore::open_directory(&directory, SMALL_CONFIG);
+    let store = open_store().unwrap();
+    for height in 0..20 {
+        finalize_block(&store, height);
+        store.checkpoint().unwrap();
+    }
+    drop(store);
+    let (expected, mut fault_count) = (list_entries(&compute_expected_state(19)), 0);
+    let read_entries = || {
+        open_store()?
+            .load_checkpoint()?
+            .unwrap()
+            .1
+            .scan(b"", None, usize::MAX)
+    };
+    for entry in fs::read_dir(&directory).unwrap() {
+        let path = entry.unwrap().path();
+        let original = fs::read(&path).unwrap();
+        let inverted = Vec::from_iter(original.iter().map(|byte| !byte));
+        for contents in [&inverted[..], &original[..original.len() / 2], &[]] {
+            fs::write(&path, contents).unwrap();
+            match read_entries() {
+                Ok(entries) => assert!(entries == expected),
+                Err(LocalFault::Corruption(_)) => fault_count += 1,
+                Err(fault) => panic!("{fault}"),
             }
         }
+        fs::write(&path, original).unwrap();
     }
+    assert!(fault_count >= 9, "{fault_count}");
 }

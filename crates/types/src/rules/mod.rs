@@ -1,9 +1,11 @@
 //! Everything that differs between protocol versions. No other code compares version numbers.
 
 mod billing;
+mod commitment;
 mod engine;
 
 pub use self::billing::{ResourceRules, TieredPrice};
+pub use self::commitment::Commitment;
 pub use self::engine::{EngineRules, FuelCost, FuelSchedule, InstructionPrices, TimeRules};
 use crate::LocalFault;
 
@@ -18,6 +20,8 @@ pub struct Rules {
     pub version: u32,
     /// The prices, limits and imports of contracts.
     pub engine: EngineRules,
+    /// The tree behind the state root.
+    pub commitment: Commitment,
     /// The prices and limits of bytes, cold keys, compilation and rejections, if there are any.
     pub resources: Option<ResourceRules>,
     /// Whether a transaction may name a sponsor or an ABI fingerprint.
@@ -33,6 +37,7 @@ impl Rules {
     pub const V1: &'static Self = &Self {
         version: 1,
         engine: EngineRules::V1,
+        commitment: Commitment::Hashed,
         resources: None,
         has_transaction_options: false,
         system_action_count: 9,
@@ -43,6 +48,7 @@ impl Rules {
     pub const V2: &'static Self = &Self {
         version: 2,
         engine: EngineRules::V2,
+        commitment: Commitment::Ordered,
         resources: Some(ResourceRules::V2),
         has_transaction_options: true,
         system_action_count: 14,

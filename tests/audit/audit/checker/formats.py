@@ -113,6 +113,7 @@ class Certificate:
 @dataclass
 class Header:
     id: str
+    protocol_version: int
     epoch: int
     view: int
     height: int
@@ -187,9 +188,10 @@ def read_epoch(reader: Reader) -> Epoch:
 def read_header(reader: Reader) -> Header:
     start = reader.offset
     reader.read_version()
-    reader.read_integer(4)  # protocol version
+    protocol_version = reader.read_integer(4)
     epoch, view, _parent_view, height, slot = (reader.read_integer() for _ in range(5))
     return Header(
+        protocol_version=protocol_version,
         epoch=epoch,
         view=view,
         height=height,

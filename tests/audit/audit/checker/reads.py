@@ -65,7 +65,7 @@ def check_account(model: ChainModel, exchange: Exchange, subject: str) -> None:
 
 def check_proof(model: ChainModel, key: bytes, exchange: Exchange, subject: str) -> None:
     proof = exchange.response["proof"]
-    root = compute_proof_root(key, bytes.fromhex(proof["value"]), proof["steps"])
+    root = compute_proof_root(key, bytes.fromhex(proof["value"]), proof)
     expected = model.headers[-1].state_root
     model.report.coverage["proofs"] += 1
     model.report.require_equal(Promise.AGREEMENT, root, expected, "{}: proof root", subject)
@@ -98,8 +98,9 @@ def check_state_dump(model: ChainModel, dump: Json) -> None:
     """Checks `dump`, which is of the model's latest block."""
     report, entries = model.report, decode_entries(dump["entries"])
     report.coverage["state entries hashed"] += len(entries)
-    root = model.headers[-1].state_root
-    report.require_equal(Promise.AGREEMENT, compute_root(entries), root, "root of the dump")
+    header = model.headers[-1]
+    root = compute_root(entries, header.protocol_version)
+    report.require_equal(Promise.AGREEMENT, root, header.state_root, "root of the dump")
     windows = {
         key[2:].decode(): decode_window(value)
         for key, value in entries.items()

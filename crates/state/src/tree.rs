@@ -1,0 +1,220 @@
+//! Builds and reads the nodes of one tree.
+
+use meterchain_platform::WorkerPool;
+use meterchain_types::{Commitment, Hash, LocalFault};
+use smallvec::SmallVec;
+
+use crate::{
+    InvalidSubtree, Pager, Record, Summary,
+    key_bits::{find_first_difference, is_bit_set},
+    node::{Bucket, Entry, Node},
+    pager::Page,
+};
+
+/// A subtree of the ordered tree with records of at most this length is one bucket. The limit is
+/// part of the root's definition.
+pub(crate) const MAX_BUCKET_BYTES: usize = 1024;
+/// Below this number of entries, waking a worker costs more than it saves.
+const MIN_PARALLEL_ENTRIES: usize = 512;
+
+/// What the operations on a tree's nodes need.
+#[derive(Clone, Copy)]
+pub(crate) struct Tree<'a> {
+    pub commitment: Commitment,
+    /// `None` for a tree without pages.
+    pub pager: Option<&'a Pager>,
+}
+
+impl<'a> Tree<'a> {
+    pub fn get_pager(self) -> &'a Pager {
+        self.pager.expect("a tree with pages has a pager")
+    }
+
+    /// Returns the top node of `page`, and keeps it in memory.
+    pub fn load_page(self, page: &std::sync::Arc<Page>) -> Result<Node, LocalFault> {
+        page.mark_used();
+        if let Some(node) = page.get_resident_node() {
+            return Ok(node);
+        }
+        let node = self.read_page(&page.reference)?;
+        self.get_pager().cache_page(page, node.clone());
+        Ok(node)
+    }
+
+    /// Returns the top node of `page`, without affecting the cache.
+    pub fn peek_page(self, page: &Page) -> Result<Node, LocalFault> {
+        (page.get_resident_node()).map_or_else(|| self.read_page(&page.reference), Ok)
+    }
+
+    /// Calls `visit` with the bucket that the bits of `sort_key` select. If the subtree holds that
+    /// key, it is in this bucket. Otherwise no bucket shares a longer prefix with it.
+    pub fn visit_bucket<T>(
+        self,
+        node: &Node,
+        sort_key: &[u8],
+        visit: impl FnOnce(&Bucket) -> T,
+    ) -> Result<T, LocalFault> {
+        let (mut node, mut loaded) = (node, None);
+        loop {
+            node = match node {
+                Node::Bucket(bucket) => return Ok(visit(bucket)),
+                Node::Inner(inner) => {
+                    &inner.children[usize::from(is_bit_set(sort_key, inner.bit_index))]
+                }
+                Node::Page(page) => {
+                    let top = self.load_page(page)?;
+                    loaded.insert(top)
+                }
+            };
+        }
+    }
+
+    /// Appends the records of a subtree in tree order. Pages that it reads do not stay in memory,
+    /// and leaf pages are checked only by their checksums.
+    pub fn append_records(self, node: &Node, records: &mut Vec<u8>) -> Result<(), LocalFault> {
+        let mut stack = vec![node.clone()];
+        while let Some(node) = stack.pop() {
+            match &node {
+                Node::Bucket(bucket) => records.extend_from_slice(bucket.get_records()),
+                Node::Inner(inner) => stack.extend(inner.children.iter().rev().cloned()),
+                Node::Page(page) => match page.get_resident_node() {
+                    Some(top) => stack.push(top),
+                    None if page.reference.is_leaf() => {
+                        records.extend(self.get_pager().read_bytes(&page.reference.location)?)
+                    }
+                    None => stack.push(self.read_page(&page.reference)?),
+                },
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells whether the subtree with `summary` is one bucket.
+    pub fn fits_bucket(self, byte_count: usize) -> bool {
+        self.commitment == Commitment::Ordered && byte_count <= MAX_BUCKET_BYTES
+    }
+
+    /// Builds the subtree of `entries`, whose sort keys strictly ascend.
+    pub fn build_node(self, entries: &[Entry<'_>], workers: &WorkerPool) -> Option<Node> {
+        let (first, last) = (entries.first()?, entries.last()?);
+        if let Some(bucket) = self.build_bucket(entries) {
+            return Some(Node::Bucket(bucket));
+        }
+        let bit_index = find_first_difference(first.sort_key, last.sort_key);
+        let (left, right) = split_entries(entries, bit_index);
+        let (left, right) = join_tasks(
+            workers,
+            [left, right],
+            || self.build_node(left, workers),
+            || self.build_node(right, workers),
+        );
+        let children = [left?, right?];
+        Some(Node::hash_children(self.commitment, bit_index, children))
+    }
+
+    /// Returns `None` if `entries` exceed a bucket. Its buffer stays out of the recursion's frames.
+    #[inline(never)]
+    fn build_bucket(self, entries: &[Entry<'_>]) -> Option<Bucket> {
+        match (entries, self.commitment) {
+            ([entry], Commitment::Hashed) => return Some(Bucket::from_hashed_entry(entry)),
+            ([entry], Commitment::Ordered) => return Some(Bucket::from_records(entry.record, 1)),
+            _ => {}
+        }
+        entries.iter().try_fold(0_usize, |byte_count, entry| {
+            Some(byte_count.saturating_add(entry.record.len()))
+                .filter(|byte_count| self.fits_bucket(*byte_count))
+        })?;
+        let mut records = SmallVec::<[u8; MAX_BUCKET_BYTES]>::new();
+        for entry in entries {
+            records.extend_from_slice(entry.record);
+        }
+        Some(Bucket::from_records(&records, entries.len()))
+    }
+
+    /// Calls `visit` with the entries of untrusted `records`, which must be in tree order.
+    pub fn parse_entries<T>(
+        self,
+        records: &[u8],
+        visit: impl FnOnce(&[Entry<'_>]) -> T,
+    ) -> Result<T, InvalidSubtree> {
+        let key_hashes = match self.commitment {
+            Commitment::Hashed => Record::iter(records)
+                .map(|record| Hash::of_bytes(record.key))
+                .collect(),
+            Commitment::Ordered => Vec::new(),
+        };
+        let mut entries = Vec::with_capacity(records.len() / 32);
+        let mut input = records;
+        while !input.is_empty() {
+            let record = Record::read(&mut input).ok_or(InvalidSubtree::MalformedRecords)?;
+            entries.push(Entry {
+                sort_key: (key_hashes.get(entries.len())).map_or(record.key, |hash| &hash.0),
+                record: record.encoded,
+            });
+        }
+        if !entries.is_sorted_by(|left, right| left.sort_key < right.sort_key) {
+            return Err(InvalidSubtree::UnsortedRecords);
+        }
+        Ok(visit(&entries))
+    }
+
+    /// Combines the subtrees on both sides of `bit_index`.
+    pub fn join_nodes(
+        self,
+        bit_index: u16,
+        left: Option<Node>,
+        right: Option<Node>,
+    ) -> Result<Option<Node>, LocalFault> {
+        let children = match (left, right) {
+            (Some(left), Some(right)) => [left, right],
+            (left, right) => return Ok(left.or(right)),
+        };
+        let [left, right]: [Summary; 2] = children.each_ref().map(Node::get_summary);
+        if !self.fits_bucket(left.byte_count.saturating_add(right.byte_count)) {
+            let summary = Summary::join(self.commitment, bit_index, &left, &right);
+            return Ok(Some(Node::new_inner(bit_index, children, summary)));
+        }
+        let mut records = Vec::with_capacity(MAX_BUCKET_BYTES);
+        for child in &children {
+            self.visit_bucket(child, &[], |bucket| {
+                records.extend_from_slice(bucket.get_records())
+            })?;
+        }
+        let entry_count = left.entry_count.saturating_add(right.entry_count);
+        let bucket = Bucket::from_records(&records, entry_count);
+        Ok(Some(Node::Bucket(bucket)))
+    }
+}
+
+/// Splits sorted `entries`, which are equal before `bit_index`, by that bit.
+pub(crate) fn split_entries<'a, 'b>(
+    entries: &'a [Entry<'b>],
+    bit_index: u16,
+) -> (&'a [Entry<'b>], &'a [Entry<'b>]) {
+    entries.split_at(entries.partition_point(|entry| !is_bit_set(entry.sort_key, bit_index)))
+}
+
+/// Runs one task for each of `inputs`, in parallel if both are large.
+#[inline]
+pub(crate) fn join_tasks<T: Send>(
+    workers: &WorkerPool,
+    inputs: [&[Entry<'_>]; 2],
+    left: impl FnOnce() -> T + Send,
+    right: impl FnOnce() -> T + Send,
+) -> (T, T) {
+    if inputs[0].len().min(inputs[1].len()) >= const { MIN_PARALLEL_ENTRIES / 2 } {
+        join_on_workers(workers, left, right)
+    } else {
+        (left(), right())
+    }
+}
+
+/// The jobs stay out of the frames of a deep, serial recursion.
+#[inline(never)]
+fn join_on_workers<T: Send>(
+    workers: &WorkerPool,
+    left: impl FnOnce() -> T + Send,
+    right: impl FnOnce() -> T + Send,
+) -> (T, T) {
+    workers.join(left, right)
+}

@@ -1,0 +1,156 @@
+//! Keeps the contents of recent heights readable, as checkpoints and the writes between them.
+//!
+//! Both stay on disk: a held checkpoint only delays the deletion of its segments.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{Arc, Weak},
+};
+
+use meterchain_state::{ChangeSet, Location, PageReader, PastState, State};
+use meterchain_types::LocalFault;
+use parking_lot::Mutex;
+
+/// The memory for the stored change sets that were read last.
+const CACHE_BYTES: usize = 64 << 20;
+
+/// The writes of one `apply` call of a final block.
+pub(super) struct BlockChanges(Mutex<Residence>);
+
+enum Residence {
+    Unstored(Arc<ChangeSet>),
+    Stored(Location, Weak<ChangeSet>),
+}
+
+impl BlockChanges {
+    /// Moves the changes out of memory, to the readable `location`.
+    pub fn mark_stored(&self, location: Location) {
+        let mut residence = self.0.lock();
+        if let Residence::Unstored(changes) = &*residence {
+            *residence = Residence::Stored(location, Arc::downgrade(changes));
+        }
+    }
+
+    fn load(
+        &self,
+        reader: &dyn PageReader,
+        cache: &ChangeCache,
+    ) -> Result<Arc<ChangeSet>, LocalFault> {
+        match &mut *self.0.lock() {
+            Residence::Unstored(changes) => Ok(changes.clone()),
+            Residence::Stored(location, loaded) => loaded.upgrade().map_or_else(
+                || {
+                    let changes = Arc::new(ChangeSet::from_bytes(reader.read_page(location)?));
+                    *loaded = Arc::downgrade(&changes);
+                    cache.insert(changes.clone());
+                    Ok(changes)
+                },
+                Ok,
+            ),
+        }
+    }
+}
+
+/// Keeps loaded change sets alive between the requests of a scan.
+#[derive(Default)]
+pub(super) struct ChangeCache(Mutex<(VecDeque<Arc<ChangeSet>>, usize)>);
+
+impl ChangeCache {
+    fn insert(&self, changes: Arc<ChangeSet>) {
+        let (queue, byte_count) = &mut *self.0.lock();
+        *byte_count += changes.as_bytes().len();
+        queue.push_back(changes);
+        while *byte_count > CACHE_BYTES
+            && let Some(evicted) = queue.pop_front()
+        {
+            *byte_count -= evicted.as_bytes().len();
+        }
+    }
+}
+
+/// What one past height consists of.
+pub(super) struct PastHeight {
+    base: State,
+    changes: Vec<Arc<BlockChanges>>,
+}
+
+impl PastHeight {
+    pub fn load(
+        self,
+        reader: &dyn PageReader,
+        cache: &ChangeCache,
+    ) -> Result<PastState, LocalFault> {
+        let change_sets = self
+            .changes
+            .iter()
+            .map(|changes| changes.load(reader, cache));
+        let change_sets: Vec<_> = change_sets.collect::<Result<_, _>>()?;
+        Ok(PastState::new(self.base, change_sets))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct PastHeights {
+    /// The lease of each also keeps the stored changes that follow it.
+    bases: BTreeMap<u64, State>,
+    /// The changes of each block after the first base, oldest first.
+    changes: BTreeMap<u64, Vec<Arc<BlockChanges>>>,
+}
+
+impl PastHeights {
+    /// Starts at `state`, the state after block `height`.
+    pub fn new(height: u64, state: State) -> Self {
+        Self {
+            bases: [(height, state)].into(),
+            changes: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_first_height(&self) -> Option<u64> {
+        self.bases.keys().next().copied()
+    }
+
+    /// Adds the block after the last one.
+    pub fn add_block(&mut self, height: u64, change_sets: Vec<Arc<ChangeSet>>) {
+        let convert = |changes| Arc::new(BlockChanges(Residence::Unstored(changes).into()));
+        (self.changes).insert(height, change_sets.into_iter().map(convert).collect());
+    }
+
+    /// Lists the changes up to `height` that are only in memory.
+    pub fn list_unstored(&self, height: u64) -> Vec<(Arc<BlockChanges>, Arc<ChangeSet>)> {
+        let start = self.bases.keys().next_back().map_or(0, |base| base + 1);
+        let blocks = self
+            .changes
+            .range(start..)
+            .take_while(|(block, _)| **block <= height);
+        let get_unstored = |changes: &Arc<BlockChanges>| match &*changes.0.lock() {
+            Residence::Unstored(change_set) => Some((changes.clone(), change_set.clone())),
+            Residence::Stored(..) => None,
+        };
+        blocks
+            .flat_map(|(_, changes)| changes)
+            .filter_map(get_unstored)
+            .collect()
+    }
+
+    /// Adds a checkpoint, and forgets the heights that no read from `min_height` on needs.
+    pub fn add_base(&mut self, height: u64, state: State, min_height: u64) {
+        if self.get_first_height().is_some_and(|first| first <= height) {
+            self.bases.insert(height, state);
+        }
+        if let Some((&first_height, _)) = self.bases.range(..=min_height).next_back() {
+            self.bases = self.bases.split_off(&first_height);
+            self.changes = self.changes.split_off(&(first_height + 1));
+        }
+    }
+
+    /// Returns the parts of `height`, which must not exceed that of the last block.
+    pub fn find_height(&self, height: u64) -> Option<PastHeight> {
+        let (base_height, base) = self.bases.range(..=height).next_back()?;
+        let blocks = self.changes.range(base_height + 1..height + 1);
+        Some(PastHeight {
+            base: base.clone(),
+            changes: blocks.flat_map(|(_, changes)| changes).cloned().collect(),
+        })
+    }
+}
