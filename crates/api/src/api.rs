@@ -36,7 +36,7 @@ impl Api {
         self.0.update_head(|head| head.is_lagging = is_lagging);
     }
 
-    /// Serves HTTP/1.1 and cleartext HTTP/2 until the future is dropped. Fails only if the
+    /// Serves HTTP/1.1 and HTTP/2 on `listener` and on the admin address until the future is dropped. Fails only if the
     /// configuration is invalid.
     pub async fn serve(self, listener: TcpListener) -> io::Result<()> {
         crate::server::serve_connections(self.0, listener).await

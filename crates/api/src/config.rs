@@ -1,6 +1,8 @@
 //! The limits of the HTTP interface.
 
+use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +13,15 @@ pub(crate) const MAX_BATCH_SIZE: usize = 1_000;
 #[derive(Clone, Debug, Serialize, Deserialize, documented::DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct ApiConfig {
+    /// Serves the API together with metrics and snapshots, without TLS. The default is 127.0.0.1 at
+    /// the port of `api_address` plus 1,000.
+    pub admin_address: Option<SocketAddr>,
+    /// Serves metrics and snapshots on `api_address`, to anyone. By default only a devnet does.
+    pub public_admin_routes: Option<bool>,
+    /// A PEM certificate chain. With it, `api_address` accepts only TLS.
+    pub tls_certificate_file: Option<PathBuf>,
+    /// The PEM private key of that certificate.
+    pub tls_key_file: Option<PathBuf>,
     /// The node is stale when its latest final block is older than this.
     pub max_age_ms: u64,
     /// The largest request body.
@@ -42,6 +53,10 @@ pub struct ApiConfig {
 impl Default for ApiConfig {
     fn default() -> Self {
         Self {
+            admin_address: None,
+            public_admin_routes: None,
+            tls_certificate_file: None,
+            tls_key_file: None,
             max_age_ms: 5_000,
             max_request_bytes: 4 << 20,
             max_buffered_bytes: 256 << 20,

@@ -5,6 +5,7 @@
 //! delay consensus or replay.
 
 mod abi_cache;
+mod admin;
 mod api;
 mod block_cache;
 mod config;
@@ -26,6 +27,7 @@ mod routes;
 mod server;
 mod services;
 mod subscribers;
+mod tls;
 mod transaction_status;
 mod waiters;
 mod wake_pacing;

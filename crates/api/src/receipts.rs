@@ -6,9 +6,7 @@ use meterchain_models::{
     self as models, BriefReceipt, ErrorDetails, JsonText, ReceiptDetail, RecordedInput,
     SelectedReceipt,
 };
-use meterchain_types::{
-    Block, BlockEntry, ErrorCode, Input, Name, SignedHeader, SystemAction, get_block_time_us,
-};
+use meterchain_types::{Block, BlockEntry, ErrorCode, Input, Name, SystemAction};
 use serde_json::value::{RawValue, to_raw_value};
 
 use crate::abi_cache::AbiCache;
@@ -16,24 +14,9 @@ use crate::abi_cache::AbiCache;
 /// An ABI can turn one byte into 128 bytes of JSON. Beyond this much, a response has hex instead.
 const MAX_DECODED_BYTES: usize = 32 << 20;
 
-pub fn describe_header(header: &SignedHeader) -> models::BlockHeader {
-    models::BlockHeader {
-        height: header.height,
-        slot: header.slot,
-        time_us: get_block_time_us(header.slot).unwrap_or(u64::MAX),
-        id: header.id(),
-        parent_id: header.parent_id,
-        producer: header.producer,
-        state_root: header.state_root,
-        epoch: header.epoch,
-        view: header.view,
-        seed: header.seed(),
-    }
-}
-
 pub fn describe_block(block: &Block, transactions: Option<Vec<SelectedReceipt>>) -> models::Block {
     models::Block {
-        header: describe_header(&block.header),
+        header: (&*block.header).into(),
         transaction_count: block.entries.len() as u64,
         charged_us: block
             .entries

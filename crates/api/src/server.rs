@@ -12,21 +12,25 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{self, Runtime};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
 use tower::{Layer, ServiceExt};
 use tower_http::cors::CorsLayer;
 
+use crate::admin;
 use crate::consistency::write_headers;
 use crate::context::Context;
 use crate::dispatch::{Dispatcher, MAX_UNREAD_BYTES};
 use crate::error::ApiError;
-use crate::limits::Resource;
+use crate::limits::{Connection, Resource};
 use crate::routes::{create_cors_layer, create_router};
 use crate::subscribers::wake_subscribers;
+use crate::tls::create_acceptor;
 use crate::waiters::wake_waiters;
 
 const MAX_DEFAULT_IO_THREADS: usize = 4;
@@ -36,6 +40,7 @@ const CLEANUP_INTERVAL: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The kernel lowers it to `net.core.somaxconn`. Players reconnect all at once after an outage.
 const ACCEPT_BACKLOG: i32 = 65_535;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Beyond this many excess connections, further ones are closed without a response.
 const MAX_REFUSING_CONNECTIONS: usize = 64;
@@ -74,6 +79,8 @@ pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> 
         builder: create_builder(),
         context: context.clone(),
     });
+    let tls = create_acceptor(&context.config)?;
+    let admin_listener = admin::bind_listener(&context, listener.local_addr()?.port())?;
     let listener = listener.into_std()?;
     let mut threads = IoThreads(None);
     let runtime = threads.0.insert(
@@ -83,9 +90,10 @@ pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> 
             .enable_all()
             .build()?,
     );
-    let listener = {
+    let register_listener = |listener: std::net::TcpListener| {
         let _guard = runtime.enter();
-        TcpListener::from_std(listener)?
+        listener.set_nonblocking(true)?;
+        TcpListener::from_std(listener)
     };
     let (mut tasks, handle) = (JoinSet::new(), runtime.handle());
     tasks.spawn_on(wake_waiters(context.clone()), handle);
@@ -95,7 +103,17 @@ pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> 
         async move { context.connections.run_eviction().await },
         handle,
     );
-    tasks.spawn_on(server.accept_connections(listener), handle);
+    if let Some(listener) = admin_listener.map(register_listener).transpose()? {
+        tracing::info!(admin_address = %listener.local_addr()?, "serving metrics and snapshots");
+        tasks.spawn_on(
+            server.clone().accept_connections(listener, true, None),
+            handle,
+        );
+    }
+    tasks.spawn_on(
+        server.accept_connections(register_listener(listener)?, false, tls),
+        handle,
+    );
     // The tasks end only by a panic.
     tasks.join_next().await.transpose()?;
     Ok(())
@@ -133,7 +151,12 @@ struct Server {
 }
 
 impl Server {
-    async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
+    async fn accept_connections(
+        self: Arc<Self>,
+        listener: TcpListener,
+        is_admin: bool,
+        tls: Option<TlsAcceptor>,
+    ) {
         if let Err(error) = configure_listener(&listener) {
             tracing::debug!(%error, "cannot set the options of the API's listener");
         }
@@ -149,16 +172,31 @@ impl Server {
                     continue;
                 }
             };
-            match connections.admit_connection(address.ip().to_canonical()) {
+            if let Err(error) = configure_socket(&socket) {
+                tracing::debug!(%error, "cannot set the options of an API socket");
+            }
+            let client = if is_admin {
+                Connection::ADMIN_CLIENT
+            } else {
+                address.ip().to_canonical()
+            };
+            match connections.admit_connection(client) {
                 Ok(connection) => {
                     let dispatcher = Arc::new(Dispatcher {
                         context: self.context.clone(),
                         connection: connection.clone(),
                         router: self.router.clone(),
                     });
-                    let task = tokio::spawn(self.clone().serve_connection(socket, dispatcher));
+                    let task = match tls.clone() {
+                        Some(tls) => {
+                            tokio::spawn(self.clone().serve_tls_connection(socket, tls, dispatcher))
+                        }
+                        None => tokio::spawn(self.clone().serve_connection(socket, dispatcher)),
+                    };
                     connection.set_task(task.abort_handle());
                 }
+                // The refusal is not worth a handshake.
+                Err(_) if tls.is_some() => {}
                 Err(error) => {
                     if let Ok(slot) = refusal_slots.clone().try_acquire_owned() {
                         let refusal = self.clone().refuse_connection(socket, error);
@@ -169,10 +207,25 @@ impl Server {
         }
     }
 
-    async fn serve_connection(self: Arc<Self>, socket: TcpStream, dispatcher: Arc<Dispatcher>) {
-        if let Err(error) = configure_socket(&socket) {
-            tracing::debug!(%error, "cannot set the options of an API socket");
+    async fn serve_tls_connection(
+        self: Arc<Self>,
+        socket: TcpStream,
+        tls: TlsAcceptor,
+        dispatcher: Arc<Dispatcher>,
+    ) {
+        let handshake = tls.accept_with(socket, |session| {
+            session.set_buffer_limit(Some(2 * MAX_BUFFER_BYTES as usize))
+        });
+        if let Ok(Ok(socket)) = timeout(HANDSHAKE_TIMEOUT, handshake).await {
+            self.serve_connection(socket, dispatcher).await;
         }
+    }
+
+    async fn serve_connection(
+        self: Arc<Self>,
+        socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        dispatcher: Arc<Dispatcher>,
+    ) {
         let service = service_fn(|request| {
             let dispatcher = dispatcher.clone();
             let dispatch = tower::service_fn(move |request| {

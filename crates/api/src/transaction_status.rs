@@ -119,7 +119,7 @@ pub fn create_result(id: Option<TransactionId>, status: TransactionStatus) -> Tr
 
 pub fn create_refused_result(id: Option<TransactionId>, error: ApiError) -> TransactionResult {
     TransactionResult {
-        error: Some(error.body),
+        error: Some(*error.body),
         ..create_result(id, TransactionStatus::Refused)
     }
 }

@@ -103,6 +103,11 @@ mod tests {
     #[test]
     fn one_differing_root_on_a_lagging_node_is_a_mismatch() {
         let mut headers = [(1, 10), (2, 11), (3, 14)].map(|(height, slot)| HeaderSummary {
+            time_us: 0,
+            parent_id: Hash::ZERO,
+            epoch: 0,
+            view: 0,
+            seed: Hash::ZERO,
             height,
             slot,
             id: Hash::ZERO,

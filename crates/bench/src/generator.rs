@@ -106,7 +106,7 @@ impl Generator {
             };
             let request = json!({ "sender": self.accounts[0].0, "contract": contract, "action": action, "args": self.create_largest_args(template) });
             let simulation: Simulation = client.simulate_transaction(&request).await?;
-            match simulation.error_code {
+            match simulation.receipt.error_code {
                 Some(code) => warn!(
                     "the simulation of {contract}.{action} ends with {code}; using max_cpu_us {DEFAULT_MAX_CPU_US}"
                 ),

@@ -149,7 +149,9 @@ impl EpochChanges {
             activation_height: self.activation_height.unwrap_or(0),
             protocol_version: self.protocol_version.unwrap_or(chain.protocol_version),
             producers,
-            parameters: self.parameters.apply_changes(chain.parameters.clone())?,
+            parameters: self
+                .parameters
+                .apply_changes(chain.parameters.epoch.clone())?,
         };
         epoch.validate()?;
         Ok(epoch)

@@ -1,22 +1,8 @@
 //! Failures of a request.
 
 use meterchain_types::Hash;
-use serde::{Deserialize, Serialize};
 
-/// An error that a node reports for a request or for one transaction.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
-#[error("{code}: {message}")]
-pub struct ApiError {
-    /// The stable identifier, such as `allowance_exceeded`.
-    pub code: String,
-    /// The explanation.
-    pub message: String,
-    /// Whether the same request can pass later.
-    pub retryable: bool,
-    /// The values that belong to `code`.
-    #[serde(default)]
-    pub details: serde_json::Value,
-}
+use crate::ApiError;
 
 /// Why a request has no result.
 #[derive(Debug, thiserror::Error)]
@@ -25,7 +11,7 @@ pub struct ApiError {
     reason = "the error messages document the variants and their fields"
 )]
 pub enum ClientError {
-    #[error("invalid node URL {url:?}: expected http://HOST:PORT")]
+    #[error("invalid node URL {url:?}: expected http://HOST:PORT or https://HOST:PORT")]
     InvalidUrl { url: String },
     #[error("expected at least one node URL")]
     NoNodes,
@@ -96,18 +82,5 @@ impl ClientError {
         if matches!(self, Self::NoNodes | Self::Transport { .. }) {
             *self = other;
         }
-    }
-}
-
-impl ApiError {
-    /// Returns whether the node refused a transaction that can be in a final block all the same.
-    pub fn leaves_outcome_unknown(&self) -> bool {
-        matches!(self.code.as_str(), "expired" | "history_unavailable")
-    }
-
-    /// Returns whether the node refused a transaction because of its own load or lag, so that
-    /// another node can hold the same transaction as pending.
-    pub fn is_local_refusal(&self) -> bool {
-        self.retryable && !matches!(self.code.as_str(), "allowance_exceeded" | "expiry_too_far")
     }
 }

@@ -8,9 +8,9 @@ mod node_client;
 mod submission;
 
 pub use client::{Client, DEFAULT_LIFETIME_SLOTS};
-pub use error::{ApiError, ClientError};
+pub use error::ClientError;
 pub use models::{
-    AccountInfo, ChainInfo, ContractInfo, CpuUsage, Deployment, HeaderPage, HeaderSummary,
-    NodeStatus, ReceiptSummary, Simulation, TransactionResult, TransactionStatus,
+    AccountInfo, ApiError, ChainInfo, ContractInfo, CpuUsage, Deployment, HeaderPage,
+    HeaderSummary, NodeStatus, ReceiptSummary, Simulation, TransactionResult, TransactionStatus,
 };
 pub use node_client::{MAX_BATCH_SIZE, NodeClient, Protocol, encode_transaction};

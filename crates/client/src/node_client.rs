@@ -33,7 +33,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 pub enum Protocol {
     /// HTTP/1.1, with one connection per request in progress.
     Http1,
-    /// Cleartext HTTP/2, with all requests on one connection.
+    /// HTTP/2, with all requests on one connection.
     Http2,
 }
 
@@ -62,13 +62,18 @@ impl NodeClient {
         };
         let parsed = parsed
             .ok()
-            .filter(|parsed| parsed.scheme() == "http")
+            .filter(|parsed| matches!(parsed.scheme(), "http" | "https"))
             .ok_or_else(|| ClientError::InvalidUrl {
                 url: url.to_owned(),
             })?;
         Ok(Self {
             url: parsed.as_str().trim_end_matches('/').to_owned(),
-            http: create_http_client(Protocol::Http1),
+            http: create_http_client(parsed.as_str(), Protocol::Http1).map_err(|source| {
+                ClientError::Transport {
+                    url: url.to_owned(),
+                    source,
+                }
+            })?,
             timeout: DEFAULT_TIMEOUT,
             view,
             consistency: Consistency::Unconstrained,
@@ -85,7 +90,7 @@ impl NodeClient {
     /// Returns a client of the same node that shares no connection with this one.
     pub fn with_new_connection(&self, protocol: Protocol) -> Self {
         Self {
-            http: create_http_client(protocol),
+            http: create_http_client(&self.url, protocol).unwrap_or_else(|_| self.http.clone()),
             ..self.clone()
         }
     }
@@ -299,7 +304,8 @@ impl NodeClient {
     }
 }
 
-fn create_http_client(protocol: Protocol) -> reqwest::Client {
+/// For `https`, it trusts the system's certificates, or those of `SSL_CERT_FILE`.
+fn create_http_client(url: &str, protocol: Protocol) -> reqwest::Result<reqwest::Client> {
     // Nodes are on the local network, which a proxy from the environment cannot reach.
     let builder = reqwest::Client::builder()
         .no_proxy()
@@ -309,9 +315,11 @@ fn create_http_client(protocol: Protocol) -> reqwest::Client {
         Protocol::Http1 => builder.http1_only(),
         Protocol::Http2 => builder.http2_prior_knowledge(),
     };
-    builder
-        .build()
-        .expect("a client without TLS settings has no fallible part")
+    // Loading certificates takes milliseconds, and fails on a machine that has none.
+    match url.starts_with("https:") {
+        true => builder.build(),
+        false => builder.tls_certs_only([]).build(),
+    }
 }
 
 /// Returns `transaction` as the API takes it: base64 of the canonical encoding.

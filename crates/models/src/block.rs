@@ -1,6 +1,6 @@
 //! Final blocks.
 
-use meterchain_types::{Hash, Name};
+use meterchain_types::{Hash, Name, SignedHeader, get_block_time_us};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -61,4 +61,21 @@ pub struct Block {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub transactions: Option<Vec<SelectedReceipt>>,
+}
+
+impl From<&SignedHeader> for BlockHeader {
+    fn from(header: &SignedHeader) -> Self {
+        Self {
+            height: header.height,
+            slot: header.slot,
+            time_us: get_block_time_us(header.slot).unwrap_or(u64::MAX),
+            id: header.id(),
+            parent_id: header.parent_id,
+            producer: header.producer,
+            state_root: header.state_root,
+            epoch: header.epoch,
+            view: header.view,
+            seed: header.seed(),
+        }
+    }
 }

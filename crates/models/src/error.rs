@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use std::borrow::Cow;
 use utoipa::ToSchema;
 
 /// The failure of a whole request, or of one transaction in a batch.
@@ -10,14 +9,15 @@ use utoipa::ToSchema;
 #[error("{code}: {message}")]
 pub struct ErrorBody {
     /// The cause, for programs.
-    #[schema(value_type = String)]
-    pub code: Cow<'static, str>,
+    pub code: String,
     /// The cause, for people.
     pub message: String,
     /// Whether the same request can pass later.
     pub retryable: bool,
     /// Values that depend on `code`.
     #[schema(value_type = std::collections::BTreeMap<String,Value>)]
+    #[serde(default)]
+    #[schema(required)]
     pub details: Value,
 }
 
@@ -26,4 +26,17 @@ pub struct ErrorBody {
 pub struct ErrorResponse {
     /// The cause.
     pub error: ErrorBody,
+}
+
+impl ErrorBody {
+    /// Returns whether the node refused a transaction that can be in a final block all the same.
+    pub fn leaves_outcome_unknown(&self) -> bool {
+        matches!(self.code.as_str(), "expired" | "history_unavailable")
+    }
+
+    /// Returns whether the node refused a transaction because of its own load or lag, so that
+    /// another node can hold the same transaction as pending.
+    pub fn is_local_refusal(&self) -> bool {
+        self.retryable && !matches!(self.code.as_str(), "allowance_exceeded" | "expiry_too_far")
+    }
 }

@@ -17,8 +17,8 @@ pub struct NodeStatus {
     pub stale: bool,
     /// The age of the latest final block, by the node's monotonic clock.
     #[serde(default)]
-    #[schema(required)]
-    pub age_ms: u64,
+    #[schema(value_type = u64, required)]
+    pub age_ms: Option<u64>,
     /// The id that signatures cover.
     #[serde(default)]
     #[schema(value_type = schema::Hash, required)]
@@ -135,4 +135,12 @@ pub struct ProducerLiveness {
     /// Null if the node is stale, or if the producer has not had its turns yet.
     #[schema(required)]
     pub is_live: Option<bool>,
+}
+
+impl std::ops::Deref for ChainParameters {
+    type Target = Parameters;
+
+    fn deref(&self) -> &Parameters {
+        &self.epoch
+    }
 }

@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 use serde::{Deserializer, de};
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
-use std::borrow::Cow;
 use utoipa::ToSchema;
 
 use crate::schema;
@@ -46,8 +45,8 @@ pub struct BriefReceipt {
     #[schema(value_type = schema::Outcome)]
     pub outcome: Outcome,
     /// Null if the transaction executed.
-    #[schema(value_type = Option<String>, required)]
-    pub error_code: Option<Cow<'static, str>>,
+    #[schema(required)]
+    pub error_code: Option<String>,
     /// The bill.
     pub cpu_us: u64,
     /// What entered the usage window; 0 for a rejection.
@@ -66,8 +65,8 @@ pub struct Receipt {
     #[schema(value_type = schema::Outcome)]
     pub outcome: Outcome,
     /// Null if the transaction executed.
-    #[schema(value_type = Option<String>, required)]
-    pub error_code: Option<Cow<'static, str>>,
+    #[schema(required)]
+    pub error_code: Option<String>,
     /// The bill.
     pub cpu_us: u64,
     /// What entered the usage window; 0 for a rejection.
@@ -116,6 +115,7 @@ pub struct Receipt {
 #[serde(untagged)]
 pub enum ErrorDetails {
     /// For `aborted`.
+    #[schema(title = "AbortDetails")]
     Aborted {
         /// The contract that aborted.
         #[schema(value_type = schema::Name)]
@@ -127,6 +127,7 @@ pub enum ErrorDetails {
         name: Option<String>,
     },
     /// For `cpu_exceeded`.
+    #[schema(title = "CpuExceededDetails")]
     CpuExceeded {
         /// The zero-based index of the checkpoint at which the producer stopped.
         checkpoint_index: u32,
@@ -138,10 +139,13 @@ pub enum ErrorDetails {
 #[serde(tag = "kind", content = "value", rename_all = "snake_case")]
 pub enum RecordedInput {
     /// The time in microseconds since the Unix epoch.
+    #[schema(title = "TimeInput")]
     Time(u64),
     /// The CPU time in microseconds.
+    #[schema(title = "CpuInput")]
     Cpu(u64),
     /// Random bytes in hex.
+    #[schema(title = "RandomInput")]
     Random(String),
 }
 

@@ -53,7 +53,15 @@ pub struct AccountKey {
 #[serde(rename_all = "snake_case")]
 pub enum KeyScope {
     Full,
-    Session { contract: Name, expiry_slot: u64 },
+    #[schema(title = "SessionKeyScope")]
+    Session(Session),
+}
+
+/// The actions of one contract, for a limited time.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Session {
+    pub contract: Name,
+    pub expiry_slot: u64,
 }
 
 /// A voting node.

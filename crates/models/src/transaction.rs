@@ -25,7 +25,8 @@ pub enum TransactionStatus {
 
 /// The status of one transaction.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct TransactionResult {
+#[schema(bound = "")]
+pub struct TransactionResult<R = SelectedReceipt> {
     /// Null if the submitted bytes do not decode.
     #[schema(value_type = Option<schema::Hash>, required)]
     pub id: Option<TransactionId>,
@@ -34,11 +35,11 @@ pub struct TransactionResult {
     /// Present if it is refused, or final in a block that the node does not store.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
-    pub error: Option<Box<ErrorBody>>,
+    pub error: Option<ErrorBody>,
     /// Present if it is final, except with `receipts=none`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(nullable = false)]
-    pub receipt: Option<SelectedReceipt>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = SelectedReceipt, required = false)]
+    pub receipt: Option<R>,
 }
 
 /// The response of `POST /v1/transactions`.
@@ -67,4 +68,12 @@ pub struct SimulationWarning {
     pub code: String,
     /// The problem, for people.
     pub message: String,
+}
+
+impl std::ops::Deref for Simulation {
+    type Target = Receipt;
+
+    fn deref(&self) -> &Receipt {
+        &self.receipt
+    }
 }

@@ -139,6 +139,8 @@ impl NodeConfig {
         for file in [&mut config.genesis_file, &mut config.data_directory]
             .into_iter()
             .chain(key_file)
+            .chain(&mut config.api.tls_certificate_file)
+            .chain(&mut config.api.tls_key_file)
             .chain(&mut config.fault_controls_file)
         {
             *file = directory.join(&file);

@@ -1,6 +1,6 @@
 //! One client connection and the resources that it holds.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -46,6 +46,14 @@ struct Usage {
 }
 
 impl Connection {
+    /// All connections to the admin address count as this client, which no peer can be. Operators
+    /// therefore have a share of their own, even at the address of the players' proxy.
+    pub const ADMIN_CLIENT: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
+
+    pub fn is_admin(&self) -> bool {
+        self.client == Self::ADMIN_CLIENT
+    }
+
     pub(super) fn new(id: u64, client: IpAddr, table: Arc<ConnectionTable>) -> Self {
         let connection = Self {
             id,

@@ -17,7 +17,7 @@ use crate::extract::{PageLimit, Path, Query};
 use crate::final_head::FinalHead;
 use crate::indexed_block::IndexedBlock;
 use crate::payload::{OCTET_STREAM, Payload};
-use crate::receipts::{FinalEntry, ReceiptDecoder, describe_block, describe_header};
+use crate::receipts::{FinalEntry, ReceiptDecoder, describe_block};
 use crate::request_scope::RequestScope;
 
 #[derive(Deserialize, IntoParams)]
@@ -110,7 +110,7 @@ pub async fn list_headers(
                 height,
                 HistoryStore::read_header,
             )
-            .map(|header| describe_header(&header))
+            .map(|header| (&header).into())
         });
         Ok(HeaderPage {
             first_height,

@@ -109,7 +109,8 @@ pub async fn get_abi(
     path = "/v1/contracts/{name}/code",
     operation_id = "getCode",
     params(("name" = schema::Name, Path, example = "arcade"), VersionSelector),
-    responses((status = OK, body = inline(Binary), content_type = WASM))
+    // Some generators know only the generic binary type.
+    responses((status = OK, content((inline(Binary) = "application/wasm"), (inline(Binary) = "application/octet-stream"))))
 )]
 pub async fn get_code(
     scope: RequestScope,

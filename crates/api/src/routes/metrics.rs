@@ -8,9 +8,10 @@ use crate::limits::Resource;
 use crate::payload::Payload;
 use crate::request_scope::RequestScope;
 
-/// Prometheus metrics
+/// Prometheus metrics. Only on the admin address
 #[utoipa::path(get, path = "/metrics", operation_id = "getMetrics", responses((status = OK, body = String)))]
 pub async fn get_metrics(scope: RequestScope) -> ApiResult<Response> {
+    scope.check_admin_access()?;
     let mut text = (scope.context.services.render_metrics)();
     append_api_metrics(&scope, &mut text).map_err(ApiError::internal)?;
     let payload = Payload::new("text/plain; version=0.0.4; charset=utf-8", text.into());

@@ -22,7 +22,7 @@ pub async fn get_status(
     Ok(Json(NodeStatus {
         ready: !freshness.stale,
         stale: freshness.stale,
-        age_ms: freshness.age_ms,
+        age_ms: Some(freshness.age_ms),
         chain_id: Some(services.chain.id()),
         first_height: context.get_first_height()?,
         final_height: header.height,

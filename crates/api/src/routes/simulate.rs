@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use super::transactions::{decode_transaction, mask_stale_refusal};
+use super::transactions::decode_transaction;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::limits::Flow;
@@ -141,7 +141,12 @@ fn run_simulation(
             services.clocks.clone(),
             Hash(rand::random()),
         )?
-        .map_err(|refusal| mask_stale_refusal(refusal, is_stale))?;
+        .map_err(|refusal| match refusal {
+            Refusal::Malformed { .. } => refusal,
+            // Later blocks could reverse any other.
+            _ if is_stale => Refusal::NotReady {},
+            _ => refusal,
+        })?;
     let entry = FinalEntry {
         height: head.header.height + 1,
         slot: head.header.slot + 1,

@@ -19,7 +19,7 @@ pub struct ManifestOptions {
     min_height: Option<u64>,
 }
 
-/// The manifest of a snapshot, which the node takes if it has none that fits
+/// The manifest of a snapshot, which the node takes if it has none that fits. Only on the admin address
 #[utoipa::path(
     get,
     path = "/v1/snapshots",
@@ -34,7 +34,7 @@ pub async fn get_manifest(
     read_snapshot(scope, SnapshotQuery::Manifest { min_height }).await
 }
 
-/// A part of a snapshot that was requested in the last 90 seconds
+/// A part of a snapshot that was requested in the last 90 seconds. Only on the admin address
 #[utoipa::path(
     get,
     path = "/v1/snapshots/{height}/parts/{index}",
@@ -50,14 +50,13 @@ pub async fn get_part(
 }
 
 /// A node that is not ready answers too, because a snapshot names its block.
-async fn read_snapshot(
-    RequestScope {
+async fn read_snapshot(scope: RequestScope, query: SnapshotQuery) -> ApiResult<Response> {
+    scope.check_admin_access()?;
+    let RequestScope {
         context,
         connection,
         head,
-    }: RequestScope,
-    query: SnapshotQuery,
-) -> ApiResult<Response> {
+    } = scope;
     drop(head);
     let bytes = (context.services.read_snapshot)(query).await;
     let bytes = bytes.map_err(|reason| ApiError::not_found(reason).into_retryable())?;

@@ -195,15 +195,17 @@ async fn admit_transactions(
     results: &mut [TransactionResult],
     transactions: Vec<SignedTransaction>,
 ) {
-    // Read first: a node that catches up in between may have refused from its earlier state.
-    let was_stale = context.get_head().get_freshness().stale;
+    let origin = match context.get_head().get_freshness().stale {
+        true => Origin::StaleClient,
+        false => Origin::Client,
+    };
     let admissions = context
         .services
         .admission
-        .submit(transactions, Origin::Client)
+        .submit(transactions, origin)
         .await;
     let head = context.get_head();
-    let (state, is_stale) = (&head.chain_state, was_stale || head.get_freshness().stale);
+    let state = &head.chain_state;
     // In a pool with room, the cause of `pending_limit` is the sender's allowance.
     let is_nearly_full = LazyCell::new(|| context.services.mempool.is_nearly_full());
     let mut capacity_refusal_count = 0;
@@ -224,7 +226,7 @@ async fn admit_transactions(
                     Refusal::PendingLimit { .. } => *is_nearly_full,
                     _ => false,
                 });
-                *result = record_refusal(context, Some(id), mask_stale_refusal(refusal, is_stale));
+                *result = record_refusal(context, Some(id), refusal);
             }
         }
     }
@@ -242,17 +244,6 @@ fn record_refusal(
 ) -> TransactionResult {
     (context.services.record_refusal)(refusal.code());
     create_refused_result(id, refusal.into())
-}
-
-/// Replaces a refusal that later blocks could reverse with `not_ready` if the state `is_stale`.
-pub fn mask_stale_refusal(refusal: Refusal, is_stale: bool) -> Refusal {
-    match refusal {
-        Refusal::Malformed { .. } | Refusal::InvalidSignature {} | Refusal::MempoolFull {} => {
-            refusal
-        }
-        _ if is_stale => Refusal::NotReady {},
-        _ => refusal,
-    }
 }
 
 pub fn decode_transaction(text: &str, buffer: &mut Vec<u8>) -> Result<SignedTransaction, Refusal> {
@@ -304,7 +295,7 @@ pub async fn get_transaction(
             error: Some(body), ..
         } => Err(ApiError {
             status: StatusCode::GONE,
-            body,
+            body: body.into(),
         }),
         result => Ok(Payload::from_json(&result).into_leased_response(tracker.lease)),
     }

@@ -59,10 +59,11 @@ async fn wait_for_evictions(server: &TestServer, resource: &str, min_count: u32)
 /// Finalizes a block whose JSON is about 2 MB.
 fn finalize_large_block(server: &mut TestServer) {
     let batch = ["player0", "player1"].map(|sender| {
-        let transaction =
+        let mut transaction =
             server
                 .chain
                 .create_transaction(sender, "arcade", "roll", vec![0; 500_000]);
+        transaction.max_cpu_us = 200_000;
         server.chain.sign_transaction(transaction)
     });
     server.finalize_block(&batch);
@@ -104,6 +105,7 @@ fn unread_http2_responses_close_only_their_connection() {
         server.wait_until_pending(&batch[0]).await;
         let client = reqwest::Client::builder()
             .no_proxy()
+            .tls_certs_only([])
             .http2_prior_knowledge()
             .http2_initial_stream_window_size(1_024)
             .build()

@@ -3,6 +3,7 @@
 mod fair_shares;
 mod limits;
 mod openapi;
+mod private_access;
 mod reads;
 mod server;
 mod staleness;

@@ -123,12 +123,17 @@ pub fn run_with_mempool_config(
 }
 
 pub fn create_client() -> Client {
-    Client::builder().no_proxy().build().unwrap()
+    Client::builder()
+        .no_proxy()
+        .tls_certs_only([])
+        .build()
+        .unwrap()
 }
 
 pub fn create_http2_client() -> Client {
     Client::builder()
         .no_proxy()
+        .tls_certs_only([])
         .http2_prior_knowledge()
         .build()
         .unwrap()

@@ -61,13 +61,15 @@ fn stale_node_admits_and_makes_no_refusal_from_its_state() {
             unknown_key,
         ];
         let results = server.submit_batch("", &batch).await.unwrap();
-        assert_eq!(results[0]["status"], "pending");
-        for result in results.as_array().unwrap() {
-            assert!(
-                result["status"] == "pending" || result["error"]["code"] == "not_ready",
-                "{result}"
-            );
-        }
+        let codes = results
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|result| result.pointer("/error/code").unwrap_or(&result["status"]));
+        assert_eq!(
+            Vec::from_iter(codes),
+            ["pending", "not_ready", "pending", "not_ready"]
+        );
         for (sender, contract) in [("nobody", "arcade"), ("player0", "nothing")] {
             let body = json!({ "sender": sender, "contract": contract, "action": "roll" });
             let error = get_error(server.build_post("/v1/simulate", body)).await;

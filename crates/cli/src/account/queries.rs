@@ -30,6 +30,7 @@ pub async fn show_account(
         threshold,
         can_deploy,
         storage_quota_bytes,
+        ..
     } = AccountInfo::deserialize(&response)?;
     let mut lines = vec![
         format!(

@@ -178,6 +178,11 @@ mod tests {
         let start = Instant::now();
         for &(index, height, time_ms, root) in reports {
             let header = HeaderSummary {
+                time_us: 0,
+                parent_id: Hash::ZERO,
+                epoch: 0,
+                view: 0,
+                seed: Hash::ZERO,
                 height,
                 slot: height,
                 id: Hash([0; 32]),

@@ -116,11 +116,5 @@ fn apply_blocks(
 }
 
 fn summarize_header(header: &SignedHeader) -> HeaderSummary {
-    HeaderSummary {
-        height: header.height,
-        slot: header.slot,
-        id: header.id(),
-        producer: header.producer,
-        state_root: header.state_root,
-    }
+    header.into()
 }

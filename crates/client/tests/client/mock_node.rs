@@ -5,6 +5,7 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
+use meterchain_models::ChainParameters;
 use meterchain_platform::{SystemClock, WallClock};
 use meterchain_types::{Hash, Parameters, get_slot};
 use serde_json::{Value, json};
@@ -65,6 +66,8 @@ async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Reque
             "final_block_id": Hash::ZERO,
             "state_root": Hash::ZERO,
             "pending_count": 0,
+            "pending_bill_us": "0",
+            "version": "0.1.0",
             "age_ms": (!script.is_first_release).then_some(0),
             "chain_id": (!script.is_first_release).then_some(chain_id),
         }),
@@ -73,7 +76,7 @@ async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Reque
             "protocol_version": 1,
             "epoch": 0,
             "producers": [],
-            "parameters": Parameters::for_capacity(1),
+            "parameters": ChainParameters { epoch: Parameters::for_capacity(1), window_slots: 1, precision: 1, slot_duration_us: 1, max_lifetime_slots: 1 },
             "is_devnet": true,
         }),
         "/v1/transactions" => match script.submission_results.pop_front().unwrap() {
