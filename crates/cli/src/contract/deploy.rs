@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use meterchain_client::{Client, DEFAULT_LIFETIME_SLOTS, TransactionResult};
 use meterchain_crypto::{derive_devnet_key, sign_transaction};
-use meterchain_types::{AccountKey, Hash, Name, SLOT_DURATION_US, SystemAction, decimal};
+use meterchain_types::{AccountKey, Hash, Name, Rules, SLOT_DURATION_US, SystemAction, decimal};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -59,7 +59,16 @@ impl DeployOptions {
         let code = read_module(&path)?;
         let code_hash = Hash::of_bytes(&code);
         let is_sent = self.submit.prepare.is_none();
-        if is_sent && network.client.get_chain().await?.is_devnet {
+        let chain = network.client.get_chain().await?;
+        if let Some(rules) = Rules::find(chain.protocol_version) {
+            meterchain_vm::validate_module(rules, &code).with_context(|| {
+                format!(
+                    "the module is not valid under the chain's protocol version {}",
+                    rules.version
+                )
+            })?;
+        }
+        if is_sent && chain.is_devnet {
             set_up_devnet_account(&network, account).await?;
         }
         self.submit

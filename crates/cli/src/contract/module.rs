@@ -5,16 +5,21 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use meterchain_abi::Abi;
 use meterchain_sdk::{ContractError, SdkError};
+use meterchain_types::Rules;
 use wasmparser::{Operator, Parser, Payload};
 
 use super::toolchain::STACK_BYTES;
 
-/// Reads a module, and checks that a node accepts it, that it has a valid ABI and that it does not wrap.
+/// Reads a module, and checks that some protocol version accepts it, that it has a valid ABI and
+/// that it does not wrap.
 pub fn read_module(path: &Path) -> Result<Vec<u8>> {
     let code = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let describe_failure = || format!("{} is not a valid contract", path.display());
-    meterchain_vm::validate_module(meterchain_types::Rules::LATEST, &code)
-        .with_context(describe_failure)?;
+    // Neither version's limits include the other's.
+    let is_valid = |rules: &Rules| meterchain_vm::validate_module(rules, &code).is_ok();
+    if !Rules::ALL.into_iter().any(is_valid) {
+        meterchain_vm::validate_module(Rules::LATEST, &code).with_context(describe_failure)?;
+    }
     Abi::from_wasm(&code).with_context(describe_failure)?;
     check_overflow_protection(&code).with_context(describe_failure)?;
     Ok(code)

@@ -51,6 +51,17 @@ fn live_replayed_interrupted_and_restored_nodes_agree() {
         assert_eq!(get_first_height(&devnet, node_name) > 0, node_name == "f3");
     }
 
+    let list_history = |urls: &str| {
+        let command = format!("account history player3 --url {urls}");
+        devnet.run_command(&command).expect_success().stdout
+    };
+    let (partial_url, complete_url) = (devnet.get_url("f3"), devnet.get_url("f0"));
+    assert!(list_history(&format!("{partial_url} --limit 100")).contains("starts at height"));
+    assert_eq!(
+        list_history(&format!("{partial_url},{complete_url} --limit 100")),
+        list_history(&format!("{complete_url} --limit 100"))
+    );
+
     signed.extend(devnet.open_packs("f3", 20));
     devnet.run_verb("kill f3");
     devnet.run_verb("start f3");
