@@ -59,6 +59,20 @@ pub struct Simulation {
     pub suggested_max_cpu_us: u64,
     /// Problems that the outcome alone does not show.
     pub warnings: Vec<SimulationWarning>,
+    /// The contracts' debug and panic messages, which no block stores.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub logs: Vec<SimulationLog>,
+}
+
+/// A message that a contract wrote during a simulation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SimulationLog {
+    /// The contract that wrote it.
+    pub contract: String,
+    /// Up to 1,024 bytes of the contract's own text.
+    pub message: String,
+    /// Whether the contract panicked with it.
+    pub is_panic: bool,
 }
 
 /// A problem that a simulation found.

@@ -2,10 +2,10 @@
 
 mod common;
 
-use common::support::build_module;
+use common::support::{build_module, build_nested_merges};
 use common::{ARCADE, measure_us};
 use meterchain_types::{Hash, Rules};
-use meterchain_vm::{Engine, validate_module};
+use meterchain_vm::{Compilation, DEFAULT_CACHE_BYTES, Engine, validate_module};
 
 /// Each statement is repeated with `#` replaced by a local's index.
 const SHAPES: [(&str, u32, &str); 11] = [
@@ -61,8 +61,12 @@ fn print_times(label: &str, code: &[u8]) {
     let compile_ms = measure_us(1, || {
         Engine::default().prefetch_code(Rules::V1, Hash::of_bytes(code), code.to_vec().into())
     }) / 1e3;
+    let prepare_ms = measure_us(3, || {
+        let engine = Engine::new(Compilation::Disabled, DEFAULT_CACHE_BYTES);
+        engine.prefetch_code(Rules::V1, Hash::of_bytes(code), code.to_vec().into())
+    }) / 1e3;
     println!(
-        "{label:<18} {:>6} bytes, validate {validate_ms:>5.2} ms, compile {compile_ms:>5.0} ms, interval {} slots",
+        "{label:<18} {:>6} bytes, validate {validate_ms:>5.2} ms, prepare to interpret {prepare_ms:>5.1} ms, compile {compile_ms:>5.0} ms, interval {} slots",
         code.len(),
         validate_module(Rules::LATEST, code)
             .unwrap()
@@ -72,6 +76,11 @@ fn print_times(label: &str, code: &[u8]) {
 
 fn main() {
     print_times("arcade", ARCADE);
+    for local_count in [30, 120, 509] {
+        let build = |if_count: u32| build_nested_merges(if_count as usize, local_count, "");
+        let label = format!("merges, {local_count} locals");
+        print_times(&label, &build(find_largest_count(4_000, build)));
+    }
     for (label, local_count, statement) in SHAPES {
         let build = |statement_count: u32, function_count: u32| {
             let body: String = (0..statement_count)

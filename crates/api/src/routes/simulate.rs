@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use axum::body::Body;
 use axum::response::Response;
 use meterchain_chain::ChainState;
-use meterchain_models::{Simulation, SimulationWarning, schema};
+use meterchain_models::{Simulation, SimulationLog, SimulationWarning, schema};
 use meterchain_types::{
     BlockEntry, Hash, Name, Refusal, SignedTransaction, SystemAction, Transaction, decimal,
 };
@@ -159,10 +159,16 @@ fn run_simulation(
         code: warning.code().to_owned(),
         message: warning.to_string(),
     });
+    let logs = simulation.logs.into_iter().map(|entry| SimulationLog {
+        contract: entry.contract.to_string(),
+        message: entry.message,
+        is_panic: entry.is_panic,
+    });
     Ok(Simulation {
         receipt: ReceiptDecoder::new(&context.abis, head).decode_receipt(entry),
         suggested_max_cpu_us: simulation.suggested_max_cpu_us,
         warnings: warnings.collect(),
+        logs: logs.collect(),
     })
 }
 

@@ -396,3 +396,62 @@ fn floating_point_edge_cases_are_equal_on_both_engines() {
         );
     }
 }
+
+/// The interpreter translates a function at its first call, and a failure there would stop the node.
+#[test]
+fn functions_at_the_limits_run_equally_on_both_engines() {
+    let (values, types) = ("local.get 0 ".repeat(32), "i64 ".repeat(32));
+    let results = "(result i64 i64 i64 i64)";
+    let bodies = [
+        // Every local is on the operand stack when it is overwritten.
+        format!(
+            "{} {} {}",
+            "local.get 0 ".repeat(255),
+            "(local.set 0 (i64.const 1)) ".repeat(16_000),
+            "drop ".repeat(255)
+        ),
+        String::from_iter(
+            (0..16_000_i64).map(|index| format!("(local.set 0 (i64.const {}))", index << 33)),
+        ),
+        String::from_iter((0..8_000_i64).map(|index| {
+            format!(
+                "(local.set 0 (i64.div_u (i64.const {}) (local.get 1)))",
+                index << 33
+            )
+        })),
+        format!(
+            "{} {} i32.const 7 br_table {} {} drop drop drop drop",
+            format!("block {results} local.get 0 ").repeat(200),
+            "local.get 0 ".repeat(4),
+            String::from_iter((0..2_000).map(|index| format!("{} ", index % 200))),
+            "end br 0 ".repeat(199) + "end"
+        ),
+        format!(
+            "{values} {} {}",
+            format!("loop (param {types}) ").repeat(511)
+                + &"i32.const 0 br_if 0 ".repeat(1_500)
+                + &"drop ".repeat(32),
+            "end ".repeat(511)
+        ),
+        format!(
+            "{} {}",
+            "local.get 0 ".repeat(220) + &format!("{values} call $sink ").repeat(950),
+            "drop ".repeat(220)
+        ),
+    ];
+    for (index, body) in bodies.iter().enumerate() {
+        let code = build_action(
+            &format!("(func $sink (param {types}))"),
+            &format!(
+                "(local {}) (local.set 1 (i64.const 3)) {body} (call $return (local.get 0))",
+                "i64 ".repeat(512)
+            ),
+        );
+        assert_eq!(validate_module(Rules::V1, &code).err(), None, "{index}");
+        assert_eq!(
+            TestHost::new(code).run_action("run").result.err(),
+            None,
+            "{index}"
+        );
+    }
+}
