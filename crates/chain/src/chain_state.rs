@@ -25,9 +25,6 @@ pub struct ChainState {
     pub history: RecentHistory,
     /// The epoch that governs the next block.
     pub epoch: Arc<EpochConfig>,
-    /// The number of distinct keys that the block wrote. It is 0 after a restore, so no verdict may
-    /// depend on it.
-    pub written_key_count: u64,
 }
 
 impl ChainState {
@@ -56,7 +53,6 @@ impl ChainState {
             state,
             history,
             epoch: Arc::new(config),
-            written_key_count: 0,
         })
     }
 

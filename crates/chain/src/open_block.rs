@@ -244,7 +244,6 @@ impl OpenBlock {
             state,
             history,
             epoch: next_epoch.unwrap_or_else(|| parent.epoch.clone()),
-            written_key_count: self.written_key_count,
         })
     }
 }

@@ -8,15 +8,16 @@ use meterchain_network::LocalStatus;
 use meterchain_platform::{WallClock, report_progress};
 use meterchain_storage::snapshot::StagedSnapshot;
 use meterchain_storage::{HistoryStore, StateStore};
-use meterchain_types::{Block, FinalBlock, LocalFault};
+use meterchain_types::{Block, FinalBlock, LocalFault, get_encoded_length};
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::debug;
 
 use crate::mailbox::{LedgerMailbox, LedgerMessage};
-use crate::maintenance::limit_unstored_bytes;
+use crate::maintenance::{compute_checkpoint_backlog, limit_unstored_bytes};
 use crate::metrics::NodeMetrics;
 use crate::recovery::restore_checkpoint;
 use crate::resources::NodeListener;
+use crate::stream::StreamFeedback;
 
 pub(crate) enum Commit {
     /// A valid block that this node may vote to finalize once it is on disk.
@@ -34,6 +35,7 @@ pub(crate) struct Committer {
     pub history: HistoryStore,
     pub state_store: StateStore,
     pub mempool: Mempool,
+    pub feedback: StreamFeedback,
     pub ledger: LedgerMailbox,
     pub listener: Arc<dyn NodeListener>,
     pub metrics: Arc<NodeMetrics>,
@@ -54,8 +56,13 @@ impl Committer {
     fn apply_commit(&self, commit: Commit) -> Result<(), LocalFault> {
         match commit {
             Commit::Candidate(block) => {
+                let start_time = self.feedback.timers.get_uptime();
                 self.history.store_candidate(&block)?;
                 self.ledger.send(LedgerMessage::CandidateStored(block.id()));
+                let elapsed = self.feedback.timers.get_uptime() - start_time;
+                let mut storage = *self.feedback.storage.lock();
+                storage.record_stored_block(elapsed, || get_encoded_length(&block));
+                *self.feedback.storage.lock() = storage;
             }
             Commit::Final(blocks) => self.commit_final(blocks)?,
             Commit::Snapshot { snapshot, reply } => {
@@ -70,6 +77,11 @@ impl Committer {
         self.history.append_final(&blocks)?;
         for (final_block, state) in blocks.iter().zip(states) {
             self.publish_final(final_block, state);
+            let backlog = compute_checkpoint_backlog(&self.state_store);
+            self.feedback
+                .storage
+                .lock()
+                .record_checkpoint_backlog(backlog);
             limit_unstored_bytes(&self.state_store)?;
             report_progress();
         }

@@ -29,6 +29,13 @@ pub(crate) fn limit_unstored_bytes(state_store: &StateStore) -> Result<(), Local
     Ok(())
 }
 
+/// Returns 0 while checkpoints keep up, and 1 when [`limit_unstored_bytes`] starts to block.
+pub(crate) fn compute_checkpoint_backlog(state_store: &StateStore) -> f64 {
+    let excess_bytes =
+        (state_store.get_unstored_bytes()).saturating_sub(UNSTORED_BYTES_PER_CHECKPOINT);
+    excess_bytes as f64 / (MAX_UNSTORED_BYTES - UNSTORED_BYTES_PER_CHECKPOINT) as f64
+}
+
 pub(crate) async fn run_checkpoints(
     mut context: impl Clock + Rng,
     state_store: StateStore,

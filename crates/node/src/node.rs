@@ -16,7 +16,9 @@ use crate::metrics::NodeMetrics;
 use crate::recovery::{RecoveredChain, recover_chain};
 use crate::resources::{NodeListener, NodeResources};
 use crate::snapshots::{SnapshotRequests, SnapshotServer};
+use crate::stream::StreamFeedback;
 use crate::task_set::TaskSet;
+use crate::timer::TimerSource;
 use crate::wiring::{Connections, StatusChannels, Wiring};
 
 /// A node that has recovered its state and has not joined the network yet.
@@ -109,6 +111,7 @@ impl Node {
             resources: self.resources,
             listener,
             mailbox,
+            feedback: StreamFeedback::new(TimerSource::new(context.child("clock"))),
         };
 
         wiring.start_snapshot_writer(self.snapshot_requests, min_free_bytes);

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use meterchain_chain::{ChainState, RecentHistory};
 use meterchain_types::EpochConfig;
 
-use crate::ledger::compute_key_limit;
 use crate::wire::{Round, StreamPosition};
 
 /// Streams are kept for this many views on either side of the current one.
@@ -25,8 +24,7 @@ pub(crate) struct Progress {
     pub head_height: u64,
     /// The transaction ids on that block's branch.
     pub head_history: RecentHistory,
-    /// Whether the head left a refill in the fuel bucket and stayed below the limit of written keys.
-    /// It does not under a backlog.
+    /// Whether the head left a refill in the fuel bucket.
     pub has_spare_fuel: bool,
     /// Increases whenever the head moves to a block that does not extend the previous head.
     pub branch_generation: u64,
@@ -49,8 +47,7 @@ impl Progress {
             open_round: Round::of_header(&head.header).max(epoch_start).add_views(1),
             head_height: head.header.height,
             head_history: head.history.clone(),
-            has_spare_fuel: head.header.fuel_bucket >= head.epoch.parameters.fuel_per_slot
-                && head.written_key_count < compute_key_limit(head),
+            has_spare_fuel: head.header.fuel_bucket >= head.epoch.parameters.fuel_per_slot,
             branch_generation: 0,
             is_far_behind: false,
             skipped_rounds: BTreeSet::new(),

@@ -11,6 +11,8 @@ use meterchain_types::{
     TransactionId, Version, decode, encode, get_encoded_length,
 };
 
+use crate::StorageBudget;
+
 /// Encodes `message` behind the wire format's version tag.
 pub fn encode_message(message: &impl BorshSerialize) -> Bytes {
     encode(&(Version::<1>, message)).into()
@@ -62,6 +64,32 @@ pub enum BlockMessage {
     Part(BlockPart),
     /// A chunk that a producer sends on to all others if it comes straight from the leader.
     RelayChunk(Chunk),
+    /// Feedback between the leader of a round and one voter. A node that does not know it drops it.
+    Flow(Round, FlowMessage),
+}
+
+/// Paces and repairs a stream. It affects no verdict.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum FlowMessage {
+    /// Precedes a stream, and is answered at once.
+    Probe,
+    /// Gives the leader the round-trip time, and what the voter's disk can take.
+    ProbeReply(StorageBudget),
+    /// The voter's progress.
+    Replayed {
+        /// How many chunks it has replayed, or [`Self::WHOLE_BLOCK`].
+        chunk_count: u32,
+    },
+    /// Asks for chunks that later ones have overtaken.
+    Repair {
+        /// The missing chunks.
+        indexes: Vec<u32>,
+    },
+}
+
+impl FlowMessage {
+    /// The `chunk_count` that acknowledges the sealed block.
+    pub const WHOLE_BLOCK: u32 = u32::MAX;
 }
 
 /// A range of an encoded block.

@@ -34,9 +34,8 @@ use crate::relay_host::RelayHost;
 use crate::resources::{NodeListener, NodeResources};
 use crate::signature_stage::{SignatureStage, VerifiedRange};
 use crate::snapshots::{SnapshotImporter, SnapshotRequests, SnapshotServer, SnapshotWriter};
-use crate::stream::{StreamEvent, StreamReceiver};
+use crate::stream::{StreamEvent, StreamFeedback, StreamReceiver};
 use crate::task_set::TaskSet;
-use crate::timer::TimerSource;
 use crate::wire::Round;
 
 /// The chunks that wait before each stage: several blocks' worth.
@@ -98,6 +97,7 @@ pub(crate) struct Wiring<'a, E> {
     pub resources: NodeResources,
     pub listener: Arc<dyn NodeListener>,
     pub mailbox: LedgerMailbox,
+    pub feedback: StreamFeedback,
 }
 
 impl<E: RuntimeContext> Wiring<'_, E> {
@@ -212,6 +212,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             connections.network.clone(),
             self.mailbox.clone(),
             event_sender,
+            self.feedback.clone(),
         );
         let task = receiver.run(mesh_messages, parent_messages);
         self.tasks.spawn_shared("stream", task.map(Ok));
@@ -298,6 +299,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
     pub fn start_committer(&mut self) -> mpsc::Sender<Commit> {
         let (commit_sender, commits) = mpsc::channel(COMMIT_QUEUE_LENGTH);
         let committer = Committer {
+            feedback: self.feedback.clone(),
             history: self.resources.history.clone(),
             state_store: self.resources.state_store.clone(),
             mempool: self.mempool.clone(),
@@ -325,7 +327,8 @@ impl<E: RuntimeContext> Wiring<'_, E> {
     ) {
         let services = LedgerServices {
             history: self.resources.history.clone(),
-            timers: TimerSource::new(self.context.child("clock")),
+            timers: self.feedback.timers.clone(),
+            feedback: self.feedback.clone(),
             chain: self.chain.clone(),
             clocks: self.resources.clocks.clone(),
             mempool: self.mempool.clone(),

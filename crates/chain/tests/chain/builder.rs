@@ -143,7 +143,6 @@ fn usage_counts_each_written_key_once() {
     });
     // Both packs write the sender's keys.
     assert!(key_counts[0] > 50 && key_counts[1] == key_counts[0] + 50);
-    assert_eq!(builder.seal().unwrap().1.written_key_count, key_counts[1]);
 }
 
 #[test]

@@ -32,7 +32,6 @@ pub(crate) use self::cancellation::ViewTracker;
 use self::fork_choice::{
     Conflict, Finalization, ForkChoice, HeaderReader, ReplayTask, create_divergence,
 };
-pub(crate) use self::proposer::compute_key_limit;
 use self::proposer::{Build, DeclineReason, Proposer, ProposerAction};
 use self::replay::{ReplayResult, Replays};
 use crate::committer::Commit;
@@ -44,9 +43,9 @@ use crate::peers::Mesh;
 use crate::progress::Progress;
 use crate::recovery::RecoveredChain;
 use crate::signature_stage::VerifiedRange;
-use crate::stream::StreamEvent;
+use crate::stream::{StreamEvent, StreamFeedback};
 use crate::timer::{Timer, TimerSource, Uptime};
-use crate::wire::{BlockMessage, BlockPart, Round, encode_message};
+use crate::wire::{BlockMessage, BlockPart, FlowMessage, Round, encode_message};
 
 /// The wall clock can jump, so a long wait for it is divided into intervals of this length.
 const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -89,6 +88,7 @@ pub(crate) struct LedgerServices {
     pub chain: Chain,
     pub clocks: Clocks,
     pub timers: TimerSource,
+    pub feedback: StreamFeedback,
     pub history: HistoryStore,
     pub mempool: Mempool,
     pub inbox: Inbox,
@@ -373,7 +373,10 @@ impl Ledger {
             (self.replays).replay_block(&task.block, &task.parent, &is_cancelled)?
         };
         match result {
-            ReplayResult::Valid(state) => self.accept_block(task.block, state).await,
+            ReplayResult::Valid(state) => {
+                self.acknowledge_chunks(Round::of_header(header), FlowMessage::WHOLE_BLOCK);
+                self.accept_block(task.block, state).await;
+            }
             ReplayResult::Invalid(error) => {
                 warn!(%block_id, producer = %header.producer, rule = error.rule(), %error, "rejected an invalid block");
                 self.services.metrics.record_invalid_block(error.rule());
@@ -395,8 +398,23 @@ impl Ledger {
             return Ok(false);
         };
         let is_cancelled = self.views.watch_replay(round, &*self.services.clocks.cpu);
-        self.replays.replay_chunk(round, parent, &is_cancelled)?;
+        if let Some(chunk_count) = self.replays.replay_chunk(round, parent, &is_cancelled)? {
+            self.acknowledge_chunks(round, chunk_count);
+        }
         Ok(true)
+    }
+
+    fn acknowledge_chunks(&self, round: Round, chunk_count: u32) {
+        if let Some(mesh) = &self.services.mesh
+            && let Some(leader) = self
+                .fork_choice
+                .get_final_state()
+                .epoch
+                .get_leader(round.view)
+        {
+            let message = BlockMessage::Flow(round, FlowMessage::Replayed { chunk_count });
+            mesh.send_message(Channel::Blocks, &[leader.name], &message);
+        }
     }
 
     /// Records `block` as valid and, on a producer, starts syncing it to disk.

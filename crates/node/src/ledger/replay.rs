@@ -21,6 +21,7 @@ pub(super) enum ReplayResult {
 struct StreamReplay {
     position: StreamPosition,
     entry_count: usize,
+    chunk_count: u32,
     /// The chunks that have not been replayed.
     backlog: VecDeque<VerifiedEntries>,
     replayer: Option<BlockReplayer>,
@@ -78,11 +79,13 @@ impl Replays {
         let stream = self.open.entry(position.round()).or_insert(StreamReplay {
             position,
             entry_count: 0,
+            chunk_count: 0,
             backlog: VecDeque::new(),
             replayer: None,
         });
         if stream.position == position && stream.entry_count == offset {
             stream.entry_count += entries.len();
+            stream.chunk_count += 1;
             stream.backlog.push_back(entries);
         }
     }
@@ -143,25 +146,27 @@ impl Replays {
             })
     }
 
-    /// Replays the next chunk of a ready stream. A stream that fails or is cancelled is dropped.
+    /// Replays the next chunk of a ready stream, and returns how many have been replayed. A stream
+    /// that fails or is cancelled is dropped.
     pub fn replay_chunk(
         &mut self,
         round: Round,
         parent: &ChainState,
         is_cancelled: &dyn Fn() -> bool,
-    ) -> Result<(), LocalFault> {
+    ) -> Result<Option<u32>, LocalFault> {
         let Some(mut stream) = self.open.remove(&round) else {
-            return Ok(());
+            return Ok(None);
         };
         match stream.replay_chunks(&self.chain, parent, 1, is_cancelled) {
             Ok(Some(replayer)) => {
                 stream.replayer = Some(replayer);
+                let replayed_count = stream.chunk_count - stream.backlog.len() as u32;
                 self.open.insert(round, stream);
+                Ok(Some(replayed_count))
             }
-            Ok(None) | Err(BlockError::Invalid(_)) => {}
-            Err(BlockError::Fault(fault)) => return Err(fault),
+            Ok(None) | Err(BlockError::Invalid(_)) => Ok(None),
+            Err(BlockError::Fault(fault)) => Err(fault),
         }
-        Ok(())
     }
 }
 

@@ -55,6 +55,14 @@ impl Assembly {
         self.seal.is_none()
     }
 
+    /// Returns the absent chunks that precede a received chunk or the seal.
+    pub fn list_missing_indexes(&self) -> impl Iterator<Item = u32> {
+        let last_index = self.early_chunks.keys().next_back().copied();
+        let chunk_count = self.seal.as_ref().map(|(_, chunk_count)| *chunk_count);
+        let end_index = chunk_count.or(last_index).unwrap_or(0).min(MAX_CHUNK_COUNT);
+        (self.next_index..end_index).filter(|index| !self.early_chunks.contains_key(index))
+    }
+
     pub fn add_chunk(&mut self, digest: Hash, chunk: Chunk) {
         if self.needs_chunk(&chunk) {
             self.remaining_bytes -= chunk.entries.len() as u64;
@@ -148,6 +156,19 @@ mod tests {
             .map(|index| deliver_chunk(&mut assembly, create_chunk(&block, index)));
         assert_eq!(offsets.concat(), [0, 1, 2]);
         assert_eq!(assembly.block(), Some(&block));
+    }
+
+    #[test]
+    fn only_overtaken_chunks_are_missing() {
+        let block = build_block();
+        let mut assembly = Assembly::new(StreamPosition::of_header(&block.header), 4096);
+        assert_eq!(assembly.list_missing_indexes().count(), 0);
+        deliver_chunk(&mut assembly, create_chunk(&block, 1));
+        assert!(assembly.list_missing_indexes().eq([0]));
+        assembly.add_seal(block.header.clone(), 3);
+        assert!(assembly.list_missing_indexes().eq([0, 2]));
+        deliver_chunk(&mut assembly, create_chunk(&block, 0));
+        assert!(assembly.list_missing_indexes().eq([2]));
     }
 
     #[test]

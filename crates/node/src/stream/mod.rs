@@ -1,8 +1,11 @@
-//! The receiving side of the block stream.
+//! The block stream: sending, flow control, repair and reassembly.
 
 mod assembly;
+mod feedback;
+mod flow_control;
 mod receiver;
 mod sender;
 
+pub(crate) use feedback::StreamFeedback;
 pub(crate) use receiver::{StreamEvent, StreamReceiver};
-pub(crate) use sender::StreamSender;
+pub(crate) use sender::{StepAllowance, StreamSender};

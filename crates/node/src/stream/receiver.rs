@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use meterchain_consensus::{Channel, MeshReceiver};
@@ -14,11 +15,17 @@ use meterchain_types::{
 use tokio::sync::{mpsc, watch};
 use tracing::debug;
 
+use super::StreamFeedback;
 use super::assembly::Assembly;
 use crate::mailbox::{LedgerMailbox, LedgerMessage};
 use crate::peers::Mesh;
 use crate::progress::Progress;
-use crate::wire::{BlockMessage, Chunk, Round, StreamPosition, decode_message};
+use crate::timer::Timer;
+use crate::wire::{BlockMessage, Chunk, FlowMessage, Round, StreamPosition, decode_message};
+
+/// How long a chunk may be overtaken before it is requested, besides the time for a relay's hop.
+const REPAIR_DELAY: Duration = Duration::from_millis(50);
+const MAX_REPAIR_CHUNK_COUNT: usize = 16;
 
 /// Progress of one block's stream. `Entries` differs before and after signature verification.
 pub(crate) enum StreamEvent<Entries> {
@@ -40,6 +47,10 @@ pub(crate) struct StreamReceiver {
     ledger: LedgerMailbox,
     events: mpsc::Sender<StreamEvent<Arc<Vec<BlockEntry>>>>,
     assemblies: BTreeMap<Round, Assembly>,
+    feedback: StreamFeedback,
+    /// The chunks that were missing when `repair_timer` was started.
+    gaps: Vec<(Round, u32)>,
+    repair_timer: Timer,
 }
 
 impl StreamReceiver {
@@ -50,6 +61,7 @@ impl StreamReceiver {
         network: Network,
         ledger: LedgerMailbox,
         events: mpsc::Sender<StreamEvent<Arc<Vec<BlockEntry>>>>,
+        feedback: StreamFeedback,
     ) -> Self {
         Self {
             chain_id,
@@ -59,6 +71,9 @@ impl StreamReceiver {
             ledger,
             events,
             assemblies: BTreeMap::new(),
+            feedback,
+            gaps: Vec::new(),
+            repair_timer: Timer::default(),
         }
     }
 
@@ -72,6 +87,10 @@ impl StreamReceiver {
                 biased;
                 Some((peer, bytes)) = async { mesh_messages.as_mut()?.recv().await } => (Some(peer), bytes),
                 Some(bytes) = parent_messages.recv() => (None, bytes),
+                () = self.repair_timer.wait(), if self.repair_timer.is_running() => {
+                    self.request_repairs();
+                    continue;
+                }
                 else => return,
             };
             self.handle_message(peer, bytes);
@@ -107,6 +126,12 @@ impl StreamReceiver {
                     .ledger
                     .try_send(LedgerMessage::PartReceived { peer, part });
             }
+            (Ok(BlockMessage::Flow(round, message)), Some(peer)) => {
+                if let Some(mesh) = &self.mesh {
+                    self.feedback.handle_message(mesh, peer, round, message);
+                }
+                return;
+            }
             (Err(_), None) => return self.network.reject_parent("its block stream is malformed"),
             (result, _) => {
                 return debug!(?peer, error = ?result.err(), "dropped an unexpected block message");
@@ -122,6 +147,44 @@ impl StreamReceiver {
         while let Some(event) = assembly.poll_event() {
             // If the queue is full, the ledger replays the sealed block whole, or fetches it.
             let _ = self.events.try_send(event);
+        }
+        if peer.is_some() && !self.repair_timer.is_running() {
+            self.watch_gaps();
+        }
+    }
+
+    /// Starts the repair timer if a chunk is missing.
+    fn watch_gaps(&mut self) {
+        let gaps = (self.assemblies.iter().rev()).flat_map(|(round, assembly)| {
+            assembly.list_missing_indexes().map(|index| (*round, index))
+        });
+        self.gaps = gaps.take(MAX_REPAIR_CHUNK_COUNT).collect();
+        if !self.gaps.is_empty() {
+            let delay = REPAIR_DELAY + self.feedback.flow.lock().get_transit_time() / 2;
+            self.repair_timer = self.feedback.timers.start(delay);
+        }
+    }
+
+    /// Asks the leaders for the chunks that are still missing.
+    fn request_repairs(&mut self) {
+        let epoch = self.progress.borrow().epoch.clone();
+        for (round, assembly) in &self.assemblies {
+            let indexes: Vec<u32> = (assembly.list_missing_indexes())
+                .filter(|index| self.gaps.contains(&(*round, *index)))
+                .collect();
+            if let Some((mesh, leader)) = self.mesh.as_ref().zip(epoch.get_leader(round.view))
+                && !indexes.is_empty()
+            {
+                debug!(view = round.view, ?indexes, "requested missing chunks");
+                let request = BlockMessage::Flow(*round, FlowMessage::Repair { indexes });
+                mesh.send_message(Channel::Blocks, &[leader.name], &request);
+            }
+        }
+        // A gap that opened meanwhile may be in a stream that has ended.
+        let requested = std::mem::take(&mut self.gaps);
+        self.watch_gaps();
+        if self.gaps == requested {
+            self.repair_timer = Timer::default();
         }
     }
 

@@ -6,7 +6,7 @@ use meterchain_types::{Block, BlockContext, LocalFault, Name};
 use tracing::debug;
 
 use super::BuildPlan;
-use super::policy::{BuildPolicy, compute_key_limit};
+use super::policy::{BuildPolicy, FLOW_POLL_INTERVAL, StepLimit};
 use crate::forwarding::TransactionSource;
 use crate::ledger::LedgerServices;
 use crate::peers::Mesh;
@@ -48,13 +48,15 @@ impl Build {
         let own_name = mesh.get_own_name(&parent.epoch).unwrap_or(Name::SYSTEM);
         Ok(Self {
             round,
-            policy: BuildPolicy::new(builder.get_usage(), compute_key_limit(parent)),
+            policy: BuildPolicy::new(builder.get_usage(), services.feedback.get_storage_budget()),
             builder,
             stream: StreamSender::new(
+                round,
                 ChunkSigner::new(services.chain.id(), position),
                 mesh.clone(),
                 mesh.list_peers(&parent.epoch),
                 services.network.clone(),
+                services.feedback.clone(),
             ),
             source: TransactionSource::new(
                 round,
@@ -82,19 +84,24 @@ impl Build {
     /// Executes and streams transactions for a bounded time. Returns when the next step is due.
     pub fn execute_step(&mut self, seal_time: Uptime) -> Result<Uptime, LocalFault> {
         let start_time = self.timers.get_uptime();
-        let deadline = self.policy.get_step_deadline(start_time);
+        let Some(allowance) = self.stream.get_step_allowance() else {
+            return Ok(start_time + FLOW_POLL_INTERVAL);
+        };
+        let limit = (self.policy).plan_step(start_time, self.builder.get_usage(), allowance);
         let first_index = self.builder.get_entries().len();
         if !self.is_full() {
             self.source.collect_arrivals(|id| self.builder.contains(id));
         }
         let mut has_backlog = false;
-        while !has_backlog && self.execute_batch(seal_time, deadline)? {
-            has_backlog = self.timers.get_uptime() >= deadline;
+        while !has_backlog && self.execute_batch(seal_time, limit)? {
+            has_backlog = limit.is_reached(self.timers.get_uptime(), self.builder.get_usage());
         }
         let entries = &self.builder.get_entries()[first_index..];
         let entry_count = entries.len();
         self.stream.send_entries(entries);
         self.source.answer_holders();
+        self.stream
+            .finish_step(self.timers.get_uptime() - start_time);
         self.limit_unhashed_writes()?;
         if has_backlog {
             return Ok(start_time);
@@ -107,9 +114,9 @@ impl Build {
         self.builder.is_full() || self.policy.is_block_full(self.builder.get_usage())
     }
 
-    /// Executes what the source selects, but starts nothing after `deadline`. Returns false if there
+    /// Executes what the source selects, but starts nothing past `limit`. Returns false if there
     /// is nothing to execute now.
-    fn execute_batch(&mut self, seal_time: Uptime, deadline: Uptime) -> Result<bool, LocalFault> {
+    fn execute_batch(&mut self, seal_time: Uptime, limit: StepLimit) -> Result<bool, LocalFault> {
         if self.is_full() {
             return Ok(false);
         }
@@ -128,7 +135,7 @@ impl Build {
         };
         let transactions = batch.order_transactions(&self.builder);
         let report = (self.builder).execute_batch(&transactions, batch.trial, |usage| {
-            self.policy.is_block_full(usage) || self.timers.get_uptime() >= deadline
+            self.policy.is_block_full(usage) || limit.is_reached(self.timers.get_uptime(), usage)
         })?;
         let used_share = self.policy.compute_used_share(report.usage);
         self.source.settle_batch(batch, &report, used_share);
@@ -141,8 +148,9 @@ impl Build {
             self.stream.announce_root();
             let start_time = self.timers.get_uptime();
             self.builder.compute_root()?;
-            self.policy
-                .record_hashing(write_count, self.timers.get_uptime() - start_time);
+            let elapsed = self.timers.get_uptime() - start_time;
+            self.policy.record_hashing(write_count, elapsed);
+            self.stream.finish_step(elapsed);
         }
         Ok(())
     }
@@ -151,8 +159,16 @@ impl Build {
     pub fn seal(mut self) -> Result<(Block, ChainState), LocalFault> {
         self.execute_step(self.timers.get_uptime())?;
         self.stream.announce_root();
+        let (start_time, window) = (self.timers.get_uptime(), self.stream.get_window());
         let (block, state) = self.builder.seal()?;
-        self.stream.send_seal(block.header.clone());
+        let elapsed = self.timers.get_uptime() - start_time;
+        debug!(
+            view = self.round.view,
+            ?window,
+            ?elapsed,
+            "computed the header"
+        );
+        self.stream.send_seal(block.header.clone(), elapsed);
         self.source.close();
         Ok((block, state))
     }

@@ -15,7 +15,6 @@ use meterchain_types::{Hash, PublicKey, get_slot};
 use tokio::sync::oneshot;
 
 pub(super) use self::build::Build;
-pub(crate) use self::policy::compute_key_limit;
 use self::policy::{MAX_BUILD_TIME, MAX_DRAFT_TIME, PARENT_TIMEOUT};
 use super::block_sync::SyncStatus;
 use super::fork_choice::ForkChoice;

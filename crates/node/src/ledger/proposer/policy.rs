@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use meterchain_chain::{BlockUsage, ChainState};
+use meterchain_chain::BlockUsage;
 
+use crate::StorageBudget;
+use crate::stream::StepAllowance;
 use crate::timer::Uptime;
 
 /// A leader that has not replayed the parent after this long declines its turn, which leaves the
@@ -13,6 +15,8 @@ pub(super) const PARENT_TIMEOUT: Duration = Duration::from_millis(100);
 pub(super) const MAX_BUILD_TIME: Duration = Duration::from_millis(600);
 /// Voters get a draft's chunks all at once and must catch up with the leader before the seal.
 pub(super) const MAX_DRAFT_TIME: Duration = Duration::from_millis(100);
+/// How often a leader checks whether the quorum has caught up with its stream.
+pub(super) const FLOW_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 const INITIAL_INTERVAL: Duration = Duration::from_millis(15);
 const MIN_INTERVAL: Duration = Duration::from_millis(8);
@@ -28,18 +32,16 @@ const INITIAL_UNHASHED_WRITE_COUNT: u64 = 6_144;
 const MIN_UNHASHED_WRITE_COUNT: u64 = 1_024;
 const TARGET_HASHING_TIME_US: u64 = 50_000;
 
-/// About twice what the default state cache holds.
-const LARGE_STATE_ENTRY_COUNT: usize = 3_000_000;
-/// On a large state, a leader writes one distinct key for this much of `fuel_per_slot`. Each key then
-/// costs a page on disk, which the price of a write does not cover. The limit does not grow after a
-/// missed slot, because the larger block would miss the next one (`journal/large-state.md`).
-const REFILL_FUEL_PER_KEY: u64 = 75_000;
+/// Where a step stops executing and streams what it has.
+#[derive(Clone, Copy)]
+pub(super) struct StepLimit {
+    deadline: Uptime,
+    remaining_bytes: u64,
+}
 
-/// Returns the number of distinct written keys at which a child of `parent` is full.
-pub(crate) fn compute_key_limit(parent: &ChainState) -> u64 {
-    match parent.state.get_summary().entry_count {
-        ..LARGE_STATE_ENTRY_COUNT => u64::MAX,
-        _ => parent.epoch.parameters.fuel_per_slot / REFILL_FUEL_PER_KEY,
+impl StepLimit {
+    pub fn is_reached(&self, now: Uptime, usage: BlockUsage) -> bool {
+        now >= self.deadline || usage.remaining_bytes < self.remaining_bytes
     }
 }
 
@@ -48,35 +50,44 @@ pub(super) struct BuildPolicy {
     interval: Duration,
     max_unhashed_write_count: u64,
     initial_usage: BlockUsage,
-    key_limit: u64,
+    storage: StorageBudget,
 }
 
 impl BuildPolicy {
-    pub fn new(initial_usage: BlockUsage, key_limit: u64) -> Self {
+    pub fn new(initial_usage: BlockUsage, storage: StorageBudget) -> Self {
         Self {
             initial_usage,
-            key_limit,
+            storage,
             interval: INITIAL_INTERVAL,
             max_unhashed_write_count: INITIAL_UNHASHED_WRITE_COUNT,
         }
     }
 
     pub fn is_block_full(&self, usage: BlockUsage) -> bool {
-        usage.written_key_count >= self.key_limit
+        usage.written_key_count >= self.storage.key_count
+            || self.get_used_bytes(usage) >= self.storage.byte_count
     }
 
     /// Returns the largest used fraction of any of the block's budgets.
     pub fn compute_used_share(&self, usage: BlockUsage) -> f64 {
         let divide = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
         let initial = self.initial_usage;
-        let remaining_share = divide(usage.remaining_fuel, initial.remaining_fuel)
-            .min(divide(usage.remaining_bytes, initial.remaining_bytes));
-        (1.0 - remaining_share).max(divide(usage.written_key_count, self.key_limit))
+        let byte_limit = initial.remaining_bytes.min(self.storage.byte_count);
+        (1.0 - divide(usage.remaining_fuel, initial.remaining_fuel))
+            .max(divide(self.get_used_bytes(usage), byte_limit))
+            .max(divide(usage.written_key_count, self.storage.key_count))
     }
 
-    /// Returns when a step that starts at `now` stops executing and streams what it has.
-    pub fn get_step_deadline(&self, now: Uptime) -> Uptime {
-        now + MAX_STEP_TIME
+    fn get_used_bytes(&self, usage: BlockUsage) -> u64 {
+        self.initial_usage.remaining_bytes - usage.remaining_bytes
+    }
+
+    /// Returns where a step that starts at `now`, with the block at `usage`, ends.
+    pub fn plan_step(&self, now: Uptime, usage: BlockUsage, allowance: StepAllowance) -> StepLimit {
+        StepLimit {
+            deadline: now + allowance.time.min(MAX_STEP_TIME),
+            remaining_bytes: usage.remaining_bytes.saturating_sub(allowance.byte_count),
+        }
     }
 
     /// Returns the time from a step that took `transaction_count` transactions and left none until
@@ -119,7 +130,7 @@ mod tests {
 
     fn collect_intervals(transactions_per_ms: u128) -> Vec<Duration> {
         let (mut policy, mut remaining) = (
-            BuildPolicy::new(BlockUsage::default(), u64::MAX),
+            BuildPolicy::new(BlockUsage::default(), StorageBudget::default()),
             Duration::from_millis(470),
         );
         let mut intervals = vec![INITIAL_INTERVAL];
@@ -154,7 +165,7 @@ mod tests {
 
     #[test]
     fn the_limit_of_unhashed_writes_follows_the_cost_of_a_write() {
-        let mut policy = BuildPolicy::new(BlockUsage::default(), u64::MAX);
+        let mut policy = BuildPolicy::new(BlockUsage::default(), StorageBudget::default());
         for (elapsed_ms, expected_limit) in [(8, 50_000), (200, 2_000), (100_000, 1_024)] {
             policy.record_hashing(8_000, Duration::from_millis(elapsed_ms));
             assert!(!policy.is_root_due(expected_limit));
