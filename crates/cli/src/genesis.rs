@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use meterchain_chain::Chain;
-use meterchain_devnet::{DEFAULT_CAPACITY, create_balance_rows};
+use meterchain_devnet::create_balance_rows;
 use meterchain_node::{check_key_is_private, load_genesis};
 use meterchain_platform::{SystemClock, WallClock, WorkerPool};
 use meterchain_state::State;
@@ -88,10 +88,7 @@ impl GenesisCommand {
             .state_root;
         if let Self::Create(options) = &self {
             if !options.force {
-                check_usability(
-                    &genesis.parameters,
-                    &Parameters::for_capacity(DEFAULT_CAPACITY),
-                )?;
+                check_usability(&genesis.parameters, &Parameters::default())?;
                 ensure!(
                     genesis.slot <= get_slot(SystemClock.now_us()) + WINDOW_SLOTS,
                     "with --slot {}, the chain would make no block until {}; use --force if that is intended",
@@ -179,9 +176,7 @@ impl CreateOptions {
                 .iter()
                 .map(|path| ProducerRecord::load(path))
                 .collect::<Result<_, _>>()?,
-            parameters: self
-                .parameters
-                .apply_changes(Parameters::for_capacity(DEFAULT_CAPACITY))?,
+            parameters: self.parameters.apply_changes(Parameters::default())?,
             accounts: std::iter::once(operator).chain(accounts).collect(),
             contracts: self.create_contracts(&rows)?,
         })

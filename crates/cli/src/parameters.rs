@@ -6,7 +6,7 @@ use serde_json::json;
 
 #[derive(clap::Args)]
 pub struct ParameterOptions {
-    /// Sizes the block budget, in arcade transactions per second
+    /// Caps blocks at this many arcade transactions per second; leaders adapt below it
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     capacity: Option<u64>,
     /// Sets one parameter, such as min_fuel_per_us=500; repeat it for several

@@ -13,7 +13,7 @@ use serde_json::json;
 /// The built `arcade` contract.
 pub const ARCADE_CODE: &[u8] = include_bytes!("../../../contracts/arcade/arcade.wasm");
 /// The block budget in `arcade` transactions per second.
-pub const DEFAULT_CAPACITY: u64 = 6_000;
+pub const DEFAULT_CAPACITY: u64 = Parameters::DEFAULT_CAPACITY;
 /// More CPU time than ten cores have in a day, so that no benchmark exhausts it.
 pub const DEFAULT_ALLOWANCE_US: u64 = 1_000_000_000_000;
 /// The `arcade` coins of a generated player.

@@ -15,6 +15,8 @@ const RECORD_LIFETIME_SLOTS: u64 = 1_200;
 const MAX_RECORD_COUNT: usize = 100_000;
 /// All producers together admit this fraction of the block budget from throttled senders.
 const ADMISSION_DIVISOR: u64 = 100;
+/// Caps that amount, since the budget can be far above what producers sustain.
+const MAX_ADMISSION_FUEL: u64 = 6_000_000;
 /// Unused admission budget accumulates for this many slots.
 const BURST_SLOTS: i128 = 30;
 
@@ -137,6 +139,7 @@ impl Throttle {
 }
 
 fn compute_refill_fuel(epoch: &EpochConfig) -> u64 {
-    (epoch.parameters.fuel_per_slot / ADMISSION_DIVISOR / epoch.producers.len().max(1) as u64)
-        .max(1)
+    let fuel_per_slot =
+        (epoch.parameters.fuel_per_slot / ADMISSION_DIVISOR).min(MAX_ADMISSION_FUEL);
+    (fuel_per_slot / epoch.producers.len().max(1) as u64).max(1)
 }
