@@ -31,7 +31,7 @@ impl Api {
         self.0.update_head(|head| head.has_caught_up = is_ready);
     }
 
-    /// Sets whether peers are several final blocks ahead, which makes the node stale.
+    /// Sets whether peers are several final blocks ahead, in which case nothing is refused from state.
     pub fn set_lagging(&self, is_lagging: bool) {
         self.0.update_head(|head| head.is_lagging = is_lagging);
     }

@@ -30,9 +30,17 @@ impl FinalHead {
         let age = self.due_time.elapsed();
         Freshness {
             height: self.chain_state.header.height,
-            stale: !self.has_caught_up || self.is_lagging || age > self.max_age,
+            stale: !self.has_caught_up || age > self.max_age,
             age_ms: age.as_millis() as u64,
         }
+    }
+
+    /// Returns whether later final blocks may exist, so that nothing may be refused from this state.
+    ///
+    /// A lag of a few blocks is not staleness: clients that leave a node during a burst resend all
+    /// that they wait for, and so make the next node lag.
+    pub fn may_be_outdated(&self) -> bool {
+        self.is_lagging || self.get_freshness().stale
     }
 
     pub fn check_caught_up(&self) -> Result<(), Refusal> {

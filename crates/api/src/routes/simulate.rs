@@ -111,7 +111,7 @@ pub async fn simulate_transaction(
     };
     let flow = Flow::new(connection.client, (contract, action), sender);
 
-    let (job_context, is_stale) = (context.clone(), head.get_freshness().stale);
+    let (job_context, is_stale) = (context.clone(), head.may_be_outdated());
     let simulate = move || {
         let transaction = match signed {
             Some(_) => parse_signed_request(&body),

@@ -195,7 +195,7 @@ async fn admit_transactions(
     results: &mut [TransactionResult],
     transactions: Vec<SignedTransaction>,
 ) {
-    let origin = match context.get_head().get_freshness().stale {
+    let origin = match context.get_head().may_be_outdated() {
         true => Origin::StaleClient,
         false => Origin::Client,
     };

@@ -48,7 +48,7 @@ fn node_without_a_recent_block_fails_readiness_and_marks_every_answer() {
 }
 
 #[test]
-fn stale_node_admits_and_makes_no_refusal_from_its_state() {
+fn lagging_node_admits_and_makes_no_refusal_from_its_state() {
     run_test(async |server| {
         server.api.set_lagging(true);
         let chain = &server.chain;
@@ -82,6 +82,7 @@ fn stale_node_admits_and_makes_no_refusal_from_its_state() {
 fn admitted_transaction_gets_no_error_while_the_node_lags() {
     run_test(async |mut server| {
         server.api.set_lagging(true);
+        assert_eq!(server.get_json("/v1/status").await["ready"], true);
         let batch = [server.chain.sign_roll("player0")];
         let timed_out = server.submit_batch("wait=final&timeout_ms=10", &batch);
         assert_eq!(timed_out.await.unwrap()[0]["status"], "pending");
@@ -134,7 +135,7 @@ fn stale_node_blames_no_producer() {
         }
         let producers = server.get_json("/v1/producers").await;
         assert_eq!(producers["producers"][0]["is_live"], true);
-        server.api.set_lagging(true);
+        server.api.set_ready(false);
         let producers = server.get_json("/v1/producers").await;
         assert_eq!(producers["producers"][0]["is_live"], json!(null));
         assert!(producers["producers"][0]["last_height"].is_u64());
