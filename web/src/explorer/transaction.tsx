@@ -1,4 +1,4 @@
-import type { ChainInfo, ChainParameters, Receipt, RecordedInput } from "@meterchain/client";
+import type { ChainInfo, EpochInfo, Receipt, RecordedInput } from "@meterchain/client";
 import { useCallback } from "preact/hooks";
 
 import { client } from "../common/client.js";
@@ -49,7 +49,7 @@ async function loadTransaction(id: string) {
   return client.getTransaction(id);
 }
 
-async function loadParameters(height: number): Promise<ChainParameters> {
+async function loadParameters(height: number): Promise<EpochInfo["parameters"]> {
   return (await client.getEpoch((await client.getBlockSummary(height)).epoch)).parameters;
 }
 
