@@ -112,7 +112,7 @@ fn list_programs() -> Vec<(&'static str, TestHost)> {
             create_host(&table, "", &format!("{NEXT_RANDOM} {indirect}")),
         ),
         ("pointer chase, 1 page", create_pointer_chase(1)),
-        ("pointer chase, 4 pages", create_pointer_chase(4)),
+        ("pointer chase, 8 pages", create_pointer_chase(8)),
         ("pointer chase, 32 pages", create_pointer_chase(32)),
         (
             "overlapping copies",

@@ -5,14 +5,15 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use meterchain_types::{ErrorCode, Event, FuelCost, FuelSchedule, Hash, Name};
 
 use crate::deferred_call::DeferredCall;
 use crate::limits::*;
 use crate::session::Session;
-use crate::{Halt, debug_log, to_fault, to_usize};
+use crate::{Halt, ScanDirection, debug_log, to_fault, to_usize};
 
-/// The result for something absent, and the `after_len` that starts a scan.
+/// The result for something absent, and the cursor length that starts a scan.
 const ABSENT: i32 = -1;
 
 /// A maximum length and the error code for exceeding it.
@@ -252,7 +253,7 @@ impl Frame<'_, '_> {
         // No producer may stop a run within its reservation, so that must be unable to take long.
         if let Some(rules) = &self.session.call.rules.engine.time
             && memory.0.len() / PAGE_BYTES > to_usize(rules.small_memory_pages)
-            && total_fuel > rules.max_large_memory_fuel
+            && total_fuel > rules.large_memory.reserved
         {
             return Err(ErrorCode::ReservationExceeded.into());
         }
@@ -356,19 +357,60 @@ impl Frame<'_, '_> {
         output: u32,
         capacity: u32,
     ) -> Result<i32, Halt> {
-        let prefix = memory.read_bytes(prefix, prefix_len, ROW_KEY)?;
-        let after = match after_len.cast_signed() {
-            ABSENT => None,
-            _ => Some(memory.read_bytes(after, after_len, ROW_KEY)?),
-        };
-        self.session.charge_fuel(self.session.prices.scan_row)?;
-        let key = self
-            .session
-            .host
-            .get_next_key(self.contract, prefix, after)?;
+        let key = self.find_key(
+            &memory,
+            ScanDirection::Next,
+            prefix,
+            prefix_len,
+            after,
+            after_len,
+        )?;
         key.map_or(Ok(ABSENT), |key| {
             self.write_output(memory, output, capacity, &key)
         })
+    }
+
+    pub fn get_previous_key(
+        &mut self,
+        memory: GuestMemory<'_>,
+        prefix: u32,
+        prefix_len: u32,
+        before: u32,
+        before_len: u32,
+        output: u32,
+        capacity: u32,
+    ) -> Result<i32, Halt> {
+        let key = self.find_key(
+            &memory,
+            ScanDirection::Previous,
+            prefix,
+            prefix_len,
+            before,
+            before_len,
+        )?;
+        key.map_or(Ok(ABSENT), |key| {
+            self.write_output(memory, output, capacity, &key)
+        })
+    }
+
+    fn find_key(
+        &mut self,
+        memory: &GuestMemory<'_>,
+        direction: ScanDirection,
+        prefix: u32,
+        prefix_len: u32,
+        cursor: u32,
+        cursor_len: u32,
+    ) -> Result<Option<Bytes>, Halt> {
+        let prefix = memory.read_bytes(prefix, prefix_len, ROW_KEY)?;
+        let cursor = match cursor_len.cast_signed() {
+            ABSENT => None,
+            _ => Some(memory.read_bytes(cursor, cursor_len, ROW_KEY)?),
+        };
+        self.session.charge_fuel(self.session.prices.scan_row)?;
+        self.session
+            .host
+            .find_key(self.contract, direction, prefix, cursor)
     }
 
     pub fn emit_event(

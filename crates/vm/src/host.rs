@@ -47,6 +47,15 @@ pub struct Execution {
     pub reserved_fuel: Option<u64>,
 }
 
+/// The order in which a scan visits keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ScanDirection {
+    /// Ascending byte order.
+    Next,
+    /// Descending byte order.
+    Previous,
+}
+
 /// Why execution stops before the action returns.
 #[derive(Debug, thiserror::Error)]
 pub enum Halt {
@@ -93,13 +102,14 @@ pub trait Host {
     /// Removes a row if it exists.
     fn remove_row(&mut self, contract: &Name, key: &[u8]) -> Result<(), Halt>;
 
-    /// Returns the first row key that starts with `prefix` and is greater than `after`, including
-    /// this transaction's writes. `after` does not have to start with `prefix`.
-    fn get_next_key(
+    /// Returns the nearest row key beyond `cursor` that starts with `prefix`, including this
+    /// transaction's writes. `cursor` does not have to start with `prefix`.
+    fn find_key(
         &mut self,
         contract: &Name,
+        direction: ScanDirection,
         prefix: &[u8],
-        after: Option<&[u8]>,
+        cursor: Option<&[u8]>,
     ) -> Result<Option<Bytes>, Halt>;
 
     /// Returns the seed of the block at `height`, or `None` outside the readable range.

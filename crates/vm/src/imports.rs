@@ -63,6 +63,9 @@ macro_rules! list_host_functions {
             verify_ed25519(public_key: u32, signature: u32, message: u32, message_len: u32) -> i32;
             debug_log(message: u32, message_len: u32);
             abort_panic(message: u32, message_len: u32);
+            get_previous_key(
+                prefix: u32, prefix_len: u32, before: u32, before_len: u32, output: u32, capacity: u32
+            ) -> i32;
         }
     };
 }

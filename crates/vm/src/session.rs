@@ -97,17 +97,12 @@ impl<'a> Session<'a> {
         &mut self,
         run: impl FnOnce(&mut Self) -> Result<(), Halt>,
     ) -> Result<(), Halt> {
-        if self.fuel_limit == u64::MAX {
-            // The callee can be the player's, and must not outlast the producer's real-time stop.
-            let time_rules = self.call.rules.engine.time.as_ref();
-            let max_fuel = time_rules.map_or(u64::MAX, |rules| rules.max_large_memory_fuel);
-            self.fuel_limit =
-                (self.reserved_fuel.unwrap_or(0)).min(self.fuel.saturating_add(max_fuel));
-        }
+        self.fuel_limit = self.fuel_limit.min(self.reserved_fuel.unwrap_or(0));
         if self.fuel >= self.fuel_limit {
             return Err(ErrorCode::ReservationExceeded.into());
         }
-        self.checkpoint_fuel = self.checkpoint_fuel.min(self.fuel_limit);
+        let time_rules = self.call.rules.engine.time;
+        self.limit_fuel(time_rules.map_or(u64::MAX, |rules| rules.small_memory.deferred));
         self.stack_units = 0;
         let result = run(self);
         let has_overrun = self.fuel > self.fuel_limit;
@@ -173,15 +168,32 @@ impl<'a> Session<'a> {
         self.set_counter(counter)?;
         if page_count > 0 {
             self.charge_fuel(self.prices.grow_memory.compute_fuel(to_usize(page_count)))?;
-            (self.host).record_memory_size(previous_pages.saturating_add(page_count.into()));
+            self.record_memory_size(previous_pages.saturating_add(page_count.into()));
         }
         let previous_pages = i32::try_from(previous_pages).map_err(to_fault)?;
         Ok((previous_pages, self.get_counter()?))
     }
 
+    /// Lets the deferred calls use at most `fuel` more. A callee can be the player's, and must not
+    /// be able to outlast the producer's real-time stop.
+    fn limit_fuel(&mut self, fuel: u64) {
+        self.fuel_limit = self.fuel_limit.min(self.fuel.saturating_add(fuel));
+        self.checkpoint_fuel = self.checkpoint_fuel.min(self.fuel_limit);
+    }
+
+    fn record_memory_size(&mut self, page_count: u64) {
+        self.host.record_memory_size(page_count);
+        if let Some(rules) = &self.call.rules.engine.time
+            && page_count > rules.small_memory_pages
+            && self.fuel_limit != u64::MAX
+        {
+            self.limit_fuel(rules.large_memory.deferred);
+        }
+    }
+
     /// Charges for entering `contract`, whose memory has `page_count` pages.
     pub fn charge_entry(&mut self, contract: &Name, page_count: u64) -> Result<(), Halt> {
-        self.host.record_memory_size(page_count);
+        self.record_memory_size(page_count);
         let page_count = to_usize(page_count);
         let mut fuel = self.prices.instantiate.compute_fuel(page_count);
         if !self.callers.is_empty() {

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use meterchain_metering::{CheckpointKind, InputSource};
-use meterchain_state::StateReader;
+use meterchain_state::{ScanOrder, StateReader};
 use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key, with_row_key};
 use meterchain_types::{ErrorCode, Hash, LocalFault, Name, get_encoded_length, state_key};
-use meterchain_vm::{Halt, Host};
+use meterchain_vm::{Halt, Host, ScanDirection};
 
 use super::Environment;
 use super::meter::Meter;
@@ -112,18 +112,26 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
         self.write_row(contract, key, None)
     }
 
-    fn get_next_key(
+    fn find_key(
         &mut self,
         contract: &Name,
+        direction: ScanDirection,
         prefix: &[u8],
-        after: Option<&[u8]>,
+        cursor: Option<&[u8]>,
     ) -> Result<Option<Bytes>, Halt> {
-        let after = after.map(|after| state_key::row(contract, after));
+        let order = match direction {
+            ScanDirection::Next => ScanOrder::Ascending,
+            ScanDirection::Previous => ScanOrder::Descending,
+        };
+        let cursor = cursor.map(|cursor| state_key::row(contract, cursor));
         let prefix = state_key::row(contract, prefix);
-        let row = self.state.scan(&prefix, after.as_deref(), 1)?.pop();
+        let row = self
+            .state
+            .scan_in_order(order, &prefix, cursor.as_deref(), 1)?
+            .pop();
         if self.environment.rules.resources.is_some() {
             // A scan accesses the key that it finds, or else the key at which it starts.
-            let start = after.as_ref().unwrap_or(&prefix);
+            let start = cursor.as_ref().unwrap_or(&prefix);
             self.access_key(row.as_ref().map_or(start, |(key, _)| key))?;
         }
         self.finish_access(row.map(|(key, _)| key.slice(state_key::row(contract, &[]).len()..)))

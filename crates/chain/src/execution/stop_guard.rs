@@ -44,15 +44,15 @@ impl StopGuard {
         reserved_fuel: u64,
         cold_key_count: u32,
     ) -> TimeStop {
-        let max_protected_fuel = match self.has_large_memory {
-            true => self.rules.max_large_memory_fuel,
-            false => self.rules.max_protected_fuel,
+        let protected = match self.has_large_memory {
+            true => self.rules.large_memory,
+            false => self.rules.small_memory,
         };
         if self.is_in_deferred_calls {
             TimeStop::Forbidden
         } else if cold_key_count > self.rules.ordinary_cold_key_count {
             TimeStop::ManyColdKeys
-        } else if fuel > (reserved_fuel.min(max_protected_fuel)).max(self.rules.ordinary_fuel) {
+        } else if fuel > (reserved_fuel.min(protected.reserved)).max(protected.ordinary) {
             TimeStop::MuchFuel
         } else {
             TimeStop::Forbidden

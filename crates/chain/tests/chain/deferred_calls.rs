@@ -61,7 +61,7 @@ fn no_callee_and_no_limit_cancels_a_loss() {
         (&[Reserve(1 << 40)], "reservation_exceeded"),
         (&[Draw(1)], "nested_draw"),
         (&[SetRow(3), GetNextKey(0)], "quota_exceeded"),
-        (&[EmitEvent; 64], "event_limit_exceeded"),
+        (&[ReadSeed(u64::MAX)], "seed_unavailable"),
     ];
     for (steps, expected) in cases {
         let call = create_call(&[&[SetRow(2), EmitEvent], steps].concat());
@@ -144,4 +144,17 @@ fn an_action_pays_128_winners_and_no_more() {
         );
     }
     assert!(has_row(&chain, "callee", 127) && !has_row(&chain, "callee", 128));
+}
+
+#[test]
+fn callee_that_passes_the_event_limit_fails_alone() {
+    let calls = create_call(&[EmitEvent; 200]).repeat(3);
+    let script = [&[Reserve(5_000_000), Draw(1)][..], &calls, &[EmitEvent]].concat();
+    let block = build_script_block(&TestChain::default(), &script, 20_000);
+    let receipt = &block.entries[0].receipt;
+    assert_eq!((receipt.error_code, receipt.events.len()), (None, 401));
+    assert_eq!(
+        receipt.failed_calls[0].error_code,
+        ErrorCode::EventLimitExceeded
+    );
 }

@@ -127,3 +127,40 @@ fn quota_limits_growth_only() {
         assert_eq!(chain.run_script(script).error_code, expected, "{script:?}");
     }
 }
+
+#[test]
+fn reverse_scan_sees_earlier_blocks_and_its_own_writes() {
+    // Stores the argument as a key, and returns the keys that start with "k" in descending order.
+    let text = r#"(module
+        (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
+        (import "meterchain" "set_row" (func $set_row (param i32 i32 i32 i32)))
+        (import "meterchain" "set_return_value" (func $set_return_value (param i32 i32)))
+        (import "meterchain" "get_previous_key" (func $scan (param i32 i32 i32 i32 i32 i32) (result i32)))
+        (memory 1) (data (i32.const 0) "k")
+        (func (export "run") (local $length i32) (local $total i32)
+          (call $set_row (i32.const 8) (call $read_args (i32.const 8) (i32.const 2)) (i32.const 0) (i32.const 1))
+          (local.set $length (i32.const -1))
+          (loop
+            (local.set $length (call $scan (i32.const 0) (i32.const 1)
+              (i32.add (local.get $total) (i32.const 14)) (local.get $length)
+              (i32.add (local.get $total) (i32.const 16)) (i32.const 2)))
+            (if (i32.lt_s (local.get $length) (i32.const 0))
+              (then (return (call $set_return_value (i32.const 16) (local.get $total)))))
+            (local.set $total (i32.add (local.get $total) (i32.const 2)))
+            (br 0))))"#;
+    let mut chain = TestChain::default();
+    deploy_module(&mut chain, "probe", text);
+    for (key, expected) in [
+        ("k2", "k2"),
+        ("z9", "k2"),
+        ("k1", "k2k1"),
+        ("a1", "k2k1"),
+        ("k3", "k3k2k1"),
+    ] {
+        let transaction = chain.create_transaction("player0", "probe", "run", key.into());
+        assert_eq!(
+            chain.run_transaction(transaction).return_value,
+            expected.as_bytes()
+        );
+    }
+}

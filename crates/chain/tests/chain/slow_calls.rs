@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meterchain_platform::{Clocks, CpuClock};
 use meterchain_testkit::Step::{self, *};
 use meterchain_testkit::{TestChain, create_steady_clocks};
-use meterchain_types::{Block, ErrorCode, Outcome, Receipt, Rules, SystemAction, Transaction};
+use meterchain_types::{Block, ErrorCode, Outcome, Receipt, Rules, Transaction};
 
 use crate::support::*;
 
@@ -38,14 +38,6 @@ fn run_script(chain: &TestChain, script: &[Step]) -> Receipt {
 
 fn has_timed_out(receipt: &Receipt) -> bool {
     matches!(receipt.error_code, Some(ErrorCode::TimeExceeded { .. }))
-}
-
-/// Deploys `text` as the contract `name` and waits for its activation.
-fn deploy_module(chain: &mut TestChain, name: &str, text: &str) {
-    let code = wat::parse_str(text).unwrap();
-    let receipt = chain.run_system_action(name, &SystemAction::Deploy { code });
-    assert_eq!(receipt.error_code, None);
-    chain.next_slot += chain.head.epoch.parameters.deployment_delay_slots;
 }
 
 #[test]
@@ -155,11 +147,11 @@ fn large_memory_shortens_the_protection_of_a_reservation() {
     deploy_module(&mut chain, "callee", text);
     chain.clocks = create_steady_clocks(0, 1_000_000_000);
     let receipt = run_script(&chain, &[Reserve(60_000_000), CallNested(0)]);
-    assert!(has_timed_out(&receipt) && (12_000_000..12_200_000).contains(&receipt.fuel));
+    assert!(has_timed_out(&receipt) && (5_000_000..5_200_000).contains(&receipt.fuel));
     // After a draw, the same callee can neither stop the transaction nor run for longer.
     let receipt = run_script(&chain, &[Reserve(300_000_000), Draw(1), CallNested(0)]);
     assert_eq!((receipt.error_code, receipt.failed_calls.len()), (None, 1));
-    assert!(receipt.fuel < 12_200_000);
+    assert!(receipt.fuel < 2_200_000);
 }
 
 /// A machine that waits, but uses no CPU time.
@@ -203,4 +195,25 @@ fn waiting_for_the_disk_ends_only_a_run_with_many_cold_keys() {
             receipt.error_code
         );
     }
+}
+
+#[test]
+fn one_action_can_pay_100_winners_after_its_draw() {
+    let mut chain = create_chain(0);
+    let payment = [CallNested(3), GetRow(1), SetRow(1), EmitEvent];
+    let script = [
+        &[Reserve(12_000_000), Draw(1)][..],
+        &[&payment[..], &[EmitEvent]].concat().repeat(100),
+    ]
+    .concat();
+    chain.clocks = create_steady_clocks(0, 1_000_000_000);
+    let receipt = run_script(&chain, &script);
+    assert_eq!(
+        (
+            receipt.error_code,
+            receipt.failed_calls.len(),
+            receipt.events.len()
+        ),
+        (None, 0, 200)
+    );
 }

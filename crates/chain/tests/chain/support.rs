@@ -143,3 +143,11 @@ pub fn check_forced_block(chain: &TestChain, transactions: &[SignedTransaction])
         rebuild_block(&chain.head, header, entries);
     })
 }
+
+/// Deploys `text` as the contract `name` and waits for its activation.
+pub fn deploy_module(chain: &mut TestChain, name: &str, text: &str) {
+    let code = wat::parse_str(text).unwrap();
+    let receipt = chain.run_system_action(name, &meterchain_types::SystemAction::Deploy { code });
+    assert_eq!(receipt.error_code, None);
+    chain.next_slot += chain.head.epoch.parameters.deployment_delay_slots;
+}

@@ -146,20 +146,29 @@ impl FuelSchedule {
     };
 }
 
+/// How much fuel no producer may end as `time_exceeded`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProtectedFuel {
+    /// In any run.
+    pub ordinary: u64,
+    /// Within a reservation.
+    pub reserved: u64,
+    /// In the calls after a draw, which fail instead of using more.
+    pub deferred: u64,
+}
+
 /// Where a producer may end a call as `time_exceeded`. Each bound keeps the slowest run that no
 /// producer may end near half a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TimeRules {
-    /// No producer may end a run of up to this much fuel, ...
-    pub ordinary_fuel: u64,
-    /// ... unless it has accessed more cold keys.
-    pub ordinary_cold_key_count: u32,
-    /// A larger memory does not fit in a processor's private cache.
+    /// A larger memory does not fit in a processor's private cache, so a load can take 15 times longer.
     pub small_memory_pages: u64,
-    /// A reservation protects up to this much fuel while every memory is small.
-    pub max_protected_fuel: u64,
-    /// The most fuel that a large memory can reserve, and that the calls after a draw can use.
-    pub max_large_memory_fuel: u64,
+    /// While every memory of the transaction is small.
+    pub small_memory: ProtectedFuel,
+    /// Once one is not. A contract with such a memory cannot reserve more than is protected.
+    pub large_memory: ProtectedFuel,
+    /// A run that has accessed more cold keys is not protected.
+    pub ordinary_cold_key_count: u32,
 }
 
 /// Everything about contracts that differs between protocol versions.
@@ -191,16 +200,23 @@ impl EngineRules {
 
     pub(super) const V2: Self = Self {
         fuel: FuelSchedule::V2,
-        host_function_count: 26,
+        host_function_count: 27,
         max_function_merges: 150_000,
         max_events: 512,
         detects_memory_stack_overflow: true,
         time: Some(TimeRules {
-            ordinary_fuel: 4_000_000,
+            small_memory_pages: 8,
+            small_memory: ProtectedFuel {
+                ordinary: 4_000_000,
+                reserved: 64_000_000,
+                deferred: 24_000_000,
+            },
+            large_memory: ProtectedFuel {
+                ordinary: 2_000_000,
+                reserved: 5_000_000,
+                deferred: 2_000_000,
+            },
             ordinary_cold_key_count: 512,
-            small_memory_pages: 4,
-            max_protected_fuel: 64_000_000,
-            max_large_memory_fuel: 12_000_000,
         }),
     };
 }

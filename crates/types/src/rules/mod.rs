@@ -6,7 +6,9 @@ mod engine;
 
 pub use self::billing::{ResourceRules, TieredPrice};
 pub use self::commitment::Commitment;
-pub use self::engine::{EngineRules, FuelCost, FuelSchedule, InstructionPrices, TimeRules};
+pub use self::engine::{
+    EngineRules, FuelCost, FuelSchedule, InstructionPrices, ProtectedFuel, TimeRules,
+};
 use crate::LocalFault;
 
 /// The newest protocol version that this build implements. New chains start on it.

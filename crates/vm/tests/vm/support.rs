@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use meterchain_types::{ErrorCode, Hash, LocalFault, Name, Rules};
-use meterchain_vm::{Call, Compilation, DEFAULT_CACHE_BYTES, Engine, Execution, Halt, Host};
+use meterchain_vm::{
+    Call, Compilation, DEFAULT_CACHE_BYTES, Engine, Execution, Halt, Host, ScanDirection,
+};
 
 pub const V1_PRICES: &meterchain_types::FuelSchedule = &Rules::V1.engine.fuel;
 pub const HEIGHT: u64 = 70;
@@ -39,7 +41,8 @@ const IMPORTS: [(&str, &str, &str); 22] = [
     ("read_call_result", "i32 i32", "i32"),
 ];
 
-const VERSION_2_IMPORTS: [(&str, &str, &str); 4] = [
+const VERSION_2_IMPORTS: [(&str, &str, &str); 5] = [
+    ("get_previous_key", "i32 i32 i32 i32 i32 i32", "i32"),
     ("compute_sha256", "i32 i32 i32", ""),
     ("verify_ed25519", "i32 i32 i32 i32", "i32"),
     ("debug_log", "i32 i32", ""),
@@ -247,16 +250,24 @@ impl Host for TestHost {
         Ok(())
     }
 
-    fn get_next_key(
+    fn find_key(
         &mut self,
         contract: &Name,
+        direction: ScanDirection,
         prefix: &[u8],
-        after: Option<&[u8]>,
+        cursor: Option<&[u8]>,
     ) -> Result<Option<Bytes>, Halt> {
-        let mut keys = self.get_rows(contract).keys();
-        Ok(keys
-            .find(|key| key.starts_with(prefix) && Some(&key[..]) > after)
-            .cloned())
+        let mut keys = self
+            .get_rows(contract)
+            .keys()
+            .filter(|key| key.starts_with(prefix));
+        let key = match direction {
+            ScanDirection::Next => keys.find(|key| Some(&key[..]) > cursor),
+            ScanDirection::Previous => {
+                keys.rfind(|key| cursor.is_none_or(|cursor| &key[..] < cursor))
+            }
+        };
+        Ok(key.cloned())
     }
 
     fn get_block_seed(&mut self, height: u64) -> Option<Hash> {

@@ -167,9 +167,9 @@ fn events_are_limited_in_number_and_in_total_size() {
 #[test]
 fn large_memory_caps_the_reservation() {
     for (added_pages, fuel, expected) in [
-        (3, 90_000_000, None),
-        (4, 10_000_000, None),
-        (4, 12_000_000, Some(ErrorCode::ReservationExceeded)),
+        (7, 90_000_000, None),
+        (8, 2_900_000, None),
+        (8, 3_000_000, Some(ErrorCode::ReservationExceeded)),
     ] {
         let body = format!(
             "(drop (memory.grow (i32.const {added_pages}))) (call $reserve_fuel (i64.const {fuel}))"

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use bytes::Bytes;
 use meterchain_chain::execution::ContractRunner;
 use meterchain_types::{Hash, LocalFault, Name};
-use meterchain_vm::{Call, Engine, Execution, Halt, Host};
+use meterchain_vm::{Call, Engine, Execution, Halt, Host, ScanDirection};
 
 /// One call from the engine to the chain.
 pub enum HostCall {
@@ -115,18 +115,22 @@ impl Host for TracingHost<'_> {
         self.host.remove_row(contract, key)
     }
 
-    fn get_next_key(
+    fn find_key(
         &mut self,
         contract: &Name,
+        direction: ScanDirection,
         prefix: &[u8],
-        after: Option<&[u8]>,
+        cursor: Option<&[u8]>,
     ) -> Result<Option<Bytes>, Halt> {
-        let key = self.host.get_next_key(contract, prefix, after)?;
+        let key = self.host.find_key(contract, direction, prefix, cursor)?;
         let result = key
             .as_ref()
             .map_or("none".into(), |key| key.escape_ascii().to_string());
         self.record_call(
-            "get_next_key",
+            match direction {
+                ScanDirection::Next => "get_next_key",
+                ScanDirection::Previous => "get_previous_key",
+            },
             format!("prefix {}: {result}", prefix.escape_ascii()),
         );
         Ok(key)
