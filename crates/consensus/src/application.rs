@@ -3,6 +3,8 @@
 use meterchain_types::{Certificate, Hash, Name};
 use tokio::sync::oneshot::Receiver;
 
+use crate::SkipReason;
+
 /// The position that a proposal must occupy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ViewContext {
@@ -30,6 +32,8 @@ pub enum Event {
     },
     /// A quorum voted to skip `view`.
     Nullified { epoch: u64, view: u64 },
+    /// The view that was nullified last made no block of its leader `producer`, for `reason`.
+    TurnSkipped { producer: Name, reason: SkipReason },
     /// A block and its ancestors are final. The node may not have the block yet.
     Finalized(Certificate),
     /// The gate's poll has finished, and `view` is the highest view with a certificate.

@@ -10,14 +10,19 @@ use commonware_consensus::types::Round;
 use commonware_consensus::{Automaton, CertifiableAutomaton, Relay};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256::Digest;
+use commonware_p2p::Recipients;
 use meterchain_types::Hash;
 use tokio::sync::oneshot;
 
+use crate::control::{Body, ControlSender};
+use crate::turns::{BEACON_INTERVAL, Turns};
 use crate::{Application, RuntimeContext, ViewContext};
 
 pub(crate) struct EngineAutomaton<E, A> {
     context: Arc<E>,
     application: A,
+    turns: Turns,
+    control: ControlSender,
     /// The highest view for which this producer may have built a block, in any process.
     last_built_view: Arc<AtomicU64>,
 }
@@ -27,16 +32,26 @@ impl<E, A: Clone> Clone for EngineAutomaton<E, A> {
         Self {
             context: self.context.clone(),
             application: self.application.clone(),
+            turns: self.turns.clone(),
+            control: self.control.clone(),
             last_built_view: self.last_built_view.clone(),
         }
     }
 }
 
 impl<E: RuntimeContext, A: Application> EngineAutomaton<E, A> {
-    pub fn new(context: E, application: A, last_built_view: u64) -> Self {
+    pub fn new(
+        context: E,
+        application: A,
+        turns: Turns,
+        control: ControlSender,
+        last_built_view: u64,
+    ) -> Self {
         Self {
             context: Arc::new(context),
             application,
+            turns,
+            control,
             last_built_view: Arc::new(last_built_view.into()),
         }
     }
@@ -70,6 +85,20 @@ fn convert_context(context: &Context<Digest, PublicKey>) -> ViewContext {
     }
 }
 
+/// Tells the voters, until it is dropped, that this producer is building the block of `view`.
+async fn send_beacons(clock: Arc<impl RuntimeContext>, control: ControlSender, view: u64) {
+    let start_time = clock.current();
+    loop {
+        clock.sleep(BEACON_INTERVAL).await;
+        let elapsed = clock
+            .current()
+            .duration_since(start_time)
+            .unwrap_or_default();
+        let elapsed_ms = elapsed.as_millis() as u32;
+        control.send(&Recipients::All, Body::Beacon { view, elapsed_ms });
+    }
+}
+
 /// Returns whether the parent ends the current epoch. The anchor ended the previous one.
 async fn is_parent_boundary(application: &impl Application, context: ViewContext) -> Option<bool> {
     if context.parent_view == 0 {
@@ -88,16 +117,28 @@ impl<E: RuntimeContext, A: Application> Automaton for EngineAutomaton<E, A> {
             .last_built_view
             .fetch_max(context.view, Ordering::Relaxed)
             >= context.view
+            || self
+                .turns
+                .update(|monitor, _| monitor.is_skipped(context.view))
         {
             return oneshot::channel().1;
         }
         let block_id = self.application.propose(context);
-        self.spawn_request(async move { Some(Digest(block_id.await.ok()?.0)) })
+        let beacons = send_beacons(self.context.clone(), self.control.clone(), context.view);
+        self.spawn_request(async move {
+            tokio::select! {
+                biased;
+                block_id = block_id => Some(Digest(block_id.ok()?.0)),
+                () = beacons => None,
+            }
+        })
     }
 
     async fn verify(&mut self, context: Self::Context, payload: Digest) -> oneshot::Receiver<bool> {
         let context = convert_context(&context);
         let block_id = Hash(payload.0);
+        self.turns
+            .update(|monitor, now| monitor.record_proposal(context.view, now));
         let application = self.application.clone();
         self.spawn_request(async move {
             if is_parent_boundary(&application, context).await? {

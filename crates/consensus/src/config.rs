@@ -24,7 +24,7 @@ pub struct ConsensusConfig {
     pub peer_addresses: BTreeMap<Name, String>,
     /// Applies to every message sent or received.
     pub peer_filter: Arc<dyn PeerFilter>,
-    /// The wall clock, which is used only to estimate the skew against peers.
+    /// The wall clock, which the producers compare.
     pub clocks: Clocks,
     /// The engine's timeouts.
     pub timeouts: Timeouts,

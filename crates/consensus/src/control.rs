@@ -1,6 +1,8 @@
-//! The control channel: heartbeats, and the requests and replies of the gate's polls.
+//! The control channel: heartbeats, clock readings, the leader's beacons and the gate's polls.
+//!
+//! A producer drops a message whose kind its version does not know, so new kinds go at the end.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::Encode;
@@ -8,6 +10,7 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::authenticated::lookup::Oracle;
 use commonware_p2p::{Blocker, Recipients};
 use commonware_runtime::Clock;
+use commonware_utils::ordered::Set;
 use meterchain_platform::Clocks;
 use meterchain_types::{Version, decode, encode};
 use tokio::sync::{OwnedMutexGuard, mpsc};
@@ -15,6 +18,7 @@ use tokio::sync::{OwnedMutexGuard, mpsc};
 use crate::gate::state::SharedGate;
 use crate::mesh::{ChannelSender, MeshReceiver};
 use crate::status::HEARTBEAT_MS;
+use crate::turns::Turns;
 use crate::{Application, ConsensusStatus, Event};
 
 /// A message on the control channel.
@@ -46,6 +50,25 @@ pub enum Body {
     DiskLost {
         /// The nonce of the request.
         nonce: u128,
+    },
+    /// Asks for the recipient's time of day.
+    ClockRequest {
+        /// The sender's monotonic clock.
+        request_time_us: u64,
+    },
+    /// The answer to a clock request.
+    ClockReply {
+        /// The value of the request.
+        request_time_us: u64,
+        /// The sender's uncorrected time of day.
+        wall_time_us: u64,
+    },
+    /// Shows that the leader is building its block.
+    Beacon {
+        /// The view that the sender leads.
+        view: u64,
+        /// The time since its turn began.
+        elapsed_ms: u32,
     },
 }
 
@@ -103,6 +126,8 @@ pub(crate) struct ControlActor<A> {
     pub receiver: OwnedMutexGuard<MeshReceiver>,
     pub poll_inputs: mpsc::Sender<(PublicKey, PollInput)>,
     pub gate: SharedGate,
+    pub turns: Turns,
+    pub participants: Set<PublicKey>,
     pub oracle: Oracle<PublicKey>,
     pub status: ConsensusStatus,
     pub clocks: Clocks,
@@ -112,6 +137,10 @@ pub(crate) struct ControlActor<A> {
 impl<A: Application> ControlActor<A> {
     pub async fn run(mut self, context: impl Clock) {
         let interval = Duration::from_millis(HEARTBEAT_MS);
+        let read_clock_us = || {
+            let elapsed = context.current().duration_since(UNIX_EPOCH);
+            elapsed.unwrap_or_default().as_micros() as u64
+        };
         let mut timer = Box::pin(context.sleep(interval));
         loop {
             tokio::select! {
@@ -119,15 +148,17 @@ impl<A: Application> ControlActor<A> {
                 () = &mut timer => {
                     let wall_time_us = self.clocks.wall.now_us();
                     self.sender.send(&Recipients::All, Body::Heartbeat { wall_time_us });
+                    self.sender.send(&Recipients::All, Body::ClockRequest { request_time_us: read_clock_us() });
                     for key in self.status.advance_tick() {
                         self.oracle.block(key);
                     }
+                    self.update_peer_support();
                     timer = Box::pin(context.sleep(interval));
                 }
                 received = self.receiver.recv_with_key() => {
                     let Some((key, name, bytes)) = received else { return };
                     match decode(bytes.as_ref()) {
-                        Ok(message) => self.handle_message(key, message),
+                        Ok(message) => self.handle_message(key, message, read_clock_us()),
                         Err(error) => tracing::debug!(peer = %name, %error, "malformed control message"),
                     }
                 }
@@ -135,7 +166,21 @@ impl<A: Application> ControlActor<A> {
         }
     }
 
-    fn handle_message(&self, key: PublicKey, ControlMessage { epoch, body, .. }: ControlMessage) {
+    fn update_peer_support(&self) {
+        for (index, key) in self.participants.iter().enumerate() {
+            if let Some((is_reachable, sends_beacons)) = self.status.get_peer_support(key) {
+                self.turns
+                    .update(|monitor, _| monitor.set_peer(index, is_reachable, sends_beacons));
+            }
+        }
+    }
+
+    fn handle_message(
+        &self,
+        key: PublicKey,
+        ControlMessage { epoch, body, .. }: ControlMessage,
+        now_us: u64,
+    ) {
         match body {
             Body::Heartbeat { wall_time_us } => {
                 let skew_us = self
@@ -149,7 +194,31 @@ impl<A: Application> ControlActor<A> {
                     self.application.report(Event::PeerAhead { epoch });
                 }
             }
+            Body::ClockRequest { request_time_us } => {
+                let wall_time_us = self.clocks.wall.now_us();
+                self.sender.send(
+                    &Recipients::One(key),
+                    Body::ClockReply {
+                        request_time_us,
+                        wall_time_us,
+                    },
+                );
+            }
+            Body::ClockReply {
+                request_time_us,
+                wall_time_us,
+            } => {
+                self.status
+                    .record_clock_reply(&key, request_time_us, wall_time_us, now_us);
+            }
             _ if epoch != self.sender.epoch => {}
+            Body::Beacon { view, elapsed_ms } => {
+                if let Some(sender) = self.participants.position(&key) {
+                    let elapsed = Duration::from_millis(elapsed_ms.into());
+                    self.turns
+                        .update(|monitor, now| monitor.record_beacon(sender, view, elapsed, now));
+                }
+            }
             Body::PollRequest { nonce } => {
                 self.sender
                     .send(&Recipients::One(key.clone()), self.answer_poll(nonce));

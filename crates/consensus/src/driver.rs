@@ -5,26 +5,30 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use commonware_consensus::simplex::elector::RoundRobin;
 use commonware_consensus::simplex::{self, Engine, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
 use commonware_consensus::types::{Epoch, ViewDelta};
+use commonware_cryptography::certificate::Scheme;
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_cryptography::{Sha256, Signer, sha256};
+use commonware_cryptography::{Signer, sha256};
 use commonware_p2p::Message;
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_utils::{NZDuration, NZUsize};
+use meterchain_platform::{NodeEvent, emit_event};
 use tokio::sync::{mpsc, watch};
 
 use crate::automaton::EngineAutomaton;
 use crate::control::{ControlActor, ControlSender};
+use crate::elector::EpochElector;
 use crate::gate::journal::{self, BUFFER_BYTES};
 use crate::gate::poll::Poller;
 use crate::gate::record::VotingRecord;
 use crate::gate::rules::{DiskState, PollResult, VoteLimits};
+use crate::layered_context::LayeredContext;
 use crate::mesh::Mesh;
 use crate::reporter::EngineReporter;
 use crate::scheme::{GatedScheme, export_certificate, get_private_key};
+use crate::turns::{TurnMonitor, Turns, ViewTimerLayer};
 use crate::{
     Application, ChainStatus, ConsensusConfig, ConsensusError, EpochStart, Event, GateState,
     RuntimeContext,
@@ -80,6 +84,7 @@ impl<A: Application> Driver<A> {
             epoch_task.abort();
             let _ = epoch_task.await;
             driver.mesh.status.set_gate_state(GateState::Polling);
+            driver.mesh.status.set_turns(None);
             wait_for(&mut epochs, |start| start.config.epoch > epoch).await;
         }
     }
@@ -115,7 +120,20 @@ impl<A: Application> Driver<A> {
         };
         scheme.gate.lock().is_disk_lost = disk_state == DiskState::Lost;
         journal::load_journal(&context, epoch, &scheme).await?;
-        let (mut poller, polled_certificates) = self.start_control(&context, &start, &scheme).await;
+        let local_key = get_private_key(&self.config.keys).public_key();
+        let own_index = scheme
+            .participants()
+            .position(&local_key)
+            .expect("a signer is a participant");
+        let turns = Turns::new(
+            context.child("turns"),
+            TurnMonitor::new(start.config.clone(), own_index),
+        );
+        self.mesh
+            .status
+            .set_turns(Some((start.config.clone(), turns.clone())));
+        let (mut poller, polled_certificates) =
+            self.start_control(&context, &start, &scheme, &turns).await;
         let import = poller.import_certificates(chain_status.clone());
         context.child("certificates").spawn(|_| import);
 
@@ -131,6 +149,7 @@ impl<A: Application> Driver<A> {
             record.store(epoch, limits.observe_through).await?;
         }
         tracing::info!(epoch, limits.observe_through, "rejoin gate opened");
+        emit_event(NodeEvent::GateOpened);
         self.has_polled.store(true, Ordering::Relaxed);
         let gate = scheme.gate.clone();
         gate.lock().limits = limits;
@@ -146,7 +165,7 @@ impl<A: Application> Driver<A> {
         self.application.report(Event::Synchronized { epoch, view });
 
         let engine_task = self
-            .start_engine(&context, &start, scheme, polled_certificates)
+            .start_engine(&context, &start, scheme, turns, polled_certificates)
             .await?;
         poller.forward_certificates();
         context.child("stalls").spawn(|_| poller.resolve_stalls());
@@ -181,6 +200,7 @@ impl<A: Application> Driver<A> {
         context: &E,
         start: &EpochStart,
         scheme: &GatedScheme,
+        turns: &Turns,
     ) -> (Poller<E>, mpsc::Receiver<Message<PublicKey>>) {
         let epoch = start.config.epoch;
         let control = ControlSender {
@@ -193,6 +213,8 @@ impl<A: Application> Driver<A> {
             receiver: self.mesh.control.receiver.clone().lock_owned().await,
             poll_inputs,
             gate: scheme.gate.clone(),
+            turns: turns.clone(),
+            participants: scheme.participants().clone(),
             oracle: self.mesh.oracle.clone(),
             status: self.mesh.status.clone(),
             clocks: self.config.clocks.clone(),
@@ -219,6 +241,7 @@ impl<A: Application> Driver<A> {
         context: &impl RuntimeContext,
         start: &EpochStart,
         scheme: GatedScheme,
+        turns: Turns,
         polled_certificates: mpsc::Receiver<Message<PublicKey>>,
     ) -> Result<Handle<()>, ConsensusError> {
         let epoch = start.config.epoch;
@@ -233,18 +256,24 @@ impl<A: Application> Driver<A> {
         let automaton = EngineAutomaton::new(
             context.child("automaton"),
             self.application.clone(),
+            turns.clone(),
+            ControlSender {
+                epoch,
+                sender: self.mesh.control.sender.clone(),
+            },
             observe_through,
         );
         let reporter = EngineReporter {
             application: self.application.clone(),
             epoch: start.config.clone(),
             gate,
+            turns: turns.clone(),
             status: self.mesh.status.clone(),
         };
         reporter.enter_view(1);
         let config = simplex::Config {
             scheme,
-            elector: RoundRobin::<Sha256>::default(),
+            elector: EpochElector(start.config.clone()),
             blocker: self.mesh.oracle.clone(),
             automaton: automaton.clone(),
             relay: automaton,
@@ -277,7 +306,14 @@ impl<A: Application> Driver<A> {
             .open_epoch(epoch, Some(polled_certificates))
             .await;
         let resolver = self.mesh.resolver.open_epoch(epoch, None).await;
-        Ok(Engine::new(context.child("engine"), config).start(votes, certificates, resolver))
+        let context = LayeredContext {
+            inner: context.child("engine"),
+            layer: ViewTimerLayer {
+                turns,
+                is_voter: false,
+            },
+        };
+        Ok(Engine::new(context, config).start(votes, certificates, resolver))
     }
 }
 

@@ -5,16 +5,20 @@
 
 mod application;
 mod automaton;
+mod clock_offset;
 mod config;
 pub mod control;
 mod driver;
+mod elector;
 pub mod gate;
 mod journal_files;
+mod layered_context;
 pub mod mesh;
 mod reporter;
 mod scheme;
 mod status;
 mod steady_context;
+mod turns;
 
 use std::sync::Arc;
 
@@ -29,6 +33,7 @@ pub use gate::record::{RECORD_PARTITION, authorize_voting};
 pub use mesh::{Channel, MAX_MESSAGE_BYTES, MeshReceiver, MeshSender};
 pub use status::{ConsensusStatus, GateState};
 pub use steady_context::SteadyContext;
+pub use turns::{ProducerReport, SkipReason};
 
 /// The runtime services that consensus uses.
 pub trait RuntimeContext:

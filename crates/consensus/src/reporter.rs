@@ -7,10 +7,12 @@ use commonware_consensus::simplex::types::{Activity, Attributable};
 use commonware_consensus::{Reporter, Viewable};
 use commonware_cryptography::sha256::Digest;
 use commonware_utils::Participant;
+use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::{EpochConfig, Hash};
 
 use crate::gate::state::SharedGate;
 use crate::scheme::{GatedScheme, ViewCertificate, export_certificate};
+use crate::turns::Turns;
 use crate::{Application, ConsensusStatus, Event, GateState};
 
 #[derive(Clone)]
@@ -18,6 +20,7 @@ pub(crate) struct EngineReporter<A> {
     pub application: A,
     pub epoch: Arc<EpochConfig>,
     pub gate: SharedGate,
+    pub turns: Turns,
     pub status: ConsensusStatus,
 }
 
@@ -32,6 +35,8 @@ impl<A: Application> EngineReporter<A> {
         gate.current_view = gate.current_view.max(view);
         let is_voting = view > gate.limits.observe_through;
         drop(gate);
+        self.turns
+            .update(|monitor, now| monitor.enter_view(view, now));
         self.status.set_gate_state(if is_voting {
             GateState::Voting
         } else {
@@ -60,6 +65,8 @@ impl<A: Application> Reporter for EngineReporter<A> {
         let (epoch, view) = (self.epoch.epoch, activity.view().get());
         match activity {
             Activity::Notarization(notarization) => {
+                self.turns
+                    .update(|monitor, now| monitor.record_notarization(view, now));
                 let block_id = Hash(notarization.proposal.payload.0);
                 self.gate
                     .lock()
@@ -76,9 +83,25 @@ impl<A: Application> Reporter for EngineReporter<A> {
                     .lock()
                     .record_certificate(ViewCertificate::Nullification(nullification));
                 self.application.report(Event::Nullified { epoch, view });
+                let skip = self
+                    .turns
+                    .update(|monitor, now| monitor.record_nullification(view, now));
+                // Every producer declines the views that its gate observes.
+                if let Some((leader, reason)) =
+                    skip.filter(|_| view > self.gate.lock().limits.observe_through)
+                {
+                    emit_event(NodeEvent::TurnSkipped {
+                        reason: reason.into(),
+                    });
+                    let producer = self.epoch.producers[leader].name;
+                    self.application
+                        .report(Event::TurnSkipped { producer, reason });
+                }
                 self.enter_view(view + 1);
             }
             Activity::Finalization(finalization) => {
+                self.turns
+                    .update(|monitor, _| monitor.record_finalization());
                 let certificate = export_certificate(&finalization);
                 self.gate
                     .lock()
@@ -89,7 +112,14 @@ impl<A: Application> Reporter for EngineReporter<A> {
             Activity::ConflictingNotarize(votes) => self.report_equivocation(votes.signer(), view),
             Activity::ConflictingFinalize(votes) => self.report_equivocation(votes.signer(), view),
             Activity::NullifyFinalize(votes) => self.report_equivocation(votes.signer(), view),
-            Activity::Notarize(_) | Activity::Nullify(_) | Activity::Finalize(_) => {}
+            // The mesh has authenticated the signer of a vote.
+            Activity::Notarize(vote) => self.turns.update(|monitor, now| {
+                monitor.record_notarize_vote(vote.signer().into(), view, now)
+            }),
+            Activity::Nullify(vote) => self
+                .turns
+                .update(|monitor, _| monitor.record_nullify_vote(vote.signer().into(), view)),
+            Activity::Finalize(_) => {}
         }
         Feedback::Ok
     }

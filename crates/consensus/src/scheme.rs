@@ -17,6 +17,7 @@ use commonware_utils::iter::NonEmpty;
 use commonware_utils::ordered::Set;
 use commonware_utils::{N3f1, Participant};
 use meterchain_crypto::ProducerKeys;
+use meterchain_platform::{NodeEvent, SignedVote, emit_event};
 use meterchain_types::{Certificate, Hash, Version};
 use rand::CryptoRng;
 
@@ -173,17 +174,43 @@ impl Scheme for GatedScheme {
     }
 
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
-        let (kind, round, proposal) = match subject {
-            Subject::Notarize { proposal } => (VoteKind::Notarize, proposal.round, Some(proposal)),
-            Subject::Nullify { round } => (VoteKind::Nullify, round, None),
-            Subject::Finalize { proposal } => (VoteKind::Finalize, proposal.round, Some(proposal)),
+        let get_block = |proposal: &Proposal<D>| {
+            let block_id = proposal.payload.as_ref().try_into().unwrap_or_default();
+            (block_id, proposal.parent.get())
+        };
+        let (kind, round, vote) = match subject {
+            Subject::Notarize { proposal } => {
+                let (block_id, parent_view) = get_block(proposal);
+                (
+                    VoteKind::Notarize,
+                    proposal.round,
+                    SignedVote::Notarize {
+                        block_id,
+                        parent_view,
+                    },
+                )
+            }
+            Subject::Nullify { round } => (VoteKind::Nullify, round, SignedVote::Nullify),
+            Subject::Finalize { proposal } => {
+                let (block_id, parent_view) = get_block(proposal);
+                (
+                    VoteKind::Finalize,
+                    proposal.round,
+                    SignedVote::Finalize {
+                        block_id,
+                        parent_view,
+                    },
+                )
+            }
         };
         let (epoch, view) = (round.epoch().get(), round.view().get());
         if !self.gate.lock().authorize_vote(kind, view) {
             tracing::debug!(epoch, view, ?kind, "gate withheld a vote");
+            emit_event(NodeEvent::VoteWithheld);
             return None;
         }
-        tracing::debug!(epoch, view, ?kind, ?proposal, "signed a vote");
+        tracing::debug!(epoch, view, ?kind, "signed a vote");
+        emit_event(NodeEvent::VoteSigned { epoch, view, vote });
         self.inner.sign(subject).map(convert_attestation)
     }
 

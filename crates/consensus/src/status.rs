@@ -2,14 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use commonware_cryptography::ed25519::PublicKey;
 use meterchain_crypto::get_quorum;
-use meterchain_platform::PeerFilter;
-use meterchain_types::Name;
+use meterchain_platform::{PeerFilter, WallClock};
+use meterchain_types::{EpochConfig, Name};
 use parking_lot::Mutex;
 
-use crate::ConsensusConfig;
+use crate::clock_offset::{CorrectedClock, PeerClock, compute_correction_us};
+use crate::turns::{TurnMonitor, Turns};
+use crate::{ConsensusConfig, ProducerReport};
 
 /// The interval between heartbeats. Silence is counted in these ticks and not by a clock, so a
 /// process that was paused does not conclude that all of its peers are dead.
@@ -39,6 +42,9 @@ struct Peer {
     /// The tick of the last message that passed the peer filter.
     accepted_tick: Option<u64>,
     clock_skew_us: i64,
+    /// Empty for a peer whose version answers no clock requests, and sends no beacons either.
+    clock: PeerClock,
+    clock_reply_tick: u64,
 }
 
 #[derive(Default)]
@@ -46,6 +52,7 @@ struct State {
     peers: BTreeMap<PublicKey, Peer>,
     tick: u64,
     gate: GateState,
+    turns: Option<(Arc<EpochConfig>, Turns)>,
 }
 
 /// A live view of the mesh and the gate.
@@ -54,6 +61,7 @@ pub struct ConsensusStatus {
     state: Arc<Mutex<State>>,
     peer_filter: Arc<dyn PeerFilter>,
     active_ticks: u64,
+    clock: Arc<CorrectedClock>,
 }
 
 impl std::fmt::Debug for ConsensusStatus {
@@ -70,6 +78,10 @@ impl ConsensusStatus {
             state: Arc::default(),
             peer_filter: config.peer_filter.clone(),
             active_ticks: config.timeouts.skip_ms.div_ceil(HEARTBEAT_MS).max(2),
+            clock: Arc::new(CorrectedClock {
+                local: config.clocks.wall.clone(),
+                correction_us: 0.into(),
+            }),
         }
     }
 
@@ -104,6 +116,78 @@ impl ConsensusStatus {
         skews.get(skews.len() / 2).copied()
     }
 
+    /// Returns the median of the producers' wall clocks, which selects slots and times votes.
+    pub fn get_corrected_clock(&self) -> Arc<dyn WallClock> {
+        self.clock.clone()
+    }
+
+    /// Returns what this producer has observed about each producer of the epoch, itself included.
+    pub fn list_producer_reports(&self) -> Vec<(Name, ProducerReport)> {
+        self.inspect_producers(|monitor, index| monitor.create_report(index))
+    }
+
+    /// Returns the producers whose recent votes or turns were late.
+    pub fn list_slow_producers(&self) -> Vec<Name> {
+        let producers = self.inspect_producers(|monitor, index| monitor.is_prompt(index));
+        producers
+            .into_iter()
+            .filter_map(|(name, is_prompt)| (!is_prompt).then_some(name))
+            .collect()
+    }
+
+    fn inspect_producers<T>(&self, inspect: impl Fn(&TurnMonitor, usize) -> T) -> Vec<(Name, T)> {
+        let Some((epoch, turns)) = self.state.lock().turns.clone() else {
+            return Vec::new();
+        };
+        let producers = epoch.producers.iter().enumerate();
+        turns.update(|monitor, _| {
+            producers
+                .map(|(index, producer)| (producer.name, inspect(monitor, index)))
+                .collect()
+        })
+    }
+
+    pub(crate) fn set_turns(&self, turns: Option<(Arc<EpochConfig>, Turns)>) {
+        self.state.lock().turns = turns;
+    }
+
+    /// Returns whether `key` is reachable, and whether it answers clock requests.
+    pub(crate) fn get_peer_support(&self, key: &PublicKey) -> Option<(bool, bool)> {
+        let state = self.state.lock();
+        let peer = state.peers.get(key)?;
+        Some((
+            self.is_recent(peer, state.tick),
+            peer.clock.get_offset_us().is_some(),
+        ))
+    }
+
+    /// Records a peer's answer to a clock request. The other two times are of the monotonic clock.
+    pub(crate) fn record_clock_reply(
+        &self,
+        key: &PublicKey,
+        request_time_us: u64,
+        wall_time_us: u64,
+        now_us: u64,
+    ) {
+        let mut state = self.state.lock();
+        let tick = state.tick;
+        if let Some(peer) = state.peers.get_mut(key) {
+            peer.clock
+                .record_reply(request_time_us, wall_time_us, now_us);
+            peer.clock_reply_tick = tick;
+        }
+        let own_offset_us = self.clock.local.now_us().wrapping_sub(now_us).cast_signed();
+        let offsets_us = state
+            .peers
+            .values()
+            .filter_map(|peer| peer.clock.get_offset_us());
+        let differences_us = offsets_us.map(|offset_us| offset_us.saturating_sub(own_offset_us));
+        let correction_us = compute_correction_us(differences_us.collect(), state.peers.len() + 1);
+        self.clock
+            .correction_us
+            .store(correction_us, Ordering::Relaxed);
+    }
+
     fn collect_active_skews(&self) -> Vec<i64> {
         let state = self.state.lock();
         let active_peers = state
@@ -132,6 +216,8 @@ impl ConsensusStatus {
                 received_tick: None,
                 accepted_tick: None,
                 clock_skew_us: 0,
+                clock: PeerClock::default(),
+                clock_reply_tick: 0,
             };
             let peer = previous
                 .remove(key)
@@ -174,6 +260,12 @@ impl ConsensusStatus {
     pub(crate) fn advance_tick(&self) -> Vec<PublicKey> {
         let mut state = self.state.lock();
         state.tick += 1;
+        let tick = state.tick;
+        for peer in state.peers.values_mut() {
+            if tick - peer.clock_reply_tick > RECONNECT_TICKS {
+                peer.clock = PeerClock::default();
+            }
+        }
         let silent_peers = state.peers.iter().filter(|(_, peer)| {
             (state.tick - peer.received_tick.unwrap_or(0)).is_multiple_of(RECONNECT_TICKS)
         });

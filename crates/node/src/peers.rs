@@ -38,6 +38,23 @@ impl Mesh {
         names
     }
 
+    /// Returns those of `peers` that vote in time, or all active ones if those are a minority.
+    pub fn list_prompt_peers(&self, peers: &[Name]) -> Vec<Name> {
+        let slow_producers = self.status.list_slow_producers();
+        let active_peers = peers
+            .iter()
+            .copied()
+            .filter(|peer| self.status.is_peer_active(peer));
+        let prompt_peers: Vec<_> = active_peers
+            .clone()
+            .filter(|peer| !slow_producers.contains(peer))
+            .collect();
+        if 2 * prompt_peers.len() < peers.len() {
+            return active_peers.collect();
+        }
+        prompt_peers
+    }
+
     pub fn send_message(
         &self,
         channel: Channel,

@@ -325,12 +325,16 @@ impl<E: RuntimeContext> Wiring<'_, E> {
         inputs: LedgerInputs,
         committer: mpsc::Sender<Commit>,
     ) {
+        let mut clocks = self.resources.clocks.clone();
+        if let Some(mesh) = &connections.mesh {
+            clocks.wall = mesh.status.get_corrected_clock();
+        }
         let services = LedgerServices {
             history: self.resources.history.clone(),
             timers: self.feedback.timers.clone(),
             feedback: self.feedback.clone(),
             chain: self.chain.clone(),
-            clocks: self.resources.clocks.clone(),
+            clocks,
             mempool: self.mempool.clone(),
             inbox,
             mesh: connections.mesh,

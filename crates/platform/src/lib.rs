@@ -3,6 +3,7 @@
 mod activity;
 mod clock;
 mod cpu_meter;
+mod observer;
 mod peer_filter;
 mod process;
 mod thread_priority;
@@ -10,6 +11,7 @@ mod worker_pool;
 
 pub use activity::{Activity, report_progress};
 pub use clock::{Clocks, CpuClock, SystemClock, WallClock};
+pub use observer::{NodeEvent, ObserverGuard, SignedVote, emit_event, observe_events};
 pub use peer_filter::{AllowAllPeers, PeerFilter};
 pub use process::{ProcessUsage, has_large_address_space, make_process_expendable};
 pub use thread_priority::lower_thread_priority;

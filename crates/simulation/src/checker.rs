@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use meterchain_chain::{Chain, ChainState};
 use meterchain_crypto::verify_certificate;
-use meterchain_platform::WorkerPool;
+use meterchain_platform::{SignedVote, WorkerPool};
 use meterchain_storage::{MemoryFileSystem, StateStore};
 use meterchain_types::{
     Block, BlockEntry, FinalBlock, Genesis, Hash, Input, Name, SignedHeader, TransactionId,
@@ -28,6 +28,10 @@ pub(crate) struct Checker {
     pub chain: Chain,
     pub counters: crate::Counters,
     pub is_halt_expected: bool,
+    /// The true time at which each transfer of the steady load was submitted.
+    pub submission_times_us: BTreeMap<TransactionId, u64>,
+    pub latencies_ms: Vec<u64>,
+    pub producers: Vec<(u64, Name)>,
     /// The state after each final block, by height.
     states: Vec<ChainState>,
     final_transactions: BTreeSet<TransactionId>,
@@ -35,16 +39,15 @@ pub(crate) struct Checker {
     candidates: BTreeMap<u64, BTreeMap<Hash, Block>>,
     /// Each charged account's scaled usage and last charged slot, computed without the node's code.
     windows: BTreeMap<Name, (u128, u64)>,
-    /// The rule that each forged block breaks, by block id in hex.
-    forged_blocks: BTreeMap<String, &'static str>,
+    /// The rule that each forged block breaks.
+    forged_blocks: BTreeMap<Hash, &'static str>,
     /// The machines that rejected each block.
-    rejections: BTreeMap<String, BTreeSet<usize>>,
-    /// The proposal of each signed vote, by vote kind.
-    votes: BTreeMap<VoterView, BTreeMap<String, String>>,
+    rejections: BTreeMap<Hash, BTreeSet<usize>>,
+    votes: BTreeMap<VoterView, BTreeSet<SignedVote>>,
     released_votes: BTreeSet<VoterView>,
     started_streams: BTreeSet<VoterView>,
-    /// The epoch, view and proposal of each machine's last finalize vote with its current disk.
-    last_finalize_votes: BTreeMap<usize, ((u64, u64), String)>,
+    /// The epoch, view and block of each machine's last finalize vote with its current disk.
+    last_finalize_votes: BTreeMap<usize, ((u64, u64), Hash)>,
 }
 
 impl Checker {
@@ -60,6 +63,9 @@ impl Checker {
             chain,
             counters: BTreeMap::new(),
             is_halt_expected: false,
+            submission_times_us: BTreeMap::new(),
+            latencies_ms: Vec::new(),
+            producers: Vec::new(),
             states: vec![state],
             final_transactions: BTreeSet::new(),
             candidates: BTreeMap::new(),
@@ -142,6 +148,9 @@ impl Checker {
                 self.final_transactions.insert(id),
                 "transaction {id} is final twice"
             );
+            let submission_time_us = self.submission_times_us.remove(&id);
+            self.latencies_ms
+                .extend(submission_time_us.map(|time_us| (true_time_us - time_us) / 1_000));
             check_inputs(entry, block_time_us);
             self.charge_sender(entry, block.header.slot);
             self.add_count(
@@ -163,6 +172,11 @@ impl Checker {
                 "usage window of {name} at height {height}"
             );
         }
+        let genesis_time_us = get_block_time_us(self.states[0].header.slot).unwrap();
+        self.producers.push((
+            (true_time_us - genesis_time_us) / 1_000,
+            block.header.producer,
+        ));
         self.count_overlapping_candidates(block);
         self.add_count("chain.final_blocks", 1);
         self.add_count(
@@ -216,19 +230,19 @@ impl Checker {
     }
 
     pub fn record_forgery(&mut self, block_id: Hash, rule: &'static str) {
-        self.forged_blocks.insert(block_id.to_string(), rule);
+        self.forged_blocks.insert(block_id, rule);
     }
 
     /// A node may reject only a forged block, and only under the rule that the block breaks.
-    pub fn check_rejection(&mut self, machine_index: usize, block_id: &str, rule: &str) {
-        let expected = self.forged_blocks.get(block_id).copied();
+    pub fn check_rejection(&mut self, machine_index: usize, block_id: Hash, rule: &str) {
+        let expected = self.forged_blocks.get(&block_id).copied();
         assert_eq!(
             Some(rule),
             expected,
             "verdict of machine {machine_index} on block {block_id}"
         );
         self.add_count(format!("rejected_block.{rule}"), 1);
-        let machines = self.rejections.entry(block_id.to_owned()).or_default();
+        let machines = self.rejections.entry(block_id).or_default();
         machines.insert(machine_index);
         let maximum = self
             .counters
@@ -248,14 +262,14 @@ impl Checker {
         final_header: &SignedHeader,
         candidates: &[Block],
     ) {
-        let Some((round, proposal)) = self.last_finalize_votes.get(&machine_index) else {
+        let Some((round, voted_id)) = self.last_finalize_votes.get(&machine_index) else {
             return;
         };
         let mut block_ids = candidates.iter().map(Block::id).chain([final_header.id()]);
         assert!(
             (final_header.epoch, final_header.view) >= *round
-                || block_ids.any(|block_id| proposal.contains(&block_id.to_string())),
-            "machine {machine_index} lost the block that it voted to finalize: {proposal}"
+                || block_ids.any(|block_id| block_id == *voted_id),
+            "machine {machine_index} lost the block that it voted to finalize: {voted_id}"
         );
     }
 
@@ -273,27 +287,34 @@ impl Checker {
 
     /// An honest producer never signs conflicting votes, whatever happened to its disk. The one
     /// exception is a nullify vote that the gate releases to end a stall.
-    pub fn check_vote(&mut self, voter_view: VoterView, kind: &str, proposal: &str) {
-        if kind == "Finalize" {
+    pub fn check_vote(&mut self, voter_view: VoterView, vote: SignedVote) {
+        use SignedVote::{Finalize, Notarize, Nullify};
+        if let Finalize { block_id, .. } = vote {
             let (machine_index, epoch, view) = voter_view;
             self.last_finalize_votes
-                .insert(machine_index, ((epoch, view), proposal.to_owned()));
+                .insert(machine_index, ((epoch, view), Hash(block_id)));
         }
         let votes = self.votes.entry(voter_view).or_default();
-        let previous = votes.insert(kind.to_owned(), proposal.to_owned());
-        let has_conflict = votes.contains_key("Nullify") && votes.contains_key("Finalize");
-        let is_released = self.released_votes.contains(&voter_view);
+        let conflicting_vote = votes
+            .iter()
+            .copied()
+            .find(|&earlier| match (earlier, vote) {
+                (Notarize { .. }, Notarize { .. }) | (Finalize { .. }, Finalize { .. }) => {
+                    earlier != vote
+                }
+                (Nullify, Finalize { .. }) | (Finalize { .. }, Nullify) => true,
+                _ => false,
+            });
+        let is_new = votes.insert(vote);
         assert!(
-            previous
-                .as_ref()
-                .is_none_or(|previous| previous == proposal)
-                && (!has_conflict || (is_released && kind == "Nullify")),
-            "double vote at (machine, epoch, view) {voter_view:?}: {votes:?}, previously {previous:?}"
+            conflicting_vote.is_none()
+                || (vote == Nullify && self.released_votes.contains(&voter_view)),
+            "double vote at (machine, epoch, view) {voter_view:?}: {vote:?} after {conflicting_vote:?}"
         );
         self.add_count("consensus.votes", 1);
         self.add_count(
             "gate.released_conflicts",
-            (has_conflict && previous.is_none()).into(),
+            (conflicting_vote.is_some() && is_new).into(),
         );
     }
 }

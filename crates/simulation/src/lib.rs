@@ -8,11 +8,11 @@ mod byzantine;
 mod checker;
 mod client;
 mod cluster;
-mod log_monitor;
 mod machine;
 #[cfg(test)]
 mod mesh_tests;
 mod node_process;
+mod observation;
 mod runtime;
 mod scenario;
 
@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use commonware_runtime::{Runner, deterministic};
-use meterchain_types::get_block_time_us;
+use meterchain_types::{Name, get_block_time_us};
 use parking_lot::Mutex;
 use tracing_subscriber::filter::Targets;
 
@@ -39,9 +39,18 @@ pub struct Report {
     pub fingerprint: String,
     /// See [`Counters`].
     pub counters: Counters,
+    /// The time from submission to finality of each transfer of [`Scenario::transfers_per_second`], sorted.
+    pub latencies_ms: Vec<u64>,
+    /// The producer of each final block, with the time of its finality since genesis.
+    pub producers: Vec<(u64, Name)>,
 }
 
 impl Report {
+    /// Returns the latency that `percent` of the transfers did not exceed.
+    pub fn get_latency_ms(&self, percent: usize) -> u64 {
+        self.latencies_ms[(self.latencies_ms.len() * percent).div_ceil(100) - 1]
+    }
+
     /// Returns the counter `name`, or 0.
     pub fn get_count(&self, name: &str) -> u64 {
         self.counters.get(name).copied().unwrap_or(0)
@@ -55,7 +64,7 @@ pub fn run_scenario(scenario: &Scenario, log_filter: Targets) -> Result<Report, 
     let start_time =
         SystemTime::UNIX_EPOCH + Duration::from_micros(get_block_time_us(genesis.slot).unwrap());
     let checker = Arc::new(Mutex::new(checker::Checker::new(&genesis)));
-    let _subscriber_guard = log_monitor::install_monitor(checker.clone(), log_filter, start_time);
+    let _guards = observation::install_monitor(checker.clone(), log_filter, start_time);
     let config = deterministic::Config::new()
         .with_seed(scenario.seed)
         .with_start_time(start_time)
@@ -76,9 +85,12 @@ pub fn run_scenario(scenario: &Scenario, log_filter: Targets) -> Result<Report, 
             .or(panic.downcast_ref::<&str>().copied());
         message.unwrap_or("panic without a message").to_owned()
     })?;
-    let checker = checker.lock();
+    let mut checker = checker.lock();
+    checker.latencies_ms.sort_unstable();
     Ok(Report {
         fingerprint: format!("{schedule_digest}-{}", checker.get_head().header.id()),
         counters: checker.counters.clone(),
+        latencies_ms: checker.latencies_ms.clone(),
+        producers: checker.producers.clone(),
     })
 }

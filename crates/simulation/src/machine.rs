@@ -73,10 +73,35 @@ pub(crate) struct Conditions {
     pub sync_latency: Duration,
     /// The upper bound of the delay before each step of a CPU-bound task.
     pub cpu_latency: Duration,
+    /// The time that executing or replaying one transaction keeps the CPU-bound tasks busy.
+    pub transaction_time: Duration,
+    /// Added to each sync of the journal, the block log and the state.
+    pub added_sync_latency: Duration,
+    /// Added to each packet that the machine sends.
+    pub added_delay: Duration,
+    /// The capacity of the machine's link in each direction, if it is limited.
+    pub link_kbit_per_second: Option<u64>,
     pub loss_percent: u32,
     pub paused_until: Option<SystemTime>,
     /// A change breaks the machine's connections.
     pub reset_count: u64,
+}
+
+/// What a task waits for besides its inputs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum TaskKind {
+    Shared,
+    CpuBound,
+    /// It syncs files without yielding, which the simulation charges before each of its steps.
+    DiskBound,
+}
+
+/// The resources that do one thing at a time.
+#[derive(Clone, Copy)]
+pub(crate) enum Resource {
+    Cpu,
+    Uplink,
+    Downlink,
 }
 
 pub(crate) struct Machine {
@@ -90,6 +115,8 @@ pub(crate) struct Machine {
     /// The conditions while no fault is active.
     pub normal_conditions: Conditions,
     cpu_time_ns: Mutex<u64>,
+    /// When each [`Resource`] finishes its queued work.
+    idle_times: Mutex<[SystemTime; 3]>,
 }
 
 impl Machine {
@@ -112,6 +139,7 @@ impl Machine {
             conditions: Mutex::new(conditions.clone()),
             normal_conditions: conditions,
             cpu_time_ns: Mutex::default(),
+            idle_times: Mutex::new([SystemTime::UNIX_EPOCH; 3]),
         }
     }
 
@@ -144,15 +172,40 @@ impl Machine {
     }
 
     /// Returns the time at which a task that is ready may run, unless it may run now.
-    pub fn get_resume_time(&self, is_cpu_bound: bool) -> Option<SystemTime> {
-        let Conditions {
-            paused_until,
-            cpu_latency,
-            ..
-        } = *self.conditions.lock();
-        let is_slow = is_cpu_bound && !cpu_latency.is_zero();
-        let delayed_time = is_slow.then(|| self.clock.current() + self.draw_duration(cpu_latency));
-        delayed_time.max(paused_until.filter(|time| *time > self.clock.current()))
+    pub fn get_resume_time(&self, kind: TaskKind) -> Option<SystemTime> {
+        let (conditions, now) = (self.conditions.lock().clone(), self.clock.current());
+        let mut resume_time = match kind {
+            TaskKind::Shared => now,
+            TaskKind::CpuBound => self.idle_times.lock()[Resource::Cpu as usize].max(now),
+            TaskKind::DiskBound => now + conditions.added_sync_latency,
+        };
+        if kind != TaskKind::Shared && !conditions.cpu_latency.is_zero() {
+            resume_time += self.draw_duration(conditions.cpu_latency);
+        }
+        Some(resume_time)
+            .max(conditions.paused_until)
+            .filter(|time| *time > now)
+    }
+
+    /// Queues work of `duration` that is available at `start_time`, and returns when it ends.
+    pub fn occupy(
+        &self,
+        resource: Resource,
+        start_time: SystemTime,
+        duration: Duration,
+    ) -> SystemTime {
+        if duration.is_zero() {
+            return start_time;
+        }
+        let idle_time = &mut self.idle_times.lock()[resource as usize];
+        *idle_time = start_time.max(*idle_time) + duration;
+        *idle_time
+    }
+
+    /// Returns how long `byte_count` bytes occupy the machine's link.
+    pub fn get_transfer_time(&self, byte_count: usize) -> Duration {
+        let rate = self.conditions.lock().link_kbit_per_second;
+        Duration::from_micros(rate.map_or(0, |rate| byte_count as u64 * 8_000 / rate))
     }
 
     pub fn draw_network_latency(&self) -> Duration {
@@ -160,7 +213,8 @@ impl Machine {
     }
 
     pub fn draw_sync_latency(&self) -> Duration {
-        self.draw_duration(self.conditions.lock().sync_latency)
+        let conditions = self.conditions.lock();
+        self.draw_duration(conditions.sync_latency) + conditions.added_sync_latency
     }
 
     fn draw_duration(&self, maximum: Duration) -> Duration {

@@ -71,6 +71,14 @@ pub enum Fault {
     Pause,
     /// Each step of replay and each journal sync takes up to this long.
     SlowHardware { latency_ms: u64 },
+    /// Each transaction takes this many times as long to execute or replay.
+    SlowCpu { factor: u32 },
+    /// Each sync takes this much longer.
+    SlowDisk { sync_ms: u64 },
+    /// Every packet that the machines send is delayed by this long.
+    FixedDelay { delay_ms: u64 },
+    /// The machines' links carry at most this much in each direction.
+    SlowLink { kbit_per_second: u64 },
     /// The operator schedules a new epoch, which swaps the last producer and the first standby.
     EpochChange,
     /// The operator schedules an epoch whose producers are these machines.
@@ -120,6 +128,10 @@ pub struct Scenario {
     pub duration_ms: u64,
     /// Clients add transfers to the regular traffic to keep this many transactions pending.
     pub backlog_count: usize,
+    /// A steady load whose latency is reported. It goes to the machines that no fault names.
+    pub transfers_per_second: u64,
+    /// The time that a healthy machine takes to execute or replay one transaction.
+    pub transaction_time_us: u64,
     /// The block budget, in `arcade` transactions per second.
     pub capacity_per_second: u64,
     /// The schedule.
@@ -141,6 +153,8 @@ impl Scenario {
             network_latency_ms: 2,
             duration_ms,
             backlog_count: 0,
+            transfers_per_second: 0,
+            transaction_time_us: 0,
             capacity_per_second: 6_000,
             faults: Vec::new(),
         }
@@ -223,6 +237,13 @@ impl Scenario {
                 .faults
                 .push(generator.generate_fault(rng, kind, duration_ms));
         }
+        scenario.transaction_time_us = *[0, 50, 2_000].choose(rng).unwrap();
+        for _ in 0..*[0, 0, 1, 3].choose(rng).unwrap() {
+            let kind = rng.random_range(FaultGenerator::DEGRADATION_KINDS);
+            scenario
+                .faults
+                .push(generator.generate_fault(rng, kind, duration_ms));
+        }
         scenario
             .faults
             .retain(|fault| !fault.machine_indexes.is_empty());
@@ -294,6 +315,7 @@ struct FaultGenerator {
 
 impl FaultGenerator {
     const KIND_COUNT: usize = 19;
+    const DEGRADATION_KINDS: Range<usize> = Self::KIND_COUNT..Self::KIND_COUNT + 4;
 
     fn generate_fault(
         &self,
@@ -337,7 +359,19 @@ impl FaultGenerator {
                 latency_ms: rng.random_range(20..600),
             },
             17 => Fault::Crash(DiskFault::LostBlocks),
-            _ => Fault::EpochChange,
+            18 => Fault::EpochChange,
+            19 => Fault::SlowCpu {
+                factor: rng.random_range(2..100),
+            },
+            20 => Fault::SlowDisk {
+                sync_ms: rng.random_range(20..500),
+            },
+            21 => Fault::FixedDelay {
+                delay_ms: rng.random_range(50..500),
+            },
+            _ => Fault::SlowLink {
+                kbit_per_second: rng.random_range(200..5_000),
+            },
         };
         let candidates = match fault {
             Fault::Crash(DiskFault::Kill | DiskFault::PowerLoss) => &self.machines,

@@ -223,13 +223,19 @@ impl EpochConfig {
         self.parameters.validate()
     }
 
-    /// Returns `producers[(epoch + view) mod n]`, or `None` if there is no producer.
-    pub fn get_leader(&self, view: u64) -> Option<&Producer> {
+    /// Returns the index of the producer that leads `view`, `(epoch + view) mod n`, or `None` if
+    /// there is no producer. This is the one leader schedule; the consensus engine calls it too.
+    pub fn get_leader_index(&self, view: u64) -> Option<usize> {
         let producer_count = u128::try_from(self.producers.len()).ok()?;
         let index = u128::from(self.epoch)
             .checked_add(u128::from(view))?
             .checked_rem(producer_count)?;
-        self.producers.get(usize::try_from(index).ok()?)
+        usize::try_from(index).ok()
+    }
+
+    /// Returns the producer that leads `view`.
+    pub fn get_leader(&self, view: u64) -> Option<&Producer> {
+        self.producers.get(self.get_leader_index(view)?)
     }
 
     /// Returns the producer that signs with `public_key`.

@@ -11,6 +11,7 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Message, Recipients};
 use commonware_parallel::Sequential;
 use meterchain_crypto::get_quorum;
+use meterchain_platform::{NodeEvent, emit_event};
 use rand::RngExt;
 use tokio::sync::{mpsc, watch};
 
@@ -132,6 +133,10 @@ impl<E: RuntimeContext> Poller<E> {
                     view,
                     "gate released a nullify vote"
                 );
+                emit_event(NodeEvent::NullifyReleased {
+                    epoch: self.control.epoch,
+                    view,
+                });
                 gate.lock().limits.released_view = view;
             }
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use commonware_storage::metadata::{self, Metadata};
 use commonware_utils::sequence::U64;
+use meterchain_platform::{NodeEvent, emit_event};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
@@ -99,6 +100,7 @@ async fn open_store<E: RuntimeContext>(
         Err(metadata::Error::Runtime(error)) if !is_corruption(&error) => Err(error.into()),
         Err(error) => {
             tracing::warn!(%error, "deleting the corrupt rejoin gate record");
+            emit_event(NodeEvent::VotingRecordRepaired);
             remove_partition(context, RECORD_PARTITION).await?;
             Ok(write_entry(open_metadata().await?, (epoch, 0)).await?)
         }

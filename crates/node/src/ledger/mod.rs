@@ -20,7 +20,7 @@ use meterchain_chain::{BlockError, BlockReplayer, Chain, ChainState, VerifiedEnt
 use meterchain_consensus::{Channel, Event};
 use meterchain_mempool::Mempool;
 use meterchain_network::{Network, NetworkStatus};
-use meterchain_platform::{Clocks, report_progress};
+use meterchain_platform::{Clocks, NodeEvent, emit_event, report_progress};
 use meterchain_storage::HistoryStore;
 use meterchain_storage::snapshot::StagedSnapshot;
 use meterchain_types::{Block, Certificate, Hash, LocalFault, Name, get_block_time_us};
@@ -222,6 +222,9 @@ impl Ledger {
                     .network_round
                     .send_replace(Some(Round { epoch, view }));
             }
+            Event::TurnSkipped { producer, reason } => {
+                self.services.metrics.record_skipped_turn(producer, reason);
+            }
             Event::PeerAhead { .. } => self.services.network.request_catch_up(),
             Event::Equivocation { producer } => self.services.metrics.record_equivocation(producer),
         }
@@ -327,7 +330,9 @@ impl Ledger {
                 }
                 ProposerAction::Step { seal_time } => {
                     let build = self.build.as_mut().expect(HAS_BUILD);
-                    self.proposer.schedule_step(build.execute_step(seal_time)?);
+                    let time = build.execute_step(seal_time)?;
+                    self.proposer
+                        .schedule_step(time, self.services.timers.get_uptime());
                     break;
                 }
                 ProposerAction::Seal(reply) => {
@@ -345,6 +350,7 @@ impl Ledger {
                 ProposerAction::Discard => self.build = None,
                 ProposerAction::RepeatedBoundary(view) => {
                     debug!(view = view.view, "proposing the epoch boundary again");
+                    emit_event(NodeEvent::BoundaryRepeated);
                     self.build = None;
                 }
                 ProposerAction::Declined(view, reason) => {
@@ -352,10 +358,13 @@ impl Ledger {
                         DeclineReason::Behind => {
                             debug!(view = view.view, "declined to lead while catching up");
                         }
-                        DeclineReason::ParentMissing => warn!(
-                            view = view.view,
-                            "declined to lead because the parent block is not replayed yet"
-                        ),
+                        DeclineReason::ParentMissing => {
+                            warn!(
+                                view = view.view,
+                                "declined to lead because the parent block is not replayed yet"
+                            );
+                            emit_event(NodeEvent::ParentMissing);
+                        }
                     }
                     self.build = None;
                 }
@@ -379,6 +388,10 @@ impl Ledger {
             }
             ReplayResult::Invalid(error) => {
                 warn!(%block_id, producer = %header.producer, rule = error.rule(), %error, "rejected an invalid block");
+                emit_event(NodeEvent::BlockRejected {
+                    block_id: block_id.0,
+                    rule: error.rule(),
+                });
                 self.services.metrics.record_invalid_block(error.rule());
                 self.fork_choice
                     .record_invalid_block(&block_id, error.to_string());
@@ -457,6 +470,9 @@ impl Ledger {
                 continue;
             }
             let replay_block = || {
+                emit_event(NodeEvent::TransactionsExecuted {
+                    count: final_block.block.entries.len(),
+                });
                 let mut replayer =
                     BlockReplayer::new(&self.services.chain, &parent, header.context())?;
                 replayer.replay(&entries?)?;
@@ -541,6 +557,7 @@ impl Ledger {
                     round,
                 } => {
                     debug!(%block_id, %peer, view = round.view, "requested a missing block");
+                    emit_event(NodeEvent::BlockRequested);
                     self.services.metrics.block_requests.inc();
                     if let Some(mesh) = mesh {
                         let request = BlockMessage::Request { block_id };

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use meterchain_chain::{BlockError, BlockReplayer, Chain, ChainState, VerifiedEntries};
+use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::{Block, Hash, LocalFault};
 
 use super::fork_choice::ForkChoice;
@@ -41,6 +42,9 @@ impl StreamReplay {
             None => BlockReplayer::new(chain, parent, self.position.context)?,
         };
         for entries in self.backlog.drain(..chunk_count) {
+            emit_event(NodeEvent::TransactionsExecuted {
+                count: entries.len(),
+            });
             if entries.is_empty() {
                 replayer.compute_root()?;
             } else if let Some(advanced) = replayer.replay_until(&entries, is_cancelled)? {
@@ -123,6 +127,9 @@ impl Replays {
             // Replaying the body whole makes the reported rule independent of how it was divided
             // into chunks.
             _ if block.has_matching_body() => {
+                emit_event(NodeEvent::TransactionsExecuted {
+                    count: block.entries.len(),
+                });
                 self.chain.apply_block_until(parent, block, is_cancelled)
             }
             _ => return Ok(ReplayResult::WrongBody),

@@ -5,6 +5,7 @@ mod registry;
 mod relay;
 mod status;
 
+use meterchain_consensus::SkipReason;
 use meterchain_types::Name;
 use prometheus::{GaugeVec, IntCounter, IntCounterVec};
 
@@ -22,6 +23,7 @@ pub struct NodeMetrics {
     fork_switches: IntCounterVec,
     invalid_blocks: IntCounterVec,
     equivocations: IntCounterVec,
+    skipped_turns: IntCounterVec,
     refusals: IntCounterVec,
     pub(crate) block_requests: IntCounter,
     pub(crate) activities: Activities,
@@ -48,6 +50,11 @@ impl Default for NodeMetrics {
                 "equivocations_total",
                 &["producer"],
                 "Conflicting votes",
+            ),
+            skipped_turns: registry.add_counters(
+                "skipped_turns_total",
+                &["producer", "reason"],
+                "Views that made no block, by leader and by the cause that this producer saw",
             ),
             refusals: registry.add_counters(
                 "refusals_total",
@@ -111,6 +118,12 @@ impl NodeMetrics {
     pub(crate) fn record_equivocation(&self, producer: Name) {
         self.equivocations
             .with_label_values(&[producer.as_str()])
+            .inc();
+    }
+
+    pub(crate) fn record_skipped_turn(&self, producer: Name, reason: SkipReason) {
+        self.skipped_turns
+            .with_label_values(&[producer.as_str(), reason.into()])
             .inc();
     }
 

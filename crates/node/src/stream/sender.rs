@@ -7,6 +7,7 @@ use bytes::Bytes;
 use meterchain_consensus::Channel;
 use meterchain_crypto::get_quorum;
 use meterchain_network::Network;
+use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::{BlockEntry, Name, SignedHeader};
 use tracing::debug;
 
@@ -156,6 +157,9 @@ impl StreamSender {
     fn send_chunk(&self, index: u32, message: Bytes, recipients: &[Name]) {
         let (Round { epoch, view }, byte_count) = (self.round, message.len());
         debug!(epoch, view, index, byte_count, "sent a chunk");
+        if index == 0 {
+            emit_event(NodeEvent::StreamStarted { epoch, view });
+        }
         self.feedback.retain_chunk(self.round, message.clone());
         self.publish_message(recipients, message);
     }
@@ -173,13 +177,8 @@ impl StreamSender {
         if is_small || !self.can_relay() {
             return Vec::new();
         }
-        let active_peers: Vec<Name> = self
-            .peers
-            .iter()
-            .copied()
-            .filter(|peer| self.mesh.status.is_peer_active(peer))
-            .collect();
-        active_peers
+        self.mesh
+            .list_prompt_peers(&self.peers)
             .into_iter()
             .cycle()
             .skip(chunk.index as usize * RELAY_COUNT)

@@ -165,7 +165,7 @@ impl ByzantineProducer {
 
     fn should_respond(&self) -> bool {
         match self.style {
-            VotingStyle::Echo | VotingStyle::LateEcho => true,
+            VotingStyle::Echo | VotingStyle::LateEcho | VotingStyle::Hostile => true,
             VotingStyle::SelectiveEcho => self.machine.rng.lock().random(),
             VotingStyle::Silent => false,
         }

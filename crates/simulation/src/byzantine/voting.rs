@@ -7,6 +7,7 @@ use commonware_codec::Encode;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Finalize, Notarize, Nullify, Proposal, Vote};
 use commonware_consensus::types::Round;
+use commonware_consensus::{Epochable, Viewable};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256::Digest;
 
@@ -21,6 +22,8 @@ pub enum VotingStyle {
     /// It notarizes only after the peer has voted to nullify, and nullifies a moment later.
     /// When the quorum depends on it, notarized blocks accumulate without becoming final.
     LateEcho,
+    /// It answers every vote with nullify votes for that view and the next.
+    Hostile,
     /// It signs only its own proposals.
     Silent,
 }
@@ -28,7 +31,7 @@ pub enum VotingStyle {
 /// Signs each vote of one epoch once, however many peers get it.
 pub(super) struct EchoVoter {
     scheme: Scheme,
-    is_late: bool,
+    style: VotingStyle,
     /// The encoded notarize and finalize votes, by encoded proposal.
     approvals: BTreeMap<Bytes, [Bytes; 2]>,
     nullify_votes: BTreeMap<Round, Bytes>,
@@ -53,7 +56,7 @@ impl EchoVoter {
     pub fn new(scheme: Scheme, style: VotingStyle) -> Self {
         Self {
             scheme,
-            is_late: style == VotingStyle::LateEcho,
+            style,
             approvals: BTreeMap::new(),
             nullify_votes: BTreeMap::new(),
             postponed_proposals: BTreeMap::new(),
@@ -63,7 +66,10 @@ impl EchoVoter {
     /// Returns the encoded votes that answer `vote` of `peer`.
     pub fn answer_vote(&mut self, peer: PublicKey, vote: Vote<Scheme, Digest>) -> Vec<Bytes> {
         match vote {
-            Vote::Notarize(Notarize { proposal, .. }) if self.is_late => {
+            vote if self.style == VotingStyle::Hostile => [vote.view(), vote.view().next()]
+                .map(|view| self.sign_nullify(Round::new(vote.epoch(), view)))
+                .to_vec(),
+            Vote::Notarize(Notarize { proposal, .. }) if self.style == VotingStyle::LateEcho => {
                 self.postponed_proposals
                     .insert((peer, proposal.round), proposal);
                 Vec::new()
@@ -72,13 +78,22 @@ impl EchoVoter {
             Vote::Nullify(Nullify { round, .. }) => {
                 let proposal = self.postponed_proposals.remove(&(peer, round));
                 let notarize = proposal.map(|proposal| self.approve_proposal(proposal)[0].clone());
-                let sign_vote =
-                    || encode_vote(Nullify::sign::<Digest>(&self.scheme, round).map(Vote::Nullify));
-                let nullify = self.nullify_votes.entry(round).or_insert_with(sign_vote);
-                notarize.into_iter().chain([nullify.clone()]).collect()
+                notarize
+                    .into_iter()
+                    .chain([self.sign_nullify(round)])
+                    .collect()
             }
             Vote::Finalize(_) => Vec::new(),
         }
+    }
+
+    fn sign_nullify(&mut self, round: Round) -> Bytes {
+        let sign_vote =
+            || encode_vote(Nullify::sign::<Digest>(&self.scheme, round).map(Vote::Nullify));
+        self.nullify_votes
+            .entry(round)
+            .or_insert_with(sign_vote)
+            .clone()
     }
 
     fn approve_proposal(&mut self, proposal: Proposal<Digest>) -> &[Bytes; 2] {

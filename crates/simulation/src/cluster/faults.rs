@@ -138,6 +138,19 @@ fn update_conditions(machine: &Machine, scheduled: &ScheduledFault, is_active: b
         Fault::Delay { latency_ms } => {
             conditions.network_latency = select_latency(latency_ms, normal.network_latency)
         }
+        Fault::SlowCpu { factor } => {
+            conditions.transaction_time =
+                normal.transaction_time * if is_active { factor } else { 1 }
+        }
+        Fault::SlowDisk { sync_ms } => {
+            conditions.added_sync_latency = select_latency(sync_ms, Duration::ZERO)
+        }
+        Fault::FixedDelay { delay_ms } => {
+            conditions.added_delay = select_latency(delay_ms, Duration::ZERO)
+        }
+        Fault::SlowLink { kbit_per_second } => {
+            conditions.link_kbit_per_second = is_active.then_some(kbit_per_second)
+        }
         Fault::ConnectionReset => conditions.reset_count += 1,
         Fault::ClockJump { offset_ms } => {
             conditions.clock_offset_ms = if is_active {

@@ -27,10 +27,13 @@ const BACKUP_INTERVAL_MS: usize = 2_203;
 const RECOVERY_TIMEOUT_MS: u64 = 90_000;
 /// The number of new blocks that every node must finalize after the last fault.
 const RECOVERY_BLOCK_COUNT: u64 = 4;
+/// The steady load starts once the nodes have connected.
+const LOAD_START_MS: u64 = 3_000;
 const MAX_REQUEST_TRANSACTIONS: usize = 1_000;
 
 enum Step<'a> {
     Tick,
+    Transfer,
     Backup,
     FailPermanently(usize),
     StartFault(&'a ScheduledFault),
@@ -86,6 +89,7 @@ impl<'a> Cluster<'a> {
                     .random_range(-scenario.clock_skew_ms..=scenario.clock_skew_ms),
                 network_latency: Duration::from_millis(scenario.network_latency_ms) / 2,
                 sync_latency: Duration::from_millis(context.random_range(1..5)),
+                transaction_time: Duration::from_micros(scenario.transaction_time_us),
                 ..Conditions::default()
             };
             Arc::new(Machine::new(
@@ -134,8 +138,11 @@ impl<'a> Cluster<'a> {
             self.context
                 .sleep_until(start_time + Duration::from_millis(time_ms))
                 .await;
+            let is_transfer = matches!(step, Step::Transfer);
             self.apply_step(step);
-            self.supervise_nodes();
+            if !is_transfer {
+                self.supervise_nodes();
+            }
         }
         self.check_recovery().await;
         for index in self.scenario.list_honest_machines() {
@@ -152,6 +159,7 @@ impl<'a> Cluster<'a> {
                     .extend(missing.map(|_| self.generator.generate_transfer(final_slot)));
                 self.unsent.push(self.generator.generate_action(final_slot));
             }
+            Step::Transfer => self.send_transfer(final_slot),
             Step::Backup => {
                 for (machine, service) in self.machines.iter().zip(&mut self.services) {
                     service
@@ -308,25 +316,41 @@ impl<'a> Cluster<'a> {
                 .copied()
                 .sample(&mut self.context, node_count)
             {
-                let process = self.services[index].process.as_ref().unwrap();
-                let (admission, request) = (process.admission.clone(), request.to_vec());
-                let (checker, submissions) = (self.checker.clone(), self.submissions.clone());
-                process
-                    .request_context
-                    .child("request")
-                    .spawn(move |_| async move {
-                        let results = admission.submit(request.clone(), Origin::Client).await;
-                        for (transaction, result) in request.into_iter().zip(results) {
-                            submissions.check_answer(
-                                &mut checker.lock(),
-                                index,
-                                transaction,
-                                result,
-                            );
-                        }
-                    });
+                self.submit_request(index, request);
             }
         }
+    }
+
+    fn send_transfer(&mut self, final_slot: u64) {
+        let faults = &self.scenario.faults;
+        let healthy_machines = (self.scenario.list_honest_machines()).filter(|index| {
+            faults
+                .iter()
+                .all(|scheduled| !scheduled.machine_indexes.contains(index))
+        });
+        let index = healthy_machines.choose(&mut self.context).unwrap();
+        let transfer = self.generator.generate_transfer(final_slot);
+        let time_us = self.machines[index].get_true_time_us();
+        self.checker
+            .lock()
+            .submission_times_us
+            .insert(transfer.id(), time_us);
+        self.submit_request(index, &[transfer]);
+    }
+
+    fn submit_request(&self, index: usize, request: &[SignedTransaction]) {
+        let process = self.services[index].process.as_ref().unwrap();
+        let (admission, request) = (process.admission.clone(), request.to_vec());
+        let (checker, submissions) = (self.checker.clone(), self.submissions.clone());
+        process
+            .request_context
+            .child("request")
+            .spawn(move |_| async move {
+                let results = admission.submit(request.clone(), Origin::Client).await;
+                for (transaction, result) in request.into_iter().zip(results) {
+                    submissions.check_answer(&mut checker.lock(), index, transaction, result);
+                }
+            });
     }
 
     /// Every surviving node must become ready, finalize new blocks and empty its pool exactly.
@@ -389,7 +413,15 @@ fn list_steps(scenario: &Scenario) -> Vec<(u64, Step<'_>)> {
             .step_by(TICK_MS as usize)
             .map(|time_ms| (time_ms, Step::Tick)),
     );
-
+    let load_duration_ms = scenario.duration_ms.saturating_sub(LOAD_START_MS);
+    steps.extend(
+        (0..load_duration_ms * scenario.transfers_per_second / 1_000).map(|index| {
+            (
+                LOAD_START_MS + index * 1_000 / scenario.transfers_per_second,
+                Step::Transfer,
+            )
+        }),
+    );
     steps.extend(
         scenario
             .permanent_failures

@@ -13,9 +13,14 @@ use commonware_runtime::{Clock, Error, Handle, Metrics, Name, Spawner, Superviso
 use rand::{TryCryptoRng, TryRng};
 
 use super::SimulatedNetwork;
-use crate::machine::Machine;
+use crate::machine::{Machine, Resource, TaskKind};
+
+/// The labels of the node's tasks that sync files.
+const DISK_BOUND_LABELS: [&str; 2] = ["committer", "checkpoints"];
 
 thread_local! {
+    /// The transactions that the task being polled has executed.
+    static EXECUTED_COUNT: Cell<u32> = const { Cell::new(0) };
     static CURRENT_TASK: Cell<(usize, SystemTime)> = const { Cell::new((0, SystemTime::UNIX_EPOCH)) };
 }
 
@@ -24,7 +29,12 @@ pub(crate) fn get_current_task() -> (usize, SystemTime) {
     CURRENT_TASK.get()
 }
 
-/// Attributes the following log events to `machine`.
+/// Makes the current task's machine pay for `transaction_count` transactions after this poll.
+pub(crate) fn charge_execution(transaction_count: usize) {
+    EXECUTED_COUNT.set(EXECUTED_COUNT.get() + transaction_count as u32);
+}
+
+/// Attributes the following events to `machine`.
 pub(crate) fn set_current_task(machine: &Machine) {
     CURRENT_TASK.set((machine.index, machine.clock.current()));
 }
@@ -34,8 +44,8 @@ pub(crate) struct ProcessContext {
     inner: deterministic::Context,
     pub(super) machine: Arc<Machine>,
     pub(super) network: Arc<SimulatedNetwork>,
-    /// Whether the next task asked for its own thread, which marks it as CPU-bound.
-    is_dedicated: bool,
+    /// The kind of the next task. One that asks for its own thread is bound by the CPU or the disk.
+    task_kind: TaskKind,
 }
 
 impl ProcessContext {
@@ -48,7 +58,7 @@ impl ProcessContext {
             inner,
             machine,
             network,
-            is_dedicated: false,
+            task_kind: TaskKind::Shared,
         }
     }
 }
@@ -59,8 +69,21 @@ impl Spawner for ProcessContext {
     }
 
     fn dedicated(self) -> Self {
+        let is_disk_bound = DISK_BOUND_LABELS.contains(
+            &self
+                .inner
+                .name()
+                .label
+                .rsplit('_')
+                .next()
+                .unwrap_or_default(),
+        );
         Self {
-            is_dedicated: true,
+            task_kind: if is_disk_bound {
+                TaskKind::DiskBound
+            } else {
+                TaskKind::CpuBound
+            },
             ..self
         }
     }
@@ -75,7 +98,7 @@ impl Spawner for ProcessContext {
             inner,
             machine,
             network,
-            is_dedicated,
+            task_kind,
         } = self;
         inner.spawn(move |inner| {
             let mut task = Box::pin(create_task(Self::new(inner, machine.clone(), network)));
@@ -85,7 +108,7 @@ impl Spawner for ProcessContext {
                     .get_or_insert_with(|| machine.wake_queue.wrap_waker(poll_context.waker()));
                 let poll_context = &mut Context::from_waker(waker);
                 if pause.is_none() {
-                    let resume_time = machine.get_resume_time(is_dedicated);
+                    let resume_time = machine.get_resume_time(task_kind);
                     pause = resume_time.map(|time| Box::pin(machine.clock.sleep_until(time)));
                 }
                 if let Some(sleep) = &mut pause {
@@ -93,7 +116,11 @@ impl Spawner for ProcessContext {
                     pause = None;
                 }
                 set_current_task(&machine);
-                task.as_mut().poll(poll_context)
+                let result = task.as_mut().poll(poll_context);
+                let execution_time =
+                    machine.conditions.lock().transaction_time * EXECUTED_COUNT.take();
+                machine.occupy(Resource::Cpu, machine.clock.current(), execution_time);
+                result
             })
         })
     }

@@ -5,6 +5,6 @@ mod context;
 mod socket;
 mod wake_queue;
 
-pub(crate) use context::{ProcessContext, get_current_task, set_current_task};
+pub(crate) use context::{ProcessContext, charge_execution, get_current_task, set_current_task};
 pub(crate) use socket::SimulatedNetwork;
 pub(crate) use wake_queue::WakeQueue;

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
 use super::ProcessContext;
-use crate::machine::Machine;
+use crate::machine::{Machine, Resource};
 
 type Connection = (SocketAddr, SimulatedSink, SimulatedStream);
 /// The indexes of a source machine and a destination machine.
@@ -100,11 +100,22 @@ impl Sink for SimulatedSink {
             return Err(Error::SendFailed);
         }
         let [source, destination] = &self.endpoints;
-        let arrival_time = source.clock.current()
-            + source.draw_network_latency()
-            + destination.draw_network_latency();
+        let bytes = bytes.into().coalesce();
+        let departure_time = source.occupy(
+            Resource::Uplink,
+            source.clock.current(),
+            source.get_transfer_time(bytes.len()),
+        );
+        let added_delay = source.conditions.lock().added_delay;
+        let latency =
+            added_delay + source.draw_network_latency() + destination.draw_network_latency();
+        let arrival_time = destination.occupy(
+            Resource::Downlink,
+            departure_time + latency,
+            destination.get_transfer_time(bytes.len()),
+        );
         self.packets
-            .send((arrival_time, bytes.into().coalesce()))
+            .send((arrival_time, bytes))
             .map_err(|_| Error::SendFailed)
     }
 }

@@ -166,13 +166,13 @@ fn slow_frozen_and_misdated_validators_reject_nothing() {
 
 /// Leaders rotate, so in one of the runs the frozen producer is the one whose turn begins.
 #[test]
-fn next_leader_frozen_at_the_handover_costs_one_slot() {
+fn next_leader_frozen_at_the_handover_costs_no_slot() {
     let count_missed_slots = |index: usize| {
         let mut scenario = Scenario::new(1, 4, 6_000);
         scenario.add_fault(2_999, 1_000, [index], Fault::Pause);
         run_checked(&scenario).get_count("chain.missed_slots")
     };
-    assert_eq!((0..4).map(count_missed_slots).max(), Some(1));
+    assert_eq!((0..4).map(count_missed_slots).max(), Some(0));
 }
 
 /// The silent producer makes every vote necessary. Machine 3 leaves the set at the boundary, and

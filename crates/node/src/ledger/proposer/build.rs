@@ -2,6 +2,7 @@
 
 use meterchain_chain::{BlockBuilder, ChainState};
 use meterchain_mempool::BlockRoom;
+use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::{Block, BlockContext, LocalFault, Name};
 use tracing::debug;
 
@@ -72,6 +73,7 @@ impl Build {
     pub fn inherit_transactions(&mut self, draft: Self) {
         if draft.round == self.round {
             debug!(view = self.round.view, "discarded a draft");
+            emit_event(NodeEvent::DraftDiscarded);
             (self.source).inherit_transactions(draft.source, draft.builder.into_transactions());
         }
     }
@@ -98,6 +100,9 @@ impl Build {
         }
         let entries = &self.builder.get_entries()[first_index..];
         let entry_count = entries.len();
+        emit_event(NodeEvent::TransactionsExecuted {
+            count: entries.len(),
+        });
         self.stream.send_entries(entries);
         self.source.answer_holders();
         self.stream

@@ -9,13 +9,18 @@ mod policy;
 #[cfg(test)]
 mod tests;
 
+use std::time::Duration;
+
 use meterchain_chain::ChainState;
 use meterchain_consensus::ViewContext;
 use meterchain_types::{Hash, PublicKey, get_slot};
 use tokio::sync::oneshot;
 
 pub(super) use self::build::Build;
-use self::policy::{MAX_BUILD_TIME, MAX_DRAFT_TIME, PARENT_TIMEOUT};
+use self::policy::{
+    MAX_BUILD_TIME, MAX_DRAFT_TIME, MAX_RECOVERY_TIME, MIN_INTERVAL, MIN_RECOVERY_TIME,
+    PARENT_TIMEOUT,
+};
 use super::block_sync::SyncStatus;
 use super::fork_choice::ForkChoice;
 use super::{Now, get_time_until_slot};
@@ -69,6 +74,8 @@ struct Schedule {
     /// No step starts at or after this time.
     end_time: Uptime,
     seal_time: Uptime,
+    /// A backlog postpones the seal until this time at the latest.
+    latest_seal_time: Uptime,
 }
 
 #[derive(Default)]
@@ -119,9 +126,13 @@ impl Proposer {
         }
     }
 
-    pub fn schedule_step(&mut self, time: Uptime) {
+    pub fn schedule_step(&mut self, time: Uptime, now: Uptime) {
         if let State::Drafting(schedule) | State::Building(_, schedule) = &mut self.state {
             schedule.next_step_time = time;
+            let postponed_time = schedule.latest_seal_time.min(now + MIN_INTERVAL);
+            if time <= now && postponed_time > schedule.seal_time {
+                (schedule.end_time, schedule.seal_time) = (postponed_time, postponed_time);
+            }
         }
     }
 
@@ -247,14 +258,25 @@ fn poll_parent(
 }
 
 impl Schedule {
-    /// Schedules a child of `parent` for the next slot boundary.
+    /// Schedules a child of `parent` for the next slot boundary. After a skipped view it fills the
+    /// slot that has just been missed, whose transactions would otherwise wait for a second one.
     fn new(view: ViewContext, parent: &ChainState, now: Now) -> Self {
-        let slot = parent.header.slot.max(get_slot(now.wall_us)) + 1;
-        let seal_time = now.uptime + get_time_until_slot(slot, now.wall_us).min(MAX_BUILD_TIME);
+        let mut slot = parent.header.slot.max(get_slot(now.wall_us)) + 1;
+        let mut build_time = get_time_until_slot(slot, now.wall_us).min(MAX_BUILD_TIME);
+        let mut max_build_time = build_time;
+        if view.view > view.parent_view + 1 {
+            if slot > parent.header.slot + 1 && build_time > MAX_RECOVERY_TIME + MIN_RECOVERY_TIME {
+                (slot, build_time) = (slot - 1, Duration::ZERO);
+            }
+            build_time = build_time.max(MIN_RECOVERY_TIME);
+            max_build_time = build_time.max(MAX_RECOVERY_TIME);
+        }
+        let seal_time = now.uptime + build_time;
         Self {
             plan: BuildPlan { view, slot },
             next_step_time: now.uptime,
             end_time: seal_time,
+            latest_seal_time: now.uptime + max_build_time,
             seal_time,
         }
     }

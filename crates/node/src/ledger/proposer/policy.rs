@@ -13,13 +13,17 @@ use crate::timer::Uptime;
 pub(super) const PARENT_TIMEOUT: Duration = Duration::from_millis(100);
 /// A leader whose clock is behind seals after this long, before the voters time out.
 pub(super) const MAX_BUILD_TIME: Duration = Duration::from_millis(600);
+/// After a skipped view, a leader needs this long to receive the waiting transactions.
+pub(super) const MIN_RECOVERY_TIME: Duration = Duration::from_millis(50);
+/// It then keeps building while they last, for up to this long in all.
+pub(super) const MAX_RECOVERY_TIME: Duration = Duration::from_millis(220);
 /// Voters get a draft's chunks all at once and must catch up with the leader before the seal.
 pub(super) const MAX_DRAFT_TIME: Duration = Duration::from_millis(100);
 /// How often a leader checks whether the quorum has caught up with its stream.
 pub(super) const FLOW_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 const INITIAL_INTERVAL: Duration = Duration::from_millis(15);
-const MIN_INTERVAL: Duration = Duration::from_millis(8);
+pub(super) const MIN_INTERVAL: Duration = Duration::from_millis(8);
 const MAX_INTERVAL: Duration = Duration::from_millis(80);
 /// The batch size that the interval adapts to. It stays below a producer's initial credit.
 const TARGET_TRANSACTION_COUNT: u32 = 320;

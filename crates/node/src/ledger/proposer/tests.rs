@@ -69,7 +69,7 @@ impl Fixture {
                     ProposerAction::Declined(_, reason) => format!("{reason:?}"),
                     ProposerAction::Step { .. } => {
                         let next_time = self.now.uptime + Duration::from_millis(200);
-                        self.proposer.schedule_step(next_time);
+                        self.proposer.schedule_step(next_time, self.now.uptime);
                         "step".into()
                     }
                     _ => "discard".into(),
@@ -161,4 +161,37 @@ fn turn_that_the_engine_has_left_is_discarded() {
     fixture.run_for(10);
     drop(receiver);
     assert_eq!(fixture.run_for(1_000), ["discard 10"]);
+}
+
+#[test]
+fn turn_after_a_skipped_view_fills_the_missed_slot_until_the_backlog_is_gone() {
+    for (backlog_ms, expected_seal_ms) in [(0, 50), (120, 130), (900, 220)] {
+        let mut fixture = Fixture::new();
+        let _receiver = fixture.begin_turn(0);
+        let mut time_ms = 0;
+        loop {
+            fixture.now.uptime = Duration::from_millis(time_ms);
+            match (fixture.proposer).poll_action(
+                &fixture.fork_choice,
+                fixture.sync_status,
+                fixture.now,
+            ) {
+                Some(ProposerAction::Publish(plan)) => {
+                    assert_eq!(plan.slot, fixture.parent.0.header.slot)
+                }
+                Some(ProposerAction::Step { .. }) => {
+                    let pause = Duration::from_millis(if time_ms < backlog_ms { 0 } else { 20 });
+                    let start_time = fixture.now.uptime;
+                    time_ms += 10;
+                    fixture
+                        .proposer
+                        .schedule_step(start_time + pause, Duration::from_millis(time_ms));
+                }
+                Some(ProposerAction::Seal(_)) => break,
+                Some(_) => {}
+                None => time_ms += 1,
+            }
+        }
+        assert_eq!(time_ms, expected_seal_ms);
+    }
 }

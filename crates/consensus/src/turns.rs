@@ -1,0 +1,102 @@
+//! Ends the turns of degraded leaders early, so that the next leader can still fill the slot.
+//!
+//! [`monitor`] decides. The decision reaches the engine as an early expiry of its own view timer,
+//! which is always safe, because Simplex makes no assumption about when a timer fires.
+
+mod monitor;
+mod reputation;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use commonware_runtime::Clock;
+use futures::future::{BoxFuture, FutureExt};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+pub(crate) use self::monitor::{BEACON_INTERVAL, Expiry, TurnMonitor};
+pub use self::reputation::{ProducerReport, SkipReason};
+use crate::layered_context::ContextLayer;
+
+/// The monitor of the current epoch, with the clock on which it measures. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Turns {
+    monitor: Arc<Mutex<TurnMonitor>>,
+    expiry_changes: Arc<Notify>,
+    read_clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
+    sleep_until: Arc<dyn Fn(SystemTime) -> BoxFuture<'static, ()> + Send + Sync>,
+}
+
+impl Turns {
+    pub fn new(clock: impl Clock, monitor: TurnMonitor) -> Self {
+        let clock = Arc::new(clock);
+        let sleeping_clock = clock.clone();
+        Self {
+            monitor: Arc::new(Mutex::new(monitor)),
+            expiry_changes: Arc::default(),
+            read_clock: Arc::new(move || clock.current()),
+            sleep_until: Arc::new(move |time| sleeping_clock.sleep_until(time).boxed()),
+        }
+    }
+
+    /// Calls `action` with the monitor and the time, and wakes the view timer if it is due earlier.
+    pub fn update<T>(&self, action: impl FnOnce(&mut TurnMonitor, SystemTime) -> T) -> T {
+        let (mut monitor, now) = (self.monitor.lock(), (self.read_clock)());
+        let previous_time = monitor.get_expiry().map(|expiry| expiry.time);
+        let result = action(&mut monitor, now);
+        if monitor
+            .get_expiry()
+            .is_some_and(|expiry| previous_time.is_none_or(|time| expiry.time < time))
+        {
+            self.expiry_changes.notify_one();
+        }
+        result
+    }
+
+    /// Returns at `deadline`, or as soon as the monitor ends the current view.
+    async fn wait_for_timeout(self, deadline: SystemTime) {
+        loop {
+            let expiry = self.monitor.lock().get_expiry();
+            let now = (self.read_clock)();
+            match expiry {
+                Some(Expiry { time, reason }) if time <= now => {
+                    return self.monitor.lock().expire(reason);
+                }
+                _ if deadline <= now => return,
+                _ => {}
+            }
+            let wake_time = expiry.map_or(deadline, |expiry| expiry.time.min(deadline));
+            tokio::select! {
+                biased;
+                () = self.expiry_changes.notified() => {}
+                () = (self.sleep_until)(wake_time) => {}
+            }
+        }
+    }
+}
+
+/// Puts the engine's view timer under [`Turns`]. That timer is the one sleep of its `voter` task.
+#[derive(Clone)]
+pub(crate) struct ViewTimerLayer {
+    pub turns: Turns,
+    pub is_voter: bool,
+}
+
+impl ContextLayer for ViewTimerLayer {
+    fn create_child(&self, label: &'static str) -> Self {
+        Self {
+            turns: self.turns.clone(),
+            is_voter: label == "voter",
+        }
+    }
+
+    fn sleep_until(&self, inner: &impl Clock, deadline: SystemTime) -> BoxFuture<'static, ()> {
+        if self.is_voter {
+            self.turns.clone().wait_for_timeout(deadline).boxed()
+        } else {
+            inner.sleep_until(deadline).boxed()
+        }
+    }
+}

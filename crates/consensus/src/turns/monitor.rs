@@ -1,0 +1,300 @@
+//! Decides when this producer stops waiting for the leader of the current view.
+//!
+//! A leader sends beacons while it builds. Each names the time since its turn began, so the age of
+//! the latest one exposes a late start, a slow link and a stopped process alike.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use meterchain_crypto::get_quorum;
+use meterchain_types::EpochConfig;
+
+use super::reputation::{ProducerReport, Reputation, SkipReason};
+
+pub(crate) const BEACON_INTERVAL: Duration = Duration::from_millis(25);
+/// The limit of a beacon's age is this plus twice the age that is typical of the other leaders.
+const BEACON_AGE_MARGIN: Duration = Duration::from_millis(70);
+/// A vote is late if it arrives this long after the notarization. It exceeds a round trip between regions.
+const LATE_VOTE_DELAY: Duration = Duration::from_millis(200);
+/// A view that is nullified later than this leaves the next leader too little of the slot.
+const COSTLY_VIEW_DURATION: Duration = Duration::from_millis(300);
+/// Messages are kept for this many views on either side of the current one.
+const VIEW_WINDOW: u64 = 16;
+
+/// When and why the current view ends, unless the leader makes progress first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Expiry {
+    pub time: SystemTime,
+    pub reason: SkipReason,
+}
+
+/// What has arrived for one view. Producers are named by their index in the epoch.
+#[derive(Default)]
+struct ViewRecord {
+    nullify_voters: BTreeSet<usize>,
+    notarize_times: BTreeMap<usize, SystemTime>,
+    notarization_time: Option<SystemTime>,
+    are_votes_rated: bool,
+}
+
+struct Turn {
+    view: u64,
+    leader: usize,
+    entry_time: SystemTime,
+    /// Whether this producer may end the view before the engine's timeouts.
+    may_expire: bool,
+    /// Set if the leader's reputation ends the view at once.
+    skip_reason: Option<SkipReason>,
+    /// The moment that the latest beacon describes. `None` if no more beacons are expected.
+    beacon_time: Option<SystemTime>,
+    beacon_age_limit: Duration,
+    max_beacon_age: Duration,
+    expiry_reason: Option<SkipReason>,
+}
+
+pub(crate) struct TurnMonitor {
+    epoch: Arc<EpochConfig>,
+    own_index: usize,
+    fault_bound: usize,
+    reputation: Reputation,
+    /// Whether each producer is reachable, and whether it runs a version that sends beacons.
+    peers: Vec<(bool, bool)>,
+    views: BTreeMap<u64, ViewRecord>,
+    turn: Option<Turn>,
+    /// The views that this producer has ended early since the last finalization.
+    expiry_count: usize,
+}
+
+impl TurnMonitor {
+    pub fn new(epoch: Arc<EpochConfig>, own_index: usize) -> Self {
+        let producer_count = epoch.producers.len();
+        let fault_bound = producer_count - get_quorum(producer_count);
+        Self {
+            reputation: Reputation::new(producer_count, fault_bound),
+            peers: vec![(true, false); producer_count],
+            views: BTreeMap::new(),
+            turn: None,
+            expiry_count: 0,
+            epoch,
+            own_index,
+            fault_bound,
+        }
+    }
+
+    pub fn set_peer(&mut self, index: usize, is_reachable: bool, sends_beacons: bool) {
+        self.peers[index] = (is_reachable, sends_beacons);
+    }
+
+    pub fn enter_view(&mut self, view: u64, now: SystemTime) {
+        let Some(leader) = self.epoch.get_leader_index(view) else {
+            return;
+        };
+        self.views.retain(|&other, _| other + VIEW_WINDOW >= view);
+        self.rate_votes(now);
+        // After `f` attempts the engine's timeouts apply, so a network that is slow as a whole advances.
+        let may_expire = self.expiry_count < self.fault_bound;
+        let expects_beacons = leader != self.own_index && self.peers[leader].1;
+        let is_reachable = |index: usize| self.peers[index].0;
+        self.turn = Some(Turn {
+            view,
+            leader,
+            entry_time: now,
+            may_expire,
+            skip_reason: self
+                .reputation
+                .get_skip_reason(leader, view, is_reachable)
+                .filter(|_| may_expire),
+            beacon_time: expects_beacons.then_some(now),
+            beacon_age_limit: BEACON_AGE_MARGIN + 2 * self.reputation.get_typical_beacon_age(),
+            max_beacon_age: Duration::ZERO,
+            expiry_reason: None,
+        });
+    }
+
+    /// Returns whether this producer should decline `view` because its peers skip it.
+    pub fn is_skipped(&self, view: u64) -> bool {
+        (self.turn.as_ref()).is_some_and(|turn| turn.view == view && turn.skip_reason.is_some())
+    }
+
+    pub fn record_beacon(&mut self, sender: usize, view: u64, elapsed: Duration, now: SystemTime) {
+        if self.epoch.get_leader_index(view) != Some(sender) {
+            return;
+        }
+        if let Some(turn) = self
+            .turn
+            .as_mut()
+            .filter(|turn| turn.view == view && turn.beacon_time.is_some())
+        {
+            turn.measure_beacon_age(now);
+            turn.beacon_time = turn
+                .beacon_time
+                .max(Some(now.min(turn.entry_time + elapsed)));
+        }
+    }
+
+    /// Records that the proposal of `view` has arrived, after which its leader is not needed.
+    pub fn record_proposal(&mut self, view: u64, now: SystemTime) {
+        if let Some(turn) = self.turn.as_mut().filter(|turn| turn.view == view) {
+            turn.measure_beacon_age(now);
+            if turn.beacon_time.take().is_some() {
+                self.reputation
+                    .record_beacon_age(turn.leader, turn.max_beacon_age);
+            }
+        }
+    }
+
+    pub fn record_notarize_vote(&mut self, signer: usize, view: u64, now: SystemTime) {
+        if let Some(record) = self.get_view_record(view) {
+            record.notarize_times.entry(signer).or_insert(now);
+        }
+    }
+
+    pub fn record_nullify_vote(&mut self, signer: usize, view: u64) {
+        if let Some(record) = self.get_view_record(view) {
+            record.nullify_voters.insert(signer);
+        }
+    }
+
+    pub fn record_notarization(&mut self, view: u64, now: SystemTime) {
+        self.record_proposal(view, now);
+        if let Some(record) = self.get_view_record(view) {
+            record.notarization_time.get_or_insert(now);
+        }
+        if let Some(leader) = self.epoch.get_leader_index(view) {
+            self.reputation.record_success(leader);
+        }
+    }
+
+    pub fn record_finalization(&mut self) {
+        self.expiry_count = 0;
+    }
+
+    /// Returns the leader of `view` and why it was skipped, if that is the current view.
+    pub fn record_nullification(
+        &mut self,
+        view: u64,
+        now: SystemTime,
+    ) -> Option<(usize, SkipReason)> {
+        let turn = self.turn.take_if(|turn| turn.view == view)?;
+        let record = self.views.entry(view).or_default();
+        let duration = now.duration_since(turn.entry_time).unwrap_or_default();
+        let is_costly = duration > COSTLY_VIEW_DURATION;
+        let reason = match turn
+            .expiry_reason
+            .filter(|reason| *reason != SkipReason::PeerVotes)
+        {
+            _ if !self.peers[turn.leader].0 => SkipReason::Unreachable,
+            Some(reason) => reason,
+            None if turn.skip_reason.is_some() => turn.skip_reason?,
+            None if turn.expiry_reason.is_some()
+                && !record.nullify_voters.contains(&turn.leader) =>
+            {
+                SkipReason::PeerVotes
+            }
+            None if is_costly => SkipReason::Timeout,
+            None => SkipReason::Declined,
+        };
+        if is_costly && turn.may_expire && record.notarization_time.is_none() {
+            self.reputation.record_failure(turn.leader, view);
+        }
+        Some((turn.leader, reason))
+    }
+
+    /// Returns when the current view ends early if nothing more arrives.
+    pub fn get_expiry(&self) -> Option<Expiry> {
+        let turn = self
+            .turn
+            .as_ref()
+            .filter(|turn| turn.expiry_reason.is_none())?;
+        let expire_now = |reason| {
+            Some(Expiry {
+                time: turn.entry_time,
+                reason,
+            })
+        };
+        if self.is_quorum_lost(turn) {
+            return expire_now(SkipReason::PeerVotes);
+        }
+        if let Some(reason) = turn.skip_reason {
+            return expire_now(reason);
+        }
+        Some(Expiry {
+            time: turn.beacon_time.filter(|_| turn.may_expire)? + turn.beacon_age_limit,
+            reason: SkipReason::Silent,
+        })
+    }
+
+    /// Records that the engine's timer fires now, for the `reason` of [`Self::get_expiry`].
+    pub fn expire(&mut self, reason: SkipReason) {
+        let Some(turn) = &mut self.turn else { return };
+        tracing::debug!(view = turn.view, %reason, "ending the view early");
+        turn.expiry_reason = Some(reason);
+        self.expiry_count += 1;
+        if reason == SkipReason::Silent {
+            // If more than `f` leaders reach the limit, it becomes typical and the next one is higher.
+            self.reputation
+                .record_beacon_age(turn.leader, turn.beacon_age_limit);
+        }
+    }
+
+    /// Returns whether `index` votes and leads in time, which makes it fit to relay a block.
+    pub fn is_prompt(&self, index: usize) -> bool {
+        self.reputation.is_prompt(index)
+    }
+
+    pub fn create_report(&self, index: usize) -> ProducerReport {
+        let view = self.turn.as_ref().map_or(0, |turn| turn.view);
+        self.reputation
+            .create_report(index, view, |index| self.peers[index].0)
+    }
+
+    /// Returns whether so many producers have voted to nullify that the view cannot become final in
+    /// time. Without this, voters that disagree about a leader would wait for the last timeout.
+    fn is_quorum_lost(&self, turn: &Turn) -> bool {
+        let Some(record) = self.views.get(&turn.view) else {
+            return false;
+        };
+        let voters = &record.nullify_voters;
+        let is_absent = |index: usize| !self.peers[index].0 || self.reputation.is_late_voter(index);
+        let absent_count =
+            (0..self.peers.len()).filter(|index| is_absent(*index) || voters.contains(index));
+        voters.len() > self.fault_bound
+            || (turn.may_expire
+                && record.notarization_time.is_none()
+                && voters.iter().any(|&index| !is_absent(index))
+                && absent_count.count() > self.fault_bound)
+    }
+
+    fn get_view_record(&mut self, view: u64) -> Option<&mut ViewRecord> {
+        let current_view = self.turn.as_ref().map_or(view, |turn| turn.view);
+        (view.abs_diff(current_view) <= VIEW_WINDOW).then(|| self.views.entry(view).or_default())
+    }
+
+    /// Tells the reputation who voted in time for each block whose votes are all due.
+    fn rate_votes(&mut self, now: SystemTime) {
+        for (view, record) in &mut self.views {
+            if let Some(due_time) = record.notarization_time.map(|time| time + LATE_VOTE_DELAY)
+                && due_time <= now
+                && !std::mem::replace(&mut record.are_votes_rated, true)
+            {
+                let is_late = |index| {
+                    record
+                        .notarize_times
+                        .get(&index)
+                        .is_none_or(|time| *time > due_time)
+                };
+                self.reputation.record_votes(*view, is_late);
+            }
+        }
+    }
+}
+
+impl Turn {
+    fn measure_beacon_age(&mut self, now: SystemTime) {
+        let age = self
+            .beacon_time
+            .and_then(|time| now.duration_since(time).ok());
+        self.max_beacon_age = self.max_beacon_age.max(age.unwrap_or_default());
+    }
+}

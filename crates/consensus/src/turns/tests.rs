@@ -1,0 +1,192 @@
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use meterchain_types::{EpochConfig, Producer, Version};
+
+use super::{SkipReason, TurnMonitor};
+
+const PRODUCER_COUNT: usize = 21;
+const OWN_INDEX: usize = 20;
+
+/// Producer 20 of epoch 0, in which producer `view mod 21` leads.
+struct Fixture {
+    monitor: TurnMonitor,
+    now: SystemTime,
+    view: u64,
+}
+
+fn create_zeroed<T: borsh::BorshDeserialize>() -> T {
+    T::deserialize_reader(&mut std::io::repeat(0)).unwrap()
+}
+
+impl Fixture {
+    /// Starts after two healthy rotations, at the turn of producer 0.
+    fn new() -> Self {
+        let producer = Producer {
+            name: "producer".parse().unwrap(),
+            public_key: create_zeroed(),
+            seed_key: create_zeroed(),
+        };
+        let epoch = EpochConfig {
+            version: Version,
+            epoch: 0,
+            activation_height: 0,
+            protocol_version: 1,
+            producers: vec![producer; PRODUCER_COUNT],
+            parameters: create_zeroed(),
+        };
+        let mut monitor = TurnMonitor::new(Arc::new(epoch), OWN_INDEX);
+        (0..PRODUCER_COUNT).for_each(|index| monitor.set_peer(index, true, true));
+        let mut fixture = Self {
+            monitor,
+            now: SystemTime::UNIX_EPOCH,
+            view: 0,
+        };
+        fixture.monitor.enter_view(0, fixture.now);
+        (0..42).for_each(|_| fixture.finalize_view(&[]));
+        fixture
+    }
+
+    fn get_leader(&self) -> usize {
+        self.view as usize % PRODUCER_COUNT
+    }
+
+    fn send_beacons(&mut self, count: u32, interval_ms: u64) {
+        for index in 1..=count {
+            self.now += Duration::from_millis(interval_ms);
+            let elapsed = index * Duration::from_millis(25);
+            self.monitor
+                .record_beacon(self.get_leader(), self.view, elapsed, self.now);
+        }
+    }
+
+    fn enter_next_view(&mut self) {
+        self.view += 1;
+        self.monitor.enter_view(self.view, self.now);
+    }
+
+    /// Runs a view of 500 ms in which all but `late_voters` vote in time.
+    fn finalize_view(&mut self, late_voters: &[usize]) {
+        self.send_beacons(20, 25);
+        for index in (0..PRODUCER_COUNT).filter(|index| !late_voters.contains(index)) {
+            self.monitor
+                .record_notarize_vote(index, self.view, self.now);
+        }
+        self.monitor.record_notarization(self.view, self.now);
+        self.monitor.record_finalization();
+        self.enter_next_view();
+    }
+
+    /// Returns the milliseconds until the view ends early, and the reason.
+    fn get_expiry(&self) -> Option<(u128, SkipReason)> {
+        let expiry = self.monitor.get_expiry()?;
+        Some((
+            expiry
+                .time
+                .duration_since(self.now)
+                .unwrap_or_default()
+                .as_millis(),
+            expiry.reason,
+        ))
+    }
+
+    fn wait_and_nullify(&mut self) {
+        let (delay_ms, reason) = self.get_expiry().unwrap();
+        self.now += Duration::from_millis(delay_ms as u64);
+        self.monitor.expire(reason);
+        self.monitor.record_nullification(self.view, self.now);
+        self.enter_next_view();
+    }
+
+    /// Returns how many turns each producer gets in `rotation_count` rotations.
+    fn count_turns(
+        &mut self,
+        rotation_count: usize,
+        late_voters: impl Fn(usize) -> Vec<usize>,
+    ) -> Vec<usize> {
+        let mut turn_counts = vec![0; PRODUCER_COUNT];
+        for _ in 0..rotation_count * PRODUCER_COUNT {
+            if self.monitor.is_skipped(self.view) {
+                self.wait_and_nullify();
+            } else {
+                turn_counts[self.get_leader()] += 1;
+                self.finalize_view(&late_voters(self.get_leader()));
+            }
+        }
+        turn_counts
+    }
+}
+
+#[test]
+fn view_ends_when_beacons_stop_or_fall_behind_but_not_after_the_proposal() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.get_expiry(), Some((120, SkipReason::Silent)));
+    fixture.send_beacons(10, 25);
+    assert_eq!(fixture.get_expiry(), Some((120, SkipReason::Silent)));
+    fixture.monitor.record_proposal(fixture.view, fixture.now);
+    assert_eq!(fixture.get_expiry(), None);
+
+    fixture.enter_next_view();
+    fixture.send_beacons(4, 55);
+    assert_eq!(fixture.get_expiry(), Some((0, SkipReason::Silent)));
+}
+
+#[test]
+fn leader_whose_version_sends_no_beacons_gets_the_full_timeout() {
+    let mut fixture = Fixture::new();
+    fixture.monitor.set_peer(1, true, false);
+    fixture.enter_next_view();
+    assert_eq!(fixture.get_expiry(), None);
+}
+
+#[test]
+fn at_most_f_views_end_early_between_two_finalizations() {
+    let mut fixture = Fixture::new();
+    (0..6).for_each(|_| fixture.wait_and_nullify());
+    assert_eq!(fixture.get_expiry(), None);
+    fixture.finalize_view(&[]);
+    fixture.wait_and_nullify();
+    // Seven leaders have now reached the limit of 120 ms, so it is typical.
+    assert_eq!(fixture.get_expiry(), Some((310, SkipReason::Silent)));
+}
+
+#[test]
+fn seven_nullify_votes_end_a_view_and_six_do_not() {
+    let mut fixture = Fixture::new();
+    fixture.monitor.record_proposal(fixture.view, fixture.now);
+    (1..7).for_each(|index| fixture.monitor.record_nullify_vote(index, fixture.view));
+    assert_eq!(fixture.get_expiry(), None);
+    fixture.monitor.record_nullify_vote(7, fixture.view);
+    assert_eq!(fixture.get_expiry(), Some((0, SkipReason::PeerVotes)));
+}
+
+#[test]
+fn six_leaders_that_withhold_their_blocks_from_a_producer_take_no_turn_from_it() {
+    let late_voters = |leader| if leader < 6 { vec![6] } else { Vec::new() };
+    assert_eq!(
+        Fixture::new().count_turns(8, late_voters),
+        [8; PRODUCER_COUNT]
+    );
+}
+
+#[test]
+fn late_voter_keeps_one_turn_in_16_and_gets_all_back_when_it_recovers() {
+    let mut fixture = Fixture::new();
+    fixture.count_turns(1, |_| vec![3]);
+    assert_eq!(fixture.count_turns(32, |_| vec![3])[2..5], [32, 2, 32]);
+    fixture.count_turns(1, |_| Vec::new());
+    assert_eq!(fixture.count_turns(4, |_| Vec::new())[3], 4);
+}
+
+#[test]
+fn turn_that_fails_late_is_retried_after_two_rotations() {
+    let mut fixture = Fixture::new();
+    fixture.send_beacons(19, 25);
+    fixture.wait_and_nullify();
+    assert_eq!(
+        fixture.monitor.create_report(0).skip_reason,
+        Some(SkipReason::FailedTurns)
+    );
+    assert_eq!(fixture.count_turns(1, |_| Vec::new())[0], 0);
+    assert_eq!(fixture.count_turns(3, |_| Vec::new())[0], 3);
+}

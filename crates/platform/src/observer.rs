@@ -1,0 +1,82 @@
+//! Typed events for a simulation that runs nodes on its own thread. Other threads discard them.
+
+use std::cell::RefCell;
+
+/// A step that the simulation checks, counts or charges time for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum NodeEvent {
+    /// The producer signed `vote` in a view.
+    VoteSigned {
+        epoch: u64,
+        view: u64,
+        vote: SignedVote,
+    },
+    /// The rejoin gate refused a vote.
+    VoteWithheld,
+    /// The rejoin gate permitted the nullify vote of a stalled view.
+    NullifyReleased { epoch: u64, view: u64 },
+    /// The rejoin gate finished its poll.
+    GateOpened,
+    /// A corrupt voting record was replaced.
+    VotingRecordRepaired,
+    /// A view made no block, for `reason`.
+    TurnSkipped { reason: &'static str },
+    /// The leader sent the first chunk of a block.
+    StreamStarted { epoch: u64, view: u64 },
+    /// The leader proposed the last block of its epoch again.
+    BoundaryRepeated,
+    /// The leader dropped a draft for another parent or slot.
+    DraftDiscarded,
+    /// The leader declined because it had not replayed the parent.
+    ParentMissing,
+    /// The node asked a producer for a block whose stream was incomplete.
+    BlockRequested,
+    /// The block `block_id` breaks `rule`.
+    BlockRejected {
+        block_id: [u8; 32],
+        rule: &'static str,
+    },
+    /// The node executed or replayed `count` transactions.
+    TransactionsExecuted { count: usize },
+}
+
+/// A vote of the consensus engine, with the id of its block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[expect(missing_docs, reason = "docs/consensus.md describes the votes")]
+pub enum SignedVote {
+    Notarize {
+        block_id: [u8; 32],
+        parent_view: u64,
+    },
+    Nullify,
+    Finalize {
+        block_id: [u8; 32],
+        parent_view: u64,
+    },
+}
+
+type Observer = Box<dyn Fn(NodeEvent)>;
+
+thread_local! {
+    static OBSERVER: RefCell<Option<Observer>> = const { RefCell::new(None) };
+}
+
+/// Passes `event` to the calling thread's observer, if it has one.
+pub fn emit_event(event: NodeEvent) {
+    OBSERVER.with_borrow(|observer| observer.iter().for_each(|observe| observe(event)));
+}
+
+/// Restores the thread's previous observer when it is dropped.
+pub struct ObserverGuard(Option<Observer>);
+
+/// Makes `observe` the calling thread's observer.
+pub fn observe_events(observe: impl Fn(NodeEvent) + 'static) -> ObserverGuard {
+    ObserverGuard(OBSERVER.replace(Some(Box::new(observe))))
+}
+
+impl Drop for ObserverGuard {
+    fn drop(&mut self) {
+        OBSERVER.set(self.0.take());
+    }
+}

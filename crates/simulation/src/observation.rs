@@ -1,0 +1,97 @@
+//! Feeds the nodes' events to the checker, and prints their logs.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::time::SystemTime;
+
+use meterchain_platform::{NodeEvent, ObserverGuard, observe_events};
+use meterchain_types::Hash;
+use tracing::field::Field;
+use tracing::subscriber::DefaultGuard;
+use tracing::{Event, Subscriber};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
+
+use crate::checker::SharedChecker;
+use crate::runtime::{charge_execution, get_current_task};
+
+type Fields = BTreeMap<&'static str, String>;
+
+struct FieldLayer<F>(F);
+
+impl<S: Subscriber, F: Fn(&str, String, Fields) + 'static> Layer<S> for FieldLayer<F> {
+    fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
+        let mut fields = Fields::new();
+        event.record(&mut |field: &Field, value: &dyn Debug| {
+            fields.insert(
+                field.name(),
+                format!("{value:?}").trim_matches('"').to_owned(),
+            );
+        });
+        self.0(
+            event.metadata().target(),
+            fields.remove("message").unwrap_or_default(),
+            fields,
+        );
+    }
+}
+
+/// Observes the calling thread until the guards are dropped.
+pub(crate) fn install_monitor(
+    checker: SharedChecker,
+    log_filter: Targets,
+    start_time: SystemTime,
+) -> (DefaultGuard, ObserverGuard) {
+    let printer = FieldLayer(move |target: &str, message: String, fields: Fields| {
+        let (machine_index, time) = get_current_task();
+        let elapsed_seconds = time
+            .duration_since(start_time)
+            .unwrap_or_default()
+            .as_secs_f64();
+        let fields: Vec<_> = fields
+            .iter()
+            .map(|(name, value)| format!("{name}={value}"))
+            .collect();
+        println!(
+            "{elapsed_seconds:8.3} p{machine_index} {target}: {message} {}",
+            fields.join(" ")
+        );
+    });
+    let subscriber = tracing_subscriber::registry().with(printer.with_filter(log_filter));
+    (
+        tracing::subscriber::set_default(subscriber),
+        observe_events(move |event| check_event(&checker, event)),
+    )
+}
+
+fn check_event(checker: &SharedChecker, event: NodeEvent) {
+    let (machine_index, _) = get_current_task();
+    let mut checker = checker.lock();
+    let counter = match event {
+        NodeEvent::VoteSigned { epoch, view, vote } => {
+            return checker.check_vote((machine_index, epoch, view), vote);
+        }
+        NodeEvent::StreamStarted { epoch, view } => {
+            return checker.check_stream_start((machine_index, epoch, view));
+        }
+        NodeEvent::BlockRejected { block_id, rule } => {
+            return checker.check_rejection(machine_index, Hash(block_id), rule);
+        }
+        NodeEvent::TransactionsExecuted { count } => return charge_execution(count),
+        NodeEvent::TurnSkipped { reason } => {
+            return checker.add_count(format!("skipped_turn.{reason}"), 1);
+        }
+        NodeEvent::NullifyReleased { epoch, view } => {
+            checker.record_release((machine_index, epoch, view));
+            "gate.released_votes"
+        }
+        NodeEvent::VoteWithheld => "gate.withheld_votes",
+        NodeEvent::GateOpened => "gate.opened",
+        NodeEvent::VotingRecordRepaired => "gate.repaired_records",
+        NodeEvent::BoundaryRepeated => "consensus.repeated_boundaries",
+        NodeEvent::DraftDiscarded => "node.discarded_drafts",
+        NodeEvent::ParentMissing => "node.declined_turns",
+        NodeEvent::BlockRequested => "node.block_requests",
+    };
+    checker.add_count(counter, 1);
+}

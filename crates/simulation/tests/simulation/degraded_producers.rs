@@ -1,0 +1,178 @@
+//! The latency of other players beside degraded producers, in simulated time.
+//!
+//! The load is a hundredth of 4,000 a second, so links and processors are a hundred times slower.
+
+use meterchain_simulation::{DiskFault, Fault, Report, Scenario, VotingStyle};
+use rayon::prelude::*;
+
+use crate::{assert_reached, run_checked};
+
+/// The producers have connected and have each led once or twice.
+const FAULT_START_MS: u64 = 2_500;
+
+/// A fault, which lasts for the first of two durations in every period of the second, if it has them.
+type Degradation = (Fault, Option<(u64, u64)>);
+
+const DEGRADATIONS: [Degradation; 7] = [
+    (Fault::ClockJump { offset_ms: 2_000 }, None),
+    (Fault::ClockJump { offset_ms: -2_000 }, None),
+    (
+        Fault::SlowLink {
+            kbit_per_second: 400,
+        },
+        None,
+    ),
+    (Fault::FixedDelay { delay_ms: 400 }, None),
+    (Fault::SlowCpu { factor: 13 }, None),
+    (Fault::Pause, Some((1_500, 3_000))),
+    (Fault::SlowDisk { sync_ms: 400 }, None),
+];
+
+fn create_loaded_network(producer_count: usize, duration_ms: u64) -> Scenario {
+    Scenario {
+        transfers_per_second: 40,
+        transaction_time_us: 2_000,
+        ..Scenario::new(1, producer_count, duration_ms)
+    }
+}
+
+fn degrade_machines(
+    scenario: &mut Scenario,
+    machine_count: usize,
+    end_ms: u64,
+    (fault, cycle): Degradation,
+) {
+    let (duration_ms, period_ms) = cycle.unwrap_or((end_ms - FAULT_START_MS, end_ms));
+    for index in 0..machine_count {
+        let first_start_ms = FAULT_START_MS + cycle.map_or(0, |_| index as u64 * 470 + 110);
+        for start_ms in (first_start_ms..end_ms).step_by(period_ms as usize) {
+            scenario.add_fault(start_ms, duration_ms, [index], fault);
+        }
+    }
+}
+
+fn count_blocks(report: &Report, name: &str, start_ms: u64) -> usize {
+    let blocks = report
+        .producers
+        .iter()
+        .filter(|(time_ms, _)| *time_ms >= start_ms);
+    blocks
+        .filter(|(_, producer)| producer.as_str() == name)
+        .count()
+}
+
+/// Returns the 99th percentile of the latency under each degradation.
+fn measure_degradations(
+    producer_count: usize,
+    degraded_count: usize,
+    duration_ms: u64,
+) -> Vec<(Fault, u64)> {
+    let measure = |degradation: Degradation| {
+        let mut scenario = create_loaded_network(producer_count, duration_ms);
+        degrade_machines(&mut scenario, degraded_count, duration_ms, degradation);
+        let report = run_checked(&scenario);
+        let skips: Vec<_> = report
+            .counters
+            .iter()
+            .filter(|(name, _)| name.starts_with("skipped_turn"))
+            .collect();
+        let [p50, p99, max] = [50, 99, 100].map(|percent| report.get_latency_ms(percent));
+        println!(
+            "{degraded_count} of {producer_count}, {:?}: p50 {p50}, p99 {p99}, max {max} ms, {skips:?}",
+            degradation.0
+        );
+        (degradation.0, p99)
+    };
+    DEGRADATIONS.into_par_iter().map(measure).collect()
+}
+
+#[test]
+fn two_degraded_producers_of_seven_keep_the_99th_percentile_within_750_ms() {
+    let results = measure_degradations(7, 2, 45_000);
+    assert!(results.iter().all(|(_, p99)| *p99 <= 750), "{results:?}");
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn one_or_six_degraded_producers_of_21_keep_the_99th_percentile_within_650_or_750_ms() {
+    let results = [(1, 650), (6, 750)]
+        .map(|(count, limit_ms)| (measure_degradations(21, count, 90_000), limit_ms));
+    for (results, limit_ms) in results {
+        assert!(
+            results.iter().all(|(_, p99)| *p99 <= limit_ms),
+            "{results:?}"
+        );
+    }
+}
+
+/// In one of the runs of each phase, the machine that stops is the leader.
+#[test]
+fn leader_that_stops_in_any_phase_of_its_slot_delays_no_transaction_beyond_900_ms() {
+    let cases = (0..4_usize)
+        .flat_map(|index| [1, 150, 300, 400, 470, 499].map(|phase_ms| (index, phase_ms)));
+    let run_case = |(index, phase_ms): (usize, u64)| {
+        let mut scenario = create_loaded_network(4, 7_000);
+        let fault = [Fault::Pause, Fault::Crash(DiskFault::PowerLoss)][phase_ms as usize / 100 % 2];
+        scenario.add_fault(5_000 + phase_ms, 3_000, [index], fault);
+        let report = run_checked(&scenario);
+        let latency_ms = report.get_latency_ms(100);
+        assert!(
+            latency_ms <= 900,
+            "{latency_ms} ms with machine {index} stopped at {phase_ms} ms"
+        );
+        report.get_count("skipped_turn.silent")
+    };
+    assert!(cases.par_bridge().map(run_case).sum::<u64>() >= 18);
+}
+
+#[test]
+fn producer_that_recovers_gets_its_turns_back() {
+    DEGRADATIONS.into_par_iter().for_each(|degradation| {
+        let mut scenario = create_loaded_network(4, 40_000);
+        degrade_machines(&mut scenario, 1, 12_000, degradation);
+        let block_count = count_blocks(&run_checked(&scenario), "p0", 30_000);
+        assert!(
+            block_count >= 5,
+            "{block_count} blocks after {degradation:?}"
+        );
+    });
+}
+
+#[test]
+fn byzantine_producers_take_no_turn_from_an_honest_one() {
+    let styles = [
+        VotingStyle::Echo,
+        VotingStyle::SelectiveEcho,
+        VotingStyle::Hostile,
+    ];
+    styles.into_par_iter().for_each(|style| {
+        let report = run_checked(&Scenario {
+            byzantine_styles: vec![style; 2],
+            attacks: vec![meterchain_simulation::Attack::WithheldBlock],
+            ..Scenario::new(1, 7, 30_000)
+        });
+        for index in 2..7 {
+            let block_count = count_blocks(&report, &format!("p{index}"), 0);
+            assert!(
+                block_count >= 5,
+                "p{index} made {block_count} blocks beside {style:?}"
+            );
+        }
+    });
+}
+
+/// Early expiry must give way to the engine's timeouts when every producer is slow.
+#[test]
+fn network_that_is_slow_as_a_whole_keeps_finalizing() {
+    [
+        Fault::FixedDelay { delay_ms: 200 },
+        Fault::SlowDisk { sync_ms: 100 },
+    ]
+    .into_par_iter()
+    .for_each(|fault| {
+        let mut scenario = Scenario::new(1, 7, 30_000);
+        scenario.add_fault(5_000, 25_000, 0..7, fault);
+        let report = run_checked(&scenario);
+        assert_reached(&report, "chain.final_blocks", 40);
+    });
+}
