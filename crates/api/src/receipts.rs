@@ -161,6 +161,9 @@ impl<'a> ReceiptDecoder<'a> {
             action,
             max_cpu_us: transaction.max_cpu_us,
             fuel: receipt.fuel,
+            sponsor: transaction.options.sponsor,
+            resource_us: receipt.resource_us,
+            cold_key_count: receipt.cold_key_count,
             args,
             args_hex,
             return_value,
@@ -169,6 +172,13 @@ impl<'a> ReceiptDecoder<'a> {
             error_details: receipt
                 .error_code
                 .and_then(|code| self.describe_error(code, slot)),
+            failed_calls: Vec::from_iter(receipt.failed_calls.iter().map(|call| {
+                models::FailedCall {
+                    index: call.index,
+                    error_code: call.error_code.as_str().into(),
+                    error_details: self.describe_error(call.error_code, slot),
+                }
+            })),
             inputs: receipt.inputs.iter().map(describe_input).collect(),
         }
     }

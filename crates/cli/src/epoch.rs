@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use meterchain_client::ChainInfo;
 use meterchain_types::{
-    EpochConfig, Name, Producer, Rules, SystemAction, Version, compute_epoch_base,
+    EpochConfig, Name, Parameters, Producer, Rules, SystemAction, Version, compute_epoch_base,
 };
 
 use crate::options::NetworkOptions;
@@ -38,7 +38,7 @@ pub struct EpochChanges {
     removed_producers: Vec<Name>,
     #[command(flatten)]
     parameters: ParameterOptions,
-    /// Activates new rules; nodes that do not implement them stop at the activation height
+    /// Activates new rules, and raises the block limits to those of a new chain; nodes that do not implement the rules stop
     #[arg(long, value_name = "N")]
     protocol_version: Option<u32>,
     /// The height of the new epoch's first block [default: the block after this transaction's]
@@ -143,15 +143,21 @@ impl EpochChanges {
         });
         producers.extend(added);
         producers.sort_by_key(|producer| producer.public_key);
+        let protocol_version = self.protocol_version.unwrap_or(chain.protocol_version);
+        let mut parameters = chain.parameters.epoch.clone();
+        if protocol_version > chain.protocol_version {
+            // Every leader that implements the new version sizes its blocks by the quorum's speed.
+            let defaults = Parameters::default();
+            parameters.fuel_per_slot = parameters.fuel_per_slot.max(defaults.fuel_per_slot);
+            parameters.max_block_bytes = parameters.max_block_bytes.max(defaults.max_block_bytes);
+        }
         let epoch = EpochConfig {
             version: Version,
             epoch: chain.epoch + 1,
             activation_height: self.activation_height.unwrap_or(0),
-            protocol_version: self.protocol_version.unwrap_or(chain.protocol_version),
+            protocol_version,
             producers,
-            parameters: self
-                .parameters
-                .apply_changes(chain.parameters.epoch.clone())?,
+            parameters: self.parameters.apply_changes(parameters)?,
         };
         epoch.validate()?;
         Ok(epoch)

@@ -69,6 +69,14 @@ pub fn describe_receipt(receipt: &Value) -> anyhow::Result<String> {
             .flatten()
             .map(|event| format!("event {event}")),
     );
+    let failed_calls = receipt["failed_calls"].as_array().into_iter().flatten();
+    lines.extend(failed_calls.filter_map(|call| {
+        Some(format!(
+            "call {} after the draw failed with {}",
+            call["index"],
+            describe_error(call)?
+        ))
+    }));
     Ok(lines.join("\n"))
 }
 

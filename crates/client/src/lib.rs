@@ -11,6 +11,7 @@ pub use client::{Client, DEFAULT_LIFETIME_SLOTS};
 pub use error::ClientError;
 pub use models::{
     AccountInfo, ApiError, ChainInfo, ContractInfo, CpuUsage, Deployment, HeaderPage,
-    HeaderSummary, NodeStatus, ReceiptSummary, Simulation, TransactionResult, TransactionStatus,
+    HeaderSummary, NodeStatus, ReceiptSummary, RoleInfo, Simulation, TransactionResult,
+    TransactionStatus,
 };
 pub use node_client::{MAX_BATCH_SIZE, NodeClient, Protocol, encode_transaction};

@@ -2,8 +2,8 @@
 
 pub use meterchain_models::{
     AccountInfo, BlockHeader as HeaderSummary, BriefReceipt as ReceiptSummary, ChainInfo,
-    ContractInfo, CpuUsage, Deployment, ErrorBody as ApiError, HeaderPage, NodeStatus, Simulation,
-    TransactionStatus,
+    ContractInfo, CpuUsage, Deployment, ErrorBody as ApiError, HeaderPage, NodeStatus, RoleInfo,
+    Simulation, TransactionStatus,
 };
 
 /// The status of one submitted transaction, with a receipt of type `R`.

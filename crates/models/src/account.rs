@@ -1,6 +1,6 @@
 //! Accounts and proofs.
 
-use meterchain_types::{AccountKey, Hash, Name, decimal};
+use meterchain_types::{AccountKey, Hash, Name, Role, Sponsorship, decimal};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
@@ -30,10 +30,38 @@ pub struct AccountInfo {
     #[serde(with = "decimal")]
     #[schema(value_type = schema::Decimal)]
     pub storage_quota_bytes: u64,
+    /// Whether the account's transactions are refused.
+    #[serde(default)]
+    pub is_banned: bool,
+    /// The resource charges that earlier bills could not cover, which the next bills collect.
+    #[serde(default)]
+    pub unpaid_us: u64,
+    /// The rights that the operator has delegated to the account.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub role: Option<RoleInfo>,
+    /// The calls that the account pays for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = schema::Sponsorship, required = false)]
+    pub sponsorship: Option<Sponsorship>,
+    /// With `sponsor`: the account's window with that sponsor. The sponsor's own window applies too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub sponsored_cpu: Option<CpuUsage>,
     /// Present with `proof=true`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub proof: Option<Proof>,
+}
+
+/// An account's delegated rights.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RoleInfo {
+    /// The rights, as `set_role` takes them.
+    #[schema(value_type = schema::Role)]
+    pub rights: Role,
+    /// How often the account can use them now.
+    pub available_action_count: u64,
 }
 
 /// An account's usage window.
@@ -87,11 +115,11 @@ pub struct HistoryEntry {
     pub receipt: Receipt,
     /// The time of its block.
     pub time_us: u64,
-    /// The stored usage after the transaction.
+    /// The payer's stored usage after the transaction.
     #[serde(with = "decimal")]
     #[schema(value_type = schema::Decimal)]
     pub scaled_usage_after: u128,
-    /// That usage in microseconds. Null for a rejection, which is not charged.
+    /// That usage in microseconds. Null for a rejection or a sponsored call, which the sender does not pay.
     #[schema(value_type = Option<schema::Decimal>, required)]
     pub used_us_after: Option<String>,
 }

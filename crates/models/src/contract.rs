@@ -22,6 +22,9 @@ pub struct ContractInfo {
     pub code_hash: Option<Hash>,
     /// The deployments, oldest first.
     pub versions: Vec<Deployment>,
+    /// Whether its calls are refused. Its tables stay readable.
+    #[serde(default)]
+    pub is_paused: bool,
     /// What counts against the quota.
     #[serde(with = "decimal")]
     #[schema(value_type = schema::Decimal)]

@@ -76,6 +76,10 @@ pub struct Receipt {
     /// The account that sent it.
     #[schema(value_type = schema::Name)]
     pub sender: Name,
+    /// The account that paid in place of the sender.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = schema::Name, required = false)]
+    pub sponsor: Option<Name>,
     /// The called contract.
     #[schema(value_type = schema::Name)]
     pub contract: Name,
@@ -86,6 +90,12 @@ pub struct Receipt {
     pub max_cpu_us: u64,
     /// The deterministic work count.
     pub fuel: u64,
+    /// The charge for bytes, cold keys and compilation, which is the lowest bill. 0 in protocol version 1.
+    #[serde(default)]
+    pub resource_us: u32,
+    /// The keys that count as disk reads. 0 in protocol version 1.
+    #[serde(default)]
+    pub cold_key_count: u32,
     /// The arguments. Null if `args_hex` is present.
     #[schema(value_type = Value, required)]
     pub args: Option<JsonText>,
@@ -108,6 +118,22 @@ pub struct Receipt {
     pub inputs: Vec<RecordedInput>,
     /// The emitted events.
     pub events: Vec<Event>,
+    /// The calls after a draw that failed. Absent if there is none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub failed_calls: Vec<FailedCall>,
+}
+
+/// A call after a draw that failed. Only its own effects were dropped.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FailedCall {
+    /// Its zero-based index among the calls after the draw.
+    pub index: u8,
+    /// Why it failed.
+    pub error_code: String,
+    /// Present for `aborted`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub error_details: Option<ErrorDetails>,
 }
 
 /// Why a transaction failed.

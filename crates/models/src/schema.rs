@@ -64,6 +64,23 @@ pub struct Session {
     pub expiry_slot: u64,
 }
 
+/// The operator's rights that another account may use.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Role {
+    pub can_create_accounts: bool,
+    pub max_allowance_us: Decimal,
+    pub can_ban: bool,
+    pub can_pause: bool,
+    pub actions_per_day: u32,
+}
+
+/// An account's offer to pay for other accounts' calls.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Sponsorship {
+    pub contract: Name,
+    pub player_allowance_us: Decimal,
+}
+
 /// A voting node.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Producer {

@@ -31,17 +31,25 @@ export interface components {
        * @description The height that the answer was read at.
        */
       height: number;
+      /** @description Whether the account's transactions are refused. */
+      is_banned?: boolean;
       /** @description The full and session keys. */
       keys: components["schemas"]["AccountKey"][];
       /** @description The account's name. */
       name: components["schemas"]["Name"];
       /** @description Present with `proof=true`. */
       proof?: components["schemas"]["Proof"];
+      /** @description The rights that the operator has delegated to the account. */
+      role?: components["schemas"]["RoleInfo"];
       /**
        * Format: int64
        * @description That block's slot.
        */
       slot: number;
+      /** @description With `sponsor`: the account's window with that sponsor. The sponsor's own window applies too. */
+      sponsored_cpu?: components["schemas"]["CpuUsage"];
+      /** @description The calls that the account pays for. */
+      sponsorship?: components["schemas"]["Sponsorship"];
       /** @description The limit on the size of its contract's rows. */
       storage_quota_bytes: components["schemas"]["Decimal"];
       /**
@@ -49,6 +57,11 @@ export interface components {
        * @description How many full keys must sign.
        */
       threshold: number;
+      /**
+       * Format: int64
+       * @description The resource charges that earlier bills could not cover, which the next bills collect.
+       */
+      unpaid_us?: number;
     };
     /** @description One of an account's keys. */
     AccountKey: {
@@ -185,6 +198,8 @@ export interface components {
        * @description The height that the answer was read at.
        */
       height: number;
+      /** @description Whether its calls are refused. Its tables stay readable. */
+      is_paused?: boolean;
       /** @description The contract's name. */
       name: components["schemas"]["Name"];
       /**
@@ -294,6 +309,18 @@ export interface components {
       /** @description The event's name. */
       name: components["schemas"]["Name"];
     };
+    /** @description A call after a draw that failed. Only its own effects were dropped. */
+    FailedCall: {
+      /** @description Why it failed. */
+      error_code: string;
+      /** @description Present for `aborted`. */
+      error_details?: components["schemas"]["ErrorDetails"];
+      /**
+       * Format: int32
+       * @description Its zero-based index among the calls after the draw.
+       */
+      index: number;
+    };
     /** @description How current a node is. It is the data of a stream's `status` event. */
     Freshness: {
       /**
@@ -330,7 +357,7 @@ export interface components {
     Hex: string;
     /** @description A receipt with the sender's usage after it. */
     HistoryEntry: components["schemas"]["Receipt"] & {
-      /** @description The stored usage after the transaction. */
+      /** @description The payer's stored usage after the transaction. */
       scaled_usage_after: components["schemas"]["Decimal"];
       /**
        * Format: int64
@@ -482,6 +509,11 @@ export interface components {
        * @description What entered the usage window; 0 for a rejection.
        */
       charged_us: number;
+      /**
+       * Format: int32
+       * @description The keys that count as disk reads. 0 in protocol version 1.
+       */
+      cold_key_count?: number;
       /** @description The called contract. */
       contract: components["schemas"]["Name"];
       /**
@@ -495,6 +527,8 @@ export interface components {
       error_details?: components["schemas"]["ErrorDetails"];
       /** @description The emitted events. */
       events: components["schemas"]["Event"][];
+      /** @description The calls after a draw that failed. Absent if there is none. */
+      failed_calls?: components["schemas"]["FailedCall"][];
       /**
        * Format: int64
        * @description The deterministic work count.
@@ -516,6 +550,11 @@ export interface components {
       max_cpu_us: number;
       /** @description The effect on the state. */
       outcome: components["schemas"]["Outcome"];
+      /**
+       * Format: int32
+       * @description The charge for bytes, cold keys and compilation, which is the lowest bill. 0 in protocol version 1.
+       */
+      resource_us?: number;
       /** @description The return value. Null if there is none, or if `return_value_hex` is present. */
       return_value: unknown;
       /** @description The bytes of a return value that does not match the ABI. */
@@ -527,6 +566,8 @@ export interface components {
        * @description The slot of its block.
        */
       slot: number;
+      /** @description The account that paid in place of the sender. */
+      sponsor?: components["schemas"]["Name"];
     };
     /**
      * @description The `receipts` query parameter.
@@ -559,6 +600,25 @@ export interface components {
           /** @description Random bytes in hex. */
           value: string;
         };
+    /** @description The operator's rights that another account may use. */
+    Role: {
+      /** Format: int32 */
+      actions_per_day: number;
+      can_ban: boolean;
+      can_create_accounts: boolean;
+      can_pause: boolean;
+      max_allowance_us: components["schemas"]["Decimal"];
+    };
+    /** @description An account's delegated rights. */
+    RoleInfo: {
+      /**
+       * Format: int64
+       * @description How often the account can use them now.
+       */
+      available_action_count: number;
+      /** @description The rights, as `set_role` takes them. */
+      rights: components["schemas"]["Role"];
+    };
     /** @description A table's row, decoded with the contract's ABI. */
     Row: {
       /** @description The key. Null if `key_hex` is present. */
@@ -635,6 +695,11 @@ export interface components {
       /** @description The problem, for people. */
       message: string;
     };
+    /** @description An account's offer to pay for other accounts' calls. */
+    Sponsorship: {
+      contract: components["schemas"]["Name"];
+      player_allowance_us: components["schemas"]["Decimal"];
+    };
     /** @description The body of `POST /v1/transactions`. */
     Submission: {
       /** @description Signed transactions in base64. */
@@ -662,6 +727,8 @@ export interface components {
     TransactionStatus: "unknown" | "pending" | "final" | "expired" | "refused";
     /** @description A line of `tx sign`'s input. */
     UnsignedRequest: {
+      /** @description The fingerprint of the action that the client was built for. */
+      abi_fingerprint?: string | null;
       action: components["schemas"]["Name"];
       args?: {
         [key: string]: unknown;
@@ -670,6 +737,7 @@ export interface components {
       expiry_slot?: components["schemas"]["Quantity"] | null;
       max_cpu_us?: components["schemas"]["Quantity"] | null;
       sender: components["schemas"]["Name"];
+      sponsor?: components["schemas"]["Name"] | null;
     };
     /**
      * @description What a request waits for.

@@ -1,11 +1,13 @@
 //! Accounts and their history.
 
 use axum::response::Response;
-use meterchain_chain::records::read_account;
+use meterchain_chain::records::{read_account, read_sponsored_usage};
 use meterchain_metering::window::{compute_usage, find_retry_slot};
-use meterchain_models::{AccountHistory, AccountInfo, CpuUsage, HistoryEntry, schema};
+use meterchain_models::{AccountHistory, AccountInfo, CpuUsage, HistoryEntry, RoleInfo, schema};
 use meterchain_storage::HistoryCursor;
-use meterchain_types::{Account, Name, Outcome, PRECISION, Refusal, get_block_time_us, state_key};
+use meterchain_types::{
+    Account, Name, Outcome, PRECISION, Refusal, UsageWindow, get_block_time_us, state_key,
+};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -26,6 +28,9 @@ pub struct AccountOptions {
     proof: Option<bool>,
     /// Include `cpu.retry_slot` for this `max_cpu_us`.
     required_us: Option<u64>,
+    /// Include `sponsored_cpu` for this sponsor.
+    #[param(value_type = Option<schema::Name>)]
+    sponsor: Option<Name>,
 }
 
 /// An account, with its usage decayed to the final slot
@@ -54,33 +59,57 @@ fn describe_account(
 ) -> ApiResult<AccountInfo> {
     let pinned = scope.pin_state(options.height)?;
     let account = load_account(scope, &pinned, name)?;
-    let (window, slot) = (&account.window, pinned.slot);
-    let usage = compute_usage(window, slot).map_err(ApiError::internal)?;
-    let retry_slot = options
-        .required_us
-        .map(|required_us| find_retry_slot(window, slot, required_us));
+    let slot = pinned.slot;
+    let describe_window = |window: &UsageWindow| describe_usage(window, slot, options.required_us);
+    let sponsored_cpu = options.sponsor.map(|sponsor_name| {
+        let sponsor = load_account(scope, &pinned, sponsor_name)?;
+        describe_window(&read_pinned!(scope, pinned, |state| read_sponsored_usage(
+            state,
+            &sponsor_name,
+            &sponsor,
+            &name
+        ))?)
+    });
+    let role = account.role.as_ref().map(|grant| {
+        describe_window(&grant.window).map(|usage| RoleInfo {
+            rights: grant.role,
+            available_action_count: usage.available_us,
+        })
+    });
     let proof = (options.proof == Some(true))
         .then(|| create_proof(&scope.head.chain_state, &pinned, &state_key::account(&name)));
     Ok(AccountInfo {
         name,
         height: pinned.height,
         slot,
-        cpu: CpuUsage {
-            allowance_us: window.allowance_us,
-            used_us: usage.used_us,
-            available_us: usage.available_us,
-            scaled_usage: window.scaled_usage,
-            last_charged_slot: window.last_charged_slot,
-            retry_slot: retry_slot
-                .transpose()
-                .map_err(ApiError::internal)?
-                .flatten(),
-        },
+        cpu: describe_window(&account.window)?,
         keys: account.keys.to_vec(),
         threshold: account.threshold,
         can_deploy: account.can_deploy,
         storage_quota_bytes: account.storage_quota_bytes,
+        is_banned: account.is_banned,
+        unpaid_us: account.unpaid_us,
+        role: role.transpose()?,
+        sponsorship: account.sponsorship,
+        sponsored_cpu: sponsored_cpu.transpose()?,
         proof: proof.transpose()?,
+    })
+}
+
+fn describe_usage(
+    window: &UsageWindow,
+    slot: u64,
+    required_us: Option<u64>,
+) -> ApiResult<CpuUsage> {
+    let usage = compute_usage(window, slot).map_err(ApiError::internal)?;
+    let retry_slot = required_us.map(|required_us| find_retry_slot(window, slot, required_us));
+    Ok(CpuUsage {
+        allowance_us: window.allowance_us,
+        used_us: usage.used_us,
+        available_us: usage.available_us,
+        scaled_usage: window.scaled_usage,
+        last_charged_slot: window.last_charged_slot,
+        retry_slot: (retry_slot.transpose().map_err(ApiError::internal)?).flatten(),
     })
 }
 
@@ -143,7 +172,8 @@ fn describe_history(
         .map(|stored| {
             let receipt = &stored.entry.receipt;
             // A rejection stores no decay, so its `scaled_usage` belongs to an earlier slot.
-            let is_charged = receipt.outcome() != Outcome::Rejected;
+            let is_charged = receipt.outcome() != Outcome::Rejected
+                && stored.entry.transaction.get_payer() == name;
             HistoryEntry {
                 receipt: decoder.decode_receipt(stored.into()),
                 time_us: get_block_time_us(stored.slot).unwrap_or(u64::MAX),

@@ -65,6 +65,7 @@ fn describe_contract(
             .get_active_version(pinned.slot)
             .map(|version| version.code_hash),
         versions: versions.collect(),
+        is_paused: record.is_paused,
         storage_used_bytes: read_pinned!(scope, pinned, |state| read_storage_usage(state, &name))?,
         storage_quota_bytes: load_account(scope, &pinned, name)?.storage_quota_bytes,
     })

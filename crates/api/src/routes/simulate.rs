@@ -7,7 +7,8 @@ use axum::response::Response;
 use meterchain_chain::ChainState;
 use meterchain_models::{Simulation, SimulationLog, SimulationWarning, schema};
 use meterchain_types::{
-    BlockEntry, Hash, Name, Refusal, SignedTransaction, SystemAction, Transaction, decimal,
+    AbiFingerprint, BlockEntry, Hash, Name, Refusal, SignedTransaction, SystemAction, Transaction,
+    TransactionOptions, decimal,
 };
 use serde::Deserialize;
 use serde_json::Value;
@@ -63,6 +64,12 @@ struct UnsignedRequest {
     max_cpu_us: Option<Quantity>,
     #[schema(value_type = Option<schema::Quantity>)]
     expiry_slot: Option<Quantity>,
+    /// The account that pays in place of the sender.
+    #[schema(value_type = Option<schema::Name>)]
+    sponsor: Option<Name>,
+    /// The fingerprint of the action that the client was built for.
+    #[schema(value_type = Option<String>, pattern = "^[0-9a-fA-F]{16}$")]
+    abi_fingerprint: Option<AbiFingerprint>,
 }
 
 #[derive(Deserialize)]
@@ -191,6 +198,8 @@ fn parse_unsigned_request(
         args,
         max_cpu_us,
         expiry_slot,
+        sponsor,
+        abi_fingerprint,
     } = body.parse_json()?;
     let slot = head.header.slot + 1;
     let args = if contract == Name::SYSTEM {
@@ -212,6 +221,9 @@ fn parse_unsigned_request(
         max_cpu_us: max_cpu_us.map_or(0, |quantity| quantity.0),
         expiry_slot: expiry_slot.map_or(slot, |quantity| quantity.0),
         salt: 0,
-        options: Default::default(),
+        options: TransactionOptions {
+            sponsor,
+            abi_fingerprint,
+        },
     })
 }

@@ -36,6 +36,7 @@ fn waiting_submission_returns_the_final_receipt_on_every_route() {
             "contract": "arcade", "action": "roll", "args": {}, "max_cpu_us": 5000,
             "outcome": "executed", "error_code": null, "cpu_us": receipt.cpu_us,
             "charged_us": receipt.cpu_us, "fuel": receipt.fuel, "return_value": value,
+            "resource_us": receipt.resource_us, "cold_key_count": 1,
             "inputs": [
                 { "kind": "time", "value": time_us },
                 { "kind": "random", "value": hex::encode(bytes) },

@@ -1,6 +1,6 @@
 //! The account commands that only read.
 
-use meterchain_client::AccountInfo;
+use meterchain_client::{AccountInfo, RoleInfo};
 use meterchain_types::{KeyScope, Name};
 use serde::Deserialize;
 use serde_json::Value;
@@ -8,6 +8,25 @@ use serde_json::Value;
 use crate::options::{Network, NetworkOptions};
 use crate::output::{Output, format_table};
 use crate::time::format_slot_time;
+
+fn describe_role(
+    RoleInfo {
+        rights,
+        available_action_count,
+    }: &RoleInfo,
+) -> String {
+    let creation = format!("create accounts of up to {} us", rights.max_allowance_us);
+    let names = [
+        rights.can_create_accounts.then_some(creation.as_str()),
+        rights.can_ban.then_some("ban"),
+        rights.can_pause.then_some("pause"),
+    ];
+    format!(
+        "role       {}; {available_action_count} of {} daily actions available",
+        Vec::from_iter(names.into_iter().flatten()).join(", "),
+        rights.actions_per_day
+    )
+}
 
 pub async fn show_account(
     network: &Network,
@@ -30,6 +49,10 @@ pub async fn show_account(
         threshold,
         can_deploy,
         storage_quota_bytes,
+        is_banned,
+        unpaid_us,
+        role,
+        sponsorship,
         ..
     } = AccountInfo::deserialize(&response)?;
     let mut lines = vec![
@@ -60,6 +83,17 @@ pub async fn show_account(
             "may not deploy"
         }
     ));
+    lines.extend(
+        (unpaid_us > 0).then(|| format!("unpaid     {unpaid_us} us, which the next bills collect")),
+    );
+    lines.extend(is_banned.then(|| "banned     its transactions are refused".to_owned()));
+    lines.extend(role.as_ref().map(describe_role));
+    lines.extend(sponsorship.map(|offer| {
+        format!(
+            "sponsors   {}, with {} us for each player",
+            offer.contract, offer.player_allowance_us
+        )
+    }));
     lines.push(format!("threshold  {threshold}"));
     lines.extend(keys.iter().map(|key| match key.scope {
         KeyScope::Full => format!("key        {} full", key.public_key),

@@ -57,6 +57,25 @@ pub async fn read_replaced_state(network: &Network, call: &Call) -> anyhow::Resu
             let latest = contract.and_then(|mut contract| contract.versions.pop());
             create_state([("code_hash", json!(latest.map(|version| version.code_hash)))])
         }
+        Some(SystemAction::SetRole { account, .. }) => {
+            let role = network.get_account(account).await?.role;
+            create_state([("role", json!(role.map(|role| role.rights)))])
+        }
+        Some(SystemAction::SetBanned { account, .. }) => create_state([(
+            "is_banned",
+            network.get_account(account).await?.is_banned.into(),
+        )]),
+        Some(SystemAction::SetPaused { contract, .. }) => {
+            let contract = network.client.find_contract(contract).await?;
+            create_state([(
+                "is_paused",
+                json!(contract.map(|contract| contract.is_paused)),
+            )])
+        }
+        Some(SystemAction::SetSponsorship { .. }) => {
+            let sponsorship = network.get_account(call.sender).await?.sponsorship;
+            create_state([("sponsorship", json!(sponsorship))])
+        }
         _ => ReplacedState::new(),
     })
 }

@@ -1,0 +1,73 @@
+use serde_json::json;
+
+use crate::support::{TestDevnet, create_request};
+
+#[test]
+fn delegates_create_ban_and_pause_within_their_role() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 2");
+    let run = |command: &str| devnet.run_command(&format!("{command} --devnet net"));
+    let roll = "contract call arcade roll --sender player1 --max-cpu-us 500";
+    run("account create ann --allowance-us 900 --sender player0").expect_failure("unauthorized");
+    run("account set-role player0 --create-accounts 900 --ban --pause --actions-per-day 5")
+        .expect_success();
+    run("account create ann --allowance-us 901 --sender player0").expect_failure("unauthorized");
+    run("account create ann --allowance-us 900 --sender player0").expect_success();
+    let role = devnet.get_json("p0", "/v1/accounts/player0")["role"].take();
+    assert_eq!(role["available_action_count"], 4);
+    assert_eq!(role["rights"]["max_allowance_us"], "900");
+
+    run("account ban player1 --sender player0").expect_success();
+    assert_eq!(
+        devnet.get_json("p0", "/v1/accounts/player1")["is_banned"],
+        true
+    );
+    run(roll).expect_failure("banned");
+    run("account unban player1 --sender player0").expect_success();
+
+    run("contract pause arcade --sender player0").expect_success();
+    assert_eq!(
+        devnet.get_json("p0", "/v1/contracts/arcade")["is_paused"],
+        true
+    );
+    run(roll).expect_failure("paused");
+    let row = devnet.get_json("p0", "/v1/contracts/arcade/tables/balances/rows/player1");
+    assert_eq!(row["value"], "1000000000000");
+    run("contract resume arcade --sender player0").expect_success();
+    run(roll).expect_success();
+
+    run("account ban player1 --sender player0").expect_failure("role_limit_exceeded");
+    run("account revoke-role player0").expect_success();
+    run("account ban player1 --sender player0").expect_failure("unauthorized");
+}
+
+#[test]
+fn sponsor_pays_up_to_the_limit_of_each_player_with_pending_bills_counted() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 2 --allowance-us 0");
+    let run = |command: &str| devnet.run_command(&format!("{command} --devnet net"));
+    let roll = "contract call arcade roll --sender player0 --sponsor arcade";
+    run(roll).expect_failure("does not sponsor");
+    run("account sponsor arcade --player-allowance-us 1000").expect_success();
+    run(roll).expect_success();
+
+    let requests = [(); 3].map(|()| {
+        let mut request = create_request("player1", "roll", json!({}));
+        (request["sponsor"], request["max_cpu_us"]) = (json!("arcade"), json!(400));
+        request
+    });
+    let results = devnet.submit_signed("p0", &devnet.sign_requests(&requests), "?wait=final");
+    let charges_us = Vec::from_iter(
+        results
+            .iter()
+            .filter_map(|result| result["receipt"]["charged_us"].as_u64()),
+    );
+    assert_eq!(charges_us.len(), 2, "{results:?}");
+    let account = devnet.get_json("p0", "/v1/accounts/player1?sponsor=arcade");
+    assert_eq!(account["cpu"]["used_us"], "0");
+    assert_eq!(
+        account["sponsored_cpu"]["used_us"],
+        charges_us.iter().sum::<u64>().to_string()
+    );
+
+    run("account end-sponsorship arcade").expect_success();
+    run(roll).expect_failure("does not sponsor");
+}
