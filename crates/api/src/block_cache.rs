@@ -9,11 +9,12 @@ use crate::indexed_block::IndexedBlock;
 
 /// 16 s of blocks, which covers a client's resends and a stream's reconnection.
 const MAX_BLOCK_COUNT: usize = 32;
-const MAX_CACHED_BYTES: usize = 64 << 20;
 
 /// The most recently inserted blocks. The newest is kept whatever its size.
-#[derive(Default)]
-pub struct BlockCache(RwLock<VecDeque<CachedBlock>>);
+pub struct BlockCache {
+    max_bytes: usize,
+    blocks: RwLock<VecDeque<CachedBlock>>,
+}
 
 struct CachedBlock {
     height: u64,
@@ -22,14 +23,21 @@ struct CachedBlock {
 }
 
 impl BlockCache {
+    pub fn new(max_bytes: usize) -> Self {
+        Self {
+            max_bytes,
+            blocks: RwLock::default(),
+        }
+    }
+
     pub fn insert_block(&self, block: Arc<IndexedBlock>) {
         let (height, byte_count) = (block.block.header.height, block.estimate_bytes());
-        let mut blocks = self.0.write();
+        let mut blocks = self.blocks.write();
         let mut total_bytes = byte_count;
         let kept_count = (blocks.iter().take(MAX_BLOCK_COUNT - 1))
             .take_while(|cached| {
                 total_bytes += cached.byte_count;
-                total_bytes <= MAX_CACHED_BYTES
+                total_bytes <= self.max_bytes
             })
             .count();
         let evicted = blocks.split_off(kept_count);
@@ -44,14 +52,14 @@ impl BlockCache {
     }
 
     pub fn get_block(&self, height: u64) -> Option<Arc<IndexedBlock>> {
-        let blocks = self.0.read();
+        let blocks = self.blocks.read();
         let cached = blocks.iter().find(|cached| cached.height == height)?;
         Some(cached.block.clone())
     }
 
     /// Returns the blocks, newest first.
     pub fn list_blocks(&self) -> Vec<Arc<IndexedBlock>> {
-        self.0
+        self.blocks
             .read()
             .iter()
             .map(|cached| cached.block.clone())

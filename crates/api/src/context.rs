@@ -20,6 +20,10 @@ use crate::services::Services;
 use crate::subscribers::Subscribers;
 use crate::waiters::Waiters;
 
+/// About 130,000 transactions, which covers resends after 3 s at 40,000 a second. Without subscribers
+/// they take half of this.
+const MAX_RECENT_BLOCK_BYTES: usize = 144 << 20;
+const MAX_STORED_BLOCK_BYTES: usize = 48 << 20;
 const READ_QUEUE_LENGTH: usize = 4_096;
 const SIMULATION_QUEUE_LENGTH: usize = 1_024;
 
@@ -57,8 +61,8 @@ impl Context {
                 max_age: Duration::from_millis(config.max_age_ms),
             })),
             arrivals: Mutex::new(ArrivalEstimator::new(Instant::now())),
-            recent_blocks: BlockCache::default(),
-            stored_blocks: BlockCache::default(),
+            recent_blocks: BlockCache::new(MAX_RECENT_BLOCK_BYTES),
+            stored_blocks: BlockCache::new(MAX_STORED_BLOCK_BYTES),
             abis: AbiCache::default(),
             waiters: Waiters::default(),
             subscribers: Subscribers::default(),

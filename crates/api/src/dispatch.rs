@@ -21,7 +21,7 @@ use crate::routes::{TRANSACTIONS_PATH, answer_submission};
 
 /// The most that an HTTP/2 client can send before the node reads it.
 pub const MAX_UNREAD_BYTES: u32 = 256 << 10;
-/// A larger response is a static file, or counts against the memory limit by itself.
+/// A larger successful response is a static file, or counts against the memory limit by itself.
 const MAX_UNLEASED_RESPONSE_BYTES: usize = 16 << 10;
 
 /// Answers the requests of one connection.
@@ -132,7 +132,10 @@ async fn lease_response(response: Response, mut lease: Lease) -> Response {
     let (parts, body) = response.into_parts();
     match to_bytes(body, usize::MAX).await {
         Ok(bytes) => {
-            lease.add_amount(bytes.len().min(MAX_UNLEASED_RESPONSE_BYTES));
+            lease.add_amount(match parts.status.is_success() {
+                true => bytes.len().min(MAX_UNLEASED_RESPONSE_BYTES),
+                false => bytes.len(),
+            });
             Response::from_parts(parts, Body::from(lease.attach_to(bytes)))
         }
         Err(error) => ApiError::internal(error).into_response(),

@@ -8,6 +8,9 @@ use meterchain_models::{ErrorBody, ErrorResponse};
 use meterchain_types::{LocalFault, Name, Refusal};
 use serde_json::{Value, json};
 
+/// A message can quote the request.
+const MAX_MESSAGE_BYTES: usize = 1 << 10;
+
 /// The failure of a whole request, or of one transaction in a batch.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{body}")]
@@ -26,9 +29,16 @@ impl ApiError {
                 | StatusCode::TOO_MANY_REQUESTS
                 | StatusCode::SERVICE_UNAVAILABLE
         );
+        let message = message.to_string();
         let body = ErrorBody {
             code: code.into(),
-            message: message.to_string(),
+            message: match message.len() > MAX_MESSAGE_BYTES {
+                true => format!(
+                    "{}…",
+                    &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)]
+                ),
+                false => message,
+            },
             retryable,
             details: json!({}),
         };

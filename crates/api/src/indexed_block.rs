@@ -78,20 +78,12 @@ impl IndexedBlock {
     }
 
     pub fn estimate_bytes(&self) -> usize {
-        let estimate_entry = |BlockEntry {
-                                  transaction,
-                                  receipt,
-                              }: &BlockEntry| {
-            let event_bytes: usize = (receipt.events.iter())
-                .map(|event| size_of_val(event) + event.data.len())
-                .sum();
-            2 * transaction.args.len()
-                + receipt.return_value.len()
-                + size_of_val(&receipt.inputs[..])
-                + event_bytes
-                + ENTRY_OVERHEAD_BYTES
-        };
-        self.block.entries.iter().map(estimate_entry).sum::<usize>() + ENTRY_OVERHEAD_BYTES
+        self.block
+            .entries
+            .iter()
+            .map(estimate_entry_bytes)
+            .sum::<usize>()
+            + ENTRY_OVERHEAD_BYTES
     }
 
     pub fn find_entry(&self, id: &TransactionId) -> Option<FinalEntry<'_>> {
@@ -188,4 +180,21 @@ impl IndexedBlock {
         });
         postings.get(name).map_or(&[], |indexes| indexes)
     }
+}
+
+/// Returns the memory of an entry, with its share of the indexes and the cached JSON.
+pub fn estimate_entry_bytes(
+    BlockEntry {
+        transaction,
+        receipt,
+    }: &BlockEntry,
+) -> usize {
+    let event_bytes: usize = (receipt.events.iter())
+        .map(|event| size_of_val(event) + event.data.len())
+        .sum();
+    2 * transaction.args.len()
+        + receipt.return_value.len()
+        + size_of_val(&receipt.inputs[..])
+        + event_bytes
+        + ENTRY_OVERHEAD_BYTES
 }

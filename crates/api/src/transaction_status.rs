@@ -10,13 +10,18 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::limits::{Connection, Flow, Lease};
+use crate::indexed_block::estimate_entry_bytes;
+use crate::limits::{Connection, Flow, Lease, Resource};
 use crate::receipts::{FinalEntry, ReceiptDecoder};
+
+/// Larger receipts are decoded on the read threads, whose time and memory are shared fairly.
+const MAX_INLINE_ENTRY_BYTES: usize = 8 << 10;
+const MAX_INLINE_DECODED_BYTES: usize = 256 << 10;
 
 /// The results of one request.
 pub struct StatusTracker<'a> {
     pub context: &'a Arc<Context>,
-    pub connection: &'a Connection,
+    pub connection: &'a Arc<Connection>,
     /// Grows with the receipts, which are decoded as each block arrives so that no block is kept.
     pub lease: Lease,
     pub detail: ReceiptDetail,
@@ -54,7 +59,7 @@ impl StatusTracker<'_> {
         let _ = timeout_at(deadline, wait).await;
     }
 
-    /// Returns the undecided results that are final or expired in blocks that are not in memory.
+    /// Returns the undecided results that are final or expired and need a read thread.
     fn search_recent_blocks(&mut self) -> Vec<(usize, TransactionId)> {
         let head = self.context.get_head();
         let state = &head.chain_state;
@@ -74,7 +79,13 @@ impl StatusTracker<'_> {
                 entry = (blocks.iter().find_map(|block| block.find_entry(&id)))
                     .filter(|entry| entry.height <= state.header.height);
             }
-            match entry {
+            let is_cheap = |entry: &FinalEntry<'_>| {
+                self.detail != ReceiptDetail::Full
+                    || (estimate_entry_bytes(entry.entry) <= MAX_INLINE_ENTRY_BYTES
+                        && decoder.decoded_bytes <= MAX_INLINE_DECODED_BYTES
+                        && !self.context.connections.is_overdrawn(Resource::Bytes))
+            };
+            match entry.filter(is_cheap) {
                 Some(entry) => *result = create_final_result(entry, self.detail, &mut decoder),
                 None => lookups.push((index, id)),
             }
@@ -85,7 +96,9 @@ impl StatusTracker<'_> {
 
     async fn search_history(&mut self, lookups: Vec<(usize, TransactionId)>) -> ApiResult<()> {
         let (context, detail) = (self.context.clone(), self.detail);
+        let connection = self.connection.clone();
         let search = move || {
+            context.connections.block_for_room(Resource::Bytes);
             let head = context.get_head();
             let mut decoder = ReceiptDecoder::new(&context.abis, &head.chain_state);
             let results: ApiResult<Vec<_>> = (lookups.into_iter())
@@ -96,10 +109,11 @@ impl StatusTracker<'_> {
                     ))
                 })
                 .collect();
-            Ok((results?, decoder.decoded_bytes))
+            let lease = connection.acquire_lease(Resource::Bytes, decoder.decoded_bytes);
+            Ok((results?, decoder.decoded_bytes, lease))
         };
         let flow = Flow::new(self.connection.client, "lookup", self.connection.id);
-        let (results, decoded_bytes) = self.context.reads.run_job(flow, search).await?;
+        let (results, decoded_bytes, _lease) = self.context.reads.run_job(flow, search).await?;
         self.lease.add_amount(decoded_bytes);
         for (index, result) in results {
             self.results[index] = result;

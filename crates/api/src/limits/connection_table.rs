@@ -35,6 +35,7 @@ pub struct ConnectionTable {
     limits: [usize; 3],
     totals: [AtomicUsize; 3],
     eviction_counts: [AtomicUsize; 3],
+    peak_bytes: AtomicUsize,
     max_connections_per_client: usize,
     entries: Mutex<Entries>,
     excess: Notify,
@@ -61,6 +62,7 @@ impl ConnectionTable {
             ],
             totals: Default::default(),
             eviction_counts: Default::default(),
+            peak_bytes: AtomicUsize::new(0),
             max_connections_per_client: match config.max_connections_per_client {
                 0 => usize::MAX,
                 count => count as usize,
@@ -88,6 +90,10 @@ impl ConnectionTable {
 
     pub fn get_total(&self, resource: Resource) -> usize {
         self.totals[resource as usize].load(Ordering::Relaxed)
+    }
+
+    pub fn get_peak_bytes(&self) -> usize {
+        self.peak_bytes.load(Ordering::Relaxed)
     }
 
     pub fn get_eviction_count(&self, resource: Resource) -> usize {
@@ -205,6 +211,10 @@ impl ConnectionTable {
 
     pub(super) fn add_total(&self, resource: Resource, amount: usize) {
         let previous = self.totals[resource as usize].fetch_add(amount, Ordering::Relaxed);
+        if resource == Resource::Bytes && previous + amount > self.get_peak_bytes() {
+            self.peak_bytes
+                .fetch_max(previous + amount, Ordering::Relaxed);
+        }
         if previous + amount > self.limits[resource as usize] {
             self.excess.notify_one();
         }

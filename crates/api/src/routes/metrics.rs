@@ -30,6 +30,11 @@ fn append_api_metrics(scope: &RequestScope, text: &mut String) -> prometheus::Re
         "1 while the API marks its answers as stale",
         scope.head.get_freshness().stale.into(),
     )?;
+    add_gauge(
+        "peak_buffered_bytes",
+        "The highest value of meterchain_api_buffered_bytes",
+        connections.get_peak_bytes(),
+    )?;
     let help = "Connections closed to keep a resource within its limit";
     let evictions = IntCounterVec::new(
         Opts::new("meterchain_api_evictions_total", help),

@@ -17,7 +17,7 @@ use utoipa::ToSchema;
 use super::transactions::decode_transaction;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::limits::Flow;
+use crate::limits::{Flow, Resource};
 use crate::payload::Payload;
 use crate::receipts::{FinalEntry, ReceiptDecoder};
 use crate::request_body::RequestBody;
@@ -120,6 +120,7 @@ pub async fn simulate_transaction(
 
     let (job_context, is_stale) = (context.clone(), head.may_be_outdated());
     let simulate = move || {
+        job_context.connections.block_for_room(Resource::Bytes);
         let transaction = match signed {
             Some(_) => parse_signed_request(&body),
             None => parse_unsigned_request(&job_context, &head.chain_state, &body),

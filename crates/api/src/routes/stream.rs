@@ -183,6 +183,10 @@ impl Subscription {
                 Some(block) => Ok(block),
                 None => Box::pin(self.read_block(height)).await,
             };
+            // A chunk can be as large as one receipt. Nothing may be awaited before its lease.
+            if self.context.connections.is_overdrawn(Resource::Bytes) {
+                Box::pin(self.context.connections.wait_for_room(Resource::Bytes)).await;
+            }
             let chunk = match block {
                 Ok(block) => self.encode_chunk(&block, start_index),
                 Err(error) => self.create_error_event(error),

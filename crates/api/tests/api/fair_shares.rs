@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meterchain_api::ApiConfig;
+use meterchain_types::SignedTransaction;
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpSocket, TcpStream};
@@ -56,17 +57,16 @@ async fn wait_for_evictions(server: &TestServer, resource: &str, min_count: u32)
     wait_for_metric(server, &name, |count| count >= min_count).await;
 }
 
-/// Finalizes a block whose JSON is about 2 MB.
-fn finalize_large_block(server: &mut TestServer) {
-    let batch = ["player0", "player1"].map(|sender| {
+/// Returns transactions whose receipts have 1 MB of JSON each.
+fn sign_large_batch(server: &TestServer) -> [SignedTransaction; 2] {
+    ["player0", "player1"].map(|sender| {
         let mut transaction =
             server
                 .chain
                 .create_transaction(sender, "arcade", "roll", vec![0; 500_000]);
         transaction.max_cpu_us = 200_000;
         server.chain.sign_transaction(transaction)
-    });
-    server.finalize_block(&batch);
+    })
 }
 
 async fn check_submission_is_served(server: &TestServer) {
@@ -76,19 +76,35 @@ async fn check_submission_is_served(server: &TestServer) {
 
 #[test]
 fn unread_responses_stay_within_the_memory_limit() {
-    for path in ["/v1/blocks/1", "/v1/stream?from_height=1"] {
+    for path in [
+        "/v1/blocks/1",
+        "/v1/stream?from_height=1",
+        "/v1/transactions/ID?wait=final",
+    ] {
         run_with_small_buffers(async |mut server| {
-            finalize_large_block(&mut server);
+            let batch = sign_large_batch(&server);
+            let path = path.replace("ID", &batch[0].id().to_string());
             let request = format!("GET {path} HTTP/1.1\r\nhost: x\r\n\r\n");
+            let is_read = path == "/v1/blocks/1";
+            if is_read {
+                server.finalize_block(&batch);
+            }
             let mut stalled = Vec::new();
-            for _ in 0..24 {
+            for _ in 0..100 {
                 stalled.push(send_and_stall(&server, request.as_bytes()).await);
             }
-            wait_for_evictions(&server, "buffered_bytes", 16).await;
+            // The block wakes all of them at once.
+            if !is_read {
+                server.finalize_block(&batch);
+            }
+            wait_for_evictions(&server, "buffered_bytes", 90).await;
             wait_for_metric(&server, "buffered_bytes", |bytes| {
                 bytes <= MAX_BUFFERED_BYTES
             })
             .await;
+            // Each of the six threads can add one response to the overdraft.
+            let peak_bytes = read_metric(&server, "peak_buffered_bytes").await.unwrap();
+            assert!(peak_bytes < 4 * MAX_BUFFERED_BYTES, "{path}: {peak_bytes}");
             check_submission_is_served(&server).await;
             drop(stalled);
             wait_for_metric(&server, "buffered_bytes", |bytes| bytes < 16 << 10).await;
@@ -99,7 +115,7 @@ fn unread_responses_stay_within_the_memory_limit() {
 #[test]
 fn unread_http2_responses_close_only_their_connection() {
     run_with_small_buffers(async |mut server| {
-        finalize_large_block(&mut server);
+        server.finalize_block(&sign_large_batch(&server));
         let batch = [server.chain.sign_roll("player2")];
         let waiting = server.submit_batch("wait=final", &batch);
         server.wait_until_pending(&batch[0]).await;
