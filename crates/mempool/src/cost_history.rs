@@ -4,6 +4,7 @@ use ahash::HashMap;
 use meterchain_types::{Block, Name, SignedTransaction, get_encoded_length};
 
 use crate::cost::{Lane, MAX_LIGHT_COST_NS, compute_byte_cost_ns, compute_cost_ns};
+use crate::fair_queue::Estimate;
 
 /// The newest receipt has this fraction of the weight in a class's mean.
 const MEAN_DIVISOR: u64 = 16;
@@ -37,14 +38,6 @@ impl CostClass {
 struct ClassCost {
     mean_ns: u64,
     last_slot: u64,
-}
-
-/// The position of a transaction in a [`FairQueue`](crate::fair_queue::FairQueue).
-#[derive(Clone, Copy)]
-pub(crate) struct Estimate {
-    /// What the sender counts as having used before this block.
-    pub initial_ns: u64,
-    pub cost_ns: u64,
 }
 
 #[derive(Default)]

@@ -7,15 +7,22 @@ use ahash::HashMap;
 use meterchain_types::Name;
 use slab::Slab;
 
+/// What decides an item's position.
+#[derive(Clone, Copy)]
+pub(crate) struct Estimate {
+    /// What the sender counts as having used before its first item.
+    pub initial_ns: u64,
+    pub cost_ns: u64,
+}
+
 /// Returns the item whose sender will have used the least once that item has run. Ties go to the
-/// earlier item, and each sender's items stay in order.
+/// lower rank, and each sender's items stay in order.
 pub(crate) struct FairQueue<T> {
     flow_indexes: HashMap<Name, usize>,
     flows: Vec<Flow>,
     items: Slab<Item<T>>,
     /// The first item of each flow that has one. A charge can leave its key outdated.
     heads: BinaryHeap<Reverse<Head>>,
-    next_sequence: u64,
 }
 
 /// One sender's usage and linked list of items.
@@ -28,14 +35,14 @@ struct Flow {
 struct Item<T> {
     value: T,
     cost_ns: u64,
-    sequence: u64,
+    rank: u64,
     next_index: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Head {
     finish_ns: u64,
-    sequence: u64,
+    rank: u64,
     flow_index: usize,
 }
 
@@ -46,7 +53,6 @@ impl<T> Default for FairQueue<T> {
             flows: Vec::new(),
             items: Slab::new(),
             heads: BinaryHeap::new(),
-            next_sequence: 0,
         }
     }
 }
@@ -56,8 +62,12 @@ impl<T> FairQueue<T> {
         self.items.len()
     }
 
-    /// Appends `value` to the items of `sender`, whose usage starts at `initial_ns` if it is new.
-    pub fn push(&mut self, sender: Name, initial_ns: u64, cost_ns: u64, value: T) {
+    /// Appends `value` to the items of `sender`.
+    pub fn push(&mut self, sender: Name, estimate: Estimate, rank: u64, value: T) {
+        let Estimate {
+            initial_ns,
+            cost_ns,
+        } = estimate;
         let flow_index = *self.flow_indexes.entry(sender).or_insert_with(|| {
             self.flows.push(Flow {
                 used_ns: initial_ns,
@@ -68,10 +78,9 @@ impl<T> FairQueue<T> {
         let index = self.items.insert(Item {
             value,
             cost_ns,
-            sequence: self.next_sequence,
+            rank,
             next_index: None,
         });
-        self.next_sequence += 1;
         match &mut self.flows[flow_index].ends {
             Some((_, last_index)) => {
                 self.items[std::mem::replace(last_index, index)].next_index = Some(index);
@@ -91,7 +100,7 @@ impl<T> FairQueue<T> {
         let index = self.items.insert(Item {
             value,
             cost_ns,
-            sequence: 0,
+            rank: 0,
             next_index: previous_ends.map(|(first_index, _)| first_index),
         });
         flow.used_ns = flow.used_ns.saturating_sub(cost_ns);
@@ -152,7 +161,7 @@ impl<T> FairQueue<T> {
         let item = &self.items[flow.ends?.0];
         Some(Head {
             finish_ns: flow.used_ns.saturating_add(item.cost_ns),
-            sequence: item.sequence,
+            rank: item.rank,
             flow_index,
         })
     }
@@ -162,10 +171,24 @@ impl<T> FairQueue<T> {
 mod tests {
     use super::*;
 
+    fn push_item(
+        queue: &mut FairQueue<usize>,
+        sender: &str,
+        initial_ns: u64,
+        cost_ns: u64,
+        index: usize,
+    ) {
+        let estimate = Estimate {
+            initial_ns,
+            cost_ns,
+        };
+        queue.push(sender.parse().unwrap(), estimate, index as u64, index);
+    }
+
     fn create_queue(items: &[(&str, u64)]) -> FairQueue<usize> {
         let mut queue = FairQueue::default();
         for (index, (sender, cost_ns)) in items.iter().enumerate() {
-            queue.push(sender.parse().unwrap(), 0, *cost_ns, index);
+            push_item(&mut queue, sender, 0, *cost_ns, index);
         }
         queue
     }
@@ -211,7 +234,7 @@ mod tests {
         assert_eq!(queue.pop(), Some(0));
         for (index, (sender, initial_ns)) in [("a", 0), ("b", 20), ("c", 0)].into_iter().enumerate()
         {
-            queue.push(sender.parse().unwrap(), initial_ns, 1, index);
+            push_item(&mut queue, sender, initial_ns, 1, index);
         }
         assert_eq!(drain_queue(&mut queue), [2, 0, 1]);
     }

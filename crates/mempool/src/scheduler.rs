@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ahash::HashMap;
 use meterchain_chain::{BatchReport, BlockBuilder, RunReport, RunStatus};
 use meterchain_metering::{AbandonReason, TrialLimit};
 use meterchain_types::{
@@ -111,6 +112,8 @@ impl Batch {
 pub struct Scheduler {
     mempool: Mempool,
     queues: [FairQueue<Queued>; Lane::ALL.len()],
+    /// The candidates so far from each producer. Producers take turns among equal candidates.
+    holder_counts: HashMap<Name, u64>,
     used_ns: [u64; Lane::ALL.len()],
     used_shares: [f64; Lane::ALL.len()],
     light_estimate_ns: u64,
@@ -130,6 +133,7 @@ impl Scheduler {
         Self {
             mempool,
             queues: Default::default(),
+            holder_counts: HashMap::default(),
             used_ns: Default::default(),
             used_shares: Default::default(),
             light_estimate_ns: 0,
@@ -159,16 +163,13 @@ impl Scheduler {
                 };
                 let estimate = costs.estimate_cost(&candidate.transaction, lane);
                 let sender = candidate.transaction.sender;
+                let rank = self.holder_counts.entry(candidate.holder).or_default();
+                *rank += 1;
                 let item = Queued {
                     candidate,
                     estimate_ns: estimate.cost_ns,
                 };
-                self.queues[lane as usize].push(
-                    sender,
-                    estimate.initial_ns,
-                    estimate.cost_ns,
-                    item,
-                );
+                self.queues[lane as usize].push(sender, estimate, *rank, item);
             }
         });
     }

@@ -72,12 +72,7 @@ impl Cursor {
             self.next_sequence = sequence + 1;
             if !skip(&entry.id) {
                 let estimate = costs.estimate_cost(&entry.transaction, self.lane);
-                self.queue.push(
-                    entry.transaction.sender,
-                    estimate.initial_ns,
-                    estimate.cost_ns,
-                    sequence,
-                );
+                (self.queue).push(entry.transaction.sender, estimate, sequence, sequence);
             }
         }
         let (mut selected, mut byte_count) = (Vec::new(), 0);
