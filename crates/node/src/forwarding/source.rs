@@ -10,7 +10,9 @@ use super::{INITIAL_CREDIT, Inbox};
 use crate::wire::{ForwardMessage, Round};
 
 /// How many transactions of each lane one step takes from the mempool.
-const LOCAL_COUNTS: [usize; Lane::ALL.len()] = [4_096, 64, 4];
+const LOCAL_COUNTS: [usize; Lane::ALL.len()] = [256, 16, 2];
+/// How many more it takes whenever no light candidate is left.
+const LOCAL_REFILL_COUNT: usize = 1_024;
 
 /// The transactions of one producer in this round.
 #[derive(Default)]
@@ -64,16 +66,22 @@ impl TransactionSource {
         self.scheduler.push_candidates(candidates);
     }
 
+    fn take_local(
+        &mut self,
+        lane: Lane,
+        count: usize,
+        is_on_branch: impl Fn(&TransactionId) -> bool,
+    ) {
+        let cursor = &mut self.cursors[lane as usize];
+        let transactions = self.mempool.select(cursor, count, is_on_branch);
+        self.push_local(transactions);
+    }
+
     /// Queues the transactions that have arrived since the last call.
     pub fn collect_arrivals(&mut self, is_on_branch: impl Fn(&TransactionId) -> bool) {
         let builder_count = self.scheduler.get_queued_count(Lane::Light);
         for (lane, count) in Lane::ALL.into_iter().zip(LOCAL_COUNTS) {
-            // A few are always taken, since a new sender's may belong before all that are queued.
-            let queued_count = self.scheduler.get_queued_count(lane);
-            let count = count.saturating_sub(queued_count).max(count / 8);
-            let local =
-                (self.mempool).select(&mut self.cursors[lane as usize], count, &is_on_branch);
-            self.push_local(local);
+            self.take_local(lane, count, &is_on_branch);
         }
         let forwarded = self.inbox.take_candidates(self.round, builder_count);
         self.scheduler.push_candidates(forwarded);
@@ -85,6 +93,9 @@ impl TransactionSource {
         room: &BlockRoom,
         is_on_branch: impl Fn(&TransactionId) -> bool,
     ) -> Option<Batch> {
+        if self.scheduler.get_queued_count(Lane::Light) == 0 {
+            self.take_local(Lane::Light, LOCAL_REFILL_COUNT, &is_on_branch);
+        }
         let mut batch = self.scheduler.take_batch(room)?;
         batch.retain_candidates(|candidate| {
             candidate.is_verified || !is_on_branch(&candidate.transaction.id())
