@@ -180,6 +180,10 @@ impl Checker {
         self.count_overlapping_candidates(block);
         self.add_count("chain.final_blocks", 1);
         self.add_count(
+            format!("chain.version_{}_blocks", block.header.protocol_version),
+            1,
+        );
+        self.add_count(
             "chain.epoch_changes",
             block.header.next_epoch.is_some().into(),
         );

@@ -8,7 +8,8 @@ use meterchain_crypto::{SecretKey, derive_devnet_key, sign_transaction};
 use meterchain_mempool::AdmissionResult;
 use meterchain_testkit::{Step, create_producer, encode_script, parse_name};
 use meterchain_types::{
-    Hash, Name, Refusal, SignedTransaction, SystemAction, Transaction, TransactionId, encode,
+    Hash, Name, PROTOCOL_VERSION, Refusal, SignedTransaction, SystemAction, Transaction,
+    TransactionId, encode,
 };
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -95,7 +96,7 @@ impl TransactionGenerator {
     ) -> SignedTransaction {
         let action = SystemAction::ScheduleEpoch {
             activation_height: head.header.height + self.rng.random_range(0..5),
-            protocol_version: head.epoch.protocol_version,
+            protocol_version: PROTOCOL_VERSION,
             producers: indexes
                 .map(|index| create_producer(&Machine::get_name(index)))
                 .collect(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use meterchain_testkit::{create_genesis, parse_name};
-use meterchain_types::{Genesis, Name, Parameters};
+use meterchain_types::{Genesis, Name, Parameters, Rules};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -108,6 +108,8 @@ pub struct ScheduledFault {
 pub struct Scenario {
     /// Decides the task order, the latencies, the transactions and the torn writes.
     pub seed: u64,
+    /// The rules that the chain starts on. Any epoch change schedules the latest ones.
+    pub genesis_rules: &'static Rules,
     /// The size of the producer set, Byzantine producers included.
     pub producer_count: usize,
     /// How each Byzantine producer votes. They never recover.
@@ -143,6 +145,7 @@ impl Scenario {
     pub fn new(seed: u64, producer_count: usize, duration_ms: u64) -> Self {
         Self {
             seed,
+            genesis_rules: Rules::LATEST,
             producer_count,
             byzantine_styles: Vec::new(),
             attacks: Attack::list_all(),
@@ -269,6 +272,7 @@ impl Scenario {
 
     pub(crate) fn create_genesis(&self) -> Genesis {
         let mut genesis = create_genesis(self.producer_count, PLAYER_COUNT);
+        genesis.protocol_version = self.genesis_rules.version;
         genesis.parameters = Parameters::for_capacity(self.capacity_per_second);
         // `player0` exhausts its allowance after a few transactions.
         genesis.accounts[0].allowance_us = 5_100;

@@ -6,6 +6,7 @@ mod degraded_producers;
 mod faults;
 mod generated;
 mod lost_disks;
+mod protocol_upgrade;
 
 use meterchain_simulation::{Report, Scenario, run_scenario};
 

@@ -1,0 +1,51 @@
+//! The switch from protocol version 1 to 2, which changes bills, receipts and the state root.
+
+use meterchain_simulation::{DiskFault, Fault, Scenario};
+use meterchain_types::Rules;
+use rayon::prelude::*;
+
+use crate::{assert_reached, run_checked};
+
+fn create_scenario(seed: u64) -> Scenario {
+    let mut scenario = Scenario {
+        genesis_rules: Rules::V1,
+        follower_count: 2,
+        ..Scenario::new(seed, 4, 16_000)
+    };
+    scenario.add_fault(6_000, 1, [], Fault::EpochChange);
+    scenario
+}
+
+#[test]
+fn upgrade_survives_restarts_before_during_and_after_the_switch() {
+    (0..12).into_par_iter().for_each(|seed| {
+        let mut scenario = create_scenario(seed);
+        let fault = [DiskFault::Kill, DiskFault::PowerLoss][seed as usize % 2];
+        // Either one producer or the whole network.
+        let machine_count = if seed % 4 < 2 { 1 } else { 6 };
+        scenario.add_fault(
+            5_500 + seed * 350,
+            1_000,
+            0..machine_count,
+            Fault::Crash(fault),
+        );
+        let report = run_checked(&scenario);
+        assert_reached(&report, "chain.version_1_blocks", 5);
+        assert_reached(&report, "chain.version_2_blocks", 5);
+    });
+}
+
+/// The follower installs a snapshot on either side of the switch, and a producer replays across it.
+#[test]
+fn empty_nodes_catch_up_across_the_switch() {
+    [(1_000, 3_500), (1_000, 12_000), (4_000, 9_000)]
+        .into_par_iter()
+        .for_each(|(start_ms, duration_ms)| {
+            let mut scenario = create_scenario(1);
+            scenario.add_fault(start_ms, duration_ms, [4], Fault::Crash(DiskFault::Wipe));
+            scenario.add_fault(4_000, 8_000, [0], Fault::Crash(DiskFault::Wipe));
+            let report = run_checked(&scenario);
+            assert_reached(&report, "node.installed_snapshots", 1);
+            assert_reached(&report, "chain.version_2_blocks", 5);
+        });
+}
