@@ -4,7 +4,9 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, ensure};
-use meterchain_node::{NodeConfig, ProducerConfig, RelayConfig, check_config, load_genesis};
+use meterchain_node::{
+    NETWORK_KEY_FILE, NodeConfig, ProducerConfig, RelayConfig, check_config, load_genesis,
+};
 use meterchain_types::{Genesis, Name, PublicKey};
 use serde_json::json;
 
@@ -60,6 +62,9 @@ pub struct InitOptions {
     /// Makes the node a producer with this secret key
     #[arg(long, value_name = "FILE")]
     key_file: Option<PathBuf>,
+    /// The secret that all nodes share [default: network.key next to the genesis file]
+    #[arg(long, value_name = "FILE")]
+    network_key_file: Option<PathBuf>,
     /// Serves the API on all interfaces instead of loopback only
     #[arg(long)]
     public_api: bool,
@@ -150,7 +155,11 @@ impl ConfigCommand {
 impl InitOptions {
     fn create_config(&self) -> anyhow::Result<NodeConfig> {
         let peers = self.peers.iter().filter(|(name, _)| *name != self.name);
+        let default_key_file = self.genesis.with_file_name(NETWORK_KEY_FILE);
+        let network_key_file = self.network_key_file.as_ref().unwrap_or(&default_key_file);
         let relay = RelayConfig {
+            network_key_file: Some(absolute(network_key_file)?),
+            allow_plaintext: false,
             listen_address: self.address.get_listen_address(NodeAddress::RELAY_OFFSET),
             advertised_address: Some(self.address.format_address(NodeAddress::RELAY_OFFSET)),
             seeds: peers
@@ -199,6 +208,9 @@ fn list_notes(
     let mut notes = Vec::new();
     if genesis.is_devnet {
         notes.push("the genesis is a devnet's, whose keys anyone can derive".to_owned());
+    }
+    if config.relay.network_key_file.is_none() || config.relay.allow_plaintext {
+        notes.push("the relay port admits nodes that have no network key".to_owned());
     }
     if let Some((producer, public_key)) = config.producer.as_ref().zip(public_key) {
         let (own, others): (Vec<_>, Vec<_>) = genesis

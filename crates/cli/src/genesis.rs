@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use meterchain_chain::Chain;
 use meterchain_devnet::create_balance_rows;
-use meterchain_node::{check_key_is_private, load_genesis};
+use meterchain_node::{NETWORK_KEY_FILE, check_key_is_private, load_genesis, write_key_file};
 use meterchain_platform::{SystemClock, WallClock, WorkerPool};
 use meterchain_state::State;
 use meterchain_types::{
@@ -26,7 +26,7 @@ use crate::time::format_slot_time;
 
 #[derive(clap::Subcommand)]
 pub enum GenesisCommand {
-    /// Writes a genesis file; it needs no secret key
+    /// Writes a genesis file, and next to it the secret network.key unless that exists
     Create(CreateOptions),
     /// Validates a genesis file and prints its chain id, which must be equal on every machine
     Check {
@@ -97,6 +97,10 @@ impl GenesisCommand {
                 );
             }
             create_new_file(&options.output, &serde_json::to_string_pretty(&genesis)?)?;
+            let network_key_path = options.output.with_file_name(NETWORK_KEY_FILE);
+            if !network_key_path.exists() {
+                write_key_file(&network_key_path, &rand::random())?;
+            }
         }
         let (producer_count, account_count, contract_count) = (
             genesis.producers.len(),

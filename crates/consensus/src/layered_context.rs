@@ -1,14 +1,13 @@
 //! A runtime context that changes how time passes or files open, and delegates the rest.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime};
 
 use commonware_runtime::signal::Signal;
 use commonware_runtime::telemetry::metrics::{Metric, Registered};
 use commonware_runtime::{
-    BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage,
-    StreamOf, Supervisor,
+    BlobVersion, Clock, Error, Handle, Metrics, Name, Resolver, Spawner, Storage, Supervisor,
 };
 use futures::future::BoxFuture;
 use rand::{TryCryptoRng, TryRng};
@@ -143,18 +142,6 @@ impl<E: Metrics, L: ContextLayer> Metrics for LayeredContext<E, L> {
 
     fn encode(&self) -> String {
         self.inner.encode()
-    }
-}
-
-impl<E: Network, L: ContextLayer> Network for LayeredContext<E, L> {
-    type Listener = E::Listener;
-
-    async fn bind(&self, socket: SocketAddr) -> Result<E::Listener, Error> {
-        self.inner.bind(socket).await
-    }
-
-    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<E>, StreamOf<E>), Error> {
-        self.inner.dial(socket).await
     }
 }
 

@@ -18,6 +18,7 @@ mod reporter;
 mod scheme;
 mod status;
 mod steady_context;
+mod tcp;
 mod turns;
 
 use std::sync::Arc;

@@ -1,15 +1,18 @@
 //! The production runtime context, with a clock that cannot jump.
 
+use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::time::{Instant, SystemTime};
 
-use commonware_runtime::{BlobVersion, Clock, Error, Spawner, Storage};
+use commonware_runtime::{BlobVersion, Clock, Error, Network, SinkOf, Spawner, Storage, StreamOf};
 use futures::future::{BoxFuture, FutureExt};
 
 use crate::journal_files::JournalFiles;
 use crate::layered_context::{ContextLayer, LayeredContext};
+use crate::tcp::{SocketListener, bind_listener, dial_socket};
 
-/// Gives a production context a monotonic clock, and creates journal files ahead of time.
+/// Gives a production context a monotonic clock and sockets with a bounded segment size, and creates
+/// journal files ahead of time.
 ///
 /// Commonware's Tokio runtime computes deadlines and rate limits from the system's time of day.
 /// After that clock steps back by an hour, its rate limiters drop every message for an hour.
@@ -53,5 +56,19 @@ impl ContextLayer for SteadyLayer {
         self.journal_files
             .open_blob(inner, partition, name, versions)
             .await
+    }
+}
+
+impl<E: Send + Sync + 'static> Network for SteadyContext<E> {
+    type Listener = SocketListener;
+
+    async fn bind(&self, socket: SocketAddr) -> Result<SocketListener, Error> {
+        bind_listener(socket).map_err(|_| Error::BindFailed)
+    }
+
+    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
+        dial_socket(socket)
+            .await
+            .map_err(|_| Error::ConnectionFailed)
     }
 }

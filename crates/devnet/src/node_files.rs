@@ -5,7 +5,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use meterchain_api::ApiConfig;
 use meterchain_crypto::derive_devnet_key;
-use meterchain_node::{NodeConfig, ProducerConfig, RelayConfig, write_key_file};
+use meterchain_node::{
+    DEVNET_NETWORK_KEY_NAME, NETWORK_KEY_FILE, NodeConfig, ProducerConfig, RelayConfig,
+    write_key_file,
+};
 
 use crate::directory::{get_node_directory, replace_file};
 use crate::{Devnet, NodeEntry, Role};
@@ -23,6 +26,11 @@ impl Devnet {
             (2 * core_count / self.nodes().len()).clamp(1, core_count.min(MAX_WORKER_THREADS));
         let worker_threads =
             worker_threads.or((!self.manifest.is_distributed).then_some(shared_threads));
+        let network_key_path = self.directory.join(NETWORK_KEY_FILE);
+        if !network_key_path.exists() {
+            let seed = derive_devnet_key(DEVNET_NETWORK_KEY_NAME).to_seed();
+            write_key_file(&network_key_path, &seed)?;
+        }
         for (index, node) in self.nodes().iter().enumerate() {
             let node_directory = get_node_directory(&self.directory, &node.name);
             fs::create_dir_all(&node_directory)?;
@@ -63,7 +71,11 @@ impl Devnet {
         let node = &self.nodes()[index];
         config.data_directory = node.data_directory.clone();
         config.api_address = self.get_listen_address(node.api_port);
-        config.relay = self.create_relay_config(index);
+        config.relay = RelayConfig {
+            network_key_file: config.relay.network_key_file,
+            allow_plaintext: config.relay.allow_plaintext,
+            ..self.create_relay_config(index)
+        };
         if node.role != Role::Follower {
             let peers = self.list_voters().map(|peer| {
                 Ok((
@@ -103,6 +115,8 @@ impl Devnet {
             listen_address: self.get_listen_address(node.relay_port()),
             advertised_address: Some(node.get_relay_address()),
             seeds,
+            network_key_file: Some(format!("../../{NETWORK_KEY_FILE}").into()),
+            allow_plaintext: false,
         }
     }
 

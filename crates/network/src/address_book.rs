@@ -1,9 +1,12 @@
 //! The bounded set of peer addresses that a node knows.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
+
+use crate::relay::is_clearly_longer;
 
 /// The length of the longest DNS name with a port.
 pub(crate) const MAX_ADDRESS_BYTES: usize = 260;
@@ -27,6 +30,8 @@ struct Entry {
     is_reachable: Option<bool>,
     /// The address has the lowest priority until this tick.
     suspended_until: u64,
+    /// The last measured delay to a producer through this peer.
+    delay: Option<Duration>,
 }
 
 /// Seeds, which are never evicted, and a random sample of other peers.
@@ -53,7 +58,7 @@ impl AddressBook {
 
     /// Advances the time against which suspensions expire.
     pub(crate) fn advance_tick(&mut self) {
-        self.tick += 1;
+        self.tick = self.tick.saturating_add(1);
     }
 
     /// Excludes an address that turned out to lead to this node.
@@ -92,11 +97,43 @@ impl AddressBook {
     }
 
     /// Stops sharing `address`, and gives it the lowest priority for `tick_count` ticks.
-    pub(crate) fn suspend_address(&mut self, address: &str, tick_count: u64) {
+    /// Returns whether this is its first failure since the last handshake.
+    pub(crate) fn suspend_address(&mut self, address: &str, tick_count: u64) -> bool {
+        self.entries.get_mut(address).is_some_and(|entry| {
+            entry.suspended_until = entry
+                .suspended_until
+                .max(self.tick.saturating_add(tick_count));
+            entry.is_reachable.replace(false) != Some(false)
+        })
+    }
+
+    pub(crate) fn record_delay(&mut self, address: &str, delay: Duration) {
         if let Some(entry) = self.entries.get_mut(address) {
-            entry.is_reachable = Some(false);
-            entry.suspended_until = entry.suspended_until.max(self.tick + tick_count);
+            entry.delay = Some(delay);
         }
+    }
+
+    /// Returns a random one of the nearest producers that are measured and not suspended, or else
+    /// the result of [`Self::choose_address`].
+    pub(crate) fn choose_near_producer(
+        &mut self,
+        is_excluded: impl Fn(&str) -> bool,
+    ) -> Option<String> {
+        let measured = self.entries.iter().filter_map(|(address, entry)| {
+            let is_usable =
+                entry.role == Some(Role::Producer) && entry.suspended_until <= self.tick;
+            Some((address, entry.delay?)).filter(|_| is_usable && !is_excluded(address))
+        });
+        let min_delay = measured
+            .clone()
+            .map(|(_, delay)| delay)
+            .min()
+            .unwrap_or_default();
+        let near = measured.filter(|(_, delay)| !is_clearly_longer(*delay, min_delay, 1));
+        let address = near
+            .choose(&mut self.rng)
+            .map(|(address, _)| address.clone());
+        address.or_else(|| self.choose_address(Role::Producer, is_excluded))
     }
 
     /// Returns a random address that `is_excluded` accepts, preferring one that is not suspended,

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use meterchain_platform::PeerFilter;
 use meterchain_types::Hash;
 
+use crate::AccessPolicy;
+
 /// The identity, addresses and limits of one node.
 #[derive(Clone)]
 pub struct NetworkConfig {
@@ -20,6 +22,8 @@ pub struct NetworkConfig {
     pub advertised_address: Option<String>,
     /// The `host:port` of a few other nodes. The node's own address is ignored.
     pub seed_addresses: Vec<String>,
+    /// Which peers may connect, and be connected to.
+    pub access_policy: AccessPolicy,
     /// Closes connections to unreachable peers.
     pub peer_filter: Arc<dyn PeerFilter>,
     /// When to download a snapshot instead of blocks.
@@ -49,7 +53,9 @@ pub struct NetworkLimits {
     pub producer_fan_out: usize,
     /// The maximum number of children of a follower.
     pub follower_fan_out: usize,
-    /// The maximum number of accepted connections, children included.
+    /// The maximum number of deeper followers that send transactions straight to a producer.
+    pub max_shortcut_count: usize,
+    /// The maximum number of accepted connections, children and shortcuts included.
     pub max_inbound_connections: usize,
     /// The largest frame from a parent or a catch-up peer. It must hold the longest run of blocks
     /// that one certificate made final.
@@ -65,7 +71,8 @@ impl Default for NetworkLimits {
         Self {
             producer_fan_out: 4,
             follower_fan_out: 8,
-            max_inbound_connections: 128,
+            max_shortcut_count: 64,
+            max_inbound_connections: 192,
             max_frame_bytes: 256 << 20,
             max_child_queue_bytes: 16 << 20,
             serving_bytes_per_second: 48 << 20,

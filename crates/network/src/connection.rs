@@ -1,24 +1,53 @@
-//! Frames over a socket, with size limits and inactivity timeouts.
+//! Frames over a plaintext or encrypted socket, with size limits and inactivity timeouts.
 
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use commonware_runtime::{Sink, SinkOf, Stream, StreamOf};
+use commonware_cryptography::ChaCha20Poly1305;
+use commonware_runtime::{IoBufs, Sink, SinkOf, Stream, StreamOf};
+use commonware_stream::cups;
 
 use crate::error::PeerError;
 use crate::message::{LENGTH_BYTES, Message};
 use crate::runtime::{Runtime, run_with_timeout};
 
 /// Frames move in fragments of this size, so timeouts do not depend on a frame's size.
-const FRAGMENT_BYTES: usize = 128 << 10;
+pub(crate) const FRAGMENT_BYTES: usize = 128 << 10;
 /// The most that a length prefix can make the reader allocate before the bytes arrive.
 const MAX_PREALLOCATED_BYTES: usize = 4 << 20;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
+enum Source<E: Runtime> {
+    Plaintext(StreamOf<E>),
+    Encrypted(cups::Receiver<ChaCha20Poly1305, StreamOf<E>>),
+}
+
 /// The receiving half of a connection. It is unusable after an error or a cancelled read.
-pub(crate) struct FrameReader<E: Runtime>(pub StreamOf<E>);
+pub(crate) struct FrameReader<E: Runtime> {
+    source: Source<E>,
+    /// Bytes that were taken from `source` and are not part of a returned frame yet.
+    unread: IoBufs,
+}
 
 impl<E: Runtime> FrameReader<E> {
+    /// `unread` holds the first bytes of `stream`, if the caller has taken any.
+    pub(crate) fn from_plaintext(stream: StreamOf<E>, unread: IoBufs) -> Self {
+        let source = Source::Plaintext(stream);
+        Self { source, unread }
+    }
+
+    pub(crate) fn from_encrypted(receiver: cups::Receiver<ChaCha20Poly1305, StreamOf<E>>) -> Self {
+        Self {
+            source: Source::Encrypted(receiver),
+            unread: IoBufs::default(),
+        }
+    }
+
+    /// Returns whether the peer has proven that it has the network key.
+    pub(crate) fn is_authenticated(&self) -> bool {
+        matches!(self.source, Source::Encrypted(_))
+    }
+
     /// Returns the next frame with its length prefix. `timeout` applies to each fragment.
     pub(crate) async fn read_frame(
         &mut self,
@@ -26,23 +55,42 @@ impl<E: Runtime> FrameReader<E> {
         max_bytes: usize,
         timeout: Duration,
     ) -> Result<Bytes, PeerError> {
-        let mut prefix = run_with_timeout(context, timeout, self.0.recv(LENGTH_BYTES)).await??;
-        let length = prefix.get_u32_le();
-        let mut remaining_bytes = length as usize;
-        if remaining_bytes > max_bytes {
+        let length = self.read_length(context, max_bytes, timeout).await?;
+        self.read_body(context, length, timeout).await
+    }
+
+    /// Reads a length prefix, which [`Self::read_body`] must follow.
+    pub(crate) async fn read_length(
+        &mut self,
+        context: &E,
+        max_bytes: usize,
+        timeout: Duration,
+    ) -> Result<u32, PeerError> {
+        let mut prefix = Vec::new();
+        self.append_bytes(context, &mut prefix, LENGTH_BYTES, timeout)
+            .await?;
+        let length = prefix.as_slice().get_u32_le();
+        if length as usize > max_bytes {
             return Err(PeerError::FrameTooLarge {
-                actual: remaining_bytes,
+                actual: length as usize,
                 limit: max_bytes,
             });
         }
-        let mut frame =
-            Vec::with_capacity(LENGTH_BYTES + remaining_bytes.min(MAX_PREALLOCATED_BYTES));
+        Ok(length)
+    }
+
+    /// Returns the frame whose prefix was `length`.
+    pub(crate) async fn read_body(
+        &mut self,
+        context: &E,
+        length: u32,
+        timeout: Duration,
+    ) -> Result<Bytes, PeerError> {
+        let frame_bytes = LENGTH_BYTES.saturating_add(length as usize);
+        let mut frame = Vec::with_capacity(frame_bytes.min(MAX_PREALLOCATED_BYTES));
         frame.put_u32_le(length);
-        while remaining_bytes > 0 {
-            let fragment_bytes = remaining_bytes.min(FRAGMENT_BYTES);
-            frame.put(run_with_timeout(context, timeout, self.0.recv(fragment_bytes)).await??);
-            remaining_bytes -= fragment_bytes;
-        }
+        self.append_bytes(context, &mut frame, frame_bytes, timeout)
+            .await?;
         Ok(frame.into())
     }
 
@@ -56,10 +104,41 @@ impl<E: Runtime> FrameReader<E> {
         let frame = self.read_frame(context, max_bytes, timeout).await?;
         Ok(Message::from_frame(&frame)?)
     }
+
+    /// Reads until `buffer` has `total_bytes`.
+    async fn append_bytes(
+        &mut self,
+        context: &E,
+        buffer: &mut Vec<u8>,
+        total_bytes: usize,
+        timeout: Duration,
+    ) -> Result<(), PeerError> {
+        while let missing_bytes @ 1.. = total_bytes.saturating_sub(buffer.len()) {
+            if !self.unread.has_remaining() {
+                let fragment = self.source.read_fragment(missing_bytes.min(FRAGMENT_BYTES));
+                self.unread = run_with_timeout(context, timeout, fragment).await??;
+            }
+            buffer.put((&mut self.unread).take(missing_bytes));
+        }
+        Ok(())
+    }
+}
+
+impl<E: Runtime> Source<E> {
+    /// Returns `plaintext_bytes` from a plaintext socket, or one record from an encrypted one.
+    async fn read_fragment(&mut self, plaintext_bytes: usize) -> Result<IoBufs, PeerError> {
+        match self {
+            Self::Plaintext(stream) => Ok(stream.recv(plaintext_bytes).await?),
+            Self::Encrypted(receiver) => Ok(receiver.recv().await?),
+        }
+    }
 }
 
 /// The sending half of a connection. It is unusable after an error or a cancelled write.
-pub(crate) struct FrameWriter<E: Runtime>(pub SinkOf<E>);
+pub(crate) enum FrameWriter<E: Runtime> {
+    Plaintext(SinkOf<E>),
+    Encrypted(cups::Sender<ChaCha20Poly1305, SinkOf<E>>),
+}
 
 impl<E: Runtime> FrameWriter<E> {
     /// Sends `frame`, which includes its length prefix.
@@ -70,8 +149,15 @@ impl<E: Runtime> FrameWriter<E> {
     ) -> Result<(), PeerError> {
         while !frame.is_empty() {
             let fragment = frame.split_to(frame.len().min(FRAGMENT_BYTES));
-            run_with_timeout(context, WRITE_TIMEOUT, self.0.send(fragment)).await??;
+            run_with_timeout(context, WRITE_TIMEOUT, self.write_fragment(fragment)).await??;
         }
         Ok(())
+    }
+
+    async fn write_fragment(&mut self, fragment: Bytes) -> Result<(), PeerError> {
+        match self {
+            Self::Plaintext(sink) => Ok(sink.send(fragment).await?),
+            Self::Encrypted(sender) => Ok(sender.send(fragment).await?),
+        }
     }
 }

@@ -12,11 +12,11 @@ use tokio::sync::watch;
 
 use crate::message::{CertifiedHeader, Message};
 use crate::monitor::{maintain_tree, probe_peers};
-use crate::relay::{MAX_TRANSACTION_BATCH_BYTES, ParentCommand, follow_parents};
+use crate::relay::{MAX_TRANSACTION_BATCH_BYTES, ParentCommand, follow_parents, maintain_shortcut};
 use crate::server::accept_connections;
-use crate::shared::Shared;
+use crate::shared::{Shared, VIOLATION_SUSPENSION_TICKS};
 use crate::survey::survey_peers;
-use crate::sync::{deliver_blocks, relay_newest_blocks};
+use crate::sync::{SyncState, deliver_blocks, relay_newest_blocks};
 use crate::{Host, LocalStatus, NetworkConfig, NetworkStatus, Runtime, StartError};
 
 /// The running network layer. Only the async methods wait for a peer.
@@ -49,6 +49,10 @@ pub async fn start<E: Runtime>(
     context
         .child("probe")
         .spawn(|context| probe_peers(context, task_shared));
+    let task_shared = shared.clone();
+    context
+        .child("shortcut")
+        .spawn(|context| maintain_shortcut(context, task_shared));
     let (task_shared, task_host) = (shared.clone(), host.clone());
     context
         .child("parent")
@@ -76,19 +80,21 @@ impl Network {
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else {
             return;
         };
-        self.shared
-            .record_published(first.block.header.height, last.block.header.height);
+        let (first_height, last_height) = (first.block.header.height, last.block.header.height);
+        let applied_height = self.shared.get_applied_height();
+        (self.shared.sync)
+            .send_modify(|sync| sync.record_published(applied_height, first_height, last_height));
         for certified in blocks.iter().filter_map(CertifiedHeader::from_block) {
             self.shared.verifier.record_header(certified);
         }
         relay_newest_blocks(&self.shared, blocks);
-        self.shared.record_relayed(last.block.header.height);
-        self.shared.delivery_signal.notify_one();
+        self.shared
+            .update_sync(|sync| sync.record_relayed(last_height));
     }
 
     /// Delivers at once the blocks after the last applied or delivered one, published ones included.
     pub fn request_catch_up(&self) {
-        self.shared.request_catch_up();
+        self.shared.update_sync(SyncState::request_catch_up);
     }
 
     /// Replaces the parent, and logs `reason`.
@@ -97,13 +103,23 @@ impl Network {
         self.shared.tree.lock().request_parent_change(command);
     }
 
-    /// Queues all of `transactions` for the parent. Returns false, having queued none, if there is
-    /// no parent or its queue is full.
+    /// Replaces the peer that gets this node's transactions, and logs `reason`.
+    pub fn reject_uplink(&self, reason: &'static str) {
+        let Some(address) = self.shared.tree.lock().detach_shortcut() else {
+            return self.reject_parent(reason);
+        };
+        tracing::info!(address, reason, "closing the shortcut");
+        (self.shared.addresses.lock()).suspend_address(&address, VIOLATION_SUSPENSION_TICKS);
+    }
+
+    /// Queues all of `transactions` for a producer or the parent. Returns false, having queued none,
+    /// if there is no such peer or it has not admitted enough of the earlier ones.
     pub fn forward_transactions(&self, transactions: &[SignedTransaction]) -> bool {
-        let mut batch_bytes = 0;
+        let mut batch_bytes: usize = 0;
         let batches = transactions.chunk_by(|current, next| {
-            batch_bytes += get_encoded_length(current);
-            let fits = batch_bytes + get_encoded_length(next) <= MAX_TRANSACTION_BATCH_BYTES;
+            batch_bytes = batch_bytes.saturating_add(get_encoded_length(current));
+            let fits =
+                batch_bytes.saturating_add(get_encoded_length(next)) <= MAX_TRANSACTION_BATCH_BYTES;
             if !fits {
                 batch_bytes = 0;
             }
@@ -112,7 +128,8 @@ impl Network {
         let frames: Vec<Bytes> = batches
             .map(|batch| Message::Transactions(batch.to_vec()).to_frame())
             .collect();
-        self.shared.tree.lock().send_to_parent(&frames)
+        self.shared.forwarding_signal.notify_one();
+        self.shared.tree.lock().send_transactions(&frames)
     }
 
     /// Returns once every node that is known or connects within `window` has been asked for its

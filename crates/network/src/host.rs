@@ -45,8 +45,9 @@ pub trait Host: Clone + Send + Sync + 'static {
     /// that the node has obtained by itself meanwhile. The next call waits for this one.
     fn deliver_final(&self, blocks: Vec<FinalBlock>) -> impl Future<Output = ()> + Send;
 
-    /// Takes an unverified message that the parent passed to `Network::publish_stream`.
-    fn deliver_stream(&self, message: Bytes);
+    /// Takes an unverified message that the parent passed to `Network::publish_stream`. The
+    /// connection to the parent is not read until the call returns.
+    fn deliver_stream(&self, message: Bytes) -> impl Future<Output = ()> + Send;
 
     /// Takes unverified transactions from a child. Calls overlap, up to a limit for each child.
     fn deliver_transactions(

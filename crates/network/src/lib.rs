@@ -1,13 +1,16 @@
 //! Everything that nodes exchange outside the producers' mesh: the followers' relay tree,
 //! catch-up by block ranges, and snapshot transfer. `docs/network.md` describes the protocol.
 //!
-//! Peers are not authenticated, so every block and height is checked against a finality
-//! certificate. All timeouts are relative sleeps or tick counts: nothing reads the wall clock.
+//! Peers prove that they have the network key, but are not trusted: every block and height is checked
+//! against a finality certificate. All timeouts use the runtime's monotonic clock.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 mod address_book;
+mod authentication;
 mod config;
 mod connection;
 mod error;
+mod fair_pool;
 mod handle;
 mod host;
 pub mod message;
@@ -22,9 +25,11 @@ mod survey;
 mod sync;
 mod verifier;
 
+pub use authentication::AccessPolicy;
 pub use config::{NetworkConfig, NetworkLimits, SnapshotPolicy};
 pub use error::StartError;
 pub use handle::{Network, start};
 pub use host::{Host, LocalStatus, SnapshotInfo, SnapshotRejected};
 pub use runtime::Runtime;
 pub use status::{NetworkStatus, SnapshotProgress, SyncProgress};
+pub use sync::SyncStatus;

@@ -84,7 +84,19 @@ pub struct PeerStatus {
     pub follower_addresses: Vec<String>,
 }
 
-/// Every message of the protocol.
+/// What a node offers to a child, beyond its [`PeerStatus`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Position {
+    /// The number of the sender's children.
+    pub child_count: u16,
+    /// The sum of the round-trip times of the hops from the sender to its producer.
+    pub path_delay_us: u32,
+    /// The address of that producer, unless it is the sender.
+    pub root_address: Option<String>,
+}
+
+/// Every message of the protocol. Those from `Ping` on are sent only on encrypted connections,
+/// because a plaintext peer may be a release that does not know them.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// Consecutive final blocks, the last with a certificate: a response, or pushed to a child.
@@ -144,8 +156,27 @@ pub enum Message {
     },
     /// From a producer to its children, in the host's format.
     Stream(Bytes),
-    /// From a child to its parent.
+    /// From a child to its parent, or over a shortcut.
     Transactions(Vec<SignedTransaction>),
+    /// From a sender of transactions, periodically.
+    Ping {
+        /// The sender's monotonic time.
+        time_us: u64,
+    },
+    /// The response to `Ping` and `OpenShortcut`. One also follows `Status`.
+    Pong {
+        /// The value in the `Ping`, or 0.
+        time_us: u64,
+        /// The sender's position in the tree.
+        position: Position,
+    },
+    /// Acknowledges `Transactions` messages after their admission.
+    Admitted {
+        /// The part of the sender's window that is free again.
+        byte_count: u32,
+    },
+    /// Requests to send transactions to a producer without becoming its child.
+    OpenShortcut,
 }
 
 impl Message {
@@ -163,8 +194,8 @@ impl Message {
 /// Returns the frame of [`Message::Blocks`] for blocks that are already encoded.
 pub(crate) fn create_blocks_frame(encoded_blocks: &[Bytes]) -> Bytes {
     let prefix = encode(&(BLOCKS_TAG, to_wire_length(encoded_blocks.len())));
-    let length = prefix.len() + encoded_blocks.iter().map(Bytes::len).sum::<usize>();
-    let mut frame = Vec::with_capacity(LENGTH_BYTES + length);
+    let length = (prefix.len()).saturating_add(encoded_blocks.iter().map(Bytes::len).sum());
+    let mut frame = Vec::with_capacity(LENGTH_BYTES.saturating_add(length));
     frame.put_u32_le(to_wire_length(length));
     frame.put_slice(&prefix);
     for block in encoded_blocks {

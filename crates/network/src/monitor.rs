@@ -7,14 +7,21 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::SyncStatus;
 use crate::address_book::Role;
 use crate::peer::Peer;
-use crate::relay::{MAX_RELAYING_LAG, ParentCommand, is_eligible_parent};
+use crate::relay::{ParentCommand, is_clearly_longer, is_eligible_parent};
 use crate::runtime::{Runtime, run_with_timeout};
 use crate::shared::{Shared, TICK};
+use crate::sync::SyncState;
 
 /// The mean time between probes while blocks arrive.
 const PROBE_INTERVAL_TICKS: u32 = 8;
+/// The same for a producer's children, on whose choice their whole subtrees depend.
+const FIRST_LEVEL_PROBE_INTERVAL_TICKS: u32 = 3;
+/// A node whose route has a noticeable delay probes in every tick, until this many probes have found
+/// no better one.
+const SEARCH_PROBE_COUNT: u32 = 24;
 /// A node that applies nothing for this long may have dropped the blocks that it was given.
 const REDELIVERY_TICKS: u64 = 16;
 /// A producer probes in each of its first ticks, which makes its address known.
@@ -28,14 +35,15 @@ const LONG_STALL_TICKS: u32 = 8;
 const SEED_PROBE_RATIO: u32 = 64;
 /// One in this many probes of a node at depth 2 looks for a vacancy at a producer.
 const PRODUCER_PROBE_RATIO: u32 = 8;
-/// A block is late if it arrives this long after a peer has shown its certificate.
-const LATE_BLOCK_TIMEOUT: Duration = Duration::from_millis(250);
+/// A block is late if it arrives this long after a peer has shown its certificate, for each hop.
+const LATE_BLOCK_TIMEOUT: Duration = Duration::from_millis(80);
+const MAX_LATE_BLOCK_TIMEOUT: Duration = Duration::from_millis(250);
 /// A block is withheld if it has not arrived after this additional time.
 const WITHHELD_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A late block adds this to the parent's score, and a timely one subtracts 1.
-const LATE_BLOCK_PENALTY: u32 = 2;
+const LATE_BLOCK_PENALTY: u32 = 8;
 /// The score at which the parent is replaced.
-const MAX_LATENESS_SCORE: u32 = 6;
+const MAX_LATENESS_SCORE: u32 = 17;
 
 /// Sends heartbeats, keeps the tree informed of the node's role and lag, and repeats deliveries
 /// that the node has not applied.
@@ -45,8 +53,8 @@ pub(crate) async fn maintain_tree<E: Runtime>(context: E, shared: Arc<Shared>) {
     let (mut applied_height, mut idle_ticks) = (0, 0_u64);
     loop {
         let status = local.borrow_and_update().clone();
-        let certified_height = shared.verifier.get_certified_height();
-        shared.tree.lock().update_local(&status, certified_height);
+        let sync_status = shared.get_sync_status();
+        shared.tree.lock().update_local(&status, sync_status);
         tokio::select! {
             biased;
             () = &mut tick => tick.set(context.sleep(TICK)),
@@ -55,28 +63,32 @@ pub(crate) async fn maintain_tree<E: Runtime>(context: E, shared: Arc<Shared>) {
         shared.tree.lock().advance_tick();
         shared.addresses.lock().advance_tick();
         idle_ticks = if status.header.height == applied_height {
-            idle_ticks + 1
+            idle_ticks.saturating_add(1)
         } else {
             0
         };
         applied_height = status.header.height;
         if idle_ticks >= REDELIVERY_TICKS && idle_ticks.is_power_of_two() {
-            shared.restart_delivery();
+            shared.update_sync(SyncState::restart_delivery);
         }
     }
 }
 
 /// Probes random peers, which spreads addresses and certified heights, and replaces a parent that
-/// is slower or deeper than necessary.
+/// is slower, further, deeper or busier than necessary.
 pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
     let mut progress = (0, 0);
     let mut stalled_ticks: u32 = 0;
     let mut lateness_score = 0;
+    let mut remaining_search_probes = SEARCH_PROBE_COUNT;
     for tick in 0_u64.. {
         context.sleep(shared.add_jitter(TICK)).await;
         let status = shared.status.borrow().clone();
         let previous = progress;
-        progress = (status.parent_generation, *shared.relayed_height.borrow());
+        progress = (
+            status.parent_generation,
+            shared.sync.borrow().get_relayed_height(),
+        );
         stalled_ticks = if progress == previous {
             stalled_ticks.saturating_add(1)
         } else {
@@ -85,11 +97,21 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
         if progress.0 != previous.0 {
             lateness_score = 0;
         }
+        let route = shared.tree.lock().get_route();
+        let is_far = route.is_some_and(|route| is_clearly_longer(route.delay, Duration::ZERO, 1));
+        remaining_search_probes = match is_far {
+            true => remaining_search_probes.saturating_sub(1),
+            false => SEARCH_PROBE_COUNT,
+        };
         let is_due = lateness_score > 0
+            || (is_far && remaining_search_probes > 0)
             || (status.depth == Some(0) && stalled_ticks >= LONG_STALL_TICKS)
             || (status.depth == Some(0) && tick < ANNOUNCEMENT_TICKS)
             || (stalled_ticks >= STALL_TICKS && stalled_ticks.is_power_of_two())
-            || shared.draw_one_in(PROBE_INTERVAL_TICKS);
+            || shared.draw_one_in(match status.depth {
+                Some(1) => FIRST_LEVEL_PROBE_INTERVAL_TICKS,
+                _ => PROBE_INTERVAL_TICKS,
+            });
         // A node without a path is searching for a parent, or its ancestor is.
         let Some(depth) = status.depth.filter(|_| is_due) else {
             continue;
@@ -97,24 +119,27 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
         let Some(address) = choose_probe_address(&shared, depth, stalled_ticks) else {
             continue;
         };
-        let can_judge_parent = depth > 0 && is_keeping_up(&shared);
-        let Ok(peer_status) = Peer::connect(&context, &shared, &address)
+        // A node that is overloaded or catching up receives blocks late whichever parent it has.
+        let can_judge_parent = depth > 0 && shared.get_sync_status() < SyncStatus::FarBehind;
+        let Ok((offered_route, peer_status)) = Peer::connect(&context, &shared, &address)
             .await
-            .map(|peer| peer.status)
+            .map(|peer| (peer.get_route(), peer.status))
         else {
             continue;
         };
         if can_judge_parent {
-            lateness_score = update_lateness_score(&context, &shared, lateness_score).await;
+            lateness_score = update_lateness_score(&context, &shared, depth, lateness_score).await;
         }
         if shared.status.borrow().parent_generation != status.parent_generation {
             continue;
         }
+        let scale = shared.tree.lock().get_threshold_scale();
+        let route = shared.tree.lock().get_route();
         if lateness_score >= MAX_LATENESS_SCORE {
             lateness_score = 0;
             let command = ParentCommand::Replace("its blocks arrive later than other peers'");
             shared.tree.lock().request_parent_change(command);
-        } else if peer_status.path.len() < depth
+        } else if route.is_some_and(|route| offered_route.is_better_than(&route, scale))
             && is_eligible_parent(&shared, &peer_status)
             && !shared.addresses.lock().is_suspended(&address)
         {
@@ -124,12 +149,6 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
                 .request_parent_change(ParentCommand::MoveTo(address));
         }
     }
-}
-
-/// A node that is overloaded or catching up receives blocks late whichever parent it has.
-fn is_keeping_up(shared: &Shared) -> bool {
-    let applied_height = shared.local.borrow().header.height;
-    shared.verifier.get_certified_height() <= applied_height + MAX_RELAYING_LAG
 }
 
 /// Followers probe followers, so the probes that a node answers do not grow with the network.
@@ -160,15 +179,23 @@ fn choose_probe_address(shared: &Shared, depth: usize, stalled_ticks: u32) -> Op
 }
 
 /// Waits for the parent to supply the highest certified block, and returns its new score.
-async fn update_lateness_score(context: &impl Runtime, shared: &Shared, score: u32) -> u32 {
+async fn update_lateness_score(
+    context: &impl Runtime,
+    shared: &Shared,
+    depth: usize,
+    score: u32,
+) -> u32 {
     let certified_height = shared.verifier.get_certified_height();
-    let mut relayed_height = shared.relayed_height.subscribe();
+    let timeout = MAX_LATE_BLOCK_TIMEOUT
+        .min(LATE_BLOCK_TIMEOUT.saturating_mul(depth as u32))
+        .saturating_mul(shared.tree.lock().get_threshold_scale());
+    let mut sync = shared.sync.subscribe();
     let mut arrival = pin!(async {
-        let _ = relayed_height
-            .wait_for(|height| *height >= certified_height)
+        let _ = sync
+            .wait_for(|sync| sync.get_relayed_height() >= certified_height)
             .await;
     });
-    if run_with_timeout(context, LATE_BLOCK_TIMEOUT, &mut arrival)
+    if run_with_timeout(context, timeout, &mut arrival)
         .await
         .is_ok()
     {
@@ -177,7 +204,7 @@ async fn update_lateness_score(context: &impl Runtime, shared: &Shared, score: u
         .await
         .is_ok()
     {
-        score + LATE_BLOCK_PENALTY
+        score.saturating_add(LATE_BLOCK_PENALTY)
     } else {
         MAX_LATENESS_SCORE
     }

@@ -10,7 +10,8 @@ use commonware_runtime::{SinkOf, StreamOf};
 use crate::address_book::Role;
 use crate::connection::{FrameReader, FrameWriter};
 use crate::error::PeerError;
-use crate::message::{CertifiedHeader, Message, PeerStatus};
+use crate::message::{CertifiedHeader, Message, PeerStatus, Position};
+use crate::relay::Route;
 use crate::runtime::{Runtime, run_blocking, run_with_timeout};
 use crate::shared::Shared;
 
@@ -19,12 +20,19 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(1500);
 pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_STATUS_BYTES: usize = 256 << 10;
 const MAX_BOUNDARIES_BYTES: usize = 4 << 20;
+/// The node receives only one response of more than this size at a time, from all peers together.
+const LARGE_RESPONSE_BYTES: u32 = 16 << 20;
+const LARGE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A connected peer. The node's certified height is at least the one in `status`.
 pub(crate) struct Peer<E: Runtime> {
     pub address: String,
     pub name: String,
     pub status: Box<PeerStatus>,
+    /// The default on a plaintext connection.
+    pub position: Position,
+    /// The time that the peer took to answer `Hello`.
+    pub round_trip: Duration,
     pub reader: FrameReader<E>,
     pub writer: FrameWriter<E>,
 }
@@ -46,9 +54,15 @@ impl<E: Runtime> Peer<E> {
             .inspect_err(|error| shared.record_failure(address, error))?;
         shared.record_handshake(&peer.status);
         let mut addresses = shared.addresses.lock();
+        addresses.record_delay(address, peer.get_route().delay);
         addresses.record_reported(&peer.status.producer_addresses, Role::Producer);
         addresses.record_reported(&peer.status.follower_addresses, Role::Follower);
         Ok(peer)
+    }
+
+    /// Returns the route that this node would have as the peer's child.
+    pub(crate) fn get_route(&self) -> Route {
+        Route::new(self.round_trip, &self.status.path, &self.position)
     }
 
     /// Sends `request`, and returns the frame of the response.
@@ -62,7 +76,14 @@ impl<E: Runtime> Peer<E> {
     ) -> Result<Bytes, PeerError> {
         shared.check_reachable(&self.name)?;
         self.writer.write_frame(context, request.to_frame()).await?;
-        let frame = self.reader.read_frame(context, max_bytes, timeout).await?;
+        let length = self.reader.read_length(context, max_bytes, timeout).await?;
+        let body = self.reader.read_body(context, length, timeout);
+        let frame = if length > LARGE_RESPONSE_BYTES {
+            let _guard = shared.large_response_lock.lock().await;
+            run_with_timeout(context, LARGE_RESPONSE_TIMEOUT, body).await??
+        } else {
+            body.await?
+        };
         if frame == Message::Declined.to_frame() {
             return Err(PeerError::Declined);
         }
@@ -74,8 +95,10 @@ impl<E: Runtime> Peer<E> {
         shared: &Shared,
         address: &str,
     ) -> Result<Self, PeerError> {
-        let (sink, stream) = dial_address(context, address).await?;
-        let (mut writer, mut reader) = (FrameWriter(sink), FrameReader(stream));
+        let (mut reader, mut writer) = (shared.config.access_policy)
+            .open_connection(context, || dial_address(context, address))
+            .await?;
+        let start_time = context.current();
         writer
             .write_frame(context, Message::Hello(shared.create_hello()).to_frame())
             .await?;
@@ -85,6 +108,7 @@ impl<E: Runtime> Peer<E> {
         else {
             return Err(PeerError::Unexpected("Hello"));
         };
+        let round_trip = (context.current().duration_since(start_time)).unwrap_or_default();
         shared.check_hello(&hello)?;
         let Message::Status(status) = reader
             .read_message(context, MAX_STATUS_BYTES, HANDSHAKE_TIMEOUT)
@@ -92,6 +116,17 @@ impl<E: Runtime> Peer<E> {
         else {
             return Err(PeerError::Unexpected("Status"));
         };
+        let mut position = Position::default();
+        if reader.is_authenticated() {
+            let pong = reader.read_message(context, MAX_STATUS_BYTES, HANDSHAKE_TIMEOUT);
+            let Message::Pong {
+                position: reported, ..
+            } = pong.await?
+            else {
+                return Err(PeerError::Unexpected("Pong"));
+            };
+            position = reported;
+        }
         shared
             .addresses
             .lock()
@@ -100,6 +135,8 @@ impl<E: Runtime> Peer<E> {
             address: address.to_owned(),
             name: hello.node_name,
             status,
+            position,
+            round_trip,
             reader,
             writer,
         })

@@ -10,9 +10,9 @@ use crate::error::PeerError;
 const INLINE_WORK_BYTES: usize = 32 << 10;
 
 /// A Commonware context with tasks, timers, sockets, name resolution and entropy.
-pub trait Runtime: Spawner + Clock + Network + Resolver + rand::Rng {}
+pub trait Runtime: Spawner + Clock + Network + Resolver + rand::CryptoRng {}
 
-impl<E: Spawner + Clock + Network + Resolver + rand::Rng> Runtime for E {}
+impl<E: Spawner + Clock + Network + Resolver + rand::CryptoRng> Runtime for E {}
 
 /// Awaits `future` for at most `timeout`. Unlike `Clock::timeout`, it lets the future borrow.
 pub(crate) async fn run_with_timeout<T>(

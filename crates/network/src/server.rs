@@ -1,38 +1,37 @@
 //! Accepts connections and answers their requests.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use commonware_runtime::{Listener, ListenerOf};
-use tokio::sync::Semaphore;
+use commonware_runtime::{Listener, ListenerOf, SinkOf, StreamOf};
 
-use crate::Host;
 use crate::connection::{FrameReader, FrameWriter};
 use crate::error::PeerError;
+use crate::fair_pool::{FairPool, Lease};
 use crate::message::{Hello, Message};
 use crate::peer::HANDSHAKE_TIMEOUT;
 use crate::relay::serve_child;
-use crate::runtime::{Runtime, run_blocking};
+use crate::runtime::{Runtime, run_blocking, run_with_timeout};
 use crate::shared::Shared;
 use crate::sync::{ServingQueue, read_range};
+use crate::{Host, SyncStatus};
 
 const MAX_REQUEST_BYTES: usize = 1 << 10;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(40);
 /// The pause after a failed `accept`, which usually means that file descriptors have run out.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BOUNDARIES_PER_RESPONSE: usize = 64;
-/// Requests that start within this many blocks of the tip do not wait behind bulk transfers.
-const RECENT_BLOCK_COUNT: u64 = 16;
 
 struct Server<H> {
     shared: Arc<Shared>,
     host: H,
+    /// The requests of peers that are not far behind, which do not wait behind bulk transfers.
     recent_queue: ServingQueue,
     bulk_queue: ServingQueue,
 }
 
-/// Serves each connection in its own task. Connections above the limit are closed at once.
+/// Serves each connection in its own task. Hosts share the connection limit equally.
 pub(crate) async fn accept_connections<E: Runtime>(
     context: E,
     shared: Arc<Shared>,
@@ -40,7 +39,7 @@ pub(crate) async fn accept_connections<E: Runtime>(
     mut listener: ListenerOf<E>,
 ) {
     let limits = shared.config.limits;
-    let permits = Arc::new(Semaphore::new(limits.max_inbound_connections));
+    let connections = FairPool::new(limits.max_inbound_connections);
     let server = Arc::new(Server {
         shared,
         host,
@@ -52,21 +51,17 @@ pub(crate) async fn accept_connections<E: Runtime>(
             context.sleep(ACCEPT_BACKOFF).await;
             continue;
         };
-        let Ok(permit) = permits.clone().try_acquire_owned() else {
+        let Some(lease) = connections.try_acquire(source.ip(), context.current()) else {
             continue;
         };
         let server = server.clone();
         context
             .child("connection")
             .spawn(move |context| async move {
-                let (reader, writer) = (FrameReader(stream), FrameWriter(sink));
-                if let Err(error) = server
-                    .serve_connection(&context, source, reader, writer)
-                    .await
-                {
+                let serving = server.serve_connection(&context, source, &lease, sink, stream);
+                if let Err(error) = lease.run_until_revoked(serving).await.flatten() {
                     tracing::trace!(%source, %error, "inbound connection closed");
                 }
-                drop(permit);
             });
     }
 }
@@ -76,35 +71,40 @@ impl<H: Host> Server<H> {
         &self,
         context: &E,
         source: SocketAddr,
-        mut reader: FrameReader<E>,
-        mut writer: FrameWriter<E>,
+        lease: &Lease,
+        sink: SinkOf<E>,
+        stream: StreamOf<E>,
     ) -> Result<(), PeerError> {
         let shared = &*self.shared;
+        let securing = (shared.config.access_policy).accept_connection(context, sink, stream);
+        let (mut reader, mut writer) =
+            run_with_timeout(context, HANDSHAKE_TIMEOUT, securing).await??;
         let hello = self
             .accept_handshake(context, source, &mut reader, &mut writer)
             .await?;
         loop {
+            lease.record_progress(context.current());
             let request = reader
                 .read_message(context, MAX_REQUEST_BYTES, IDLE_TIMEOUT)
                 .await?;
             shared.check_hello(&hello)?;
-            let Message::Subscribe { height } = request else {
-                self.answer_request(context, request, &mut writer).await?;
-                continue;
+            let child = match request {
+                Message::Subscribe { height } => {
+                    (shared.tree.lock()).add_child(hello.node_id, hello.address.clone(), height)
+                }
+                Message::OpenShortcut => shared.tree.lock().add_inbound_shortcut(),
+                request => {
+                    self.answer_request(context, source.ip(), request, &mut writer)
+                        .await?;
+                    continue;
+                }
             };
-            match serve_child(
-                context,
-                shared,
-                &self.host,
-                &hello,
-                height,
-                &mut reader,
-                writer,
-            )
-            .await
-            {
-                Some(unused) => writer = unused,
-                None => return Ok(()),
+            if let Some(child) = child {
+                // The tree bounds the number of such connections.
+                lease.pin();
+                let (name, connection) = (&hello.node_name, (reader, writer));
+                serve_child(context, shared, &self.host, name, child, connection).await;
+                return Ok(());
             }
             writer
                 .write_frame(context, Message::Declined.to_frame())
@@ -133,10 +133,13 @@ impl<H: Host> Server<H> {
         {
             hello.address = SocketAddr::new(source.ip().to_canonical(), socket.port()).to_string();
         }
-        let frames = [
+        let mut frames = vec![
             Message::Hello(shared.create_hello()).to_frame(),
             Message::Status(Box::new(shared.create_peer_status())).to_frame(),
         ];
+        if reader.is_authenticated() {
+            frames.push(shared.tree.lock().create_pong(0).to_frame());
+        }
         if shared.check_hello(&hello).is_ok() {
             shared
                 .addresses
@@ -150,25 +153,27 @@ impl<H: Host> Server<H> {
     async fn answer_request<E: Runtime>(
         &self,
         context: &E,
+        source: IpAddr,
         request: Message,
         writer: &mut FrameWriter<E>,
     ) -> Result<(), PeerError> {
         match request {
             Message::GetBoundaries { first_epoch } => {
-                let boundaries = self
-                    .shared
-                    .verifier
-                    .get_boundaries(first_epoch, MAX_BOUNDARIES_PER_RESPONSE);
-                writer
-                    .write_frame(context, Message::Boundaries(boundaries).to_frame())
+                let encoding = async {
+                    let boundaries = (self.shared.verifier)
+                        .get_boundaries(first_epoch, MAX_BOUNDARIES_PER_RESPONSE);
+                    Some(Message::Boundaries(boundaries).to_frame())
+                };
+                self.recent_queue
+                    .send_response(context, source, writer, encoding)
                     .await
             }
             Message::GetBlocks {
                 first_height,
                 last_height,
             } => {
-                let distance = self.shared.get_next_height().saturating_sub(first_height);
-                let queue = if distance <= RECENT_BLOCK_COUNT {
+                let status = SyncStatus::from_heights(first_height, self.shared.get_next_height());
+                let queue = if status < SyncStatus::FarBehind {
                     &self.recent_queue
                 } else {
                     &self.bulk_queue
@@ -185,7 +190,7 @@ impl<H: Host> Server<H> {
                     )
                     .ok()?
                 };
-                queue.send_response(context, writer, reading).await
+                queue.send_response(context, source, writer, reading).await
             }
             Message::GetSnapshotManifest => {
                 // The host may take seconds to write the snapshot, so this is outside the queue.
@@ -195,7 +200,7 @@ impl<H: Host> Server<H> {
                     Some(Message::SnapshotManifest { height, manifest }.to_frame())
                 };
                 self.bulk_queue
-                    .send_response(context, writer, encoding)
+                    .send_response(context, source, writer, encoding)
                     .await
             }
             Message::GetSnapshotPart { height, index } => {
@@ -204,7 +209,7 @@ impl<H: Host> Server<H> {
                     Some(Message::SnapshotPart(part).to_frame())
                 };
                 self.bulk_queue
-                    .send_response(context, writer, reading)
+                    .send_response(context, source, writer, reading)
                     .await
             }
             _ => Err(PeerError::Unexpected("a request")),

@@ -1,6 +1,5 @@
 //! The state that the network layer's tasks share.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use meterchain_storage::HistoryStore;
@@ -14,8 +13,9 @@ use crate::address_book::{AddressBook, Role};
 use crate::error::PeerError;
 use crate::message::{CertifiedHeader, Hello, NodeId, PeerStatus};
 use crate::relay::Tree;
+use crate::sync::SyncState;
 use crate::verifier::FinalityVerifier;
-use crate::{LocalStatus, NetworkConfig, NetworkStatus};
+use crate::{LocalStatus, NetworkConfig, NetworkStatus, SyncStatus};
 
 /// The interval of heartbeats and of the checks on the parent.
 pub(crate) const TICK: Duration = Duration::from_millis(500);
@@ -31,17 +31,14 @@ pub(crate) struct Shared {
     pub verifier: FinalityVerifier,
     pub addresses: Mutex<AddressBook>,
     pub tree: Mutex<Tree>,
-    /// The highest height that the parent has supplied, or that was final when it became the parent.
-    pub relayed_height: watch::Sender<u64>,
+    pub sync: watch::Sender<SyncState>,
     /// A verified header from a peer, at whose height the block log has another block.
     pub conflict: watch::Sender<Option<CertifiedHeader>>,
     /// Signals that the delivery task may have work.
     pub delivery_signal: Notify,
-    pub is_catch_up_requested: AtomicBool,
-    /// The highest height that was delivered to the node.
-    delivered_height: AtomicU64,
-    /// The highest height up to which the node has assembled the remaining blocks itself.
-    published_height: AtomicU64,
+    /// Signals that the node has transactions to forward.
+    pub forwarding_signal: Notify,
+    pub large_response_lock: tokio::sync::Mutex<()>,
     advertised_address: String,
     rng: Mutex<ChaCha8Rng>,
 }
@@ -86,52 +83,41 @@ impl Shared {
             status,
             verifier,
             addresses: Mutex::new(addresses),
-            relayed_height: watch::Sender::new(0),
+            sync: watch::Sender::default(),
             conflict: watch::Sender::new(None),
             delivery_signal: Notify::new(),
-            is_catch_up_requested: AtomicBool::new(false),
-            delivered_height: AtomicU64::new(0),
-            published_height: AtomicU64::new(0),
+            forwarding_signal: Notify::new(),
+            large_response_lock: tokio::sync::Mutex::new(()),
             advertised_address,
             rng: Mutex::new(rng),
         })
     }
 
-    /// Returns the lowest height that the node has neither applied nor queued.
+    pub(crate) fn get_applied_height(&self) -> u64 {
+        self.local.borrow().header.height
+    }
+
+    /// Returns the highest height up to which the node has applied or queued every block.
+    pub(crate) fn get_queued_height(&self) -> u64 {
+        let applied_height = self.get_applied_height();
+        self.sync.borrow().get_queued_height(applied_height)
+    }
+
     pub(crate) fn get_next_height(&self) -> u64 {
-        let applied_height = self.local.borrow().header.height;
-        let delivered_height = self.delivered_height.load(Ordering::Relaxed);
-        let published_height = self.published_height.load(Ordering::Relaxed);
-        applied_height.max(delivered_height).max(published_height) + 1
+        self.get_queued_height().saturating_add(1)
     }
 
-    /// Blocks above a gap do not count, because the node cannot apply them.
-    pub(crate) fn record_published(&self, first_height: u64, last_height: u64) {
-        if first_height <= self.get_next_height() {
-            self.published_height
-                .fetch_max(last_height, Ordering::Relaxed);
-        }
+    /// Returns how far the node's applied blocks are behind.
+    pub(crate) fn get_sync_status(&self) -> SyncStatus {
+        SyncStatus::from_heights(
+            self.get_applied_height(),
+            self.verifier.get_certified_height(),
+        )
     }
 
-    /// Makes delivery resume after the last applied block.
-    pub(crate) fn restart_delivery(&self) {
-        self.delivered_height.store(0, Ordering::Relaxed);
-        self.published_height.store(0, Ordering::Relaxed);
-        self.delivery_signal.notify_one();
-    }
-
-    pub(crate) fn record_delivered(&self, height: u64) {
-        self.delivered_height.fetch_max(height, Ordering::Relaxed);
-    }
-
-    pub(crate) fn record_relayed(&self, height: u64) {
-        self.relayed_height
-            .send_modify(|relayed| *relayed = height.max(*relayed));
-    }
-
-    pub(crate) fn request_catch_up(&self) {
-        self.published_height.store(0, Ordering::Relaxed);
-        self.is_catch_up_requested.store(true, Ordering::Relaxed);
+    /// Applies `update`, and wakes the delivery task.
+    pub(crate) fn update_sync(&self, update: impl FnOnce(&mut SyncState)) {
+        self.sync.send_modify(update);
         self.delivery_signal.notify_one();
     }
 
@@ -164,6 +150,11 @@ impl Shared {
         match error {
             PeerError::OwnAddress => addresses.record_own_address(address),
             PeerError::Declined => {}
+            PeerError::Unauthenticated => {
+                if addresses.suspend_address(address, FAILURE_SUSPENSION_TICKS) {
+                    tracing::warn!(address, %error, "cannot connect to a peer");
+                }
+            }
             _ if error.is_protocol_violation() => {
                 tracing::warn!(address, %error, "peer violated the protocol");
                 addresses.suspend_address(address, VIOLATION_SUSPENSION_TICKS);

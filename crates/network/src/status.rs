@@ -5,8 +5,10 @@ use std::time::Duration;
 /// The node's position in the relay tree and its catch-up progress.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct NetworkStatus {
-    /// Increases with every new parent, which has none of the transactions forwarded so far.
+    /// Increases with every new parent.
     pub parent_generation: u64,
+    /// Increases whenever transactions go to another peer, which has none of those forwarded so far.
+    pub uplink_generation: u64,
     /// The parent's node name.
     pub parent_name: Option<String>,
     /// The number of hops to a producer, or `None` while there is no path to one.

@@ -16,18 +16,19 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// Connects to each address that is known or learned within `window`, until it has answered. The
 /// verifier records what the peers prove.
 pub(crate) async fn survey_peers<E: Runtime>(context: &E, shared: &Arc<Shared>, window: Duration) {
-    let round_count = window.as_millis() / ROUND_INTERVAL.as_millis();
+    let round_count = window.div_duration_f64(ROUND_INTERVAL).round() as u64;
     // Addresses that have answered or have an attempt in flight.
     let mut covered_addresses = BTreeSet::new();
     let mut failed_addresses = BTreeSet::new();
     let mut attempts = FuturesUnordered::new();
-    let mut first_attempt_count = 0;
+    let mut first_attempt_count: usize = 0;
     for round in 0.. {
         if round <= round_count {
             for address in shared.addresses.lock().list_addresses() {
                 if covered_addresses.insert(address.clone()) {
                     let is_first_attempt = !failed_addresses.contains(&address);
-                    first_attempt_count += usize::from(is_first_attempt);
+                    first_attempt_count =
+                        first_attempt_count.saturating_add(is_first_attempt.into());
                     attempts.push(async move {
                         let has_answered = Peer::connect(context, shared, &address).await.is_ok();
                         (address, is_first_attempt, has_answered)
@@ -40,7 +41,7 @@ pub(crate) async fn survey_peers<E: Runtime>(context: &E, shared: &Arc<Shared>, 
         }
         let collect_results = async {
             while let Some((address, is_first_attempt, has_answered)) = attempts.next().await {
-                first_attempt_count -= usize::from(is_first_attempt);
+                first_attempt_count = first_attempt_count.saturating_sub(is_first_attempt.into());
                 if !has_answered {
                     covered_addresses.remove(&address);
                     failed_addresses.insert(address);

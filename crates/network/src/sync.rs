@@ -8,7 +8,10 @@ mod schedule;
 mod serving;
 mod snapshot;
 mod sources;
+mod state;
 
 pub(crate) use delivery::deliver_blocks;
 pub(crate) use relaying::relay_newest_blocks;
 pub(crate) use serving::{ServingQueue, read_range};
+pub(crate) use state::SyncState;
+pub use state::SyncStatus;

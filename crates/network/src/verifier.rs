@@ -124,7 +124,9 @@ impl FinalityVerifier {
         }
         for (index, FinalBlock { block, certificate }) in blocks.iter().enumerate() {
             let height = block.header.height;
-            let child = blocks.get(index + 1).map(|child| &child.block.header);
+            let child = blocks
+                .get(index.saturating_add(1))
+                .map(|child| &child.block.header);
             if let Some(child) = child.filter(|child| child.parent_id != block.id()) {
                 return Err(FinalityError::BrokenLink(child.height));
             }

@@ -74,6 +74,12 @@ pub struct RelayConfig {
     /// The relay `host:port` of a few other nodes. Producers and followers can share one list.
     #[serde(default)]
     pub seeds: Vec<String>,
+    /// The secret that all nodes of the network share, readable by its owner alone. Without it,
+    /// connections are not encrypted and anyone who reaches `listen_address` can join.
+    pub network_key_file: Option<PathBuf>,
+    /// Also connects with nodes that have no network key. Set it only while a network adopts one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_plaintext: bool,
 }
 
 /// The retention of final blocks.
@@ -93,11 +99,28 @@ pub struct StorageConfig {
     pub snapshot_sync_min_height: Option<u64>,
 }
 
+/// The name of the network key's file, which is created next to the genesis file.
+pub const NETWORK_KEY_FILE: &str = "network.key";
+/// The name from which a devnet derives its network key.
+pub const DEVNET_NETWORK_KEY_NAME: &str = "network";
+
 const DEFAULT_SNAPSHOT_SYNC_MIN_HEIGHT: u64 = 1_200;
 const DEFAULT_FOLLOWER_RETENTION_BYTES: u64 = 20 << 30;
 
 fn get_default_api_address() -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], 8480))
+}
+
+impl RelayConfig {
+    pub(crate) fn read_network_key(&self) -> anyhow::Result<Option<[u8; 32]>> {
+        let key = self
+            .network_key_file
+            .as_deref()
+            .map(crate::files::read_key_file);
+        key.transpose().with_context(|| {
+            format!("relay.network_key_file: copy {NETWORK_KEY_FILE} from where `genesis create` wrote it")
+        })
+    }
 }
 
 impl NodeConfig {
@@ -139,6 +162,7 @@ impl NodeConfig {
         for file in [&mut config.genesis_file, &mut config.data_directory]
             .into_iter()
             .chain(key_file)
+            .chain(&mut config.relay.network_key_file)
             .chain(&mut config.api.tls_certificate_file)
             .chain(&mut config.api.tls_key_file)
             .chain(&mut config.fault_controls_file)

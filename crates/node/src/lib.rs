@@ -43,7 +43,10 @@ mod timer;
 pub mod wire;
 mod wiring;
 
-pub use config::{NodeConfig, ProducerConfig, RelayConfig, StorageConfig};
+pub use config::{
+    DEVNET_NETWORK_KEY_NAME, NETWORK_KEY_FILE, NodeConfig, ProducerConfig, RelayConfig,
+    StorageConfig,
+};
 pub use data_directory::DataDirectory;
 pub use evidence::{Evidence, ReplayOutcome};
 pub use fault_controls::FaultControls;

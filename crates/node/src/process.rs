@@ -61,6 +61,11 @@ fn run_runtime(config: NodeConfig) -> anyhow::Result<()> {
     }
     let genesis = load_genesis(&config.genesis_file)?;
     check_config(&config, &genesis)?;
+    if config.relay.network_key_file.is_none() || config.relay.allow_plaintext {
+        warn!(
+            "anyone who reaches the relay port can join and download the state; set relay.network_key_file, and remove relay.allow_plaintext"
+        );
+    }
     let directory = DataDirectory::open(&config.data_directory, &genesis.compute_chain_id())?;
     if config.producer.is_some() {
         directory.guard_against_copies()?;
@@ -74,7 +79,6 @@ fn run_runtime(config: NodeConfig) -> anyhow::Result<()> {
         .with_worker_threads(thread_count.div_ceil(2).max(2))
         .with_thread_stack_size(WorkerPool::STACK_BYTES)
         .with_catch_panics(false)
-        .with_tcp_nodelay(Some(true))
         .with_storage_directory(directory.get_consensus_path());
     runtime::Runner::new(runtime_config).start(|context| {
         serve_node(
@@ -149,6 +153,7 @@ fn open_resources(
     }
     let (history, state_store) = directory.open_stores(config)?;
     Ok(NodeResources {
+        network_key: config.relay.read_network_key()?,
         producer_keys: config
             .producer
             .as_ref()

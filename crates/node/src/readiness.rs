@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meterchain_chain::ChainState;
 use meterchain_consensus::EpochStart;
-use meterchain_network::{LocalStatus, NetworkStatus};
+use meterchain_network::{LocalStatus, NetworkStatus, SyncStatus};
 use meterchain_storage::HistoryStore;
 use meterchain_types::{LocalFault, PublicKey};
 use tokio::sync::watch;
@@ -13,9 +13,6 @@ use tracing::info;
 use crate::progress::Progress;
 use crate::resources::NodeListener;
 use crate::wire::Round;
-
-/// A node lags when a peer has this many more final blocks.
-const LAG_BLOCK_COUNT: u64 = 4;
 
 pub(crate) struct StatusPublisher {
     pub producer_key: Option<PublicKey>,
@@ -80,7 +77,7 @@ impl StatusPublisher {
             .ready_height
             .unwrap_or_default();
         self.progress.borrow().is_far_behind
-            || peer_height >= status.header.height + LAG_BLOCK_COUNT
+            || SyncStatus::from_heights(status.header.height, peer_height) >= SyncStatus::Behind
     }
 
     /// Compares the final block with what peers reported after this node started. No clock is read.

@@ -22,9 +22,9 @@ impl Host for RelayHost {
         let _ = self.ranges.send(blocks).await;
     }
 
-    fn deliver_stream(&self, message: Bytes) {
-        // A block whose stream has a gap is fetched once it is final.
-        let _ = self.stream_messages.try_send(message);
+    async fn deliver_stream(&self, message: Bytes) {
+        // The receiver never waits for replay.
+        let _ = self.stream_messages.send(message).await;
     }
 
     async fn deliver_transactions(&self, transactions: Vec<SignedTransaction>) {

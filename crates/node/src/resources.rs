@@ -25,6 +25,8 @@ pub trait NodeListener: Send + Sync {
 pub struct NodeResources {
     /// The keys that `NodeConfig::producer` refers to.
     pub producer_keys: Option<ProducerKeys>,
+    /// The key that `RelayConfig::network_key_file` refers to.
+    pub network_key: Option<[u8; 32]>,
     /// The block log.
     pub history: HistoryStore,
     /// The state checkpoints.

@@ -108,6 +108,7 @@ impl NodeProcess {
                 .producer
                 .is_some()
                 .then(|| derive_producer_keys(&machine.name)),
+            network_key: Some([7; 32]),
             history: history.clone(),
             state_store: StateStore::open(Arc::new(disk.state))?,
             clocks: machine.get_clocks(),
@@ -201,6 +202,8 @@ fn create_config(machine: &Machine, scenario: &Scenario) -> NodeConfig {
     let relay = RelayConfig {
         listen_address: Machine::get_address(machine.index, RELAY_PORT),
         advertised_address: None,
+        network_key_file: None,
+        allow_plaintext: false,
         seeds: scenario
             .list_key_holders()
             .map(|index| Machine::get_address(index, RELAY_PORT).to_string())

@@ -1,4 +1,4 @@
-//! The connection to one child.
+//! The connection to one child, or to a deeper follower that only sends transactions.
 
 use std::time::Duration;
 
@@ -6,77 +6,92 @@ use futures::StreamExt;
 use tokio::sync::Semaphore;
 
 use super::MAX_TRANSACTION_BATCH_BYTES;
+use super::queue::FrameQueueReceiver;
+use super::uplink::{WINDOW_BYTES, get_window_cost};
 use crate::Host;
-use crate::connection::{FrameReader, FrameWriter};
+use crate::authentication::Connection;
 use crate::error::PeerError;
-use crate::message::{Hello, Message};
+use crate::message::Message;
 use crate::runtime::{Runtime, run_computation};
 use crate::shared::Shared;
 
 const CHILD_TIMEOUT: Duration = Duration::from_secs(6);
 /// A batch of transactions with its message tag and count.
 const MAX_CHILD_FRAME_BYTES: usize = MAX_TRANSACTION_BATCH_BYTES + 16;
-/// The size of one child's batches that may wait for admission. It is the child's share of the queue.
-const MAX_ADMITTING_BYTES: usize = 512 << 10;
-/// What a smaller batch counts as.
-const MIN_ADMITTING_FRAME_BYTES: usize = 1 << 10;
+/// One peer's share of the admission queue: its window, and the batch that exceeded it. A peer that
+/// keeps to its window is always read, so its pings are answered however slow admission is.
+const MAX_ADMITTING_BYTES: usize = 2 * WINDOW_BYTES;
+/// Smaller amounts wait for the next acknowledgement, which saves most of those packets.
+const MIN_ACKNOWLEDGED_BYTES: u32 = (WINDOW_BYTES / 8) as u32;
 
-/// Relays to the sender of `hello` until either side leaves. If there is no vacancy, returns the
-/// connection's `writer` unused.
+/// Serves the peer that the tree has accepted under `key` until either side leaves.
 pub(crate) async fn serve_child<E: Runtime>(
     context: &E,
     shared: &Shared,
     host: &impl Host,
-    hello: &Hello,
-    height: u64,
-    reader: &mut FrameReader<E>,
-    writer: FrameWriter<E>,
-) -> Option<FrameWriter<E>> {
-    let child = shared
-        .tree
-        .lock()
-        .add_child(hello.node_id, hello.address.clone(), height);
-    let Some((key, frames)) = child else {
-        return Some(writer);
-    };
-    let window = &Semaphore::new(MAX_ADMITTING_BYTES);
+    peer_name: &str,
+    (key, frames): (u64, FrameQueueReceiver),
+    (mut reader, writer): Connection<E>,
+) {
+    let (window, is_authenticated) = (
+        &Semaphore::new(MAX_ADMITTING_BYTES),
+        reader.is_authenticated(),
+    );
     let (batch_sender, batches) = futures::channel::mpsc::unbounded();
     // A child sends a batch every few milliseconds, which is less than one admission can take.
-    let admitting = batches.for_each_concurrent(None, |(transactions, permit)| async move {
+    let admissions = batches.map(|(transactions, byte_count, permit)| async move {
         host.deliver_transactions(transactions).await;
         drop(permit);
+        byte_count
     });
+    let mut admissions = admissions.buffer_unordered(usize::MAX).boxed();
+    let admitting = async {
+        let mut unacknowledged_bytes: u32 = 0;
+        while let Some(admitted_bytes) = admissions.next().await {
+            unacknowledged_bytes = unacknowledged_bytes.saturating_add(admitted_bytes);
+            if is_authenticated && unacknowledged_bytes >= MIN_ACKNOWLEDGED_BYTES {
+                let byte_count = std::mem::take(&mut unacknowledged_bytes);
+                (shared.tree.lock()).send_to_child(key, &Message::Admitted { byte_count });
+            }
+        }
+    };
     let receiving = async {
         loop {
             let frame = reader
                 .read_frame(context, MAX_CHILD_FRAME_BYTES, CHILD_TIMEOUT)
                 .await?;
-            shared.check_reachable(&hello.node_name)?;
-            let byte_count = frame
-                .len()
-                .clamp(MIN_ADMITTING_FRAME_BYTES, MAX_ADMITTING_BYTES);
+            shared.check_reachable(peer_name)?;
+            let byte_count = get_window_cost(&frame) as u32;
             let decoding = run_computation(context, frame.len(), move || {
                 Ok(Message::from_frame(&frame)?)
             });
             match decoding.await? {
                 Message::Transactions(transactions) => {
-                    let permit = window.acquire_many(byte_count as u32).await;
-                    let _ = batch_sender.unbounded_send((transactions, permit));
+                    let permit = window.acquire_many(byte_count).await;
+                    let _ = batch_sender.unbounded_send((transactions, byte_count, permit));
                 }
                 Message::ChildHeartbeat { vacancy_distance } => {
                     shared.tree.lock().set_child_vacancy(key, vacancy_distance);
                 }
-                _ => return Err(PeerError::Unexpected("Transactions or ChildHeartbeat")),
+                Message::Ping { time_us } => {
+                    let mut tree = shared.tree.lock();
+                    let pong = tree.create_pong(time_us);
+                    tree.send_to_child(key, &pong);
+                }
+                _ => {
+                    return Err(PeerError::Unexpected(
+                        "Transactions, ChildHeartbeat or Ping",
+                    ));
+                }
             }
         }
     };
     let result = tokio::select! {
         biased;
-        result = frames.send_frames(context, shared, &hello.node_name, writer) => result,
+        result = frames.send_frames(context, shared, peer_name, writer) => result,
         () = admitting => Ok(()),
         result = receiving => result,
     };
-    tracing::debug!(child = hello.node_name, ?result, "child disconnected");
+    tracing::debug!(child = peer_name, ?result, "child disconnected");
     shared.tree.lock().remove_child(key);
-    None
 }

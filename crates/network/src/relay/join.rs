@@ -1,29 +1,35 @@
-//! The search for a parent: a few random producers, then the shallowest vacancy below them.
+//! The search for a parent: the nearest of a few producers, or the shallowest vacancy below them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use super::MAX_CONTROL_FRAME_BYTES;
+use super::route::is_clearly_longer;
+use crate::SyncStatus;
 use crate::address_book::Role;
 use crate::error::PeerError;
 use crate::message::{Message, NodeId, PeerStatus};
 use crate::peer::{HANDSHAKE_TIMEOUT, Peer};
-use crate::runtime::Runtime;
+use crate::runtime::{Runtime, run_with_timeout};
 use crate::shared::Shared;
 
 /// The greatest depth of a follower.
 const MAX_DEPTH: usize = 16;
-/// A candidate whose history is further behind the certified height than this is cut off or slow.
-const MAX_CANDIDATE_LAG: u64 = 4;
-/// The producers that are asked before any referral is followed.
-const PRODUCER_SAMPLE_SIZE: usize = 2;
-const MAX_CONNECTIONS_PER_SEARCH: usize = 8;
+/// The producers that are asked, all at once, before any referral is followed.
+const PRODUCER_SAMPLE_SIZE: usize = 3;
+/// The rounds of connections in one search. Each round after the first has at most two.
+const MAX_ROUNDS_PER_SEARCH: usize = 5;
+/// A round waits this long after its first handshake for the others, so a frozen peer costs no more.
+const EXTRA_HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(20);
 /// Limits how much of a search one peer can direct.
 const MAX_REFERRALS_PER_PEER: usize = 2;
 const MIN_BACKOFF: Duration = Duration::from_millis(200);
 /// With its jitter it stays below the time for which a restarted producer waits for followers.
 const MAX_BACKOFF: Duration = Duration::from_millis(600);
-const MAX_HEARTBEAT_BYTES: usize = 1 << 10;
 
 /// Returns whether a child of the node with `path` is free of cycles and within the depth limit.
 pub(super) fn is_acyclic_path(shared: &Shared, path: &[NodeId]) -> bool {
@@ -36,11 +42,10 @@ pub(crate) fn is_eligible_parent(shared: &Shared, status: &PeerStatus) -> bool {
 }
 
 fn is_usable_subtree(shared: &Shared, status: &PeerStatus) -> bool {
-    let lag = shared
-        .verifier
-        .get_certified_height()
-        .saturating_sub(status.stored_height);
-    !status.path.is_empty() && is_acyclic_path(shared, &status.path) && lag <= MAX_CANDIDATE_LAG
+    let certified_height = shared.verifier.get_certified_height();
+    !status.path.is_empty()
+        && is_acyclic_path(shared, &status.path)
+        && SyncStatus::from_heights(status.stored_height, certified_height) < SyncStatus::Behind
 }
 
 /// Searches, with randomized exponential backoff, until a peer accepts this node as its child.
@@ -52,7 +57,7 @@ pub(super) async fn find_parent<E: Runtime>(context: &E, shared: &Arc<Shared>) -
             return peer;
         }
         context.sleep(shared.add_jitter(backoff)).await;
-        backoff = MAX_BACKOFF.min(backoff * 2);
+        backoff = MAX_BACKOFF.min(backoff.saturating_mul(2));
     }
 }
 
@@ -61,52 +66,90 @@ async fn search_parent<E: Runtime>(
     shared: &Arc<Shared>,
     includes_suspended: bool,
 ) -> Option<Peer<E>> {
-    let mut visited: BTreeSet<String> = shared
-        .tree
-        .lock()
-        .get_parent_address()
-        .into_iter()
-        .collect();
+    // A parent that is being replaced is not replaced by one of its descendants.
+    let parent_id = shared.tree.lock().get_parent_id();
+    let mut visited = BTreeSet::from_iter(shared.tree.lock().get_parent_address());
     // The depth of the vacancy that each referral leads to, with its address.
     let mut referrals: Vec<(usize, String)> = Vec::new();
-    for connection_index in 0..MAX_CONNECTIONS_PER_SEARCH {
-        let mut address = None;
-        if connection_index < PRODUCER_SAMPLE_SIZE {
-            let is_visited = |address: &str| visited.contains(address);
-            address = shared
-                .addresses
-                .lock()
-                .choose_address(Role::Producer, is_visited);
-        }
-        referrals.retain(|(_, address)| !visited.contains(address));
-        // Among equal depths the latest referral is the fewest hops from its vacancy.
-        let best_referral = referrals.iter().rev().min_by_key(|(depth, _)| *depth);
-        let address = address.or_else(|| best_referral.map(|(_, address)| address.clone()));
-        let address = address.or_else(|| {
-            // The producers may be unreachable from here, or their addresses may be false.
-            let is_visited = |address: &str| visited.contains(address);
-            let mut addresses = shared.addresses.lock();
-            match connection_index.saturating_sub(PRODUCER_SAMPLE_SIZE) {
-                0 => addresses.choose_address(Role::Follower, is_visited),
-                1 => addresses.choose_seed(is_visited),
-                _ => None,
+    for round in 0..MAX_ROUNDS_PER_SEARCH {
+        let mut addresses = choose_addresses(shared, round, &mut referrals, &mut visited);
+        addresses
+            .retain(|address| includes_suspended || !shared.addresses.lock().is_suspended(address));
+        let mut peers = connect_to_nearest(context, shared, &addresses).await;
+        peers.retain(|peer| {
+            is_usable_subtree(shared, &peer.status)
+                && parent_id.is_none_or(|id| !peer.status.path.contains(&id))
+        });
+        let min_delay = peers.iter().map(|peer| peer.get_route().delay).min();
+        peers.sort_by_key(|peer| {
+            let route = peer.get_route();
+            let is_far = min_delay.is_some_and(|delay| is_clearly_longer(route.delay, delay, 1));
+            (is_far, route.depth, route.sibling_count)
+        });
+        for mut peer in peers {
+            if subscribe_to_peer(context, shared, &mut peer).await {
+                return Some(peer);
             }
-        })?;
-        visited.insert(address.clone());
-        if !includes_suspended && shared.addresses.lock().is_suspended(&address) {
-            continue;
-        }
-        let Ok(mut peer) = Peer::connect(context, shared, &address).await else {
-            continue;
-        };
-        if subscribe_to_peer(context, shared, &mut peer).await {
-            return Some(peer);
-        }
-        if is_usable_subtree(shared, &peer.status) {
             referrals.extend(select_referrals(shared, *peer.status));
         }
     }
     None
+}
+
+/// Returns the addresses for one round of a search, and marks them as `visited`.
+fn choose_addresses(
+    shared: &Shared,
+    round: usize,
+    referrals: &mut Vec<(usize, String)>,
+    visited: &mut BTreeSet<String>,
+) -> Vec<String> {
+    let mut book = shared.addresses.lock();
+    let mut addresses = Vec::new();
+    for index in 0..if round == 0 { PRODUCER_SAMPLE_SIZE } else { 2 } {
+        let is_visited = |address: &str| visited.contains(address);
+        referrals.retain(|(_, address)| !is_visited(address));
+        // Among equal depths the latest referral is the fewest hops from its vacancy.
+        let best_referral = referrals.iter().rev().min_by_key(|(depth, _)| *depth);
+        let address = match (round, index, best_referral) {
+            // A new node learns of most producers only in its first round.
+            (0 | 1, 0, _) => book.choose_address(Role::Producer, is_visited),
+            (0, _, _) => book.choose_near_producer(is_visited),
+            (_, _, Some((_, address))) => Some(address.clone()),
+            // The producers may be unreachable from here, or their addresses may be false.
+            (1, _, None) => book.choose_address(Role::Follower, is_visited),
+            (2, 0, None) => book.choose_seed(is_visited),
+            _ => None,
+        };
+        visited.extend(address.clone());
+        addresses.extend(address);
+    }
+    addresses
+}
+
+/// Connects to all `addresses` at once, and returns the first peer and those that closely follow it.
+async fn connect_to_nearest<E: Runtime>(
+    context: &E,
+    shared: &Arc<Shared>,
+    addresses: &[String],
+) -> Vec<Peer<E>> {
+    let mut attempts: FuturesUnordered<_> = (addresses.iter())
+        .map(|address| Peer::connect(context, shared, address))
+        .collect();
+    let mut peers: Vec<Peer<E>> = Vec::new();
+    while !peers
+        .last()
+        .is_some_and(|peer| is_usable_subtree(shared, &peer.status))
+        && let Some(result) = attempts.next().await
+    {
+        peers.extend(result);
+    }
+    let remaining = async {
+        while let Some(result) = attempts.next().await {
+            peers.extend(result);
+        }
+    };
+    let _ = run_with_timeout(context, EXTRA_HANDSHAKE_TIMEOUT, remaining).await;
+    peers
 }
 
 fn select_referrals(shared: &Shared, status: PeerStatus) -> impl Iterator<Item = (usize, String)> {
@@ -128,7 +171,7 @@ fn select_referrals(shared: &Shared, status: PeerStatus) -> impl Iterator<Item =
     let selected = referrals.into_iter().take(MAX_REFERRALS_PER_PEER);
     selected.map(move |referral| {
         (
-            child_depth + usize::from(referral.vacancy_distance),
+            child_depth.saturating_add(referral.vacancy_distance.into()),
             referral.address,
         )
     })
@@ -144,14 +187,14 @@ pub(super) async fn subscribe_to_peer<E: Runtime>(
         return false;
     }
     let request = Message::Subscribe {
-        height: shared.get_next_height() - 1,
+        height: shared.get_queued_height(),
     };
     let response = peer
         .send_request(
             context,
             shared,
             &request,
-            MAX_HEARTBEAT_BYTES,
+            MAX_CONTROL_FRAME_BYTES,
             HANDSHAKE_TIMEOUT,
         )
         .await;

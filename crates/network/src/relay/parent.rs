@@ -7,6 +7,8 @@ use bytes::Bytes;
 use tokio::sync::mpsc;
 
 use super::join::{find_parent, is_acyclic_path, subscribe_to_peer};
+use super::route::is_clearly_longer;
+use super::uplink::PingClock;
 use super::{ParentCommand, Segment};
 use crate::Host;
 use crate::connection::FrameReader;
@@ -15,6 +17,7 @@ use crate::message::Message;
 use crate::peer::Peer;
 use crate::runtime::{Runtime, run_computation};
 use crate::shared::{Shared, VIOLATION_SUSPENSION_TICKS};
+use crate::sync::SyncState;
 
 /// Three missed heartbeats.
 const PARENT_TIMEOUT: Duration = Duration::from_millis(1750);
@@ -58,40 +61,37 @@ async fn follow_parent<E: Runtime>(
     host: &impl Host,
     parent: Peer<E>,
 ) -> Option<Peer<E>> {
-    let Peer {
-        address,
-        name,
-        status,
-        reader,
-        writer,
-    } = parent;
     tracing::info!(
-        parent = name,
-        address,
-        depth = status.path.len(),
+        parent = parent.name,
+        address = parent.address,
+        depth = parent.status.path.len(),
+        round_trip = ?parent.round_trip,
         "attached to a parent"
     );
-    shared.record_relayed(shared.verifier.get_certified_height());
-    if status.path.len() == 1 {
-        // A producer does not repeat what it streamed before the subscription.
-        shared.request_catch_up();
+    let certified_height = shared.verifier.get_certified_height();
+    shared.update_sync(|sync| sync.record_relayed(certified_height));
+    let is_authenticated = parent.reader.is_authenticated();
+    if parent.status.path.len() == 1 && !is_authenticated {
+        // This producer may be a release that does not repeat the end of its stream.
+        shared.update_sync(SyncState::request_catch_up);
     }
-    let (frames, commands) =
-        shared
-            .tree
-            .lock()
-            .attach_parent(name.clone(), address.clone(), status.path);
+    let (frames, commands) = shared.tree.lock().attach_parent(&parent);
+    let (name, address, clock) = (&parent.name, &parent.address, PingClock::new(context));
+    let send_ping = |ping: &Message| {
+        (shared.tree.lock()).update_parent(|uplink, _| uplink.send_message(ping));
+    };
     let result = tokio::select! {
         biased;
-        result = frames.send_frames(context, shared, &name, writer) => result,
-        next = execute_commands(context, shared, &address, commands) => return next,
-        result = receive_messages(context, shared, host, &name, reader) => result,
+        result = frames.send_frames(context, shared, name, parent.writer) => result.map(|()| None),
+        next = execute_commands(context, shared, address, commands) => Ok(next),
+        next = receive_messages(context, shared, host, name, &clock, parent.reader) => next.map(Some),
+        never = clock.send_pings(send_ping), if is_authenticated => never,
     };
-    if let Err(error) = result {
+    result.unwrap_or_else(|error| {
         tracing::info!(parent = name, %error, "lost the parent");
-        shared.record_failure(&address, &error);
-    }
-    None
+        shared.record_failure(address, &error);
+        None
+    })
 }
 
 /// Returns the first peer that accepts this node as a result of `commands`.
@@ -104,17 +104,22 @@ async fn execute_commands<E: Runtime>(
     loop {
         match commands.recv().await? {
             ParentCommand::Replace(reason) => {
-                tracing::info!(address = parent_address, reason, "replacing the parent");
-                shared
-                    .addresses
-                    .lock()
-                    .suspend_address(parent_address, VIOLATION_SUSPENSION_TICKS);
-                return Some(find_parent(context, shared).await);
+                return Some(replace_parent(context, shared, reason).await);
             }
             ParentCommand::MoveTo(address) => {
-                if let Ok(mut peer) = Peer::connect(context, shared, &address).await
+                let Ok(mut peer) = Peer::connect(context, shared, &address).await else {
+                    continue;
+                };
+                // The second measurement keeps one fast handshake from causing a move.
+                let current = shared.tree.lock().get_route()?;
+                let scale = shared.tree.lock().get_threshold_scale();
+                if peer.get_route().is_better_than(&current, scale)
                     && subscribe_to_peer(context, shared, &mut peer).await
                 {
+                    if is_clearly_longer(current.delay, peer.get_route().delay, scale) {
+                        shared.tree.lock().record_slow_parent();
+                        (shared.addresses.lock()).record_delay(parent_address, current.delay);
+                    }
                     return Some(peer);
                 }
             }
@@ -122,27 +127,50 @@ async fn execute_commands<E: Runtime>(
     }
 }
 
+/// Returns a new parent whose path avoids the current one, which is then avoided for a long time.
+async fn replace_parent<E: Runtime>(context: &E, shared: &Arc<Shared>, reason: &str) -> Peer<E> {
+    let peer = find_parent(context, shared).await;
+    let address = shared.tree.lock().get_parent_address().unwrap_or_default();
+    tracing::info!(address, reason, "replacing the parent");
+    shared.tree.lock().record_slow_parent();
+    (shared.addresses.lock()).suspend_address(&address, VIOLATION_SUSPENSION_TICKS);
+    peer
+}
+
+/// Handles the parent's messages. While the parent is silent it also searches for another, which it
+/// returns if that accepts the node first.
 async fn receive_messages<E: Runtime>(
     context: &E,
     shared: &Arc<Shared>,
     host: &impl Host,
     parent_name: &str,
+    clock: &PingClock<'_, E>,
     mut reader: FrameReader<E>,
-) -> Result<(), PeerError> {
+) -> Result<Peer<E>, PeerError> {
     let max_frame_bytes = shared.config.limits.max_frame_bytes;
-    let mut pathless_heartbeat_count = 0;
+    let mut pathless_heartbeat_count: u32 = 0;
     loop {
-        let frame = reader
-            .read_frame(context, max_frame_bytes, PARENT_TIMEOUT)
-            .await?;
+        let silence_timeout = shared.tree.lock().get_parent_timeout();
+        let failover = async {
+            match silence_timeout {
+                Some(timeout) => context.sleep(timeout).await,
+                None => std::future::pending().await,
+            }
+            Box::pin(replace_parent(context, shared, "it is silent")).await
+        };
+        let frame = tokio::select! {
+            biased;
+            frame = reader.read_frame(context, max_frame_bytes, PARENT_TIMEOUT) => frame?,
+            peer = failover => return Ok(peer),
+        };
         shared.check_reachable(parent_name)?;
         let relaying = shared.clone();
         match run_computation(context, frame.len(), move || relay_frame(&relaying, frame)).await? {
             None => {}
-            Some(Message::Stream(message)) => host.deliver_stream(message),
+            Some(Message::Stream(message)) => host.deliver_stream(message).await,
             Some(Message::ParentHeartbeat { path }) => {
                 pathless_heartbeat_count = if path.is_empty() {
-                    pathless_heartbeat_count + 1
+                    pathless_heartbeat_count.saturating_add(1)
                 } else {
                     0
                 };
@@ -153,7 +181,16 @@ async fn receive_messages<E: Runtime>(
                 }
                 shared.tree.lock().set_parent_path(path);
             }
-            Some(_) => return Err(PeerError::Unexpected("Blocks, Stream or ParentHeartbeat")),
+            Some(Message::Pong { time_us, position }) => {
+                shared.tree.lock().update_parent(|uplink, old_position| {
+                    uplink.record_round_trip(clock.get_time_since(time_us));
+                    *old_position = position;
+                });
+            }
+            Some(Message::Admitted { byte_count }) => {
+                (shared.tree.lock()).update_parent(|uplink, _| uplink.record_admission(byte_count));
+            }
+            Some(_) => return Err(PeerError::Unexpected("a message from a parent")),
         }
     }
 }
@@ -168,8 +205,7 @@ fn relay_frame(shared: &Shared, frame: Bytes) -> Result<Option<Message>, PeerErr
     let segment = Segment::new(blocks, Some(frame));
     let last_height = segment.get_last_height();
     shared.tree.lock().relay_segment(segment);
-    shared.delivery_signal.notify_one();
-    shared.record_relayed(last_height);
+    shared.update_sync(|sync| sync.record_relayed(last_height));
     shared.record_ready_peer();
     Ok(None)
 }

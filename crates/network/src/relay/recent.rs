@@ -1,6 +1,6 @@
 //! The newest verified blocks, which are relayed whether or not the node has applied them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -10,6 +10,8 @@ use crate::message::Message;
 
 const MAX_SEGMENT_COUNT: usize = 16;
 const MAX_TOTAL_BYTES: usize = 8 << 20;
+/// The stream of at least two slots is kept, which covers every block that is not final yet.
+const STREAM_TICK_COUNT: u64 = 3;
 
 /// Verified consecutive blocks, the last of which has a certificate.
 pub(crate) struct Segment {
@@ -71,7 +73,7 @@ impl RecentSegments {
             .range(first_height..)
             .flat_map(|(_, segment)| &segment.blocks)
         {
-            if block.block.header.height == first_height + blocks.len() as u64 {
+            if block.block.header.height == first_height.saturating_add(blocks.len() as u64) {
                 blocks.push(block.clone());
             }
         }
@@ -87,5 +89,34 @@ impl RecentSegments {
 
     fn count_bytes(&self) -> usize {
         self.0.values().map(|segment| segment.byte_count).sum()
+    }
+}
+
+/// The end of a producer's stream. A new child gets it first, so it joins in the middle of a block.
+#[derive(Default)]
+pub(super) struct RecentStream {
+    /// Each message with the tick in which it was published.
+    messages: VecDeque<(u64, Bytes)>,
+    byte_count: usize,
+}
+
+impl RecentStream {
+    pub(super) fn push_message(&mut self, tick: u64, message: Bytes) {
+        self.byte_count = self.byte_count.saturating_add(message.len());
+        self.messages.push_back((tick, message));
+        self.remove_old_messages(tick);
+    }
+
+    pub(super) fn remove_old_messages(&mut self, tick: u64) {
+        while let Some((_, message)) = self.messages.pop_front_if(|(message_tick, _)| {
+            self.byte_count > MAX_TOTAL_BYTES
+                || tick.saturating_sub(*message_tick) >= STREAM_TICK_COUNT
+        }) {
+            self.byte_count = self.byte_count.saturating_sub(message.len());
+        }
+    }
+
+    pub(super) fn get_frames(&self) -> impl Iterator<Item = Bytes> {
+        (self.messages.iter()).map(|(_, message)| Message::Stream(message.clone()).to_frame())
     }
 }

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{AbortHandle, Abortable, BoxFuture, Fuse, FusedFuture, abortable};
@@ -80,7 +79,8 @@ pub(super) struct CatchUp<E: Runtime> {
 
 impl<E: Runtime> CatchUp<E> {
     pub(super) fn new(context: E, shared: Arc<Shared>, snapshot_height: Option<u64>) -> Self {
-        let is_requested = shared.is_catch_up_requested.swap(false, Ordering::Relaxed);
+        let mut is_requested = false;
+        (shared.sync).send_modify(|sync| is_requested = sync.take_catch_up_request());
         Self {
             context: Arc::new(context),
             shared,
@@ -110,8 +110,9 @@ impl<E: Runtime> CatchUp<E> {
                 let next_height = self.shared.get_next_height();
                 if let Some(blocks) = self.schedule.take_blocks(next_height) {
                     relay_newest_blocks(&self.shared, &blocks);
+                    let height = blocks.last().map_or(0, |last| last.block.header.height);
                     self.shared
-                        .record_delivered(next_height + blocks.len() as u64 - 1);
+                        .update_sync(|sync| sync.record_delivered(height));
                     delivery.set(host.deliver_final(blocks).fuse());
                 } else if let Some(outcome) = self.get_outcome() {
                     return outcome;
@@ -166,14 +167,16 @@ impl<E: Runtime> CatchUp<E> {
     }
 
     fn advance_tick(&mut self) {
-        self.tick += 1;
+        self.tick = self.tick.saturating_add(1);
         self.sources.advance_tick();
         if self.operations.is_empty() {
             // No address was available for a probe.
             self.remaining_probe_count = self.remaining_probe_count.saturating_sub(1);
         }
         let (next_height, target_height) = self.get_missing_heights().into_inner();
-        let progress = self.estimator.record_sample(next_height - 1, target_height);
+        let progress = self
+            .estimator
+            .record_sample(next_height.saturating_sub(1), target_height);
         self.shared
             .status
             .send_modify(|status| status.sync = Some(progress));
@@ -183,7 +186,7 @@ impl<E: Runtime> CatchUp<E> {
                 target_height,
                 blocks_per_second = progress.blocks_per_second.round(),
                 remaining_seconds = progress.remaining_time.map(|time| time.as_secs()),
-                peer_count = self.idle_peers.len() + self.operations.len(),
+                peer_count = self.idle_peers.len().saturating_add(self.operations.len()),
                 "catching up"
             );
             if self.sources.get_pruned_round_count() >= MAX_PRUNED_ROUNDS {
@@ -205,7 +208,7 @@ impl<E: Runtime> CatchUp<E> {
                 return;
             }
             // If this node's own link is the bottleneck, more requests only slow it down.
-            self.hedge_ticks = MAX_HEDGE_TICKS.min(self.hedge_ticks * 2);
+            self.hedge_ticks = MAX_HEDGE_TICKS.min(self.hedge_ticks.saturating_mul(2));
         }
         loop {
             let requested: Vec<_> = self
@@ -242,7 +245,9 @@ impl<E: Runtime> CatchUp<E> {
         let (address, newest) = requests
             .clone()
             .max_by_key(|(_, request)| request.start_tick)?;
-        if gap.start() != missing.start() || self.tick < newest.start_tick + self.hedge_ticks {
+        if gap.start() != missing.start()
+            || self.tick < newest.start_tick.saturating_add(self.hedge_ticks)
+        {
             return None;
         }
         let range = *gap.start()..=*newest.range.as_ref()?.end();
@@ -336,8 +341,10 @@ impl<E: Runtime> CatchUp<E> {
         };
         self.idle_peers.push_back(peer);
         if let Some(fetched) = fetched {
-            let elapsed_ticks = self.tick - operation.start_tick;
-            self.hedge_ticks = (2 * elapsed_ticks).clamp(MIN_HEDGE_TICKS, MAX_HEDGE_TICKS);
+            let elapsed_ticks = self.tick.saturating_sub(operation.start_tick);
+            self.hedge_ticks = elapsed_ticks
+                .saturating_mul(2)
+                .clamp(MIN_HEDGE_TICKS, MAX_HEDGE_TICKS);
             self.remaining_probe_count = 0;
             self.sources.record_progress();
             self.schedule.insert_range(fetched);
@@ -363,8 +370,9 @@ async fn fetch_range<E: Runtime>(
         let frame = peer
             .send_request(&context, &shared, &request, max_bytes, RESPONSE_TIMEOUT)
             .await?;
-        let cost_bytes =
-            frame.len() + (last_height - first_height) as usize * CERTIFICATE_COST_BYTES;
+        let cost_bytes = (last_height.saturating_sub(first_height) as usize)
+            .saturating_mul(CERTIFICATE_COST_BYTES)
+            .saturating_add(frame.len());
         run_computation(&*context, cost_bytes, move || {
             let Message::Blocks(blocks) = Message::from_frame(&frame)? else {
                 return Err(PeerError::Unexpected("Blocks"));

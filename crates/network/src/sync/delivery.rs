@@ -1,30 +1,28 @@
 //! The one task that delivers final blocks to the node, in height order.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use super::catch_up::{CatchUp, CatchUpOutcome};
 use super::snapshot::download_snapshot;
+use super::state::FetchDecision;
 use crate::runtime::{Runtime, run_with_timeout};
 use crate::shared::Shared;
 use crate::{Host, SnapshotPolicy};
 
 /// The time for which a certified block may still be in transit from the parent or the mesh.
 const TRANSIT_TIMEOUT: Duration = Duration::from_millis(500);
-/// With this many blocks missing, they are fetched without waiting.
-const MAX_BLOCKS_IN_TRANSIT: u64 = 3;
 /// A node that prefers a snapshot replays blocks after this many failed downloads.
 const MAX_PREFERRED_SNAPSHOT_ATTEMPTS: u32 = 3;
 
 /// Delivers relayed blocks as they arrive, and fetches those that the relay has not supplied.
 pub(crate) async fn deliver_blocks<E: Runtime>(context: E, shared: Arc<Shared>, host: impl Host) {
-    let mut snapshot_attempt_count = 0;
+    let mut snapshot_attempt_count: u32 = 0;
     loop {
         let next_height = shared.get_next_height();
         let blocks = shared.tree.lock().get_recent_blocks(next_height);
         if let Some(last) = blocks.last() {
-            shared.record_delivered(last.block.header.height);
+            shared.update_sync(|sync| sync.record_delivered(last.block.header.height));
             host.deliver_final(blocks).await;
             continue;
         }
@@ -51,7 +49,7 @@ pub(crate) async fn deliver_blocks<E: Runtime>(context: E, shared: Arc<Shared>, 
             .status
             .send_if_modified(|status| status.sync.take().is_some());
         if outcome == CatchUpOutcome::SnapshotNeeded {
-            snapshot_attempt_count += 1;
+            snapshot_attempt_count = snapshot_attempt_count.saturating_add(1);
             download_snapshot(&context, &shared, &host).await;
         }
     }
@@ -59,21 +57,23 @@ pub(crate) async fn deliver_blocks<E: Runtime>(context: E, shared: Arc<Shared>, 
 
 /// Returns true once block `next_height` has to be fetched, or false if it may have arrived.
 async fn wait_for_missing_block(context: &impl Runtime, shared: &Shared, next_height: u64) -> bool {
-    let is_urgent = || {
-        shared.is_catch_up_requested.load(Ordering::Relaxed)
-            || shared.verifier.get_certified_height() >= next_height + MAX_BLOCKS_IN_TRANSIT
-            || *shared.relayed_height.borrow() >= next_height
+    let decide_fetch = || {
+        let heights = (
+            shared.get_applied_height(),
+            shared.verifier.get_certified_height(),
+        );
+        shared.sync.borrow().decide_fetch(heights.0, heights.1)
     };
     let is_missing = || {
         shared.get_next_height() == next_height
             && shared.tree.lock().get_recent_blocks(next_height).is_empty()
     };
-    if !is_urgent() && shared.verifier.get_certified_height() < next_height {
+    if decide_fetch() == FetchDecision::Idle {
         shared.delivery_signal.notified().await;
         return false;
     }
     let arrival = async {
-        while !is_urgent() && is_missing() {
+        while decide_fetch() != FetchDecision::FetchNow && is_missing() {
             shared.delivery_signal.notified().await;
         }
     };

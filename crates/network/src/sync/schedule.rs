@@ -77,14 +77,15 @@ impl Schedule {
         let next_height = first_height;
         for (covered_first, covered_last) in covered {
             if covered_first > first_height {
-                last_height = last_height.min(covered_first - 1);
+                last_height = last_height.min(covered_first.saturating_sub(1));
                 break;
             }
-            first_height = first_height.max(covered_last + 1);
+            first_height = first_height.max(covered_last.saturating_add(1));
         }
         let buffered_bytes: usize = self.buffered.values().map(|range| range.byte_count).sum();
         let has_room = buffered_bytes < MAX_BUFFERED_BYTES || first_height == next_height;
-        let gap = first_height..=last_height.min(first_height + self.range_length - 1);
+        let gap = first_height
+            ..=last_height.min(first_height.saturating_add(self.range_length.saturating_sub(1)));
         (has_room && !gap.is_empty()).then_some(gap)
     }
 }

@@ -1,5 +1,8 @@
 //! Serves history to peers within a fixed budget of bandwidth, memory and threads.
 
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,23 +10,29 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use meterchain_storage::HistoryStore;
 use meterchain_types::{FinalBlock, LocalFault, decode};
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Mutex;
 
 use crate::connection::FrameWriter;
 use crate::error::PeerError;
+use crate::fair_pool::{FairPool, Lease};
 use crate::message::{Message, create_blocks_frame};
 use crate::runtime::Runtime;
 
 /// A response ends at the first certificate after this many bytes or blocks.
 const MAX_RESPONSE_BYTES: usize = 2 << 20;
 pub(super) const MAX_RESPONSE_BLOCKS: u64 = 256;
-/// Further requests are declined.
-const MAX_PENDING_RESPONSES: usize = 16;
+/// The requests that may wait for their turn.
+const MAX_PENDING_REQUESTS: usize = 16;
+/// No response is produced while this many bytes of earlier ones are unsent.
+const MAX_UNSENT_BYTES: usize = 32 << 20;
 
-/// Produces one response at a time, in order of arrival, at a limited byte rate.
+/// Produces one response at a time, at a limited byte rate. Hosts take turns.
 pub(crate) struct ServingQueue {
     bytes_per_second: u64,
-    permits: Semaphore,
+    pending_requests: FairPool,
+    unsent_bytes: FairPool,
+    /// Only the request that holds its host's lock waits for `pause`.
+    host_locks: parking_lot::Mutex<BTreeMap<IpAddr, Weak<Mutex<()>>>>,
     /// Completes when the previous response's share of the rate has elapsed.
     pause: Mutex<Option<BoxFuture<'static, ()>>>,
 }
@@ -32,36 +41,67 @@ impl ServingQueue {
     pub(crate) fn new(bytes_per_second: u64) -> Self {
         Self {
             bytes_per_second: bytes_per_second.max(1),
-            permits: Semaphore::new(MAX_PENDING_RESPONSES),
+            pending_requests: FairPool::new(MAX_PENDING_REQUESTS),
+            unsent_bytes: FairPool::new(MAX_UNSENT_BYTES),
+            host_locks: parking_lot::Mutex::default(),
             pause: Mutex::new(None),
         }
     }
 
-    /// Sends the frame that `response` yields, or `Declined` if it yields none or the queue is full.
+    /// Sends the frame that `response` yields, or `Declined` if it yields none or there is no room.
     pub(crate) async fn send_response<E: Runtime>(
         &self,
         context: &E,
+        host: IpAddr,
         writer: &mut FrameWriter<E>,
         response: impl Future<Output = Option<Bytes>>,
     ) -> Result<(), PeerError> {
-        let permit = self.permits.try_acquire();
-        let mut frame = None;
-        if permit.is_ok() {
+        match self.produce_response(context, host, response).await {
+            Some((frame, lease)) => {
+                lease
+                    .run_until_revoked(writer.write_frame(context, frame))
+                    .await?
+            }
+            None => {
+                writer
+                    .write_frame(context, Message::Declined.to_frame())
+                    .await
+            }
+        }
+    }
+
+    async fn produce_response(
+        &self,
+        context: &impl Runtime,
+        host: IpAddr,
+        response: impl Future<Output = Option<Bytes>>,
+    ) -> Option<(Bytes, Lease)> {
+        let request_lease = self.pending_requests.try_acquire(host, context.current())?;
+        let turn = async {
+            let host_guard = self.get_host_lock(host).lock_owned().await;
             let mut pause = self.pause.lock().await;
-            if let Some(pause) = pause.take() {
+            if let Some(pause) = pause.as_mut() {
                 pause.await;
             }
-            frame = response.await;
-            let seconds =
-                frame.as_ref().map_or(0, Bytes::len) as f64 / self.bytes_per_second as f64;
-            *pause = Some(context.sleep(Duration::from_secs_f64(seconds)).boxed());
-        }
-        writer
-            .write_frame(
-                context,
-                frame.unwrap_or_else(|| Message::Declined.to_frame()),
-            )
-            .await
+            *pause = None;
+            (host_guard, pause)
+        };
+        let (_host_guard, mut pause) = request_lease.run_until_revoked(turn).await.ok()?;
+        let lease = self.unsent_bytes.try_acquire(host, context.current())?;
+        let frame = response.await?;
+        lease.set_weight(frame.len());
+        lease.record_progress(context.current());
+        let seconds = frame.len() as f64 / self.bytes_per_second as f64;
+        *pause = Some(context.sleep(Duration::from_secs_f64(seconds)).boxed());
+        Some((frame, lease))
+    }
+
+    fn get_host_lock(&self, host: IpAddr) -> Arc<Mutex<()>> {
+        let mut locks = self.host_locks.lock();
+        locks.retain(|_, lock| lock.strong_count() > 0);
+        let lock = locks.get(&host).and_then(Weak::upgrade).unwrap_or_default();
+        locks.insert(host, Arc::downgrade(&lock));
+        lock
     }
 }
 
@@ -76,12 +116,12 @@ pub(crate) fn read_range(
         .min(stored_height)
         .min(first_height.saturating_add(MAX_RESPONSE_BLOCKS - 1));
     let mut blocks = Vec::new();
-    let mut byte_count = 0;
+    let mut byte_count: usize = 0;
     for height in first_height..=u64::MAX {
         let Some(block) = history.read_encoded_block(height)? else {
             break;
         };
-        byte_count += block.len();
+        byte_count = byte_count.saturating_add(block.len());
         let is_last = (height >= last_height || byte_count >= MAX_RESPONSE_BYTES)
             && decode::<FinalBlock>(&block).is_ok_and(|block| block.certificate.is_some());
         blocks.push(block);

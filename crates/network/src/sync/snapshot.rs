@@ -54,7 +54,7 @@ pub(super) async fn download_snapshot<E: Runtime>(
         let (address, error) = match result {
             Ok(height) => {
                 tracing::info!(height, "installed a snapshot");
-                return shared.record_delivered(height);
+                return shared.update_sync(|sync| sync.record_delivered(height));
             }
             Err(failure) => failure,
         };
@@ -215,7 +215,7 @@ async fn import_parts<E: Runtime>(
             import
                 .await
                 .map_err(|rejection| (Some(address), rejection.into()))?;
-            imported_part_count += 1;
+            imported_part_count = imported_part_count.saturating_add(1);
             let progress = SnapshotProgress {
                 height,
                 imported_part_count,

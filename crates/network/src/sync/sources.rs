@@ -59,10 +59,14 @@ impl SourceSelector {
     }
 
     pub(super) fn advance_tick(&mut self) {
-        self.connection_tokens = MAX_CONNECTION_TOKENS.min(self.connection_tokens + 1);
+        self.connection_tokens =
+            MAX_CONNECTION_TOKENS.min(self.connection_tokens.saturating_add(1));
         if std::mem::take(&mut self.is_round_complete) {
             self.visited.clear();
-            self.pruned_round_count += u32::from(std::mem::take(&mut self.has_seen_pruned_peer));
+            let has_seen_pruned_peer = std::mem::take(&mut self.has_seen_pruned_peer);
+            self.pruned_round_count = self
+                .pruned_round_count
+                .saturating_add(has_seen_pruned_peer.into());
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use commonware_runtime::deterministic::{Config, Context, Runner};
 use commonware_runtime::{Clock, Handle, Metrics, Runner as _, Spawner, Supervisor};
 use meterchain_network::{
-    LocalStatus, NetworkConfig, NetworkLimits, NetworkStatus, SnapshotPolicy,
+    AccessPolicy, LocalStatus, NetworkConfig, NetworkLimits, NetworkStatus, SnapshotPolicy,
 };
 use meterchain_platform::PeerFilter;
 use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem};
@@ -18,8 +18,10 @@ use tokio::sync::{oneshot, watch};
 
 use crate::chain::{CHAIN_ID, TestChain};
 use crate::host::TestHost;
+use crate::link::{LinkConditions, start_proxy};
 
 pub const SLOT: Duration = Duration::from_millis(500);
+pub const NETWORK_KEY: [u8; 32] = [7; 32];
 const EPOCH_LENGTH: u64 = 25;
 
 /// Runs `test` on an empty cluster. `METERCHAIN_TEST_SEEDS` sets the number of seeds.
@@ -36,6 +38,9 @@ pub fn run_simulation(test: impl AsyncFn(Cluster)) {
                 chain: Arc::new(Mutex::new(TestChain::new(EPOCH_LENGTH))),
                 nodes: Vec::new(),
                 seed_addresses: vec![get_address(0).to_string(), get_address(1).to_string()],
+                // The scripted peers speak plaintext, like the first release.
+                access_policy: AccessPolicy::new(Some(NETWORK_KEY), true),
+                link: None,
                 limits: NetworkLimits::default(),
                 snapshot_policy: SnapshotPolicy::WhenPruned,
                 history_config: HistoryConfig::default(),
@@ -65,6 +70,7 @@ impl PeerFilter for PartitionFilter {
 pub struct TestNode {
     pub name: String,
     pub host: TestHost,
+    pub link: Arc<Mutex<LinkConditions>>,
     task: Option<Handle<()>>,
 }
 
@@ -84,6 +90,9 @@ pub struct Cluster {
     pub chain: Arc<Mutex<TestChain>>,
     pub nodes: Vec<TestNode>,
     pub seed_addresses: Vec<String>,
+    /// If present, connections to the node pass through a proxy with these conditions.
+    pub link: Option<LinkConditions>,
+    pub access_policy: AccessPolicy,
     pub limits: NetworkLimits,
     pub snapshot_policy: SnapshotPolicy,
     pub history_config: HistoryConfig,
@@ -108,16 +117,23 @@ impl Cluster {
 
     async fn add_node(&mut self, is_producer: bool) {
         let name = format!("n{}", self.nodes.len());
+        let link = Arc::new(Mutex::new(self.link.unwrap_or_default()));
+        let mut listen_address = get_address(self.nodes.len());
+        let advertised_address = Some(listen_address.to_string());
+        if self.link.is_some() {
+            listen_address = start_proxy(&self.context, listen_address, link.clone()).await;
+        }
         let config = NetworkConfig {
             node_name: name.clone(),
             chain_id: CHAIN_ID,
-            listen_address: get_address(self.nodes.len()),
-            advertised_address: None,
+            listen_address,
+            advertised_address,
             seed_addresses: self.seed_addresses.clone(),
             peer_filter: Arc::new(PartitionFilter {
                 own_name: name.clone(),
                 isolated_names: self.isolated_names.clone(),
             }),
+            access_policy: self.access_policy.clone(),
             snapshot_policy: self.snapshot_policy,
             limits: self.limits,
         };
@@ -142,6 +158,7 @@ impl Cluster {
         self.nodes.push(TestNode {
             name,
             host,
+            link,
             task: Some(task),
         });
     }

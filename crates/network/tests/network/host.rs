@@ -25,6 +25,12 @@ pub fn create_snapshot_part(height: u64, index: u32) -> Bytes {
 pub struct HostState {
     /// The time that each `deliver_final` call takes.
     pub replay_time: Duration,
+    /// The time that each `deliver_transactions` call takes.
+    pub admission_time: Duration,
+    /// The number of transactions that have passed through this follower.
+    pub relayed_count: usize,
+    /// The number of `deliver_final` calls.
+    pub delivery_count: usize,
     /// The transactions that have reached this node while it was a producer.
     pub transactions: Vec<SignedTransaction>,
     /// The number of further `deliver_final` calls whose blocks are dropped.
@@ -93,6 +99,7 @@ impl TestHost {
 
 impl Host for TestHost {
     async fn deliver_final(&self, blocks: Vec<FinalBlock>) {
+        self.state.lock().delivery_count += 1;
         let replay_time = self.state.lock().replay_time;
         self.context.sleep(replay_time).await;
         let remaining_count = self.state.lock().dropped_delivery_count.checked_sub(1);
@@ -103,12 +110,18 @@ impl Host for TestHost {
     }
 
     /// The stream of these tests carries whole certified segments.
-    fn deliver_stream(&self, message: Bytes) {
+    async fn deliver_stream(&self, message: Bytes) {
         let Ok(blocks) = decode::<Vec<FinalBlock>>(&message) else {
             return self
                 .get_network()
                 .reject_parent("its block stream is malformed");
         };
+        if blocks
+            .last()
+            .is_none_or(|last| last.block.header.height <= self.get_height())
+        {
+            return;
+        }
         let is_slow = !self.state.lock().replay_time.is_zero();
         if is_slow || blocks[0].block.header.height > self.get_height() + 1 {
             return self.get_network().request_catch_up();
@@ -118,9 +131,12 @@ impl Host for TestHost {
     }
 
     async fn deliver_transactions(&self, transactions: Vec<SignedTransaction>) {
+        let admission_time = self.state.lock().admission_time;
+        self.context.sleep(admission_time).await;
         if self.local.borrow().is_producer {
             return self.state.lock().transactions.extend(transactions);
         }
+        self.state.lock().relayed_count += transactions.len();
         while !self.get_network().forward_transactions(&transactions) {
             self.context.sleep(Duration::from_millis(10)).await;
         }

@@ -254,6 +254,7 @@ fn role_changes_move_the_root() {
 #[test]
 fn transactions_reach_the_producer_and_the_queue_is_bounded() {
     run_simulation(async |mut cluster| {
+        cluster.limits.max_shortcut_count = 0;
         build_line(&mut cluster, 3).await;
         let network = cluster.nodes[3].host.get_network().clone();
         let transactions: Vec<_> = (0..30)
@@ -262,7 +263,9 @@ fn transactions_reach_the_producer_and_the_queue_is_bounded() {
         assert!(network.forward_transactions(&transactions));
         assert!(!network.forward_transactions(&transactions[..1]));
         cluster.run_slots(2).await;
-        assert!(cluster.nodes[0].host.state.lock().transactions == transactions);
+        let received = cluster.nodes[0].host.state.lock().transactions.clone();
+        assert_eq!(received.len(), transactions.len());
+        assert!(transactions.iter().all(|sent| received.contains(sent)));
 
         cluster.kill_node(2);
         cluster.run_until(10, Cluster::is_converged).await;

@@ -8,6 +8,7 @@ use commonware_runtime::deterministic::Context;
 use commonware_runtime::{
     Clock, Error, Listener, Network, Sink, SinkOf, Spawner, Stream, StreamOf, Supervisor,
 };
+use meterchain_network::NetworkLimits;
 use meterchain_network::message::{
     CertifiedHeader, Hello, LENGTH_BYTES, Message, NodeId, PeerStatus,
 };
@@ -86,6 +87,9 @@ pub fn create_hello(address: String) -> Hello {
 
 pub async fn read_message(stream: &mut StreamOf<Context>) -> Result<Message, Error> {
     let length = stream.recv(LENGTH_BYTES).await?.get_u32_le() as usize;
+    if length > NetworkLimits::default().max_frame_bytes {
+        return Err(Error::Closed);
+    }
     Ok(decode(&stream.recv(length).await?.copy_to_bytes(length)).unwrap())
 }
 

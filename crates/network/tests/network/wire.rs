@@ -4,7 +4,9 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use commonware_runtime::{Network, Sink};
-use meterchain_network::message::{CertifiedHeader, Hello, LENGTH_BYTES, Message, PeerStatus};
+use meterchain_network::message::{
+    CertifiedHeader, Hello, LENGTH_BYTES, Message, PeerStatus, Position,
+};
 use meterchain_types::{Hash, encode};
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -38,6 +40,13 @@ static MESSAGES: LazyLock<Vec<Message>> = LazyLock::new(|| {
         },
         Message::ChildHeartbeat {
             vacancy_distance: Some(1),
+        },
+        Message::Pong {
+            time_us: 1,
+            position: Position {
+                root_address: Some("node.test:1".to_owned()),
+                ..Position::default()
+            },
         },
         Message::Transactions(vec![create_transaction(1, 3)]),
     ]

@@ -33,7 +33,7 @@ enum Target {
         branch_generation: u64,
     },
     Parent {
-        parent_generation: u64,
+        uplink_generation: u64,
     },
     /// This node is the leader and reads its mempool directly.
     Local,
@@ -53,7 +53,7 @@ pub(crate) struct Forwarder {
     /// How many transactions the pool had admitted when the target or the resend period changed.
     earlier_admitted_count: u64,
     resends: Option<Offers>,
-    /// A batch that the relay parent's queue had no room for.
+    /// A batch that the uplink's window had no room for.
     unsent: Vec<SignedTransaction>,
     censorship: CensorshipDetector,
 }
@@ -91,8 +91,8 @@ impl Forwarder {
             if !pause.is_running() {
                 let admitted_count = *admissions.borrow_and_update();
                 let progress = progress.borrow_and_update().clone();
-                let parent_generation = network_status.borrow_and_update().parent_generation;
-                if self.send_pending(&progress, parent_generation, admitted_count) {
+                let uplink_generation = network_status.borrow_and_update().uplink_generation;
+                if self.send_pending(&progress, uplink_generation, admitted_count) {
                     pause = timers.start(SEND_INTERVAL);
                 }
             }
@@ -125,7 +125,7 @@ impl Forwarder {
         }
     }
 
-    fn select_target(&self, progress: &Progress, parent_generation: u64) -> Target {
+    fn select_target(&self, progress: &Progress, uplink_generation: u64) -> Target {
         let own_name = self
             .mesh
             .as_ref()
@@ -137,7 +137,7 @@ impl Forwarder {
                 round: progress.open_round,
                 branch_generation: progress.branch_generation,
             },
-            None => Target::Parent { parent_generation },
+            None => Target::Parent { uplink_generation },
         }
     }
 
@@ -152,17 +152,17 @@ impl Forwarder {
             progress.has_spare_fuel,
         ) {
             self.network
-                .reject_parent("forwarded transactions do not reach a block");
+                .reject_uplink("forwarded transactions do not reach a block");
         }
     }
 
     fn follow_progress(
         &mut self,
         progress: &Progress,
-        parent_generation: u64,
+        uplink_generation: u64,
         admitted_count: u64,
     ) {
-        let target = self.select_target(progress, parent_generation);
+        let target = self.select_target(progress, uplink_generation);
         let previous_height = std::mem::replace(&mut self.head_height, progress.head_height);
         if target != self.target || previous_height != self.head_height {
             self.heavy_quota.refill(progress.epoch.producers.len());
@@ -185,10 +185,10 @@ impl Forwarder {
     fn send_pending(
         &mut self,
         progress: &Progress,
-        parent_generation: u64,
+        uplink_generation: u64,
         admitted_count: u64,
     ) -> bool {
-        self.follow_progress(progress, parent_generation, admitted_count);
+        self.follow_progress(progress, uplink_generation, admitted_count);
         match self.target {
             Target::Leader { name, round, .. } => {
                 // Admission bounds the rate of new transactions, so they need no round trip for credit.

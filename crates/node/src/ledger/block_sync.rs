@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+pub(super) use meterchain_network::SyncStatus;
 use meterchain_types::{Hash, MAX_BLOCK_BYTES, Name};
 
 use crate::timer::Uptime;
@@ -19,19 +20,6 @@ const RETRY_DELAY: Duration = Duration::from_millis(300);
 const MAX_POSTPONEMENT: Duration = Duration::from_millis(600);
 /// The minimum time between two blocks sent to one peer.
 const SERVE_INTERVAL: Duration = Duration::from_millis(50);
-/// A node that lacks this many final blocks is [`SyncStatus::Behind`].
-const BEHIND_BLOCK_COUNT: u64 = 4;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum SyncStatus {
-    /// The node has applied every block that it knows to be final.
-    #[default]
-    Current,
-    /// It lacks a few final blocks.
-    Lagging,
-    /// It declines to lead, and catches up by ranges only.
-    Behind,
-}
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum SyncAction {
@@ -83,11 +71,7 @@ impl BlockSync {
 
     /// `lag_block_count` is the number of blocks that are proven final and not applied.
     pub fn set_lag(&mut self, lag_block_count: u64) {
-        self.status = match lag_block_count {
-            0 => SyncStatus::Current,
-            1..BEHIND_BLOCK_COUNT => SyncStatus::Lagging,
-            BEHIND_BLOCK_COUNT.. => SyncStatus::Behind,
-        };
+        self.status = SyncStatus::from_lag(lag_block_count);
     }
 
     pub fn is_stored(&self, block_id: &Hash) -> bool {
@@ -161,7 +145,7 @@ impl BlockSync {
                 actions.push(SyncAction::RequestRange);
             }
             let peers = list_peers(fetch.round);
-            if self.status == SyncStatus::Behind || peers.is_empty() {
+            if self.status >= SyncStatus::Behind || peers.is_empty() {
                 continue;
             }
             let peer = peers[fetch.request_count % peers.len()];

@@ -296,7 +296,7 @@ impl Ledger {
             (certified_height.unwrap_or(0).saturating_sub(final_height))
                 .max(self.fork_choice.get_unapplied_certificate_count() as u64),
         );
-        let is_far_behind = self.block_sync.get_status() == SyncStatus::Behind;
+        let is_far_behind = self.block_sync.get_status() >= SyncStatus::Behind;
         let update =
             (self.fork_choice).update_progress(&self.services.progress.borrow(), is_far_behind);
         if let Some(progress) = update {

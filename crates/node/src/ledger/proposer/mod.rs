@@ -233,7 +233,7 @@ fn poll_parent(
 ) -> (State, Option<ProposerAction>) {
     let view = turn.view;
     let decline = |reason| (State::Idle, Some(ProposerAction::Declined(view, reason)));
-    if sync_status == SyncStatus::Behind {
+    if sync_status >= SyncStatus::Behind {
         return decline(DeclineReason::Behind);
     }
     if fork_choice.is_parent_boundary(&view) {

@@ -1,0 +1,126 @@
+//! The TCP sockets of the mesh and the relay. Commonware's own do not expose the segment size.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use commonware_runtime::{Error, IoBufs, Listener, Sink, Stream};
+use socket2::SockRef;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::timeout;
+
+/// With an MTU near 64 KiB, a receive window can shrink below one segment. Linux then sends nothing
+/// for as long as packets keep arriving from the other side (`journal/backlog-order.md`).
+const MAX_SEGMENT_BYTES: u32 = 16 << 10;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
+const READ_BUFFER_BYTES: usize = 64 << 10;
+const ACCEPT_BACKLOG: u32 = 1_024;
+
+/// Accepts connections, which inherit the listening socket's segment size.
+pub struct SocketListener(TcpListener);
+
+/// The sending half of a connection. It is empty, and closed, after a failed or cancelled send.
+pub struct SocketSink(Option<OwnedWriteHalf>);
+
+/// The receiving half of a connection. It is empty after a failed or cancelled receive.
+pub struct SocketStream(Option<BufReader<OwnedReadHalf>>);
+
+fn create_socket(address: SocketAddr) -> std::io::Result<TcpSocket> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    if let Err(error) = SockRef::from(&socket).set_tcp_mss(MAX_SEGMENT_BYTES) {
+        tracing::debug!(%error, "cannot limit the TCP segment size");
+    }
+    Ok(socket)
+}
+
+pub(crate) fn bind_listener(address: SocketAddr) -> std::io::Result<SocketListener> {
+    let socket = create_socket(address)?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(ACCEPT_BACKLOG).map(SocketListener)
+}
+
+pub(crate) async fn dial_socket(
+    address: SocketAddr,
+) -> std::io::Result<(SocketSink, SocketStream)> {
+    let connecting = create_socket(address)?.connect(address);
+    Ok(split_stream(timeout(CONNECT_TIMEOUT, connecting).await??))
+}
+
+fn split_stream(stream: TcpStream) -> (SocketSink, SocketStream) {
+    // These fail only on a connection that has ended, which the first transfer reports.
+    let _ = stream.set_nodelay(true);
+    let _ = stream.set_zero_linger();
+    let (reader, writer) = stream.into_split();
+    let reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
+    (SocketSink(Some(writer)), SocketStream(Some(reader)))
+}
+
+impl Listener for SocketListener {
+    type Sink = SocketSink;
+    type Stream = SocketStream;
+
+    async fn accept(&mut self) -> Result<(SocketAddr, SocketSink, SocketStream), Error> {
+        let (stream, address) = self.0.accept().await.map_err(|_| Error::Closed)?;
+        let (sink, stream) = split_stream(stream);
+        Ok((address, sink, stream))
+    }
+
+    fn local_addr(&self) -> std::io::Result<SocketAddr> {
+        self.0.local_addr()
+    }
+}
+
+impl Sink for SocketSink {
+    async fn send(&mut self, buffers: impl Into<IoBufs> + Send) -> Result<(), Error> {
+        let mut writer = self.0.take().ok_or(Error::Closed)?;
+        timeout(TRANSFER_TIMEOUT, writer.write_all_buf(&mut buffers.into()))
+            .await
+            .map_err(|_| Error::Timeout)?
+            .map_err(|_| Error::SendFailed)?;
+        self.0 = Some(writer);
+        Ok(())
+    }
+}
+
+impl Stream for SocketStream {
+    async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
+        let mut reader = self.0.take().ok_or(Error::Closed)?;
+        let mut buffer = commonware_runtime::IoBufMut::zeroed(length);
+        timeout(TRANSFER_TIMEOUT, reader.read_exact(buffer.as_mut()))
+            .await
+            .map_err(|_| Error::Timeout)?
+            .map_err(|_| Error::RecvFailed)?;
+        self.0 = Some(reader);
+        Ok(buffer.freeze().into())
+    }
+
+    fn peek(&self, max_length: usize) -> &[u8] {
+        let buffered = self.0.as_ref().map_or(&[][..], BufReader::buffer);
+        &buffered[..max_length.min(buffered.len())]
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn both_ends_of_a_loopback_connection_limit_their_segments() {
+        let mut listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let (mut client, _client_stream) =
+            dial_socket(listener.local_addr().unwrap()).await.unwrap();
+        let (_, server, mut stream) = listener.accept().await.unwrap();
+        client.send(vec![1, 2, 3]).await.unwrap();
+        assert_eq!(stream.recv(3).await.unwrap().coalesce().as_ref(), [1, 2, 3]);
+        for sink in [client, server] {
+            let writer = sink.0.unwrap();
+            assert!(SockRef::from(writer.as_ref()).tcp_mss().unwrap() <= MAX_SEGMENT_BYTES);
+        }
+    }
+}
