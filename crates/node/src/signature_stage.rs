@@ -1,10 +1,11 @@
 //! Verifies transaction signatures ahead of replay, on a thread of its own.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meterchain_chain::{BlockError, Chain, VerifiedEntries};
 use meterchain_mempool::Mempool;
-use meterchain_types::{BlockEntry, FinalBlock};
+use meterchain_types::{Block, BlockEntry, FinalBlock};
 use tokio::sync::{mpsc, watch};
 
 use crate::forwarding::Inbox;
@@ -14,6 +15,38 @@ use crate::wire::Round;
 
 /// Consecutive final blocks from a peer, each with the result of its signature checks.
 pub(crate) type VerifiedRange = Vec<(FinalBlock, Result<VerifiedEntries, BlockError>)>;
+
+/// The verified chunks of the blocks that are not final yet.
+///
+/// A node that falls behind gets blocks both as streams and in ranges. Verifying both copies would
+/// double its work just when it has none to spare, and keep it behind after the load has dropped.
+#[derive(Default)]
+struct VerifiedStreams(BTreeMap<Round, Vec<Arc<Vec<BlockEntry>>>>);
+
+impl VerifiedStreams {
+    /// Returns whether the chunk at `offset` is the next of its stream. Replay cannot use any other.
+    fn is_next_chunk(&self, round: Round, offset: usize) -> bool {
+        let chunks = self.0.get(&round).into_iter().flatten();
+        chunks.map(|chunk| chunk.len()).sum::<usize>() == offset
+    }
+
+    fn add_chunk(&mut self, round: Round, entries: Arc<Vec<BlockEntry>>, progress: &Progress) {
+        self.0.retain(|round, _| progress.is_round_relevant(*round));
+        self.0.entry(round).or_default().push(entries);
+    }
+
+    /// Returns whether the verified chunks hold exactly the entries of `block`.
+    fn contains_block(&self, block: &Block) -> bool {
+        let chunks = self
+            .0
+            .get(&Round::of_header(&block.header))
+            .into_iter()
+            .flatten();
+        chunks
+            .flat_map(|chunk| chunk.iter())
+            .eq(block.entries.iter())
+    }
+}
 
 pub(crate) struct SignatureStage {
     pub chain: Chain,
@@ -29,17 +62,18 @@ pub(crate) struct SignatureStage {
 impl SignatureStage {
     /// Returns when the ledger has stopped.
     pub async fn run(mut self) -> Option<()> {
+        let mut streams = VerifiedStreams::default();
         loop {
             tokio::select! {
                 biased;
                 event = self.stream_input.recv() => {
-                    if let Some(event) = self.verify_event(event?) {
+                    if let Some(event) = self.verify_event(event?, &mut streams) {
                         self.stream_output.send(event).await.ok()?;
                     }
                 }
                 progress = self.inbox.wait_for_backlog(&self.progress) => self.inbox.prefetch_transactions(&progress),
                 blocks = self.range_input.recv() => {
-                    self.range_output.send(self.verify_range(blocks?)).await.ok()?;
+                    self.range_output.send(self.verify_range(blocks?, &streams)).await.ok()?;
                 }
             }
         }
@@ -49,33 +83,44 @@ impl SignatureStage {
     fn verify_event(
         &self,
         event: StreamEvent<Arc<Vec<BlockEntry>>>,
+        streams: &mut VerifiedStreams,
     ) -> Option<StreamEvent<VerifiedEntries>> {
         Some(match event {
-            StreamEvent::Entries { position, .. } if self.is_skipped(position.round()) => {
-                return None;
-            }
             StreamEvent::Entries {
                 position,
                 offset,
                 entries,
-            } => StreamEvent::Entries {
-                position,
-                offset,
-                entries: self.verify_entries(entries).ok()?,
-            },
+            } => {
+                let round = position.round();
+                if self.is_obsolete(round) || !streams.is_next_chunk(round, offset) {
+                    return None;
+                }
+                let verified = self.verify_entries(entries.clone()).ok()?;
+                streams.add_chunk(round, entries, &self.progress.borrow());
+                StreamEvent::Entries {
+                    position,
+                    offset,
+                    entries: verified,
+                }
+            }
             StreamEvent::Sealed(block) => StreamEvent::Sealed(block),
         })
     }
 
-    fn is_skipped(&self, round: Round) -> bool {
-        self.progress.borrow().skipped_rounds.contains(&round)
+    fn is_obsolete(&self, round: Round) -> bool {
+        let progress = self.progress.borrow();
+        round <= progress.final_round || progress.skipped_rounds.contains(&round)
     }
 
-    fn verify_range(&self, blocks: Vec<FinalBlock>) -> VerifiedRange {
+    fn verify_range(&self, blocks: Vec<FinalBlock>, streams: &VerifiedStreams) -> VerifiedRange {
         blocks
             .into_iter()
             .map(|final_block| {
-                let entries = self.verify_entries(final_block.block.entries.clone());
+                let entries = final_block.block.entries.clone();
+                let entries = match streams.contains_block(&final_block.block) {
+                    true => self.chain.verify_signatures(entries, |_| true),
+                    false => self.verify_entries(entries),
+                };
                 (final_block, entries)
             })
             .collect()
@@ -84,5 +129,42 @@ impl SignatureStage {
     fn verify_entries(&self, entries: Arc<Vec<BlockEntry>>) -> Result<VerifiedEntries, BlockError> {
         self.chain
             .verify_signatures(entries, |transaction| self.mempool.is_verified(transaction))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterchain_testkit::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn only_a_complete_and_equal_stream_stands_for_a_block_until_it_is_final() {
+        let chain = TestChain::default();
+        let transactions = ["player0", "player1"].map(|name| chain.sign_roll(name));
+        let (block, state) = chain.build_block(&transactions);
+        let (round, progress) = (
+            Round::of_header(&block.header),
+            Progress::new(&chain.head, &chain.head),
+        );
+        let mut streams = VerifiedStreams::default();
+        for (offset, entries) in block.entries.chunks(1).enumerate() {
+            assert!(!streams.contains_block(&block));
+            assert!(
+                streams.is_next_chunk(round, offset) && !streams.is_next_chunk(round, offset + 1)
+            );
+            streams.add_chunk(round, Arc::new(entries.to_vec()), &progress);
+        }
+        assert!(streams.contains_block(&block));
+        let mut other = block.clone();
+        Arc::make_mut(&mut other.entries)[1].transaction = chain.sign_roll("player2");
+        assert!(!streams.contains_block(&other));
+
+        streams.add_chunk(
+            round.add_views(1),
+            Arc::default(),
+            &Progress::new(&state, &state),
+        );
+        assert!(!streams.contains_block(&block));
     }
 }

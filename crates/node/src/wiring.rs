@@ -38,8 +38,11 @@ use crate::stream::{StreamEvent, StreamFeedback, StreamReceiver};
 use crate::task_set::TaskSet;
 use crate::wire::Round;
 
-/// The chunks that wait before each stage: several blocks' worth.
+/// The block messages that wait for the stream receiver, and the chunks that wait for replay.
 const STREAM_QUEUE_LENGTH: usize = 256;
+/// The chunks that wait for verification. It exceeds what the streams that a lagging node
+/// accepts usually hold, because a block that loses a chunk is verified again.
+const CHUNK_QUEUE_LENGTH: usize = 2_048;
 /// How far replay may run ahead of the disk.
 const COMMIT_QUEUE_LENGTH: usize = 4;
 /// Lets peers and waiting clients receive the last block of the old protocol version.
@@ -204,7 +207,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
         mesh_messages: Option<MeshReceiver>,
         parent_messages: mpsc::Receiver<Bytes>,
     ) -> StreamEvents<Arc<Vec<BlockEntry>>> {
-        let (event_sender, events) = mpsc::channel(STREAM_QUEUE_LENGTH);
+        let (event_sender, events) = mpsc::channel(CHUNK_QUEUE_LENGTH);
         let receiver = StreamReceiver::new(
             self.chain.id(),
             self.status.progress.subscribe(),

@@ -20,6 +20,8 @@ mod lost_disks;
 mod monitoring;
 mod operator_errors;
 mod protocol_upgrade;
+#[cfg(target_os = "linux")]
+mod relay_port;
 mod snapshot_sync;
 mod support;
 mod tx;
