@@ -7,6 +7,8 @@ use crate::to_usize;
 /// Segments with a smaller gap between them are restored with one copy.
 const MIN_GAP_BYTES: usize = 256;
 
+const HOST_PAGE_BYTES: usize = 4_096;
+
 /// Disjoint runs of data in ascending order. All other bytes are zero.
 pub(crate) struct MemoryImage {
     runs: Vec<(usize, Vec<u8>)>,
@@ -44,16 +46,60 @@ impl MemoryImage {
         sizes.fold(0, usize::saturating_add)
     }
 
-    /// Overwrites every byte of `memory`, which has the module's initial size.
-    pub fn restore_memory(&self, mut memory: &mut [u8]) {
-        // Compilers put the stack just below the data, so this order leaves both in the L1 cache.
-        for (offset, bytes) in self.runs.iter().rev() {
-            let (prefix, rest) = memory.split_at_mut(*offset);
-            let (data, gap) = rest.split_at_mut(bytes.len());
-            gap.fill(0);
-            data.copy_from_slice(bytes);
-            memory = prefix;
+    /// Gives every byte of `memory`, which has the module's initial size, its initial value.
+    ///
+    /// Most of a memory is never written. The kernel maps all such pages to one page of zeros, so
+    /// checking them is several times faster than clearing them, and leaves the L1 cache intact.
+    pub fn restore_memory(&self, memory: &mut [u8], used_pages: &mut UsedPages) {
+        let (pages, _) = memory.as_chunks_mut::<HOST_PAGE_BYTES>();
+        used_pages.0.resize(pages.len(), false);
+        for (page, is_used) in pages.iter_mut().zip(&mut used_pages.0) {
+            *is_used = *is_used || !is_zero(page);
+            if *is_used {
+                page.fill(0);
+            }
         }
-        memory.fill(0);
+        for (offset, bytes) in &self.runs {
+            memory[*offset..][..bytes.len()].copy_from_slice(bytes);
+        }
     }
+}
+
+/// For each host page of one instance, whether it has ever held anything but zeros. Such a page is
+/// cleared without a check.
+#[derive(Default)]
+pub(crate) struct UsedPages(Vec<bool>);
+
+#[inline(always)]
+fn is_zero_inline(page: &[u8; HOST_PAGE_BYTES]) -> bool {
+    let words = page.as_chunks().0.iter().copied().map(u64::from_ne_bytes);
+    words.fold(0, std::ops::BitOr::bitor) == 0
+}
+
+fn is_zero(page: &[u8; HOST_PAGE_BYTES]) -> bool {
+    #[cfg(target_arch = "x86_64")]
+    {
+        #[target_feature(enable = "avx512f")]
+        fn is_zero_avx512(page: &[u8; HOST_PAGE_BYTES]) -> bool {
+            is_zero_inline(page)
+        }
+        #[target_feature(enable = "avx2")]
+        fn is_zero_avx2(page: &[u8; HOST_PAGE_BYTES]) -> bool {
+            is_zero_inline(page)
+        }
+        #[expect(
+            unsafe_code,
+            reason = "uses instructions that are detected at run time"
+        )]
+        // SAFETY: Each function is called only if the processor has its instructions.
+        unsafe {
+            if is_x86_feature_detected!("avx512f") {
+                return is_zero_avx512(page);
+            }
+            if is_x86_feature_detected!("avx2") {
+                return is_zero_avx2(page);
+            }
+        }
+    }
+    is_zero_inline(page)
 }

@@ -14,6 +14,7 @@ use super::bridge::{StoreData, call_action};
 use crate::contract::{Code, CodeKey, Contract, PreparedModule, classify_failure};
 use crate::frame::Frame;
 use crate::instrument::MEMORY_EXPORT;
+use crate::memory_image::UsedPages;
 use crate::{Halt, to_fault};
 
 /// The idle instances of a thread have at most this many pages (16 MiB).
@@ -106,6 +107,7 @@ struct Instance {
     store: Store<StoreData>,
     exports: wasmtime::Instance,
     memory: Memory,
+    used_pages: UsedPages,
     /// Every mutable global, in order, with its initial value.
     globals: Vec<(Global, Val)>,
     /// The actions by index, each resolved at its first call.
@@ -135,6 +137,7 @@ impl Instance {
             store,
             exports,
             memory,
+            used_pages: UsedPages::default(),
             globals,
             actions: vec![None; contract.module.action_indices.len()],
         })
@@ -143,7 +146,7 @@ impl Instance {
     fn reset_state(&mut self, module: &PreparedModule) -> Result<(), LocalFault> {
         module
             .memory_image
-            .restore_memory(self.memory.data_mut(&mut self.store));
+            .restore_memory(self.memory.data_mut(&mut self.store), &mut self.used_pages);
         for (global, initial_value) in &self.globals {
             global
                 .set(&mut self.store, *initial_value)
