@@ -11,8 +11,8 @@ use crate::open_block::SharedBlock;
 use crate::speculation::Speculation;
 use crate::transaction_state::{PendingWrites, TransactionState};
 
-/// The number of transactions that are read into the CPU cache together.
-const PREFETCH_LENGTH: usize = 64;
+/// The number of transactions that, with their keys, are read into the CPU cache together.
+const PREFETCH_LENGTH: usize = 32;
 
 pub(crate) struct Executor<B> {
     block: Arc<SharedBlock>,
@@ -44,7 +44,16 @@ impl<B: Batch> Executor<B> {
         } = self;
         if index.is_multiple_of(PREFETCH_LENGTH) {
             let indexes = (index..batch.len()).take(PREFETCH_LENGTH);
-            SignedTransaction::prefetch_all(indexes.map(|index| batch.get_transaction(index)));
+            let transactions = indexes.map(|index| batch.get_transaction(index));
+            SignedTransaction::prefetch_all(transactions.clone());
+            if speculation.is_none() {
+                let predictor = block.key_predictor.lock();
+                let mut keys = Vec::with_capacity(4 * PREFETCH_LENGTH);
+                keys.extend(
+                    transactions.flat_map(|transaction| predictor.predict_keys(transaction)),
+                );
+                block.writes.map.preload_keys(&keys, &block.parent.state);
+            }
         }
         let mut state = TransactionState::new(block.get_state(), None);
         let mut result = speculation
@@ -66,6 +75,11 @@ impl<B: Batch> Executor<B> {
             }
             None => batch.check_and_run(index, block, &mut state, is_cancelled)?,
         };
+        if speculation.is_none() && attempt.result.is_ok() {
+            let transaction = batch.get_transaction(index);
+            state
+                .visit_read_keys(|keys| block.key_predictor.lock().record_reads(transaction, keys));
+        }
         Ok(attempt.try_map(|run| run.into_output(state))?)
     }
 }

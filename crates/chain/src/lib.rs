@@ -26,6 +26,7 @@ pub mod execution;
 mod executor;
 mod genesis;
 mod history;
+mod key_prediction;
 mod omitted_rejections;
 mod open_block;
 pub mod records;

@@ -10,12 +10,14 @@ use meterchain_types::{
     Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, LocalFault, Producer, Rules,
     SeedProof, Signature, SignedHeader, SignedTransaction, TransactionId,
 };
+use parking_lot::Mutex;
 
 use crate::authorization::check_transaction;
 use crate::block_state::{BlockState, BlockWrites};
 use crate::budget::Budget;
 use crate::error::find_differing_field;
 use crate::execution::Environment;
+use crate::key_prediction::KeyPredictor;
 use crate::transaction_state::PendingWrites;
 use crate::versioned_map::WriteVersion;
 use crate::{BlockError, Chain, ChainState, InvalidBlock, records};
@@ -30,6 +32,8 @@ pub(crate) struct SharedBlock {
     pub context: BlockContext,
     pub rules: &'static Rules,
     pub writes: BlockWrites,
+    /// Only the committing thread uses it.
+    pub key_predictor: Mutex<KeyPredictor>,
     height: u64,
 }
 
@@ -143,6 +147,7 @@ impl OpenBlock {
                 parent: parent.clone(),
                 context,
                 rules,
+                key_predictor: Mutex::default(),
                 writes: BlockWrites::new(expected_entry_count.max(MIN_EXPECTED_KEY_COUNT)),
                 height,
             }),

@@ -192,6 +192,12 @@ impl<'a> TransactionState<'a> {
         }
     }
 
+    /// Calls `visit` with the keys that the transaction has read from its block, in order.
+    pub fn visit_read_keys(&self, visit: impl FnOnce(&mut dyn Iterator<Item = &'a [u8]>)) {
+        let map = &self.block.writes.map;
+        visit(&mut self.reads.borrow().0.iter().map(|(id, _)| map.get_key(*id)));
+    }
+
     /// Returns the reads, or `None` after a scan, which also depends on keys that do not exist.
     pub fn take_reads(&self) -> Option<ReadSet> {
         self.scan_index

@@ -10,7 +10,8 @@ use std::sync::atomic::{AtomicU32, AtomicUsize};
 use ahash::RandomState;
 use bytes::Bytes;
 use crossbeam_utils::CachePadded;
-use meterchain_state::StateReader;
+use meterchain_platform::prefetch_value;
+use meterchain_state::{State, StateReader};
 use meterchain_types::LocalFault;
 use smallvec::SmallVec;
 
@@ -78,8 +79,19 @@ impl VersionedMap {
 
     /// Returns the id of `key`, or else the unset link at which it belongs.
     fn search_key(&self, key: &[u8]) -> Result<KeyId, &AtomicU32> {
-        let mut hash = usize::try_from(self.hasher.hash_one(key)).expect("usize has 64 bits");
-        let mut link = &self.root_links[hash & self.root_links.len().saturating_sub(1)];
+        self.search_hashed_key(key, self.hash_key(key))
+    }
+
+    fn hash_key(&self, key: &[u8]) -> usize {
+        usize::try_from(self.hasher.hash_one(key)).expect("usize has 64 bits")
+    }
+
+    fn get_root_link(&self, hash: usize) -> &AtomicU32 {
+        &self.root_links[hash & self.root_links.len().saturating_sub(1)]
+    }
+
+    fn search_hashed_key(&self, key: &[u8], mut hash: usize) -> Result<KeyId, &AtomicU32> {
+        let mut link = self.get_root_link(hash);
         while let id @ KeyId(1..) = KeyId(link.load(Acquire)) {
             let node = self.get_node(id);
             if *node.key == *key {
@@ -97,28 +109,70 @@ impl VersionedMap {
 
     /// Returns the id of `key`. A new key is added with its value in `parent`.
     pub fn intern_key(&self, key: &[u8], parent: &dyn StateReader) -> Result<KeyId, LocalFault> {
-        let mut link = match self.search_key(key) {
-            Ok(id) => return Ok(id),
-            Err(link) => link,
-        };
-        let value = parent.get(key)?;
-        let length = value.as_ref().map_or(0, Bytes::len);
+        match self.search_key(key) {
+            Ok(id) => Ok(id),
+            Err(link) => Ok(self.insert_key(link, key, parent.get(key)?.as_deref())),
+        }
+    }
+
+    /// Adds those of `keys` that need no disk read, and brings the others' entries into the CPU
+    /// cache. Each step is a loop of independent loads, so that their misses overlap.
+    pub fn preload_keys(&self, keys: &[impl AsRef<[u8]>], parent: &State) {
+        let hashes = Vec::from_iter(keys.iter().map(|key| self.hash_key(key.as_ref())));
+        for hash in &hashes {
+            prefetch_value(self.get_root_link(*hash));
+        }
+        for hash in &hashes {
+            if let id @ KeyId(1..) = KeyId(self.get_root_link(*hash).load(Acquire)) {
+                prefetch_value(self.get_node(id));
+            }
+        }
+        let (mut new_keys, mut links) = (
+            Vec::with_capacity(keys.len()),
+            Vec::with_capacity(keys.len()),
+        );
+        for (key, hash) in keys.iter().zip(hashes) {
+            match self
+                .search_hashed_key(key.as_ref(), hash)
+                .map(|id| self.get_version(id))
+            {
+                Ok(WriteVersion(0)) => {}
+                Ok(version) => prefetch_value(&self.write_log[to_zero_based(version.0)]),
+                Err(link) => {
+                    new_keys.push(key.as_ref());
+                    links.push(link);
+                }
+            }
+        }
+        parent.visit_resident_values(&new_keys, |index, value| {
+            self.insert_key(links[index], new_keys[index], value);
+        });
+    }
+
+    /// Adds `key` with the parent's `value`, starting at the `link` that a search returned.
+    fn insert_key<'a>(
+        &'a self,
+        mut link: &'a AtomicU32,
+        key: &[u8],
+        value: Option<&[u8]>,
+    ) -> KeyId {
+        let length = value.map_or(0, <[u8]>::len);
         let is_cached = length <= INLINE_VALUE_BYTES
             || self.cached_bytes.fetch_add(length, Relaxed) < MAX_CACHED_BYTES;
         let new_id = to_one_based(self.nodes.push(KeyNode {
             key: SmallVec::from_slice(key),
             child_links: Default::default(),
             version: AtomicU32::new(0),
-            cached_parent_value: is_cached.then(|| value.as_deref().map(SmallVec::from_slice)),
+            cached_parent_value: is_cached.then(|| value.map(SmallVec::from_slice)),
         }));
         while link.compare_exchange(0, new_id, AcqRel, Acquire).is_err() {
             match self.search_key(key) {
-                // Another thread has added the key, and the new node stays unreferenced.
-                Ok(id) => return Ok(id),
+                // The key has been added since, and the new node stays unreferenced.
+                Ok(id) => return id,
                 Err(next_link) => link = next_link,
             }
         }
-        Ok(KeyId(new_id))
+        KeyId(new_id)
     }
 
     pub fn get_key(&self, id: KeyId) -> &[u8] {
@@ -178,7 +232,6 @@ mod tests {
     use std::sync::Barrier;
 
     use meterchain_platform::WorkerPool;
-    use meterchain_state::State;
 
     use super::*;
 

@@ -1,6 +1,7 @@
 //! The machine-dependent services that the node injects, so that a simulation can replace them.
 
 mod activity;
+mod cache_hint;
 mod clock;
 mod cpu_meter;
 mod observer;
@@ -10,6 +11,7 @@ mod thread_priority;
 mod worker_pool;
 
 pub use activity::{Activity, report_progress};
+pub use cache_hint::{prefetch_address, prefetch_value};
 pub use clock::{Clocks, CpuClock, SystemClock, WallClock};
 pub use observer::{NodeEvent, ObserverGuard, SignedVote, emit_event, observe_events};
 pub use peer_filter::{AllowAllPeers, PeerFilter};

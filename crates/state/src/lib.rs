@@ -18,6 +18,7 @@
     )
 )]
 
+mod batch_lookup;
 mod bulk_load;
 mod changes;
 mod checkpoint;

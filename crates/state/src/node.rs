@@ -141,6 +141,11 @@ impl Node {
 pub(crate) struct Bucket(ThinArc<Summary, u8>);
 
 impl Bucket {
+    /// Returns where the bucket is, without reading it.
+    pub fn get_address(&self) -> *const u8 {
+        self.0.heap_ptr().cast()
+    }
+
     /// Creates a leaf of the ordered tree.
     pub fn from_records(records: &[u8], entry_count: usize) -> Self {
         let summary = Summary {
