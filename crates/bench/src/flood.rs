@@ -123,7 +123,7 @@ impl FloodGenerator {
                 args,
             ))
         };
-        let (mut setup, mut kinds) = (Vec::new(), Vec::new());
+        let (mut creations, mut transfers, mut kinds) = (Vec::new(), Vec::new(), Vec::new());
         for &kind in &config.kinds {
             let mut senders = Vec::new();
             for index in 0..SENDERS_PER_KIND {
@@ -135,15 +135,13 @@ impl FloodGenerator {
                 let key = derive_devnet_key(name.as_str());
                 if kind != FloodKind::BadSignature {
                     let action = create_account_action(kind, name, &key);
-                    setup.extend([
-                        create_body(
-                            Name::OPERATOR,
-                            Name::SYSTEM,
-                            action.name(),
-                            action.encode_args(),
-                        ),
-                        create_transfer(players[0], name)?,
-                    ]);
+                    creations.push(create_body(
+                        Name::OPERATOR,
+                        Name::SYSTEM,
+                        action.name(),
+                        action.encode_args(),
+                    ));
+                    transfers.push(create_transfer(players[0], name)?);
                 }
                 let template = create_transfer(
                     name,
@@ -164,7 +162,8 @@ impl FloodGenerator {
             }
             kinds.push((kind, senders));
         }
-        execute_setup(client, chain_id, setup).await?;
+        execute_setup(client, chain_id, creations).await?;
+        execute_setup(client, chain_id, transfers).await?;
         Ok(Self(kinds))
     }
 

@@ -1,13 +1,13 @@
 //! Cost estimates, from the receipts of final blocks.
 
 use ahash::HashMap;
-use meterchain_types::{Block, Name, SignedTransaction, get_encoded_length};
+use meterchain_types::{Block, BlockEntry, Name, SignedTransaction, get_encoded_length};
 
 use crate::cost::{Lane, MAX_LIGHT_COST_NS, compute_byte_cost_ns, compute_cost_ns};
 use crate::fair_queue::Estimate;
 
-/// The newest receipt has this fraction of the weight in a class's mean.
-const MEAN_DIVISOR: u64 = 16;
+/// A class's earlier mean weighs as much as this many receipts of the newest block.
+const HISTORY_WEIGHT: u64 = 15;
 /// A class is forgotten this long after its last receipt.
 const CLASS_LIFETIME_SLOTS: u64 = 1_200;
 /// The estimate for a class without a receipt. A higher one could keep it from ever getting one.
@@ -49,49 +49,72 @@ pub(crate) struct CostHistory {
     light_fuel: [u64; 2],
 }
 
+/// The costs of one block's receipts. Computing them needs no lock.
+#[derive(Default)]
+pub(crate) struct BlockCosts {
+    slot: u64,
+    /// The sum and the number of the costs, each at most the light lane's limit.
+    classes: HashMap<CostClass, (u64, u64)>,
+    heavy_costs_ns: Vec<(Name, u64)>,
+    light_fuel: u64,
+}
+
+impl BlockCosts {
+    pub fn of_block(block: &Block) -> Self {
+        let mut costs = Self {
+            slot: block.header.slot,
+            ..Self::default()
+        };
+        for entry @ BlockEntry {
+            transaction,
+            receipt,
+        } in block.entries.iter()
+        {
+            let bill_ns = receipt.cpu_us.saturating_mul(1_000);
+            let cost_ns = compute_cost_ns(receipt.fuel, bill_ns, get_encoded_length(entry));
+            if cost_ns > MAX_LIGHT_COST_NS {
+                costs.heavy_costs_ns.push((transaction.sender, cost_ns));
+            } else {
+                costs.light_fuel += receipt.fuel;
+            }
+            let class = costs.classes.entry(CostClass::of_transaction(transaction));
+            let (sum_ns, count) = class.or_default();
+            *sum_ns += cost_ns.min(MAX_LIGHT_COST_NS);
+            *count += 1;
+        }
+        costs
+    }
+}
+
 impl CostHistory {
-    pub fn apply_final(&mut self, block: &Block) {
-        let slot = block.header.slot;
-        self.classes
-            .retain(|_, class| slot.saturating_sub(class.last_slot) < CLASS_LIFETIME_SLOTS);
+    pub fn apply_final(&mut self, costs: BlockCosts) {
+        let slot = costs.slot;
+        self.light_fuel = [costs.light_fuel, self.light_fuel[0]];
         self.heavy_usage_ns.retain(|_, used_ns| {
             *used_ns -= *used_ns / DECAY_DIVISOR;
             *used_ns >= MAX_LIGHT_COST_NS / 2
         });
-        self.light_fuel = [0, self.light_fuel[0]];
-        for entry in block.entries.iter() {
-            let cost_ns = compute_cost_ns(
-                entry.receipt.fuel,
-                entry.receipt.cpu_us.saturating_mul(1_000),
-                get_encoded_length(entry),
-            );
-            if cost_ns > MAX_LIGHT_COST_NS {
-                let used_ns = self.heavy_usage_ns.entry(entry.transaction.sender);
-                let used_ns = used_ns.or_default();
-                *used_ns = used_ns.saturating_add(cost_ns);
-            } else {
-                self.light_fuel[0] += entry.receipt.fuel;
-            }
-            self.record_class_cost(&entry.transaction, cost_ns.min(MAX_LIGHT_COST_NS), slot);
+        for (sender, cost_ns) in costs.heavy_costs_ns {
+            let used_ns = self.heavy_usage_ns.entry(sender).or_default();
+            *used_ns = used_ns.saturating_add(cost_ns);
+        }
+        self.classes
+            .retain(|_, class| slot.saturating_sub(class.last_slot) < CLASS_LIFETIME_SLOTS);
+        // The limit admits all of a block's classes or none, so that no iteration order matters.
+        let has_room = self.classes.len() < MAX_CLASS_COUNT;
+        for (key, (sum_ns, count)) in costs.classes {
+            let mean_ns = match self.classes.get(&key) {
+                Some(class) => (class.mean_ns * HISTORY_WEIGHT + sum_ns) / (HISTORY_WEIGHT + count),
+                None if has_room => sum_ns / count,
+                None => continue,
+            };
+            let last_slot = slot;
+            self.classes.insert(key, ClassCost { mean_ns, last_slot });
         }
     }
 
     pub fn get_recent_light_fuel(&self) -> u64 {
         self.light_fuel[0].max(self.light_fuel[1])
-    }
-
-    fn record_class_cost(&mut self, transaction: &SignedTransaction, cost_ns: u64, slot: u64) {
-        let key = CostClass::of_transaction(transaction);
-        if let Some(class) = self.classes.get_mut(&key) {
-            class.mean_ns = (class.mean_ns * (MEAN_DIVISOR - 1) + cost_ns) / MEAN_DIVISOR;
-            class.last_slot = slot;
-        } else if self.classes.len() < MAX_CLASS_COUNT {
-            let class = ClassCost {
-                mean_ns: cost_ns,
-                last_slot: slot,
-            };
-            self.classes.insert(key, class);
-        }
     }
 
     /// Outside the light lane all costs count as equal until they are known, so that a large

@@ -61,9 +61,13 @@ impl MempoolStatus {
     }
 }
 
+/// A transaction with copies of the fields that selection reads, so that a scan follows no pointers.
 pub(crate) struct Entry {
-    /// A copy, so that a scan that skips the entry follows no pointer.
     pub id: TransactionId,
+    pub sender: Name,
+    pub byte_count: usize,
+    /// The estimate at admission.
+    pub light_cost_ns: u64,
     pub transaction: SignedTransaction,
     /// The leaders that ran it until their real-time stop.
     omitting_leaders: Vec<Name>,
@@ -185,7 +189,7 @@ impl Entries {
     }
 
     /// Adds `transaction`, which must have passed [`Self::check_limits`], unless its id is present.
-    pub fn insert(&mut self, transaction: SignedTransaction, lane: Lane) {
+    pub fn insert(&mut self, transaction: SignedTransaction, lane: Lane, light_cost_ns: u64) {
         if self.contains(&transaction.id()) {
             return;
         }
@@ -195,6 +199,9 @@ impl Entries {
         sender_totals.add_transaction(&transaction);
         let entry = Entry {
             id: transaction.id(),
+            sender: transaction.sender,
+            byte_count: transaction.as_bytes().len(),
+            light_cost_ns,
             transaction,
             omitting_leaders: Vec::new(),
         };

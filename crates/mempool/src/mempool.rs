@@ -9,7 +9,7 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
 use crate::cost::Lane;
-use crate::cost_history::CostHistory;
+use crate::cost_history::{BlockCosts, CostHistory};
 use crate::entries::Entries;
 use crate::pending_bills::Allowances;
 use crate::throttle::Throttle;
@@ -84,6 +84,7 @@ impl Mempool {
     /// Removes what the final `block` includes or has outlived; `state` is the state after it.
     /// Heights may be skipped, as after a snapshot. A block at or below the last height is ignored.
     pub fn apply_final(&self, block: &Block, state: &ChainState) {
+        let costs = BlockCosts::of_block(block);
         let mut pool = self.pool.write();
         let height_step = block
             .header
@@ -92,7 +93,7 @@ impl Mempool {
         if height_step == 0 {
             return;
         }
-        pool.costs.apply_final(block);
+        pool.costs.apply_final(costs);
         // The state is replaced first, so it refuses every id that leaves the pool below.
         pool.throttle.apply_final(block, &state.epoch);
         let previous_state = std::mem::replace(&mut pool.final_state, state.clone());
@@ -287,7 +288,8 @@ impl Mempool {
                 pool.check_limits(transaction, allowances)?;
                 let lane = pool.select_lane(transaction);
                 pool.throttle.consume_budget(transaction);
-                pool.entries.insert(transaction.clone(), lane);
+                let estimate = pool.costs.estimate_cost(transaction, Lane::Light);
+                (pool.entries).insert(transaction.clone(), lane, estimate.cost_ns);
                 Ok(allowances)
             });
         }

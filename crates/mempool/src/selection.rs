@@ -5,7 +5,7 @@ use meterchain_types::{SignedTransaction, TransactionId};
 use crate::cost::Lane;
 use crate::cost_history::CostHistory;
 use crate::entries::Entries;
-use crate::fair_queue::FairQueue;
+use crate::fair_queue::{Estimate, FairQueue};
 
 /// The most that one selection returns.
 #[derive(Clone, Copy, Debug)]
@@ -71,8 +71,14 @@ impl Cursor {
         for (&sequence, entry) in lane.range(self.next_sequence..self.end_sequence) {
             self.next_sequence = sequence + 1;
             if !skip(&entry.id) {
-                let estimate = costs.estimate_cost(&entry.transaction, self.lane);
-                (self.queue).push(entry.transaction.sender, estimate, sequence, sequence);
+                let estimate = match self.lane {
+                    Lane::Light => Estimate {
+                        initial_ns: 0,
+                        cost_ns: entry.light_cost_ns,
+                    },
+                    lane => costs.estimate_cost(&entry.transaction, lane),
+                };
+                (self.queue).push(entry.sender, estimate, sequence, sequence);
             }
         }
         let (mut selected, mut byte_count) = (Vec::new(), 0);
@@ -81,7 +87,7 @@ impl Cursor {
             && let Some(sequence) = self.queue.pop()
         {
             if let Some(entry) = lane.get(&sequence).filter(|entry| !skip(&entry.id)) {
-                byte_count += entry.transaction.as_bytes().len();
+                byte_count += entry.byte_count;
                 selected.push(&entry.transaction);
             }
         }
