@@ -98,7 +98,7 @@ impl Default for Parameters {
 impl Parameters {
     /// The default block budget in `arcade` transactions per second. It is above what producers
     /// sustain, because leaders size their blocks from the quorum's speed.
-    pub const DEFAULT_CAPACITY: u64 = 6_000;
+    pub const DEFAULT_CAPACITY: u64 = 150_000;
     /// Keeps a transaction's checkpoint index within 32 bits.
     const MAX_FUEL_PER_SLOT: u64 = 1 << 44;
     /// The fuel that the highest valid `max_cpu_us` must cover at the slowest rate. It is enough
@@ -118,7 +118,7 @@ impl Parameters {
             max_transaction_cpu_us: (fuel_per_slot / DEFAULT_MIN_FUEL_PER_US).min(200_000),
             fuel_per_slot,
             max_block_bytes: arcade_per_second
-                .saturating_mul(512 * 20)
+                .saturating_mul(512)
                 .clamp(4 * MIN_BLOCK_BYTES, MAX_BLOCK_BYTES),
             deployment_delay_slots: 10,
         }
@@ -126,7 +126,7 @@ impl Parameters {
 
     /// Returns the most fuel that the bucket holds.
     pub fn get_bucket_capacity(&self) -> u64 {
-        self.fuel_per_slot.saturating_mul(240)
+        self.fuel_per_slot.saturating_mul(2)
     }
 
     /// Checks each parameter's range. One refill must cover the fuel that the highest valid

@@ -148,7 +148,7 @@ impl FlowControl {
         // With steps of a third, one can be built while one is in transit and one is replayed.
         let (window, outstanding) = (self.get_window(), self.get_outstanding_cost());
         match window.saturating_sub(outstanding) {
-            _ if self.required_count < usize::MAX / 2 => Duration::MAX,
+            _ if self.required_count == 0 => Duration::MAX,
             free if free < window / 8 => Duration::ZERO,
             free => free.min(window / 3),
         }

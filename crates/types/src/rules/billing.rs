@@ -78,7 +78,7 @@ impl ResourceRules {
 
     /// Returns the number of cold keys after which a block takes no further entry.
     pub fn compute_key_limit(&self, parameters: &Parameters) -> u64 {
-        (parameters.fuel_per_slot.saturating_mul(25)).div_ceil(self.refill_fuel_per_cold_key)
+        (parameters.fuel_per_slot).div_ceil(self.refill_fuel_per_cold_key)
     }
 
     /// Returns the charge for an entry of `byte_count` bytes that accessed `cold_key_count` keys.
