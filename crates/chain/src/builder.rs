@@ -133,7 +133,7 @@ pub struct BlockUsage {
     pub remaining_bytes: u64,
     /// The number of distinct keys written.
     pub written_key_count: u64,
-    /// The number of writes since the last [`BlockBuilder::compute_root`].
+    /// The number of writes since the last [`BlockBuilder::start_root`].
     pub unhashed_write_count: usize,
 }
 
@@ -369,9 +369,9 @@ impl BlockBuilder {
         }
     }
 
-    /// Folds the writes so far into the Merkle tree, so that [`Self::seal`] hashes only later ones.
-    pub fn compute_root(&mut self) -> Result<(), LocalFault> {
-        self.block.compute_root()
+    /// Hashes the writes so far in the background, so that [`Self::seal`] hashes only later ones.
+    pub fn start_root(&mut self) -> Result<(), LocalFault> {
+        self.block.start_root()
     }
 
     /// Discards the block and returns its transactions in order.

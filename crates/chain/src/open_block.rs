@@ -5,6 +5,7 @@ use std::sync::Arc;
 use ahash::RandomState;
 use indexmap::IndexSet;
 use meterchain_metering::{TimeRange, compute_seed_input};
+use meterchain_platform::Job;
 use meterchain_state::{State, StateReader};
 use meterchain_types::{
     Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, LocalFault, Producer, Rules,
@@ -91,8 +92,10 @@ pub(crate) struct OpenBlock {
     pub budget: Budget,
     ids: IndexSet<TransactionId, RandomState>,
     hasher: BodyHasher,
-    /// The Merkle tree with the writes up to `folded_version`.
-    folded_state: State,
+    /// The parent's state under this block's rules.
+    base_state: State,
+    /// Yields the Merkle tree with the writes up to `folded_version`, once there are any.
+    fold_job: Option<Job<Result<State, LocalFault>>>,
     folded_version: WriteVersion,
     pub unhashed_write_count: usize,
     /// The number of distinct keys that the entries wrote.
@@ -156,7 +159,8 @@ impl OpenBlock {
             budget: Budget::new(parent, rules, height, slot),
             ids: IndexSet::with_capacity_and_hasher(expected_entry_count, RandomState::new()),
             hasher: BodyHasher::default(),
-            folded_state: parent.state.with_commitment(rules.commitment)?,
+            base_state: parent.state.with_commitment(rules.commitment)?,
+            fold_job: None,
             folded_version: WriteVersion::default(),
             unhashed_write_count: 0,
             written_key_count: 0,
@@ -194,15 +198,33 @@ impl OpenBlock {
         (self.shared.chain).prefetch_deployment(self.shared.rules, entry);
     }
 
-    pub fn compute_root(&mut self) -> Result<(), LocalFault> {
-        let map = &self.shared.writes.map;
-        self.folded_state = self.folded_state.apply_entries(
-            map.iter_writes_after(self.folded_version),
-            &self.shared.chain.workers,
-        )?;
-        self.folded_version = map.get_latest_version();
-        self.unhashed_write_count = 0;
+    /// Folds the writes so far into the Merkle tree on the worker pool, while execution goes on. It
+    /// first waits for the previous call's work.
+    pub fn start_root(&mut self) -> Result<(), LocalFault> {
+        let fold_writes = self.prepare_fold()?;
+        self.fold_job = Some(self.shared.chain.workers.spawn_job(fold_writes));
         Ok(())
+    }
+
+    /// Returns the work that folds the unhashed writes. The writes are chosen on the committing
+    /// thread, so that no intermediate state depends on thread timing.
+    fn prepare_fold(
+        &mut self,
+    ) -> Result<impl FnOnce() -> Result<State, LocalFault> + use<>, LocalFault> {
+        let map = &self.shared.writes.map;
+        let versions: Vec<_> = map.iter_versions_after(self.folded_version).collect();
+        (self.folded_version, self.unhashed_write_count) = (map.get_latest_version(), 0);
+        let state = match self.fold_job.take() {
+            Some(job) => job.wait()?,
+            None => self.base_state.clone(),
+        };
+        let shared = self.shared.clone();
+        Ok(move || {
+            let writes = versions
+                .iter()
+                .map(|version| shared.writes.map.get_write(*version));
+            state.apply_entries(writes, &shared.chain.workers)
+        })
     }
 
     /// Computes the state root and the header, which `sign` signs.
@@ -211,19 +233,27 @@ impl OpenBlock {
         seed_proof: SeedProof,
         sign: impl FnOnce(&BlockHeader) -> Signature,
     ) -> Result<ChainState, LocalFault> {
-        self.compute_root()?;
+        let fold_writes = self.prepare_fold()?;
+        let (ids, mut history) = (
+            std::mem::take(&mut self.ids),
+            self.shared.parent.history.clone(),
+        );
+        let (slot, seed) = (self.shared.context.slot, seed_proof.seed());
+        let workers = self.shared.chain.workers.clone();
+        let (state, ()) = workers.join(fold_writes, || {
+            history.push_block(slot, seed, ids.into_iter().collect())
+        });
+        let state = state?;
         let SharedBlock {
             ref parent,
             context,
             height,
             ..
         } = *self.shared;
-        let state = self.folded_state;
         let scheduled_epoch = records::read_epoch(&state, context.epoch.saturating_add(1))?;
         let next_epoch = scheduled_epoch
             .filter(|config| config.activation_height <= height.saturating_add(1))
             .map(Arc::new);
-        let seed = seed_proof.seed();
         let header = BlockHeader {
             version: meterchain_types::Version,
             protocol_version: parent.epoch.protocol_version,
@@ -241,14 +271,15 @@ impl OpenBlock {
             commitments: self.hasher.finish(),
             state_root: state.root(),
         };
-        let mut history = parent.history.clone();
-        history.push_block(context.slot, seed, self.ids.into_iter().collect());
         let signature = sign(&header);
+        let epoch = next_epoch.unwrap_or_else(|| parent.epoch.clone());
+        // Freeing the block's keys and values here would delay the seal or the vote.
+        workers.spawn_optional(move || drop(self.shared));
         Ok(ChainState {
             header: Arc::new(SignedHeader::new(header, signature)),
             state,
             history,
-            epoch: next_epoch.unwrap_or_else(|| parent.epoch.clone()),
+            epoch,
         })
     }
 }

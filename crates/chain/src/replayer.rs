@@ -160,18 +160,20 @@ impl BlockReplayer {
         Ok(true)
     }
 
-    /// Folds the writes so far into the Merkle tree, so that [`Self::finish`] hashes only later ones.
-    pub fn compute_root(&mut self) -> Result<(), LocalFault> {
-        self.block.compute_root()
+    /// Hashes the writes so far in the background, so that [`Self::finish`] hashes only later ones.
+    pub fn start_root(&mut self) -> Result<(), LocalFault> {
+        self.block.start_root()
     }
 
     /// Checks `header` against the replayed entries and returns the chain state after the block.
     pub fn finish(self, header: &SignedHeader) -> Result<ChainState, BlockError> {
         self.check_producer(header)?;
         self.check_randomness(header)?;
+        let workers = self.block.shared.chain.workers.clone();
         let head = self
             .block
             .seal(header.seed_proof, |_| *header.signature())?;
+        workers.spawn_optional(move || drop(self.chunks));
         if let Some((field, recorded, expected)) = find_differing_field!(
             header,
             head.header,

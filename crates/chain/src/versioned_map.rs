@@ -200,7 +200,7 @@ impl VersionedMap {
         }
     }
 
-    /// Only one thread may call this method and the two below.
+    /// Only one thread may call this method and the three below.
     pub fn write_value(&self, id: KeyId, value: Value) {
         let version = to_one_based(self.write_log.push((id, value)));
         self.get_node(id).version.store(version, Release);
@@ -220,10 +220,23 @@ impl VersionedMap {
         &self,
         version: WriteVersion,
     ) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        (version.0.saturating_add(1)..=self.get_latest_version().0).filter_map(|version| {
-            let (id, value) = &self.write_log[to_zero_based(version)];
-            (self.get_version(*id).0 == version).then(|| (self.get_key(*id), value.as_deref()))
-        })
+        self.iter_versions_after(version)
+            .map(|version| self.get_write(version))
+    }
+
+    /// Yields the versions of the writes that [`Self::iter_writes_after`] yields.
+    pub fn iter_versions_after(&self, version: WriteVersion) -> impl Iterator<Item = WriteVersion> {
+        (version.0.saturating_add(1)..=self.get_latest_version().0)
+            .map(WriteVersion)
+            .filter(|version| {
+                self.get_version(self.write_log[to_zero_based(version.0)].0) == *version
+            })
+    }
+
+    /// Returns the key and the value of one write. Any thread may call it.
+    pub fn get_write(&self, version: WriteVersion) -> (&[u8], Option<&[u8]>) {
+        let (id, value) = &self.write_log[to_zero_based(version.0)];
+        (self.get_key(*id), value.as_deref())
     }
 }
 

@@ -17,4 +17,4 @@ pub use observer::{NodeEvent, ObserverGuard, SignedVote, emit_event, observe_eve
 pub use peer_filter::{AllowAllPeers, PeerFilter};
 pub use process::{ProcessUsage, has_large_address_space, make_process_expendable};
 pub use thread_priority::lower_thread_priority;
-pub use worker_pool::WorkerPool;
+pub use worker_pool::{Job, WorkerPool};

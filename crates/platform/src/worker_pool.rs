@@ -10,6 +10,18 @@ use rayon::prelude::*;
 #[derive(Clone, Default)]
 pub struct WorkerPool(Option<Arc<rayon::ThreadPool>>);
 
+/// The result of [`WorkerPool::spawn_job`]. Dropping it does not stop the work.
+pub struct Job<T>(std::sync::mpsc::Receiver<T>);
+
+impl<T> Job<T> {
+    /// Blocks until the work has finished. A thread of the pool must not call it.
+    pub fn wait(self) -> T {
+        self.0
+            .recv()
+            .expect("a panic in the pool aborts the process")
+    }
+}
+
 impl WorkerPool {
     /// Returns a pool that runs everything on the calling thread.
     pub fn inline() -> Self {
@@ -59,6 +71,20 @@ impl WorkerPool {
         if let Some(pool) = &self.0 {
             pool.spawn(work);
         }
+    }
+
+    /// Starts `work` in the background. The inline pool runs it before it returns.
+    pub fn spawn_job<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Job<T> {
+        let (sender, receiver) = std::sync::mpsc::sync_channel(1);
+        let run_job = move || drop(sender.send(work()));
+        match &self.0 {
+            Some(pool) => pool.spawn(run_job),
+            None => run_job(),
+        }
+        Job(receiver)
     }
 
     /// Runs two closures, in parallel if a thread is free.

@@ -206,7 +206,7 @@ fn run_blocks(
         let streamed: Vec<_> = transactions
             .chunks(build_length)
             .flat_map(|chunk| {
-                builder.compute_root().unwrap();
+                builder.start_root().unwrap();
                 builder.execute(chunk).unwrap().to_vec()
             })
             .collect();
@@ -219,7 +219,7 @@ fn run_blocks(
         )
         .unwrap();
         for chunk in streamed.chunks(replay_length) {
-            replayer.compute_root().unwrap();
+            replayer.start_root().unwrap();
             replayer
                 .replay(
                     &serial

@@ -46,7 +46,7 @@ impl StreamReplay {
                 count: entries.len(),
             });
             if entries.is_empty() {
-                replayer.compute_root()?;
+                replayer.start_root()?;
             } else if let Some(advanced) = replayer.replay_until(&entries, is_cancelled)? {
                 replayer = advanced;
             } else {

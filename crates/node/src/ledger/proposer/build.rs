@@ -22,6 +22,8 @@ pub(in crate::ledger) struct Build {
     source: TransactionSource,
     policy: BuildPolicy,
     timers: TimerSource,
+    /// Whether the last step ended with transactions waiting.
+    has_backlog: bool,
 }
 
 impl Build {
@@ -66,6 +68,7 @@ impl Build {
                 services.inbox.clone(),
             ),
             timers: services.timers.clone(),
+            has_backlog: false,
         })
     }
 
@@ -89,7 +92,8 @@ impl Build {
         let Some(allowance) = self.stream.get_step_allowance() else {
             return Ok(start_time + FLOW_POLL_INTERVAL);
         };
-        let limit = (self.policy).plan_step(start_time, self.builder.get_usage(), allowance);
+        let limit =
+            (self.policy).plan_step(start_time, seal_time, self.builder.get_usage(), allowance);
         let first_index = self.builder.get_entries().len();
         if !self.is_full() {
             self.source.collect_arrivals(|id| self.builder.contains(id));
@@ -107,7 +111,8 @@ impl Build {
         self.source.answer_holders();
         self.stream
             .finish_step(self.timers.get_uptime() - start_time);
-        self.limit_unhashed_writes()?;
+        self.limit_unhashed_writes(seal_time)?;
+        self.has_backlog = has_backlog;
         if has_backlog {
             return Ok(start_time);
         }
@@ -147,22 +152,27 @@ impl Build {
         Ok(true)
     }
 
-    fn limit_unhashed_writes(&mut self) -> Result<(), LocalFault> {
+    fn limit_unhashed_writes(&mut self, seal_time: Uptime) -> Result<(), LocalFault> {
         let write_count = self.builder.get_usage().unhashed_write_count as u64;
-        if self.policy.is_root_due(write_count) {
+        let start_time = self.timers.get_uptime();
+        if self
+            .policy
+            .poll_hashing(write_count, seal_time.saturating_sub(start_time))
+        {
             self.stream.announce_root();
-            let start_time = self.timers.get_uptime();
-            self.builder.compute_root()?;
+            self.builder.start_root()?;
             let elapsed = self.timers.get_uptime() - start_time;
-            self.policy.record_hashing(write_count, elapsed);
+            self.policy.record_hashing_wait(elapsed);
             self.stream.finish_step(elapsed);
         }
         Ok(())
     }
 
-    /// Executes a last step, ends the stream and returns the block.
+    /// Takes the latest arrivals unless others are waiting, ends the stream and returns the block.
     pub fn seal(mut self) -> Result<(Block, ChainState), LocalFault> {
-        self.execute_step(self.timers.get_uptime())?;
+        if !self.has_backlog {
+            self.execute_step(self.timers.get_uptime())?;
+        }
         self.stream.announce_root();
         let (start_time, window) = (self.timers.get_uptime(), self.stream.get_window());
         let (block, state) = self.builder.seal()?;

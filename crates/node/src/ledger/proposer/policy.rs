@@ -31,10 +31,17 @@ const TARGET_TRANSACTION_COUNT: u32 = 320;
 /// would time out, and so would those of every later leader with the same transactions.
 const MAX_STEP_TIME: Duration = Duration::from_millis(25);
 
-/// More than 2,000 `arcade` transactions make, so that a usual block is hashed once.
-const INITIAL_UNHASHED_WRITE_COUNT: u64 = 6_144;
-const MIN_UNHASHED_WRITE_COUNT: u64 = 1_024;
-const TARGET_HASHING_TIME_US: u64 = 50_000;
+/// Voters replay the last step after the seal, so steps under a backlog shorten to this.
+const MIN_STEP_TIME: Duration = Duration::from_millis(4);
+
+/// More than 2,000 `arcade` transactions make, so that a usual block is not hashed early in its slot.
+const MAX_UNHASHED_WRITE_COUNT: u64 = 6_144;
+/// Fewer writes are not worth a chunk.
+const MIN_UNHASHED_WRITE_COUNT: u64 = 512;
+/// The time before the seal in which the writes so far are hashed once more, to leave it few.
+const FINAL_HASHING_LEAD: Duration = Duration::from_millis(40);
+/// A leader that waits this long for the previous hashing halves its limit of unhashed writes.
+const MAX_HASHING_WAIT: Duration = Duration::from_millis(20);
 
 /// Where a step stops executing and streams what it has.
 #[derive(Clone, Copy)]
@@ -53,6 +60,7 @@ impl StepLimit {
 pub(super) struct BuildPolicy {
     interval: Duration,
     max_unhashed_write_count: u64,
+    is_seal_near: bool,
     initial_usage: BlockUsage,
     storage: StorageBudget,
 }
@@ -63,7 +71,8 @@ impl BuildPolicy {
             initial_usage,
             storage,
             interval: INITIAL_INTERVAL,
-            max_unhashed_write_count: INITIAL_UNHASHED_WRITE_COUNT,
+            max_unhashed_write_count: MAX_UNHASHED_WRITE_COUNT,
+            is_seal_near: false,
         }
     }
 
@@ -87,9 +96,16 @@ impl BuildPolicy {
     }
 
     /// Returns where a step that starts at `now`, with the block at `usage`, ends.
-    pub fn plan_step(&self, now: Uptime, usage: BlockUsage, allowance: StepAllowance) -> StepLimit {
+    pub fn plan_step(
+        &self,
+        now: Uptime,
+        seal_time: Uptime,
+        usage: BlockUsage,
+        allowance: StepAllowance,
+    ) -> StepLimit {
+        let step_time = (seal_time.saturating_sub(now) / 3).clamp(MIN_STEP_TIME, MAX_STEP_TIME);
         StepLimit {
-            deadline: now + allowance.time.min(MAX_STEP_TIME),
+            deadline: now + allowance.time.min(step_time),
             remaining_bytes: usage.remaining_bytes.saturating_sub(allowance.byte_count),
         }
     }
@@ -113,18 +129,24 @@ impl BuildPolicy {
         self.interval
     }
 
-    /// Returns whether `write_count` unhashed writes are too many to leave for the seal.
+    /// Returns whether to start hashing `write_count` unhashed writes in the background.
     ///
     /// A write to a row on disk costs far more to hash than to execute. Hashing such writes during
     /// the slot makes the block smaller instead of late.
-    pub fn is_root_due(&self, write_count: u64) -> bool {
-        write_count > self.max_unhashed_write_count
+    pub fn poll_hashing(&mut self, write_count: u64, time_until_seal: Duration) -> bool {
+        let is_final = time_until_seal <= FINAL_HASHING_LEAD
+            && !std::mem::replace(&mut self.is_seal_near, true);
+        !time_until_seal.is_zero()
+            && (write_count > self.max_unhashed_write_count
+                || is_final && write_count > MIN_UNHASHED_WRITE_COUNT)
     }
 
-    pub fn record_hashing(&mut self, write_count: u64, elapsed: Duration) {
-        let elapsed_us = elapsed.as_micros().max(1) as u64;
-        self.max_unhashed_write_count =
-            (write_count * TARGET_HASHING_TIME_US / elapsed_us).max(MIN_UNHASHED_WRITE_COUNT);
+    /// Takes the time for which the leader had to wait until the previous hashing had finished.
+    pub fn record_hashing_wait(&mut self, elapsed: Duration) {
+        if elapsed > MAX_HASHING_WAIT {
+            self.max_unhashed_write_count =
+                (self.max_unhashed_write_count / 2).max(MIN_UNHASHED_WRITE_COUNT);
+        }
     }
 }
 
@@ -168,12 +190,18 @@ mod tests {
     }
 
     #[test]
-    fn the_limit_of_unhashed_writes_follows_the_cost_of_a_write() {
+    fn writes_are_hashed_when_many_and_once_before_the_seal() {
         let mut policy = BuildPolicy::new(BlockUsage::default(), StorageBudget::default());
-        for (elapsed_ms, expected_limit) in [(8, 50_000), (200, 2_000), (100_000, 1_024)] {
-            policy.record_hashing(8_000, Duration::from_millis(elapsed_ms));
-            assert!(!policy.is_root_due(expected_limit));
-            assert!(policy.is_root_due(expected_limit + 1));
-        }
+        let results = [
+            (4_000, 300),
+            (7_000, 200),
+            (4_000, 35),
+            (4_000, 20),
+            (7_000, 0),
+        ]
+        .map(|(write_count, ms)| policy.poll_hashing(write_count, Duration::from_millis(ms)));
+        assert_eq!(results, [false, true, true, false, false]);
+        policy.record_hashing_wait(2 * MAX_HASHING_WAIT);
+        assert!(policy.poll_hashing(4_000, Duration::from_millis(10)));
     }
 }
