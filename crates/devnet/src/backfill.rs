@@ -1,4 +1,4 @@
-//! Generates a certified chain faster than real time, for tests of catching up.
+//! Generates a certified chain faster than real time, for tests of catching up and benchmarks.
 
 use std::sync::Arc;
 
@@ -9,16 +9,19 @@ use meterchain_crypto::{
     sign_transaction,
 };
 use meterchain_node::{DataDirectory, NodeConfig, load_genesis};
-use meterchain_platform::{Clocks, WorkerPool};
+use meterchain_platform::{Clocks, CpuClock, WallClock, WorkerPool};
 use meterchain_state::State;
+use meterchain_storage::snapshot::{SnapshotExport, SnapshotImport, SnapshotVerifier, TrustAnchor};
+use meterchain_storage::{DiskFileSystem, HistoryConfig, HistoryStore, StateStore};
 use meterchain_types::{
-    Block, BlockContext, FinalBlock, Name, SignedHeader, SignedTransaction, SystemAction,
+    Block, BlockContext, FinalBlock, Genesis, Name, SignedHeader, SignedTransaction, SystemAction,
     Transaction,
 };
 use rayon::prelude::*;
 use tracing::info;
 
-use crate::{Devnet, Role};
+use crate::large_state::generate_large_state;
+use crate::{Devnet, NodeEntry, Role};
 
 /// The number of blocks per sync.
 const BATCH_LENGTH: u64 = 256;
@@ -33,34 +36,56 @@ pub struct Backfill {
     pub slots_per_block: u64,
     /// The number of `arcade` rolls that each block is offered.
     pub transactions_per_block: u64,
+    /// The number of `arcade` items that the players own from block 1 on.
+    pub item_count: u64,
+}
+
+/// The stores of a node that gets the generated chain.
+struct NodeStores {
+    history: HistoryStore,
+    state_store: StateStore,
+    _directory: DataDirectory,
+}
+
+/// Generated blocks are the same on every machine, so their transactions take no time.
+struct StoppedClock;
+
+impl WallClock for StoppedClock {
+    fn now_us(&self) -> u64 {
+        0
+    }
+}
+
+impl CpuClock for StoppedClock {
+    fn thread_cpu_ns(&self) -> u64 {
+        0
+    }
 }
 
 impl Devnet {
-    /// Builds and certifies the blocks of `backfill`, and stores them as final in each producer's
-    /// empty data directory. Returns the last block. Followers start from genesis.
-    pub fn generate_history(&self, backfill: Backfill) -> anyhow::Result<Arc<SignedHeader>> {
+    /// Builds and certifies the blocks of `backfill`, and stores them as final in the empty data
+    /// directories of `node_names`, or of all producers if it is empty. Returns the last block.
+    pub fn generate_history(
+        &self,
+        backfill: Backfill,
+        node_names: &[String],
+    ) -> anyhow::Result<Arc<SignedHeader>> {
         let genesis = load_genesis(&self.get_genesis_path())?;
+        let stores = self.open_empty_stores(node_names)?;
         let chain = Chain::new(self.chain_id(), WorkerPool::inline());
-        let (genesis_block, head) = chain.create_genesis(&genesis, State::empty())?;
-        let mut stores = Vec::new();
-        for node in self
-            .nodes()
-            .iter()
-            .filter(|node| node.role == Role::Producer)
-        {
-            let directory = DataDirectory::open(&node.data_directory, &self.chain_id())?;
-            let (history, _) =
-                directory.open_stores(&NodeConfig::load(&self.get_config_path(&node.name))?)?;
-            ensure!(
-                history.get_final_height()?.is_none(),
-                "node {} already has blocks",
-                node.name
-            );
-            history.append_final(&[FinalBlock {
-                block: genesis_block.clone(),
-                certificate: None,
-            }])?;
-            stores.push((history, directory));
+        let (block, mut head) = chain.create_genesis(&genesis, State::empty())?;
+        let senders = Vec::from_iter(genesis.accounts.iter().map(|account| account.name));
+        let scratch_directory = tempfile::tempdir_in(self.directory())?;
+        let mut histories = Vec::from_iter(stores.iter().map(|stores| stores.history.clone()));
+        if backfill.item_count > 0 {
+            // No replay of block 1 gives these items, so the nodes get a snapshot instead of blocks.
+            let mut players = senders.clone();
+            players.retain(|name| *name != Name::OPERATOR && name.as_str() != "arcade");
+            let path = scratch_directory.path();
+            head.state =
+                generate_large_state(&head, &players, backfill.item_count, &path.join("state"))?;
+            let files = Arc::new(DiskFileSystem::open(path.join("history"))?);
+            histories = vec![HistoryStore::open(files, HistoryConfig::default())?];
         }
         let mut generator = Generator {
             producer_keys: head
@@ -69,29 +94,87 @@ impl Devnet {
                 .iter()
                 .map(|producer| derive_devnet_producer_keys(producer.name.as_str()))
                 .collect(),
-            senders: genesis
-                .accounts
-                .iter()
-                .map(|account| account.name)
-                .collect(),
+            senders,
             chain,
             head,
             backfill,
         };
-        while generator.head.header.height < backfill.block_count {
-            let blocks = generator.generate_batch()?;
-            stores.par_iter().try_for_each(|(history, _)| {
+        let mut blocks = vec![FinalBlock {
+            block,
+            certificate: None,
+        }];
+        while !blocks.is_empty() {
+            histories.par_iter().try_for_each(|history| {
                 history
                     .append_final(&blocks)
                     .and_then(|()| history.maintain(0))
             })?;
             let height = generator.head.header.height;
-            if height.is_multiple_of(PROGRESS_INTERVAL_BLOCKS) {
+            if height > 0 && height.is_multiple_of(PROGRESS_INTERVAL_BLOCKS) {
                 info!("generated {height} of {} blocks", backfill.block_count);
             }
+            blocks = generator.generate_batch()?;
+        }
+        if backfill.item_count > 0 {
+            install_snapshot(&genesis, &generator.head, &histories[0], &stores)?;
         }
         Ok(generator.head.header)
     }
+
+    fn open_empty_stores(&self, node_names: &[String]) -> anyhow::Result<Vec<NodeStores>> {
+        let nodes = match node_names {
+            [] => Vec::from_iter(
+                self.nodes()
+                    .iter()
+                    .filter(|node| node.role == Role::Producer),
+            ),
+            names => names
+                .iter()
+                .map(|name| self.get_node(name))
+                .collect::<anyhow::Result<_>>()?,
+        };
+        let open_stores = |node: &NodeEntry| {
+            let directory = DataDirectory::open(&node.data_directory, &self.chain_id())?;
+            let (history, state_store) =
+                directory.open_stores(&NodeConfig::load(&self.get_config_path(&node.name))?)?;
+            ensure!(
+                history.get_final_height()?.is_none(),
+                "node {} already has blocks",
+                node.name
+            );
+            Ok(NodeStores {
+                history,
+                state_store,
+                _directory: directory,
+            })
+        };
+        nodes.into_iter().map(open_stores).collect()
+    }
+}
+
+fn install_snapshot(
+    genesis: &Genesis,
+    head: &ChainState,
+    history: &HistoryStore,
+    stores: &[NodeStores],
+) -> anyhow::Result<()> {
+    info!("installing the generated state");
+    let anchor = TrustAnchor::from_genesis(genesis);
+    let block =
+        (history.read_block(head.header.height)?).context("the last block is not stored")?;
+    let export =
+        SnapshotExport::new(anchor.chain_id, block, head.state.clone())?.add_history(history)?;
+    stores.par_iter().try_for_each(|stores| {
+        let verifier = SnapshotVerifier::new(export.manifest().clone(), &anchor)?;
+        let mut import = SnapshotImport::begin(verifier, &stores.state_store)?;
+        for part in export.iter_parts() {
+            import.import_part(&part?)?;
+        }
+        import
+            .finish()?
+            .install(&stores.history, &stores.state_store)?;
+        Ok(())
+    })
 }
 
 struct Generator {
@@ -148,8 +231,11 @@ impl Generator {
             .iter()
             .find(|keys| keys.signing_key().public_key() == leader.public_key)
             .with_context(|| format!("producer {} has no devnet key", leader.name))?;
-        let mut builder =
-            BlockBuilder::new(&self.chain, &self.head, context, keys, Clocks::system())?;
+        let clocks = Clocks {
+            wall: Arc::new(StoppedClock),
+            cpu: Arc::new(StoppedClock),
+        };
+        let mut builder = BlockBuilder::new(&self.chain, &self.head, context, keys, clocks)?;
         builder.execute(&transactions)?;
         let (block, head) = builder.seal()?;
         self.head = head;

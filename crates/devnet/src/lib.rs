@@ -9,6 +9,7 @@ mod control;
 mod directory;
 mod faults;
 mod genesis;
+mod large_state;
 mod lifecycle;
 mod manifest;
 mod node_files;

@@ -86,3 +86,30 @@ fn skewed_followers_sync_a_day_of_sparse_blocks() {
 fn skewed_followers_sync_172_800_blocks() {
     sync_generated_day(172_800);
 }
+
+#[test]
+fn generated_items_are_served_extended_and_synced() {
+    let workspace = Workspace::new();
+    workspace.run_json(
+        "devnet backfill --dir net --producers 1 --followers 1 --accounts 200 --worker-threads 2 \
+         --items 300000 --blocks 2 --slots-per-block 700",
+    );
+    let devnet = TestDevnet::start_in(workspace, "");
+    let read_player =
+        |node| devnet.get_json(node, "/v1/contracts/arcade/tables/players/rows/player0");
+    let item_count = read_player("p0")["value"]["item_count"]
+        .as_str()
+        .unwrap()
+        .parse::<u64>()
+        .unwrap();
+    assert!((50_000..52_000).contains(&item_count), "{item_count}");
+    let path = format!(
+        "/v1/contracts/arcade/tables/items/rows/player0,{}",
+        item_count - 1
+    );
+    assert!(devnet.get_json("p0", &path)["value"]["power"].is_number());
+    devnet.open_packs("p0", 1);
+    wait_until("the follower has the new items", || {
+        read_player("f0")["value"] == read_player("p0")["value"]
+    });
+}
