@@ -7,6 +7,7 @@ use meterchain_types::SignedTransaction;
 use crate::BlockError;
 use crate::batch::{Attempt, Batch};
 use crate::execution::TransactionOutput;
+use crate::lookahead::Lookahead;
 use crate::open_block::SharedBlock;
 use crate::speculation::Speculation;
 use crate::transaction_state::{PendingWrites, TransactionState};
@@ -18,6 +19,7 @@ pub(crate) struct Executor<B> {
     block: Arc<SharedBlock>,
     batch: B,
     speculation: Option<Speculation<B>>,
+    lookahead: Lookahead,
 }
 
 impl<B: Batch> Executor<B> {
@@ -25,6 +27,7 @@ impl<B: Batch> Executor<B> {
     pub fn new(block: &Arc<SharedBlock>, batch: B, max_worker_count: usize) -> Self {
         Self {
             speculation: Speculation::start(block, &batch, max_worker_count),
+            lookahead: Lookahead::new(),
             block: block.clone(),
             batch,
         }
@@ -41,7 +44,9 @@ impl<B: Batch> Executor<B> {
             block,
             batch,
             speculation,
+            lookahead,
         } = self;
+        lookahead.start_reads(block, batch, index, is_cancelled);
         if index.is_multiple_of(PREFETCH_LENGTH) {
             let indexes = (index..batch.len()).take(PREFETCH_LENGTH);
             let transactions = indexes.map(|index| batch.get_transaction(index));
@@ -73,7 +78,19 @@ impl<B: Batch> Executor<B> {
                 state.writes = result.writes;
                 result.attempt
             }
-            None => batch.check_and_run(index, block, &mut state, is_cancelled)?,
+            None => {
+                let should_stop = || lookahead.is_run_stalled() || is_cancelled();
+                let mut attempt = batch.check_and_run(index, block, &mut state, &should_stop)?;
+                if lookahead.is_run_stalled() && attempt.result.is_err() {
+                    // A transaction's draws are equal in all its runs within one block.
+                    lookahead.start_reads(block, batch, index, is_cancelled);
+                    let stalled_ns = attempt.cost.elapsed_ns;
+                    state = TransactionState::new(block.get_state(), None);
+                    attempt = batch.check_and_run(index, block, &mut state, is_cancelled)?;
+                    attempt.cost.elapsed_ns = attempt.cost.elapsed_ns.saturating_add(stalled_ns);
+                }
+                attempt
+            }
         };
         if speculation.is_none() && attempt.result.is_ok() {
             let transaction = batch.get_transaction(index);

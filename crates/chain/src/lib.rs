@@ -27,6 +27,7 @@ mod executor;
 mod genesis;
 mod history;
 mod key_prediction;
+mod lookahead;
 mod omitted_rejections;
 mod open_block;
 pub mod records;

@@ -141,15 +141,21 @@ pub(crate) fn encode_index_page(node: &Node, output: &mut Vec<u8>) {
 }
 
 impl Tree<'_> {
-    /// Reads and decodes a page, and checks it against the summary in its `reference`.
     pub fn read_page(self, reference: &PageReference) -> Result<Node, LocalFault> {
-        let bytes = self.get_pager().read_bytes(&reference.location)?;
+        self.decode_page(
+            reference,
+            &self.get_pager().read_bytes(&reference.location)?,
+        )
+    }
+
+    /// Decodes a page, and checks it against the summary in its `reference`.
+    pub fn decode_page(self, reference: &PageReference, bytes: &[u8]) -> Result<Node, LocalFault> {
         let node = if reference.is_leaf() {
             let workers = WorkerPool::inline();
-            (self.parse_entries(&bytes, |entries| self.build_node(entries, &workers)))
+            (self.parse_entries(bytes, |entries| self.build_node(entries, &workers)))
                 .unwrap_or_default()
         } else {
-            self.decode_index_node(&mut &bytes[..])
+            self.decode_index_node(&mut { bytes })
         };
         node.filter(|node| node.get_summary() == reference.summary)
             .ok_or_else(|| {

@@ -11,12 +11,17 @@ use std::{
 use meterchain_types::LocalFault;
 use parking_lot::{Mutex, RwLock};
 
-use crate::{Location, SegmentIds, node::Node, page::PageReference};
+use crate::{Location, SegmentIds, node::Node, page::PageReference, prefetch::record_disk_wait};
 
 /// Reads what a [`PageWriter`](crate::PageWriter) stored.
 pub trait PageReader: Send + Sync {
     /// Returns the page at `location`, after checking its checksum.
     fn read_page(&self, location: &Location) -> Result<Vec<u8>, LocalFault>;
+
+    /// Like [`Self::read_page`]. If that would wait for a disk, it only starts the read and returns `None`.
+    fn try_read_page(&self, location: &Location) -> Result<Option<Vec<u8>>, LocalFault> {
+        self.read_page(location).map(Some)
+    }
 }
 
 /// A stored subtree. It owns its loaded nodes, so a page that no state uses is freed at once.
@@ -119,8 +124,21 @@ impl Pager {
     }
 
     pub(crate) fn read_bytes(&self, location: &Location) -> Result<Vec<u8>, LocalFault> {
+        if let Some(bytes) = self.try_read_bytes(location)? {
+            return Ok(bytes);
+        }
+        record_disk_wait();
         self.read_count.fetch_add(1, Relaxed);
         self.reader.read_page(location)
+    }
+
+    pub(crate) fn try_read_bytes(
+        &self,
+        location: &Location,
+    ) -> Result<Option<Vec<u8>>, LocalFault> {
+        let bytes = self.reader.try_read_page(location)?;
+        self.read_count.fetch_add(bytes.is_some().into(), Relaxed);
+        Ok(bytes)
     }
 
     /// Keeps `node` as the contents of `page`, and evicts other pages if that exceeds the budget.

@@ -1,5 +1,7 @@
 //! Builds and reads the nodes of one tree.
 
+use std::sync::Arc;
+
 use meterchain_platform::WorkerPool;
 use meterchain_types::{Commitment, Hash, LocalFault};
 use smallvec::SmallVec;
@@ -31,7 +33,7 @@ impl<'a> Tree<'a> {
     }
 
     /// Returns the top node of `page`, and keeps it in memory.
-    pub fn load_page(self, page: &std::sync::Arc<Page>) -> Result<Node, LocalFault> {
+    pub fn load_page(self, page: &Arc<Page>) -> Result<Node, LocalFault> {
         page.mark_used();
         if let Some(node) = page.get_resident_node() {
             return Ok(node);
@@ -39,6 +41,19 @@ impl<'a> Tree<'a> {
         let node = self.read_page(&page.reference)?;
         self.get_pager().cache_page(page, node.clone());
         Ok(node)
+    }
+
+    /// Like [`Self::load_page`]. If that would wait for a disk, it only starts the read.
+    pub fn try_load_page(self, page: &Arc<Page>) -> Result<Option<Node>, LocalFault> {
+        if let Some(node) = page.get_resident_node() {
+            return Ok(Some(node));
+        }
+        let Some(bytes) = self.get_pager().try_read_bytes(&page.reference.location)? else {
+            return Ok(None);
+        };
+        let node = self.decode_page(&page.reference, &bytes)?;
+        self.get_pager().cache_page(page, node.clone());
+        Ok(Some(node))
     }
 
     /// Returns the top node of `page`, without affecting the cache.
@@ -89,7 +104,7 @@ impl<'a> Tree<'a> {
         Ok(())
     }
 
-    /// Tells whether the subtree with `summary` is one bucket.
+    /// Tells whether a subtree of two or more entries with `byte_count` is one bucket.
     pub fn fits_bucket(self, byte_count: usize) -> bool {
         self.commitment == Commitment::Ordered && byte_count <= MAX_BUCKET_BYTES
     }

@@ -4,6 +4,7 @@ mod abandonment;
 mod abi_fingerprints;
 mod billing;
 mod builder;
+mod cold_state;
 mod deferred_calls;
 mod deployment_limits;
 mod fair_draws;

@@ -2,10 +2,14 @@
 
 use std::{
     fs, io,
+    num::NonZeroU64,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
+
+use rustix::fs::{Advice, fadvise};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 use super::{File, FileSystem};
 
@@ -85,6 +89,29 @@ impl File for fs::File {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read_exact_at(buffer, offset)
+    }
+
+    fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        let length = buffer.len();
+        match preadv2(
+            self,
+            &mut [io::IoSliceMut::new(buffer)],
+            offset,
+            ReadWriteFlags::NOWAIT,
+        ) {
+            Ok(read_length) if read_length == length => Ok(true),
+            Ok(_) | Err(Errno::AGAIN) => {
+                fadvise(
+                    self,
+                    offset,
+                    NonZeroU64::new(length as u64),
+                    Advice::WillNeed,
+                )?;
+                Ok(false)
+            }
+            // Not every file system supports the flag.
+            Err(_) => self.read_exact_at(buffer, offset).map(|()| true),
+        }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

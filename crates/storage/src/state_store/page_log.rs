@@ -101,17 +101,27 @@ impl Segments {
         }
     }
 
+    fn get_file(&self, location: &Location) -> Result<Arc<dyn File>, LocalFault> {
+        let segments = self.0.read();
+        let segment = segments.get(&(location.stream, location.segment_id));
+        Ok(segment
+            .ok_or_else(|| create_page_fault(location, "is missing"))?
+            .file
+            .clone())
+    }
+
     fn read_stored_page(&self, location: &Location) -> Result<Vec<u8>, LocalFault> {
-        let segment = self
-            .0
-            .read()
-            .get(&(location.stream, location.segment_id))
-            .cloned();
-        let segment = segment.ok_or_else(|| create_page_fault(location, "is missing"))?;
         let mut stored = vec![0; location.length as usize];
-        (segment.file.read_at(location.offset.into(), &mut stored)).map_err(convert_error)?;
+        (self
+            .get_file(location)?
+            .read_at(location.offset.into(), &mut stored))
+        .map_err(convert_error)?;
         Ok(stored)
     }
+}
+
+fn decode_stored_page(location: &Location, stored: &[u8]) -> Result<Vec<u8>, LocalFault> {
+    decompress_page(stored).ok_or_else(|| create_page_fault(location, "fails its checksum"))
 }
 
 fn create_page_fault(location: &Location, problem: &str) -> LocalFault {
@@ -124,8 +134,16 @@ fn create_page_fault(location: &Location, problem: &str) -> LocalFault {
 
 impl PageReader for Segments {
     fn read_page(&self, location: &Location) -> Result<Vec<u8>, LocalFault> {
-        decompress_page(&self.read_stored_page(location)?)
-            .ok_or_else(|| create_page_fault(location, "fails its checksum"))
+        decode_stored_page(location, &self.read_stored_page(location)?)
+    }
+
+    fn try_read_page(&self, location: &Location) -> Result<Option<Vec<u8>>, LocalFault> {
+        let (file, mut stored) = (self.get_file(location)?, vec![0; location.length as usize]);
+        let is_read =
+            (file.try_read_at(location.offset.into(), &mut stored)).map_err(convert_error)?;
+        is_read
+            .then(|| decode_stored_page(location, &stored))
+            .transpose()
     }
 }
 

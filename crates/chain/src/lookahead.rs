@@ -1,0 +1,111 @@
+//! Overlaps the disk reads of a batch, whose keys are known only by running its transactions.
+//!
+//! Once the executing thread has waited for the disk, it runs the following transactions on a view
+//! that only starts their reads, and discards the results. It goes on for as long as those runs
+//! find reads to start, so a state that is in memory costs nothing.
+
+use meterchain_state::{PrefetchingReader, get_disk_wait_count};
+
+use crate::batch::Batch;
+use crate::block_state::{BlockState, BlockWrites};
+use crate::open_block::SharedBlock;
+use crate::transaction_state::TransactionState;
+
+/// Discarded runs may use this much fuel, about the time of a disk read, for each read that they
+/// start or that was awaited.
+const FUEL_PER_READ: u64 = 6_000_000;
+/// What a run counts in addition to its fuel.
+const RUN_OVERHEAD_FUEL: u64 = 100_000;
+/// A leader may end its batch early, so the reads of more distant transactions could be in vain.
+const MAX_DISTANCE: usize = 256;
+/// A transaction that missed a page can need the pages below it next. It runs again at most once
+/// while this many others are executed.
+const MIN_REPEAT_DISTANCE: usize = 32;
+/// A run that has waited this often is restarted after a discarded run has started its other reads.
+const MAX_WAITS_PER_RUN: u64 = 4;
+
+pub(crate) struct Lookahead {
+    /// The value of [`get_disk_wait_count`] that has been accounted for.
+    wait_count: u64,
+    /// The first transaction that has had no discarded run.
+    next_index: usize,
+    /// The transactions whose latest discarded run started a read, in ascending order.
+    missed_indexes: Vec<usize>,
+    next_repeat_index: usize,
+}
+
+impl Lookahead {
+    pub fn new() -> Self {
+        Self {
+            wait_count: get_disk_wait_count(),
+            next_index: 0,
+            missed_indexes: Vec::new(),
+            next_repeat_index: 0,
+        }
+    }
+
+    fn count_new_waits(&self) -> u64 {
+        get_disk_wait_count().wrapping_sub(self.wait_count)
+    }
+
+    /// Tells whether the current run should stop, and be repeated after [`Self::start_reads`].
+    pub fn is_run_stalled(&self) -> bool {
+        self.count_new_waits() >= MAX_WAITS_PER_RUN
+    }
+
+    /// Starts the reads of the transactions from `index` on, if the calling thread has waited for
+    /// the disk since the previous call.
+    pub fn start_reads(
+        &mut self,
+        block: &SharedBlock,
+        batch: &impl Batch,
+        index: usize,
+        is_cancelled: &dyn Fn() -> bool,
+    ) {
+        let mut available_fuel = self.count_new_waits().saturating_mul(FUEL_PER_READ);
+        if available_fuel == 0 {
+            return;
+        }
+        let mut indexes = Vec::from_iter(self.is_run_stalled().then_some(index));
+        if index >= self.next_repeat_index {
+            indexes.extend(
+                self.missed_indexes
+                    .drain(..)
+                    .filter(|missed| *missed > index),
+            );
+            self.next_repeat_index = index.saturating_add(MIN_REPEAT_DISTANCE);
+        }
+        let first_new_index = self.next_index.max(index.saturating_add(1));
+        indexes.extend(first_new_index..batch.len().min(index.saturating_add(MAX_DISTANCE)));
+
+        // The block's own table would remember the entries that the view leaves out.
+        let (parent, writes) = (
+            PrefetchingReader::new(&block.parent.state),
+            BlockWrites::new(0),
+        );
+        for index in indexes {
+            if available_fuel == 0 || is_cancelled() {
+                break;
+            }
+            let mut state = TransactionState::new(
+                BlockState {
+                    parent: &parent,
+                    writes: &writes,
+                },
+                None,
+            );
+            let attempt = batch.check_and_run(index, block, &mut state, is_cancelled);
+            let (fuel, miss_count) = (
+                attempt.map_or(0, |attempt| attempt.cost.fuel),
+                parent.take_miss_count(),
+            );
+            self.missed_indexes
+                .extend((miss_count > 0).then_some(index));
+            self.next_index = self.next_index.max(index.saturating_add(1));
+            available_fuel = available_fuel
+                .saturating_add(miss_count.saturating_mul(FUEL_PER_READ))
+                .saturating_sub(fuel.saturating_add(RUN_OVERHEAD_FUEL));
+        }
+        self.wait_count = get_disk_wait_count();
+    }
+}
