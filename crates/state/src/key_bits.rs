@@ -8,6 +8,7 @@
 
 pub(crate) const BITS_PER_BYTE: u16 = 9;
 
+#[inline]
 pub(crate) fn is_bit_set(key: &[u8], bit_index: u16) -> bool {
     key.get(usize::from(bit_index / BITS_PER_BYTE))
         .is_some_and(|byte| {

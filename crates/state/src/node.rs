@@ -10,8 +10,10 @@ use crate::{
     Record, SegmentIds,
     hashing::{EMPTY_HASH, hash_bucket, hash_inner, hash_leaf},
     pager::Page,
+    tree::MAX_BUCKET_BYTES,
 };
 
+const CACHE_LINE_BYTES: usize = 64;
 /// The reference counts and the unused end of an allocation.
 const ALLOCATION_OVERHEAD_BYTES: usize = 24;
 /// The same for a bucket, whose size class is coarser.
@@ -77,6 +79,8 @@ pub(crate) enum Node {
     Page(Arc<Page>),
 }
 
+/// A lookup reads only the first two fields, so they share a cache line with the reference count.
+#[repr(C)]
 pub(crate) struct Inner {
     /// The first bit at which the sort keys are not all equal. It selects the child.
     pub bit_index: u16,
@@ -84,6 +88,8 @@ pub(crate) struct Inner {
     pub summary: Summary,
     memory_bytes: usize,
     oldest_segments: SegmentIds,
+    /// Fills the allocation to 128 bytes, which allocators align to cache lines.
+    _padding: [u8; 16],
 }
 
 impl Node {
@@ -93,8 +99,9 @@ impl Node {
         Self::Inner(triomphe::Arc::new(Inner {
             memory_bytes: (left.get_memory_bytes())
                 .saturating_add(right.get_memory_bytes())
-                .saturating_add(const { size_of::<Inner>() + ALLOCATION_OVERHEAD_BYTES }),
+                .saturating_add(const { size_of::<Inner>() + size_of::<usize>() }),
             oldest_segments: (left.get_oldest_segments()).select_older(right.get_oldest_segments()),
+            _padding: [0; 16],
             bit_index,
             children,
             summary,
@@ -198,9 +205,26 @@ impl Bucket {
     }
 
     pub fn find_value(&self, key: &[u8]) -> Option<&[u8]> {
-        // Adjacent keys differ near their ends, so the last byte saves most comparisons.
+        self.prefetch();
         Record::iter(self.get_records())
-            .find(|record| record.key.last() == key.last() && record.key == key)
+            .find(|record| are_keys_equal(record.key, key))
             .map(|record| record.value)
     }
+
+    /// Loads the bucket's cache lines in parallel. Parsing would miss them one after another.
+    pub fn prefetch(&self) {
+        let line_starts = self
+            .0
+            .slice
+            .iter()
+            .take(MAX_BUCKET_BYTES)
+            .step_by(CACHE_LINE_BYTES);
+        std::hint::black_box(line_starts.fold(0, |bits, byte| bits | byte));
+    }
+}
+
+/// Adjacent keys differ near their ends, so comparing those first saves most calls to `memcmp`.
+#[inline]
+pub(crate) fn are_keys_equal(left: &[u8], right: &[u8]) -> bool {
+    left.last_chunk::<8>() == right.last_chunk() && left == right
 }

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use crate::{
     key_bits::{find_first_difference, is_bit_set},
-    node::{Bucket, Entry, Inner, Node},
+    node::{Bucket, Entry, Inner, Node, are_keys_equal},
     tree::{Tree, join_tasks, split_entries},
 };
 
@@ -88,20 +88,23 @@ impl Updater<'_> {
     #[inline(never)]
     fn merge_updates(&self, bucket: Option<&Bucket>, updates: &[Entry<'_>]) -> Option<Node> {
         let mut merged = SmallVec::<[Entry<'_>; 64]>::new();
-        let mut entries = bucket.into_iter().flat_map(Bucket::iter_entries).peekable();
+        let (mut entries, mut index) = (SmallVec::<[Entry<'_>; 64]>::new(), 0);
+        if let Some(bucket) = bucket {
+            bucket.prefetch();
+            entries.extend(bucket.iter_entries());
+        }
         for update in updates {
-            while let Some(entry) = entries.next_if(|entry| entry.sort_key <= update.sort_key) {
-                if entry.sort_key.last() != update.sort_key.last()
-                    || entry.sort_key != update.sort_key
-                {
-                    merged.push(entry);
-                }
-            }
+            let rest = &entries[index..];
+            let end = rest.partition_point(|entry| entry.sort_key < update.sort_key);
+            merged.extend_from_slice(&rest[..end]);
+            let is_replaced = (rest.get(end))
+                .is_some_and(|entry| are_keys_equal(entry.sort_key, update.sort_key));
+            index = index.saturating_add(end).saturating_add(is_replaced.into());
             if !update.record.is_empty() {
                 merged.push(*update);
             }
         }
-        merged.extend(entries);
+        merged.extend_from_slice(&entries[index..]);
         self.tree.build_node(&merged, self.workers)
     }
 }
