@@ -4,7 +4,7 @@ use anyhow::Context;
 use clap::value_parser;
 use meterchain_devnet::{Backfill, Placement};
 use meterchain_platform::{SystemClock, WallClock};
-use meterchain_types::{WINDOW_SLOTS, get_slot};
+use meterchain_types::{MAX_LIFETIME_SLOTS, WINDOW_SLOTS, get_slot};
 use serde_json::json;
 
 use super::{CreationOptions, Directory};
@@ -39,9 +39,16 @@ pub struct BackfillOptions {
 
 impl BackfillOptions {
     pub fn run(mut self, output: Output) -> anyhow::Result<()> {
+        // A node serves snapshots only once its own is older than any transaction can be.
+        let idle_slot_count = if self.items > 0 {
+            MAX_LIFETIME_SLOTS + 1
+        } else {
+            0
+        };
         let latest_genesis_slot = self
             .blocks
             .checked_mul(self.slots_per_block)
+            .and_then(|slot_count| slot_count.checked_add(idle_slot_count))
             .and_then(|slot_count| get_slot(SystemClock.now_us()).checked_sub(slot_count))
             .filter(|latest| {
                 self.creation

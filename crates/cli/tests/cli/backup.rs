@@ -80,11 +80,23 @@ fn unusable_backups_are_refused_and_change_nothing() {
         devnet.run_json("snapshot verify --genesis net/genesis.json good.snapshot"),
         exported
     );
-    for (extension, text) in [("snapshot", b"balance"), ("blocks", b"player3")] {
+    for extension in ["snapshot", "blocks"] {
         let mut bytes = std::fs::read(devnet.get_path(format!("good.{extension}"))).unwrap();
         devnet.write_file(&format!("truncated.{extension}"), &bytes[..bytes.len() - 8]);
-        let offset = bytes.windows(7).rposition(|window| window == text).unwrap();
-        bytes[offset + 6] = b'4';
+        let skip_frame = |start: usize| {
+            start + 8 + u64::from_le_bytes(*bytes[start..].first_chunk().unwrap()) as usize
+        };
+        let offset = match extension {
+            // The first state part is an LZ4 block, which ends with literal bytes of a value.
+            "snapshot" => skip_frame(skip_frame("meterchain/snapshot/v1\n".len())) - 1,
+            _ => {
+                6 + bytes
+                    .windows(7)
+                    .rposition(|text| text == b"player3")
+                    .unwrap()
+            }
+        };
+        bytes[offset] ^= 7;
         devnet.write_file(&format!("changed.{extension}"), bytes);
     }
 

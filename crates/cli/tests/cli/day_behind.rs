@@ -92,9 +92,9 @@ fn generated_items_are_served_extended_and_synced() {
     let workspace = Workspace::new();
     workspace.run_json(
         "devnet backfill --dir net --producers 1 --followers 1 --accounts 200 --worker-threads 2 \
-         --items 300000 --blocks 2 --slots-per-block 700",
+         --items 300000 --blocks 2",
     );
-    let devnet = TestDevnet::start_in(workspace, "");
+    let devnet = TestDevnet::start_in(workspace, "--timeout 60");
     let read_player =
         |node| devnet.get_json(node, "/v1/contracts/arcade/tables/players/rows/player0");
     let item_count = read_player("p0")["value"]["item_count"]
