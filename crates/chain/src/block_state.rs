@@ -6,7 +6,7 @@ use meterchain_types::LocalFault;
 use parking_lot::Mutex;
 
 use crate::scan_index::{ScanIndex, ScanQuery};
-use crate::versioned_map::{VersionedMap, WriteVersion};
+use crate::versioned_map::{VersionedMap, WriteVersion, to_bytes};
 
 /// What a block adds to its parent's state.
 pub(crate) struct BlockWrites {
@@ -48,7 +48,9 @@ impl StateReader for BlockState<'_> {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
         let map = &self.writes.map;
         match map.find_key(key) {
-            Some(id) => map.read_value(id, map.get_version(id), self.parent),
+            Some(id) => Ok(map
+                .read_value(id, map.get_version(id), self.parent)?
+                .map(to_bytes)),
             None => self.parent.get(key),
         }
     }

@@ -199,7 +199,7 @@ fn write_contract(
                 Some(row.value.clone().into()),
             )
             .is_none();
-        usage_bytes = compute_row_bytes(&row.key, &row.value)
+        usage_bytes = compute_row_bytes(&row.key, row.value.len())
             .filter(|_| {
                 is_new
                     && row.key.len() <= MAX_ROW_KEY_BYTES

@@ -55,24 +55,33 @@ pub(crate) fn read_active_deployment(
     slot: u64,
 ) -> Result<Option<ActiveDeployment>, LocalFault> {
     with_name_key(CONTRACT_PREFIX, name, |key| {
-        let record = state.get(key)?.unwrap_or_default();
-        // Only a paused contract has format 2, which appends the flag.
-        let (fields, is_paused) = match &record[..] {
-            [2, fields @ .., 1] => (fields, true),
-            record => (record, false),
-        };
-        // The fields before `versions` are shorter than one entry.
-        for entry in fields.rchunks_exact(ContractVersion::ENCODED_BYTES) {
-            let version: ContractVersion = decode_record(key, entry)?;
-            if version.activation_slot <= slot {
-                return Ok(Some(ActiveDeployment {
-                    code_hash: version.code_hash,
-                    is_paused,
-                }));
-            }
-        }
-        Ok(None)
+        state.visit_value(key, |record| {
+            find_active_deployment(key, record.unwrap_or_default(), slot)
+        })?
     })
+}
+
+fn find_active_deployment(
+    key: &[u8],
+    record: &[u8],
+    slot: u64,
+) -> Result<Option<ActiveDeployment>, LocalFault> {
+    // Only a paused contract has format 2, which appends the flag.
+    let (fields, is_paused) = match record {
+        [2, fields @ .., 1] => (fields, true),
+        record => (record, false),
+    };
+    // The fields before `versions` are shorter than one entry.
+    for entry in fields.rchunks_exact(ContractVersion::ENCODED_BYTES) {
+        let version: ContractVersion = decode_record(key, entry)?;
+        if version.activation_slot <= slot {
+            return Ok(Some(ActiveDeployment {
+                code_hash: version.code_hash,
+                is_paused,
+            }));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns the name and deployments of the first `limit` contracts.
@@ -109,10 +118,9 @@ fn read_record<T: BorshDeserialize>(
     state: &impl StateReader,
     key: &[u8],
 ) -> Result<Option<T>, LocalFault> {
-    state
-        .get(key)?
-        .map(|value| decode_record(key, &value))
-        .transpose()
+    state.visit_value(key, |value| {
+        value.map(|value| decode_record(key, value)).transpose()
+    })?
 }
 
 pub(crate) fn decode_record<T: BorshDeserialize>(
@@ -132,8 +140,8 @@ pub(crate) fn write_record(writes: &mut WriteSet, key: Bytes, record: &impl Bors
 }
 
 /// Returns what a row counts against its contract's storage quota.
-pub(crate) fn compute_row_bytes(key: &[u8], value: &[u8]) -> Option<u64> {
-    u64::try_from(key.len().checked_add(value.len())?)
+pub(crate) fn compute_row_bytes(key: &[u8], value_length: usize) -> Option<u64> {
+    u64::try_from(key.len().checked_add(value_length)?)
         .ok()?
         .checked_add(ROW_OVERHEAD_BYTES)
 }

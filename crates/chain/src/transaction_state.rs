@@ -1,5 +1,6 @@
 //! One transaction's view of its block's state: uncommitted writes, and the versions that it read.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU32;
@@ -13,7 +14,9 @@ use smallvec::SmallVec;
 
 use crate::block_state::BlockState;
 use crate::scan_index::{ScanIndex, ScanQuery};
-use crate::versioned_map::{KeyId, Value, VersionedMap, WriteVersion, copy_value};
+use crate::versioned_map::{
+    INLINE_VALUE_BYTES, KeyId, Value, VersionedMap, WriteVersion, borrow_value, to_bytes,
+};
 
 /// A usual transaction makes no more writes, and so needs no allocation for them.
 const INLINE_WRITE_COUNT: usize = 3;
@@ -115,9 +118,9 @@ impl<'a> TransactionState<'a> {
         self.block.writes.map.intern_key(key, self.block.parent)
     }
 
-    pub fn read_by_id(&self, id: KeyId) -> Result<Option<Bytes>, LocalFault> {
+    pub fn read_by_id(&self, id: KeyId) -> Result<Option<Cow<'_, [u8]>>, LocalFault> {
         if let Some(value) = self.writes.get_value(id) {
-            return Ok(copy_value(value));
+            return Ok(borrow_value(value));
         }
         let map = &self.block.writes.map;
         let (version, mut reads) = (map.get_version(id), self.reads.borrow_mut());
@@ -156,15 +159,15 @@ impl<'a> TransactionState<'a> {
         }
     }
 
-    /// Returns the previous value. A `value` of `None` removes the key.
+    /// Returns the length of the previous value. A `value` of `None` removes the key.
     pub fn replace_value(
         &mut self,
         id: KeyId,
         value: Option<&[u8]>,
-    ) -> Result<Option<Bytes>, LocalFault> {
-        let previous_value = self.read_by_id(id)?;
+    ) -> Result<Option<usize>, LocalFault> {
+        let previous_length = self.read_by_id(id)?.map(|value| value.len());
         self.write_by_id(id, value);
-        Ok(previous_value)
+        Ok(previous_length)
     }
 
     pub fn write_value(&mut self, key: &[u8], value: &[u8]) -> Result<(), LocalFault> {
@@ -177,7 +180,12 @@ impl<'a> TransactionState<'a> {
         key: &[u8],
         record: &impl BorshSerialize,
     ) -> Result<(), LocalFault> {
-        self.write_value(key, &encode(record))
+        let mut buffer = [0; INLINE_VALUE_BYTES];
+        let mut rest = &mut buffer[..];
+        match record.serialize(&mut rest).map(|()| rest.len()) {
+            Ok(free_length) => self.write_value(key, &buffer[..buffer.len().abs_diff(free_length)]),
+            Err(_) => self.write_value(key, &encode(record)),
+        }
     }
 
     /// Returns what this transaction has written to `key`.
@@ -232,7 +240,15 @@ impl<'a> TransactionState<'a> {
 
 impl StateReader for TransactionState<'_> {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
-        self.read_by_id(self.intern_key(key)?)
+        Ok(self.read_by_id(self.intern_key(key)?)?.map(to_bytes))
+    }
+
+    fn visit_value<T>(
+        &self,
+        key: &[u8],
+        visit: impl FnOnce(Option<&[u8]>) -> T,
+    ) -> Result<T, LocalFault> {
+        Ok(visit(self.read_by_id(self.intern_key(key)?)?.as_deref()))
     }
 
     fn scan_in_order(

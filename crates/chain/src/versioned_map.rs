@@ -4,6 +4,7 @@
 //! descheduled at any time, so nothing here takes a lock: both tables only grow, and an atomic
 //! index publishes each addition. `journal/parallel-execution.md` has the measurements.
 
+use std::borrow::Cow;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 
@@ -16,7 +17,7 @@ use meterchain_types::LocalFault;
 use smallvec::SmallVec;
 
 /// Usual values are stored inline, because each pointer would cost a cache miss.
-const INLINE_VALUE_BYTES: usize = 88;
+pub(crate) const INLINE_VALUE_BYTES: usize = 88;
 /// The limit on the copies of longer parent values. Further ones are read from the parent each time.
 const MAX_CACHED_BYTES: usize = 8 << 20;
 
@@ -57,8 +58,13 @@ fn to_zero_based(number: u32) -> usize {
     usize::try_from(number.wrapping_sub(1)).expect("usize has at least 32 bits")
 }
 
-pub(crate) fn copy_value(value: &Value) -> Option<Bytes> {
-    value.as_deref().map(Bytes::copy_from_slice)
+pub(crate) fn borrow_value(value: &Value) -> Option<Cow<'_, [u8]>> {
+    value.as_deref().map(Cow::Borrowed)
+}
+
+/// Copies a value that a read has returned.
+pub(crate) fn to_bytes(value: Cow<'_, [u8]>) -> Bytes {
+    value.into_owned().into()
 }
 
 impl VersionedMap {
@@ -189,14 +195,14 @@ impl VersionedMap {
         id: KeyId,
         version: WriteVersion,
         parent: &dyn StateReader,
-    ) -> Result<Option<Bytes>, LocalFault> {
+    ) -> Result<Option<Cow<'_, [u8]>>, LocalFault> {
         if version != WriteVersion::default() {
-            return Ok(copy_value(&self.write_log[to_zero_based(version.0)].1));
+            return Ok(borrow_value(&self.write_log[to_zero_based(version.0)].1));
         }
         let node = self.get_node(id);
         match &node.cached_parent_value {
-            Some(value) => Ok(copy_value(value)),
-            None => parent.get(&node.key),
+            Some(value) => Ok(borrow_value(value)),
+            None => Ok(parent.get(&node.key)?.map(|value| Cow::Owned(value.into()))),
         }
     }
 
@@ -280,7 +286,7 @@ mod tests {
 
         assert_eq!(
             map.read_value(first, old_version, &parent),
-            Ok(Some("old".into()))
+            Ok(Some(b"old".into()))
         );
         let expected = [(&b"b"[..], None), (b"a", Some(&b"new"[..]))];
         assert!(map.iter_writes_after(WriteVersion::default()).eq(expected));
@@ -298,7 +304,7 @@ mod tests {
         for key in 0..6 {
             let id = map.intern_key(&[key], &parent).unwrap();
             assert_eq!(map.get_node(id).cached_parent_value.is_some(), key < 4);
-            assert!(map.read_value(id, map.get_version(id), &parent) == Ok(Some(value.clone())));
+            assert!(map.read_value(id, map.get_version(id), &parent) == Ok(Some(value[..].into())));
         }
     }
 }

@@ -25,6 +25,18 @@ pub trait StateReader {
     /// Returns the value of `key`.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault>;
 
+    /// Calls `visit` with the value of `key`, which an implementation need not copy.
+    fn visit_value<T>(
+        &self,
+        key: &[u8],
+        visit: impl FnOnce(Option<&[u8]>) -> T,
+    ) -> Result<T, LocalFault>
+    where
+        Self: Sized,
+    {
+        Ok(visit(self.get(key)?.as_deref()))
+    }
+
     /// Returns, in `order`, the first `limit` entries whose keys start with `prefix` and follow
     /// `cursor`, which is a whole key, in that order.
     fn scan_in_order(

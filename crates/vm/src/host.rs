@@ -47,6 +47,9 @@ pub struct Execution {
     pub reserved_fuel: Option<u64>,
 }
 
+/// A row's value. A usual one needs no allocation.
+pub type RowValue = smallvec::SmallVec<[u8; 88]>;
+
 /// The order in which a scan visits keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ScanDirection {
@@ -94,7 +97,7 @@ pub trait Host {
     fn has_account(&mut self, name: &Name) -> Result<bool, Halt>;
 
     /// Returns the value of a row of `contract`.
-    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, Halt>;
+    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<RowValue>, Halt>;
 
     /// Creates or replaces a row. The host enforces the storage quota.
     fn set_row(&mut self, contract: &Name, key: &[u8], value: &[u8]) -> Result<(), Halt>;

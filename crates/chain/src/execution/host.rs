@@ -7,7 +7,7 @@ use meterchain_metering::{CheckpointKind, InputSource};
 use meterchain_state::{ScanOrder, StateReader};
 use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key, with_row_key};
 use meterchain_types::{ErrorCode, Hash, LocalFault, Name, get_encoded_length, state_key};
-use meterchain_vm::{Halt, Host, ScanDirection};
+use meterchain_vm::{Halt, Host, RowValue, ScanDirection};
 
 use super::Environment;
 use super::meter::Meter;
@@ -58,13 +58,18 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
     ) -> Result<(), Halt> {
         // A failure below ends the transaction, which discards this write.
         let id = with_row_key(contract, row_key, |key| self.access_key(key))?;
-        let old_value = self.state.replace_value(id, value)?;
-        let compute_bytes = |value: Option<&[u8]>| {
-            value
-                .map_or(Some(0), |value| records::compute_row_bytes(row_key, value))
+        let old_length = self.state.replace_value(id, value)?;
+        let compute_bytes = |length: Option<usize>| {
+            length
+                .map_or(Some(0), |length| {
+                    records::compute_row_bytes(row_key, length)
+                })
                 .ok_or(ErrorCode::ArithmeticOverflow)
         };
-        let (old_bytes, new_bytes) = (compute_bytes(old_value.as_deref())?, compute_bytes(value)?);
+        let (old_bytes, new_bytes) = (
+            compute_bytes(old_length)?,
+            compute_bytes(value.map(<[u8]>::len))?,
+        );
         if old_bytes != new_bytes {
             let total = self.storage_deltas.entry(*contract).or_default();
             *total = new_bytes
@@ -94,13 +99,17 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
 
     fn has_account(&mut self, name: &Name) -> Result<bool, Halt> {
         let id = with_name_key(ACCOUNT_PREFIX, name, |key| self.access_key(key))?;
-        let account = self.state.read_by_id(id)?;
-        self.finish_access(account.is_some())
+        let has_account = self.state.read_by_id(id)?.is_some();
+        self.finish_access(has_account)
     }
 
-    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, Halt> {
+    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<RowValue>, Halt> {
         let id = with_row_key(contract, key, |key| self.access_key(key))?;
-        let value = self.state.read_by_id(id)?;
+        let value = self
+            .state
+            .read_by_id(id)?
+            .as_deref()
+            .map(RowValue::from_slice);
         self.finish_access(value)
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use meterchain_types::{ErrorCode, Hash, LocalFault, Name, Rules};
 use meterchain_vm::{
-    Call, Compilation, DEFAULT_CACHE_BYTES, Engine, Execution, Halt, Host, ScanDirection,
+    Call, Compilation, DEFAULT_CACHE_BYTES, Engine, Execution, Halt, Host, RowValue, ScanDirection,
 };
 
 pub const V1_PRICES: &meterchain_types::FuelSchedule = &Rules::V1.engine.fuel;
@@ -232,11 +232,14 @@ impl Host for TestHost {
         Ok(["alice", "bob"].contains(&name.as_str()))
     }
 
-    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, Halt> {
+    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<RowValue>, Halt> {
         if self.has_storage_fault {
             return Err(LocalFault::Storage("injected".to_owned()).into());
         }
-        Ok(self.get_rows(contract).get(key).cloned())
+        Ok(self
+            .get_rows(contract)
+            .get(key)
+            .map(|value| value[..].into()))
     }
 
     fn set_row(&mut self, contract: &Name, key: &[u8], value: &[u8]) -> Result<(), Halt> {

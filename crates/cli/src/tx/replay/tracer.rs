@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use bytes::Bytes;
 use meterchain_chain::execution::ContractRunner;
 use meterchain_types::{Hash, LocalFault, Name};
-use meterchain_vm::{Call, Engine, Execution, Halt, Host, ScanDirection};
+use meterchain_vm::{Call, Engine, Execution, Halt, Host, RowValue, ScanDirection};
 
 /// One call from the engine to the chain.
 pub enum HostCall {
@@ -99,7 +99,7 @@ impl Host for TracingHost<'_> {
         Ok(has_account)
     }
 
-    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<Bytes>, Halt> {
+    fn get_row(&mut self, contract: &Name, key: &[u8]) -> Result<Option<RowValue>, Halt> {
         let value = self.host.get_row(contract, key)?;
         self.record_row("get_row", contract, key, value.as_deref());
         Ok(value)
