@@ -1,7 +1,7 @@
 //! A bounded cache of decoded public keys.
 
-use std::collections::HashMap;
-
+use ahash::HashMap;
+use meterchain_platform::prefetch_value;
 use parking_lot::RwLock;
 
 use super::Encoding;
@@ -34,7 +34,14 @@ impl<P: Copy> KeyCache<P> {
     ) -> BatchPoints<P> {
         let mut key_points: Vec<_> = {
             let cache = self.0.read();
-            keys.iter().map(|key| cache.get(key).copied()).collect()
+            // With the copies in a second loop, the cache misses of many keys overlap.
+            let points = keys
+                .iter()
+                .map(|key| cache.get(key).inspect(|point| prefetch_value(*point)));
+            Vec::from_iter(points)
+                .into_iter()
+                .map(Option::<&P>::copied)
+                .collect()
         };
         let missing_indices: Vec<_> = (0..keys.len())
             .filter(|index| key_points[*index].is_none())
