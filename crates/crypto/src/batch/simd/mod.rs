@@ -22,6 +22,7 @@ mod ifma;
 mod individual;
 mod multiscalar;
 mod point;
+pub(super) mod sha512;
 #[cfg(test)]
 mod tests;
 
