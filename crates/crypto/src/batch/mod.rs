@@ -12,7 +12,8 @@ mod simd;
 #[cfg(test)]
 mod tests;
 
-use ahash::{HashMap, HashMapExt};
+use std::collections::HashMap;
+
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use meterchain_types::{Authorization, Hash};
 use rand_chacha::ChaCha20Rng;
@@ -106,24 +107,6 @@ pub(crate) fn verify_batch(
     batch.verify_claims(&backend)
 }
 
-/// Returns the SHA-512 digest of R, A and the message of each of `items`.
-fn hash_challenges(items: &[(&Authorization, Hash)]) -> Vec<[u8; 64]> {
-    let messages = Vec::from_iter(items.iter().map(|(authorization, message)| {
-        let [commitment, _]: [[u8; 32]; 2] = bytemuck::cast(authorization.signature.0);
-        bytemuck::cast::<_, [u8; 96]>([commitment, authorization.public_key.0, message.0])
-    }));
-    let mut digests = Vec::with_capacity(items.len());
-    #[cfg(target_arch = "x86_64")]
-    if let Some(token) = <simd::Ifma as simd::Token>::detect() {
-        for group in messages.as_chunks().0 {
-            digests.extend(simd::sha512::hash_messages(token, group));
-        }
-    }
-    let remaining = messages[digests.len()..].iter();
-    digests.extend(remaining.map(|message| <[u8; 64]>::from(Sha512::digest(message))));
-    digests
-}
-
 struct Batch {
     commitments: Vec<Encoding>,
     keys: Vec<Encoding>,
@@ -132,15 +115,11 @@ struct Batch {
 
 impl Batch {
     fn parse(items: &[(&Authorization, Hash)]) -> Self {
-        let (mut commitments, mut keys, mut claims) = (
-            Vec::with_capacity(items.len()),
-            Vec::with_capacity(items.len()),
-            Vec::with_capacity(items.len()),
-        );
+        let (mut commitments, mut keys, mut claims) =
+            (Vec::new(), Vec::new(), Vec::with_capacity(items.len()));
         let mut key_indices = HashMap::with_capacity(items.len());
         let mut transcript = Sha256::new_with_prefix(b"meterchain/batch-weights/v1");
-        let digests = hash_challenges(items);
-        for (index, ((authorization, _), digest)) in items.iter().zip(&digests).enumerate() {
+        for (index, (authorization, message)) in items.iter().enumerate() {
             let key = &authorization.public_key.0;
             let [commitment, response]: [[u8; 32]; 2] = bytemuck::cast(authorization.signature.0);
             commitments.push(commitment);
@@ -152,6 +131,7 @@ impl Batch {
             {
                 continue;
             }
+            let digest = Sha512::digest([commitment, *key, message.0].as_flattened());
             // The digest binds R, A and the message.
             transcript.update(&digest[..32]);
             transcript.update(response);
@@ -159,7 +139,7 @@ impl Batch {
                 keys.push(*key);
                 keys.len() - 1
             });
-            let challenge = Scalar::from_bytes_mod_order_wide(digest);
+            let challenge = Scalar::from_bytes_mod_order_wide(&digest.into());
             claims.push(Claim {
                 index,
                 key_index,

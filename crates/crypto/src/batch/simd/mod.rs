@@ -22,7 +22,6 @@ mod ifma;
 mod individual;
 mod multiscalar;
 mod point;
-pub(super) mod sha512;
 #[cfg(test)]
 mod tests;
 

@@ -251,18 +251,3 @@ fn digits_sum_to_their_scalar_at_every_window_size() {
         }
     }
 }
-
-#[test]
-fn each_lane_of_sha512_matches_the_library() {
-    fn check_digests<T: Token>(token: T, rng: &mut ChaCha8Rng) {
-        for _ in 0..100 {
-            let messages = std::array::from_fn(|_| std::array::from_fn(|_| rng.random()));
-            let expected = messages.map(|message: [u8; 96]| {
-                <[u8; 64]>::from(<sha2::Sha512 as sha2::Digest>::digest(message))
-            });
-            assert_eq!(super::sha512::hash_messages(token, &messages), expected);
-        }
-    }
-    run_if_supported(check_digests::<EmulatedIfma>);
-    run_if_supported(check_digests::<Ifma>);
-}
