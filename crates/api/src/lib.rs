@@ -34,4 +34,5 @@ mod wake_pacing;
 
 pub use api::Api;
 pub use config::ApiConfig;
+pub use meterchain_models::SkippedProducer;
 pub use services::{Services, SnapshotQuery};

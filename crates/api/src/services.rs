@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use meterchain_chain::Chain;
 use meterchain_mempool::{Admission, Mempool};
+use meterchain_models::SkippedProducer;
 use meterchain_platform::Clocks;
 use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::PublicKey;
@@ -30,6 +31,8 @@ pub struct Services {
     pub render_metrics: Arc<dyn Fn() -> String + Send + Sync>,
     /// Takes the error code of each refused transaction.
     pub record_refusal: Arc<dyn Fn(&str) + Send + Sync>,
+    /// Returns the producers whose turns are being skipped, or `None` unless the node votes.
+    pub list_skipped_producers: Arc<dyn Fn() -> Option<Vec<SkippedProducer>> + Send + Sync>,
     /// The signing key of a node that is configured as a producer.
     pub producer_key: Option<PublicKey>,
     /// Whether the genesis allows publicly derivable keys.

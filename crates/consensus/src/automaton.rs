@@ -10,19 +10,17 @@ use commonware_consensus::types::Round;
 use commonware_consensus::{Automaton, CertifiableAutomaton, Relay};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256::Digest;
-use commonware_p2p::Recipients;
 use meterchain_types::Hash;
 use tokio::sync::oneshot;
 
-use crate::control::{Body, ControlSender};
-use crate::turns::{BEACON_INTERVAL, Turns};
+use crate::turns::{BeaconSender, Turns};
 use crate::{Application, RuntimeContext, ViewContext};
 
 pub(crate) struct EngineAutomaton<E, A> {
     context: Arc<E>,
     application: A,
     turns: Turns,
-    control: ControlSender,
+    beacons: BeaconSender,
     /// The highest view for which this producer may have built a block, in any process.
     last_built_view: Arc<AtomicU64>,
 }
@@ -33,7 +31,7 @@ impl<E, A: Clone> Clone for EngineAutomaton<E, A> {
             context: self.context.clone(),
             application: self.application.clone(),
             turns: self.turns.clone(),
-            control: self.control.clone(),
+            beacons: self.beacons.clone(),
             last_built_view: self.last_built_view.clone(),
         }
     }
@@ -44,14 +42,14 @@ impl<E: RuntimeContext, A: Application> EngineAutomaton<E, A> {
         context: E,
         application: A,
         turns: Turns,
-        control: ControlSender,
+        beacons: BeaconSender,
         last_built_view: u64,
     ) -> Self {
         Self {
             context: Arc::new(context),
             application,
             turns,
-            control,
+            beacons,
             last_built_view: Arc::new(last_built_view.into()),
         }
     }
@@ -85,20 +83,6 @@ fn convert_context(context: &Context<Digest, PublicKey>) -> ViewContext {
     }
 }
 
-/// Tells the voters, until it is dropped, that this producer is building the block of `view`.
-async fn send_beacons(clock: Arc<impl RuntimeContext>, control: ControlSender, view: u64) {
-    let start_time = clock.current();
-    loop {
-        clock.sleep(BEACON_INTERVAL).await;
-        let elapsed = clock
-            .current()
-            .duration_since(start_time)
-            .unwrap_or_default();
-        let elapsed_ms = elapsed.as_millis() as u32;
-        control.send(&Recipients::All, Body::Beacon { view, elapsed_ms });
-    }
-}
-
 /// Returns whether the parent ends the current epoch. The anchor ended the previous one.
 async fn is_parent_boundary(application: &impl Application, context: ViewContext) -> Option<bool> {
     if context.parent_view == 0 {
@@ -124,12 +108,15 @@ impl<E: RuntimeContext, A: Application> Automaton for EngineAutomaton<E, A> {
             return oneshot::channel().1;
         }
         let block_id = self.application.propose(context);
-        let beacons = send_beacons(self.context.clone(), self.control.clone(), context.view);
+        let beacons = self
+            .beacons
+            .clone()
+            .send_beacons(self.context.clone(), context.view);
         self.spawn_request(async move {
             tokio::select! {
                 biased;
                 block_id = block_id => Some(Digest(block_id.ok()?.0)),
-                () = beacons => None,
+                never = beacons => match never {},
             }
         })
     }

@@ -19,6 +19,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::automaton::EngineAutomaton;
 use crate::control::{ControlActor, ControlSender};
+use crate::duplicate_key::warn_about_duplicate_key;
 use crate::elector::EpochElector;
 use crate::gate::journal::{self, BUFFER_BYTES};
 use crate::gate::poll::Poller;
@@ -28,7 +29,7 @@ use crate::layered_context::LayeredContext;
 use crate::mesh::Mesh;
 use crate::reporter::EngineReporter;
 use crate::scheme::{GatedScheme, export_certificate, get_private_key};
-use crate::turns::{TurnMonitor, Turns, ViewTimerLayer};
+use crate::turns::{BeaconSender, TurnMonitor, Turns, ViewTimerLayer};
 use crate::{
     Application, ChainStatus, ConsensusConfig, ConsensusError, EpochStart, Event, GateState,
     RuntimeContext,
@@ -136,6 +137,9 @@ impl<A: Application> Driver<A> {
             self.start_control(&context, &start, &scheme, &turns).await;
         let import = poller.import_certificates(chain_status.clone());
         context.child("certificates").spawn(|_| import);
+        let key_check =
+            warn_about_duplicate_key(chain_status.clone(), scheme.gate.clone(), epoch, own_index);
+        context.child("key_check").spawn(|_| key_check);
 
         let observed_view = record.get_observed_view(epoch);
         let poll = if self.has_polled.load(Ordering::Relaxed) {
@@ -257,9 +261,12 @@ impl<A: Application> Driver<A> {
             context.child("automaton"),
             self.application.clone(),
             turns.clone(),
-            ControlSender {
-                epoch,
-                sender: self.mesh.control.sender.clone(),
+            BeaconSender {
+                control: ControlSender {
+                    epoch,
+                    sender: self.mesh.control.sender.clone(),
+                },
+                wall_clock: self.mesh.status.get_corrected_clock(),
             },
             observe_through,
         );

@@ -7,13 +7,19 @@ use std::time::{Duration, SystemTime};
 use commonware_runtime::signal::Signal;
 use commonware_runtime::telemetry::metrics::{Metric, Registered};
 use commonware_runtime::{
-    BlobVersion, Clock, Error, Handle, Metrics, Name, Resolver, Spawner, Storage, Supervisor,
+    Blob, BlobVersion, Clock, Error, Handle, Metrics, Name, Resolver, Spawner, Storage, Supervisor,
 };
 use futures::future::BoxFuture;
 use rand::{TryCryptoRng, TryRng};
 
+/// A blob with its length and version.
+type OpenResult<B> = Result<(B, u64, BlobVersion), Error>;
+
 /// What a [`LayeredContext`] does differently from the context `inner` that it wraps.
 pub trait ContextLayer: Clone + Send + Sync + 'static {
+    /// The file that wraps `B`.
+    type Blob<B: Blob>: Blob;
+
     /// Returns the layer of the child context `label`.
     fn create_child(&self, _label: &'static str) -> Self {
         self.clone()
@@ -34,9 +40,7 @@ pub trait ContextLayer: Clone + Send + Sync + 'static {
         partition: &str,
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
-    ) -> impl Future<Output = Result<(E::Blob, u64, BlobVersion), Error>> + Send {
-        inner.open_versioned(partition, name, versions)
-    }
+    ) -> impl Future<Output = OpenResult<Self::Blob<E::Blob>>> + Send;
 }
 
 /// The context `E` with the changes of `L`, which its children inherit.
@@ -152,14 +156,14 @@ impl<E: Resolver, L: ContextLayer> Resolver for LayeredContext<E, L> {
 }
 
 impl<E: Storage + Spawner + Clock, L: ContextLayer> Storage for LayeredContext<E, L> {
-    type Blob = E::Blob;
+    type Blob = L::Blob<E::Blob>;
 
     async fn open_versioned(
         &self,
         partition: &str,
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(E::Blob, u64, BlobVersion), Error> {
+    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
         self.layer
             .open_blob(&self.inner, partition, name, versions)
             .await

@@ -2,6 +2,7 @@
 
 mod dial_schedule;
 mod epoch_channel;
+mod inbound_queue;
 mod network_config;
 
 use std::num::NonZeroUsize;
@@ -18,10 +19,11 @@ use commonware_utils::NZU32;
 use commonware_utils::ordered::Set;
 use meterchain_crypto::get_vote_namespace;
 use meterchain_types::{EpochConfig, Name};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Notify, watch};
 
 use self::dial_schedule::{PeerSet, schedule_dials};
 pub use self::epoch_channel::{EngineChannel, EpochReceiver, EpochSender};
+use self::inbound_queue::InboundQueue;
 pub use self::network_config::MAX_MESSAGE_BYTES;
 use self::network_config::create_network_config;
 pub(crate) use self::network_config::parse_addresses;
@@ -62,14 +64,56 @@ impl MeshSender {
     }
 }
 
+/// The bytes that may wait in each of the engine's channels, from all peers together.
+const ENGINE_QUEUE_BYTES: usize = 4 << 20;
+/// The same for each of the application's channels.
+const DATA_QUEUE_BYTES: usize = 64 << 20;
+
+/// A queue, and the signal that it has a new message.
+type SharedQueue = Arc<(
+    parking_lot::Mutex<InboundQueue<(PublicKey, Name), IoBuf>>,
+    Notify,
+)>;
+
 /// Receives one channel, without the messages that the peer filter drops.
-#[derive(Debug)]
 pub struct MeshReceiver {
-    receiver: lookup::Receiver<PublicKey>,
-    status: ConsensusStatus,
+    queue: SharedQueue,
+    capacity: NonZeroUsize,
+}
+
+impl std::fmt::Debug for MeshReceiver {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("MeshReceiver")
+            .finish_non_exhaustive()
+    }
 }
 
 impl MeshReceiver {
+    /// Starts a task that keeps the network's mailbox empty, whether or not the channel is read.
+    fn start(
+        context: impl RuntimeContext,
+        mut receiver: lookup::Receiver<PublicKey>,
+        status: ConsensusStatus,
+        max_byte_count: usize,
+    ) -> Self {
+        let queue: SharedQueue =
+            Arc::new((InboundQueue::new(max_byte_count).into(), Notify::new()));
+        let mesh_receiver = Self {
+            queue: queue.clone(),
+            capacity: receiver.capacity(),
+        };
+        context.spawn(|_| async move {
+            while let Ok((key, message)) = receiver.recv().await {
+                if let Some(name) = status.accept_message(&key) {
+                    queue.0.lock().push((key, name), message);
+                    queue.1.notify_one();
+                }
+            }
+        });
+        mesh_receiver
+    }
+
     /// Returns the next message and its sender, or `None` once the mesh has stopped. Cancel-safe.
     pub async fn recv(&mut self) -> Option<(Name, Bytes)> {
         let (_, name, message) = self.recv_with_key().await?;
@@ -79,15 +123,18 @@ impl MeshReceiver {
     /// As [`Self::recv`], with the sender's key.
     pub async fn recv_with_key(&mut self) -> Option<(PublicKey, Name, IoBuf)> {
         loop {
-            let (key, message) = self.receiver.recv().await.ok()?;
-            if let Some(name) = self.status.accept_message(&key) {
+            if let Some(((key, name), message)) = self.queue.0.lock().pop() {
                 return Some((key, name, message));
             }
+            if Arc::strong_count(&self.queue) == 1 {
+                return None;
+            }
+            self.queue.1.notified().await;
         }
     }
 
     pub(crate) fn get_capacity(&self) -> NonZeroUsize {
-        self.receiver.capacity()
+        self.capacity
     }
 }
 
@@ -198,12 +245,22 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
                 .send(Recipients::Some(keys), message, is_priority);
         });
         let status = status.clone();
+        let queue_bytes = if is_priority {
+            ENGINE_QUEUE_BYTES
+        } else {
+            DATA_QUEUE_BYTES
+        };
         (
             ChannelSender {
                 send,
                 status: status.clone(),
             },
-            MeshReceiver { receiver, status },
+            MeshReceiver::start(
+                context.child("inbound").with_attribute("channel", index),
+                receiver,
+                status,
+                queue_bytes,
+            ),
         )
     };
     let engine_quota = Quota::per_second(NZU32!(1_000)).allow_burst(NZU32!(32));

@@ -83,12 +83,11 @@ impl<A: Application> Reporter for EngineReporter<A> {
                     .lock()
                     .record_certificate(ViewCertificate::Nullification(nullification));
                 self.application.report(Event::Nullified { epoch, view });
-                let skip = self
-                    .turns
-                    .update(|monitor, now| monitor.record_nullification(view, now));
-                // Every producer declines the views that its gate observes.
-                if let Some((leader, reason)) =
-                    skip.filter(|_| view > self.gate.lock().limits.observe_through)
+                // A view that the gate observes says nothing about its leader, which may observe it too.
+                if view > self.gate.lock().limits.observe_through
+                    && let Some((leader, reason)) = self
+                        .turns
+                        .update(|monitor, now| monitor.record_nullification(view, now))
                 {
                     emit_event(NodeEvent::TurnSkipped {
                         reason: reason.into(),

@@ -135,6 +135,15 @@ impl ConsensusStatus {
             .collect()
     }
 
+    /// Makes this producer decline its next turns, because its block of `view` was far smaller than
+    /// other leaders' although transactions were waiting.
+    pub fn report_small_block(&self, view: u64) {
+        let turns = self.state.lock().turns.clone();
+        if let Some((_, turns)) = turns {
+            turns.update(|monitor, _| monitor.record_small_block(view));
+        }
+    }
+
     fn inspect_producers<T>(&self, inspect: impl Fn(&TurnMonitor, usize) -> T) -> Vec<(Name, T)> {
         let Some((epoch, turns)) = self.state.lock().turns.clone() else {
             return Vec::new();

@@ -4,15 +4,18 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::time::{Instant, SystemTime};
 
-use commonware_runtime::{BlobVersion, Clock, Error, Network, SinkOf, Spawner, Storage, StreamOf};
+use commonware_runtime::{
+    Blob, BlobVersion, Clock, Error, Network, SinkOf, Spawner, Storage, StreamOf,
+};
 use futures::future::{BoxFuture, FutureExt};
 
 use crate::journal_files::JournalFiles;
 use crate::layered_context::{ContextLayer, LayeredContext};
+use crate::limited_io::{Limited, limit_connection};
 use crate::tcp::{SocketListener, bind_listener, dial_socket};
 
-/// Gives a production context a monotonic clock and sockets with a bounded segment size, and creates
-/// journal files ahead of time.
+/// Gives a production context a monotonic clock and sockets with a bounded segment size, creates
+/// journal files ahead of time, and applies a devnet's limits to the sockets and the journal.
 ///
 /// Commonware's Tokio runtime computes deadlines and rate limits from the system's time of day.
 /// After that clock steps back by an hour, its rate limiters drop every message for an hour.
@@ -37,6 +40,8 @@ impl<E: Clock> SteadyContext<E> {
 }
 
 impl ContextLayer for SteadyLayer {
+    type Blob<B: Blob> = Limited<B>;
+
     fn read_clock(&self, _inner: &impl Clock) -> SystemTime {
         self.origin.0 + self.origin.1.elapsed()
     }
@@ -52,23 +57,28 @@ impl ContextLayer for SteadyLayer {
         partition: &str,
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(E::Blob, u64, BlobVersion), Error> {
-        self.journal_files
+    ) -> Result<(Limited<E::Blob>, u64, BlobVersion), Error> {
+        let (blob, length, version) = self
+            .journal_files
             .open_blob(inner, partition, name, versions)
-            .await
+            .await?;
+        Ok((Limited(blob), length, version))
     }
 }
 
 impl<E: Send + Sync + 'static> Network for SteadyContext<E> {
-    type Listener = SocketListener;
+    type Listener = Limited<SocketListener>;
 
-    async fn bind(&self, socket: SocketAddr) -> Result<SocketListener, Error> {
-        bind_listener(socket).map_err(|_| Error::BindFailed)
+    async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
+        bind_listener(socket)
+            .map(Limited)
+            .map_err(|_| Error::BindFailed)
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
         dial_socket(socket)
             .await
+            .map(limit_connection)
             .map_err(|_| Error::ConnectionFailed)
     }
 }

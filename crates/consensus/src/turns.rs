@@ -3,20 +3,23 @@
 //! [`monitor`] decides. The decision reaches the engine as an early expiry of its own view timer,
 //! which is always safe, because Simplex makes no assumption about when a timer fires.
 
+mod beacon;
 mod monitor;
 mod reputation;
 #[cfg(test)]
 mod tests;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use commonware_runtime::Clock;
+use commonware_runtime::{Blob, BlobVersion, Clock, Error, Storage};
 use futures::future::{BoxFuture, FutureExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-pub(crate) use self::monitor::{BEACON_INTERVAL, Expiry, TurnMonitor};
+pub(crate) use self::beacon::BeaconSender;
+pub(crate) use self::monitor::{Expiry, TurnMonitor};
 pub use self::reputation::{ProducerReport, SkipReason};
 use crate::layered_context::ContextLayer;
 
@@ -85,6 +88,8 @@ pub(crate) struct ViewTimerLayer {
 }
 
 impl ContextLayer for ViewTimerLayer {
+    type Blob<B: Blob> = B;
+
     fn create_child(&self, label: &'static str) -> Self {
         Self {
             turns: self.turns.clone(),
@@ -98,5 +103,15 @@ impl ContextLayer for ViewTimerLayer {
         } else {
             inner.sleep_until(deadline).boxed()
         }
+    }
+
+    async fn open_blob<E: Storage>(
+        &self,
+        inner: &E,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(E::Blob, u64, BlobVersion), Error> {
+        inner.open_versioned(partition, name, versions).await
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
+use meterchain_node::HardwareLimits;
 use serde::{Deserialize, Serialize};
 
 use crate::Devnet;
@@ -25,6 +26,8 @@ pub(crate) struct NodeControl {
     pub is_paused: bool,
     pub max_cores: Option<f64>,
     pub clock_offset_ms: i64,
+    #[serde(default)]
+    pub limits: HardwareLimits,
     /// Only nodes with equal values reach each other.
     pub partition_group: u32,
 }

@@ -1,9 +1,9 @@
-//! Pauses, CPU limits, partitions and clock offsets. None needs root.
+//! Pauses, hardware limits, partitions and clock offsets. None needs root.
 
 use std::time::Duration;
 
 use anyhow::ensure;
-use meterchain_node::FaultControls;
+use meterchain_node::{FaultControls, HardwareLimits};
 use nix::sys::signal::Signal;
 
 use crate::Devnet;
@@ -68,6 +68,19 @@ impl Devnet {
         self.publish_faults(&mut state)
     }
 
+    /// Applies `change` to the link and disk limits of the nodes `names`, also across restarts.
+    pub fn change_limits(
+        &self,
+        names: &[String],
+        change: impl Fn(&mut HardwareLimits),
+    ) -> anyhow::Result<()> {
+        let (_lock, mut state) = self.lock_control_state(names)?;
+        names
+            .iter()
+            .for_each(|name| change(&mut state.get_node_mut(name).limits));
+        self.publish_faults(&mut state)
+    }
+
     /// Lets the nodes `names` reach only each other. Earlier partitions of other nodes remain.
     pub fn partition_nodes(&self, names: &[String]) -> anyhow::Result<()> {
         let (_lock, mut state) = self.lock_control_state(names)?;
@@ -111,6 +124,7 @@ impl Devnet {
                 .filter(|(_, peer)| peer.partition_group != node.partition_group);
             let controls = FaultControls {
                 clock_offset_ms: node.clock_offset_ms,
+                limits: node.limits,
                 unreachable_nodes: unreachable.map(|(name, _)| name.clone()).collect(),
             };
             let path = get_node_directory(&self.directory, name).join(FAULT_CONTROLS_FILE);

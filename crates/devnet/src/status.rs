@@ -46,6 +46,9 @@ pub struct NodeReport {
     pub max_cores: Option<f64>,
     /// The offset of its wall clock.
     pub clock_offset_ms: i64,
+    /// The limits of the link and the disk.
+    #[serde(flatten)]
+    pub limits: meterchain_node::HardwareLimits,
     /// Only nodes with equal values reach each other.
     pub partition_group: u32,
     /// Its answer to a status request.
@@ -62,6 +65,7 @@ impl Devnet {
             let NodeControl {
                 max_cores,
                 clock_offset_ms,
+                limits,
                 partition_group,
                 ..
             } = *control;
@@ -79,6 +83,7 @@ impl Devnet {
                 pid,
                 max_cores,
                 clock_offset_ms,
+                limits,
                 partition_group,
                 status: None,
             }

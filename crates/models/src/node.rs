@@ -51,8 +51,21 @@ pub struct NodeStatus {
     #[serde(default)]
     #[schema(value_type = u32, required)]
     pub max_protocol_version: Option<u32>,
+    /// The producers whose next turns this node will skip. Only a voting producer knows them.
+    #[serde(default)]
+    #[schema(required)]
+    pub skipped_producers: Option<Vec<SkippedProducer>>,
     /// The node's release.
     pub version: String,
+}
+
+/// A producer whose turns are being skipped.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SkippedProducer {
+    /// Its name.
+    pub name: String,
+    /// `unreachable`, `late_votes` or `failed_turns`.
+    pub reason: String,
 }
 
 /// How current a node is. It is the data of a stream's `status` event.

@@ -1,10 +1,14 @@
-//! Clock offsets and partitions that `devnet` imposes on a node through a file.
+//! Clock offsets, partitions and slow hardware that `devnet` imposes on a node through a file.
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 
 use anyhow::Context;
+use meterchain_platform::injected_faults::{
+    DOWNLINK_LIMIT, SEND_DELAY_MS, SYNC_LIMIT, UPLINK_LIMIT,
+};
 use meterchain_platform::{PeerFilter, SystemClock, WallClock};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
@@ -17,6 +21,37 @@ pub struct FaultControls {
     pub clock_offset_ms: i64,
     /// The nodes with which no message is exchanged.
     pub unreachable_nodes: BTreeSet<String>,
+    /// Left out while it is the default, so that a node of an earlier release reads the file.
+    #[serde(skip_serializing_if = "HardwareLimits::is_unlimited")]
+    pub limits: HardwareLimits,
+}
+
+/// The speed of one devnet node's link and disk. Zero means no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct HardwareLimits {
+    /// Added to everything that the node sends to other nodes.
+    pub delay_ms: u32,
+    /// The node's traffic with other nodes, in each direction.
+    pub link_mbit_per_second: u32,
+    /// The time of each sync. Syncs wait for each other.
+    pub sync_ms: u32,
+}
+
+impl HardwareLimits {
+    fn is_unlimited(&self) -> bool {
+        *self == Self::default()
+    }
+
+    fn apply(self) {
+        let byte_time_ns = 8_000_u32
+            .checked_div(self.link_mbit_per_second)
+            .unwrap_or(0);
+        UPLINK_LIMIT.set_unit_time_ns(byte_time_ns.into());
+        DOWNLINK_LIMIT.set_unit_time_ns(byte_time_ns.into());
+        SYNC_LIMIT.set_unit_time_ns(u64::from(self.sync_ms) * 1_000_000);
+        SEND_DELAY_MS.store(self.delay_ms.into(), Ordering::Relaxed);
+    }
 }
 
 impl FaultControls {
@@ -47,6 +82,7 @@ impl FaultInjector {
 
     pub fn reload_controls(&self) -> anyhow::Result<()> {
         let controls = FaultControls::load(&self.path)?;
+        controls.limits.apply();
         *self.controls.write() = controls;
         Ok(())
     }

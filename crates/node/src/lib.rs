@@ -49,7 +49,7 @@ pub use config::{
 };
 pub use data_directory::DataDirectory;
 pub use evidence::{Evidence, ReplayOutcome};
-pub use fault_controls::FaultControls;
+pub use fault_controls::{FaultControls, HardwareLimits};
 pub use files::{load_genesis, read_key_file, read_text_file, write_key_file};
 pub use metrics::NodeMetrics;
 pub use node::Node;

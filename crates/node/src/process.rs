@@ -106,7 +106,7 @@ async fn serve_node(
     drop(genesis);
 
     let (metrics, refusal_metrics) = (node.metrics.clone(), node.metrics.clone());
-    let snapshots = node.snapshots.clone();
+    let (snapshots, turn_metrics) = (node.snapshots.clone(), node.metrics.clone());
     let services = Services {
         read_snapshot: Arc::new(move |query| Box::pin(snapshots.clone().answer_query(query))),
         chain: node.chain.clone(),
@@ -117,6 +117,7 @@ async fn serve_node(
         clocks,
         render_metrics: Arc::new(move || metrics.render_text()),
         record_refusal: Arc::new(move |code| refusal_metrics.record_refusal(code)),
+        list_skipped_producers: Arc::new(move || turn_metrics.turns.list_skipped_producers()),
         producer_key,
         is_devnet,
     };

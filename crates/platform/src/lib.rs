@@ -4,6 +4,7 @@ mod activity;
 mod cache_hint;
 mod clock;
 mod cpu_meter;
+pub mod injected_faults;
 mod observer;
 mod peer_filter;
 mod process;

@@ -12,6 +12,10 @@ pub enum NodeEvent {
         view: u64,
         vote: SignedVote,
     },
+    /// The node told the engine that `block_id` is replayed and on its disk.
+    BlockCertified { block_id: [u8; 32], height: u64 },
+    /// The engine asked that about a block that is final, and it is not on the disk yet.
+    CertificationAwaitsFinalBlock,
     /// The rejoin gate refused a vote.
     VoteWithheld,
     /// The rejoin gate permitted the nullify vote of a stalled view.

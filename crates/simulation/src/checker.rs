@@ -7,7 +7,7 @@ use std::sync::Arc;
 use meterchain_chain::{Chain, ChainState};
 use meterchain_crypto::verify_certificate;
 use meterchain_platform::{SignedVote, WorkerPool};
-use meterchain_storage::{MemoryFileSystem, StateStore};
+use meterchain_storage::{HistoryStore, MemoryFileSystem, StateStore};
 use meterchain_types::{
     Block, BlockEntry, FinalBlock, Genesis, Hash, Input, Name, SignedHeader, TransactionId,
     get_block_time_us,
@@ -28,6 +28,8 @@ pub(crate) struct Checker {
     pub chain: Chain,
     pub counters: crate::Counters,
     pub is_halt_expected: bool,
+    /// The block log of each running process, by machine index.
+    pub block_logs: BTreeMap<usize, HistoryStore>,
     /// The true time at which each transfer of the steady load was submitted.
     pub submission_times_us: BTreeMap<TransactionId, u64>,
     pub latencies_ms: Vec<u64>,
@@ -63,6 +65,7 @@ impl Checker {
             chain,
             counters: BTreeMap::new(),
             is_halt_expected: false,
+            block_logs: BTreeMap::new(),
             submission_times_us: BTreeMap::new(),
             latencies_ms: Vec::new(),
             producers: Vec::new(),
@@ -191,7 +194,11 @@ impl Checker {
     }
 
     pub fn record_candidates(&mut self, blocks: Vec<Block>) {
-        for block in blocks {
+        let final_height = self.get_head().header.height;
+        for block in blocks
+            .into_iter()
+            .filter(|block| block.header.height > final_height)
+        {
             self.candidates
                 .entry(block.header.height)
                 .or_default()
@@ -199,27 +206,34 @@ impl Checker {
         }
     }
 
-    /// Counts the candidates that `block` replaces and that share a transaction with it.
+    /// Counts the abandoned candidates that share a transaction with `block`. Each leader prefers other
+    /// transactions of a backlog, so a candidate is compared with one block of each.
     fn count_overlapping_candidates(&mut self, block: &Block) {
         let ids: BTreeSet<_> = block
             .entries
             .iter()
             .map(|entry| entry.transaction.id())
             .collect();
-        for (candidate_id, candidate) in self
-            .candidates
-            .remove(&block.header.height)
-            .unwrap_or_default()
-        {
-            if candidate_id != block.id()
-                && candidate
+        let (height, rotation_length) = (
+            block.header.height,
+            self.get_head().epoch.producers.len() as u64,
+        );
+        self.candidates
+            .retain(|candidate_height, _| candidate_height + rotation_length > height);
+        let mut overlap_count = 0;
+        for (_, candidates) in self.candidates.range_mut(..=height) {
+            candidates.remove(&block.id());
+            let overlaps = |candidate: &Block| {
+                candidate
                     .entries
                     .iter()
                     .any(|entry| ids.contains(&entry.transaction.id()))
-            {
-                self.add_count("fork_switch.overlapping_blocks", 1);
-            }
+            };
+            overlap_count += candidates
+                .extract_if(.., |_, candidate| overlaps(candidate))
+                .count();
         }
+        self.add_count("fork_switch.overlapping_blocks", overlap_count as u64);
     }
 
     fn charge_sender(&mut self, entry: &BlockEntry, slot: u64) {
@@ -275,6 +289,20 @@ impl Checker {
                 || block_ids.any(|block_id| block_id == *voted_id),
             "machine {machine_index} lost the block that it voted to finalize: {voted_id}"
         );
+    }
+
+    /// P1: the answer that permits a finalize vote is given only for a block in the block log.
+    pub fn check_certification(&self, machine_index: usize, block_id: Hash, height: u64) {
+        let block_log = &self.block_logs[&machine_index];
+        // A log that a fault has broken proves nothing.
+        if let (Ok(final_height), Ok(candidate_ids)) =
+            (block_log.get_final_height(), block_log.list_candidate_ids())
+        {
+            assert!(
+                final_height >= Some(height) || candidate_ids.contains(&block_id),
+                "machine {machine_index} certified block {height} before it had stored it"
+            );
+        }
     }
 
     /// A second stream in one view would reuse a seed whose draws the first has revealed.

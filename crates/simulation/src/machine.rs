@@ -77,6 +77,8 @@ pub(crate) struct Conditions {
     pub transaction_time: Duration,
     /// Added to each sync of the journal, the block log and the state.
     pub added_sync_latency: Duration,
+    /// Added to each sync of the block log and the state alone.
+    pub added_commit_latency: Duration,
     /// Added to each packet that the machine sends.
     pub added_delay: Duration,
     /// The capacity of the machine's link in each direction, if it is limited.
@@ -177,7 +179,9 @@ impl Machine {
         let mut resume_time = match kind {
             TaskKind::Shared => now,
             TaskKind::CpuBound => self.idle_times.lock()[Resource::Cpu as usize].max(now),
-            TaskKind::DiskBound => now + conditions.added_sync_latency,
+            TaskKind::DiskBound => {
+                now + conditions.added_sync_latency + conditions.added_commit_latency
+            }
         };
         if kind != TaskKind::Shared && !conditions.cpu_latency.is_zero() {
             resume_time += self.draw_duration(conditions.cpu_latency);

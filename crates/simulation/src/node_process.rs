@@ -137,6 +137,10 @@ impl NodeProcess {
             &history.load_candidates()?,
         );
 
+        checker
+            .lock()
+            .block_logs
+            .insert(machine.index, history.clone());
         let required_height = head.header.height;
         let status = Arc::new(Mutex::new(ProcessStatus {
             final_height,

@@ -85,6 +85,10 @@ fn check_event(checker: &SharedChecker, event: NodeEvent) {
             checker.record_release((machine_index, epoch, view));
             "gate.released_votes"
         }
+        NodeEvent::BlockCertified { block_id, height } => {
+            return checker.check_certification(machine_index, Hash(block_id), height);
+        }
+        NodeEvent::CertificationAwaitsFinalBlock => "node.certifications_awaiting_a_final_block",
         NodeEvent::VoteWithheld => "gate.withheld_votes",
         NodeEvent::GateOpened => "gate.opened",
         NodeEvent::VotingRecordRepaired => "gate.repaired_records",

@@ -75,6 +75,8 @@ pub enum Fault {
     SlowCpu { factor: u32 },
     /// Each sync takes this much longer.
     SlowDisk { sync_ms: u64 },
+    /// Each sync of the block log and the state takes this much longer, but not those of the journal.
+    SlowBlockLog { sync_ms: u64 },
     /// Every packet that the machines send is delayed by this long.
     FixedDelay { delay_ms: u64 },
     /// The machines' links carry at most this much in each direction.

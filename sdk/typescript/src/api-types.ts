@@ -415,6 +415,8 @@ export interface components {
       producer_key: components["schemas"]["Hash"] | null;
       /** @description Whether the node has caught up and is not stale. */
       ready: boolean;
+      /** @description The producers whose next turns this node will skip. Only a voting producer knows them. */
+      skipped_producers: components["schemas"]["SkippedProducer"][] | null;
       /** @description Whether the node's latest final block may be far behind the chain's, or the chain has halted. */
       stale: boolean;
       /** @description The state root after it. */
@@ -694,6 +696,13 @@ export interface components {
       code: string;
       /** @description The problem, for people. */
       message: string;
+    };
+    /** @description A producer whose turns are being skipped. */
+    SkippedProducer: {
+      /** @description Its name. */
+      name: string;
+      /** @description `unreachable`, `late_votes` or `failed_turns`. */
+      reason: string;
     };
     /** @description An account's offer to pay for other accounts' calls. */
     Sponsorship: {

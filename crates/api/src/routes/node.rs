@@ -33,6 +33,7 @@ pub async fn get_status(
         pending_bill_us: mempool.pending_bill_us,
         producer_key: services.producer_key,
         max_protocol_version: Some(PROTOCOL_VERSION),
+        skipped_producers: (services.list_skipped_producers)(),
         version: env!("CARGO_PKG_VERSION").to_owned(),
     }))
 }

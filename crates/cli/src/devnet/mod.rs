@@ -55,6 +55,30 @@ pub enum DevnetCommand {
         #[command(flatten)]
         selection: Selection,
     },
+    /// Delays everything that nodes send to other nodes, also across restarts
+    Delay {
+        /// The delay; 0 removes it
+        #[arg(long, value_name = "N")]
+        ms: u32,
+        #[command(flatten)]
+        selection: Selection,
+    },
+    /// Caps the traffic between nodes, also across restarts
+    Bandwidth {
+        /// Each node's limit in each direction; 0 removes it
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=1_000))]
+        mbit_per_second: u32,
+        #[command(flatten)]
+        selection: Selection,
+    },
+    /// Slows the syncs of the block log, the state and the consensus journal, also across restarts
+    SlowDisk {
+        /// The time of each sync; 0 removes the limit
+        #[arg(long, value_name = "N")]
+        sync_ms: u32,
+        #[command(flatten)]
+        selection: Selection,
+    },
     /// Writes a devnet for separate machines; the same arguments give the same files on each
     Generate(GenerateOptions),
     /// Creates a stopped devnet whose producers already hold a long certified chain
@@ -138,6 +162,21 @@ impl DevnetCommand {
             } => selection.apply_change(output, |devnet, names| {
                 devnet.set_clock_offset(names, offset_ms)
             }),
+            Self::Delay { ms, selection } => selection.apply_change(output, |devnet, names| {
+                devnet.change_limits(names, |limits| limits.delay_ms = ms)
+            }),
+            Self::Bandwidth {
+                mbit_per_second,
+                selection,
+            } => selection.apply_change(output, |devnet, names| {
+                devnet.change_limits(names, |limits| {
+                    limits.link_mbit_per_second = mbit_per_second
+                })
+            }),
+            Self::SlowDisk { sync_ms, selection } => selection
+                .apply_change(output, |devnet, names| {
+                    devnet.change_limits(names, |limits| limits.sync_ms = sync_ms)
+                }),
             Self::Backfill(options) => options.run(output),
             Self::Generate(options) => options.run(output),
             Self::Supervise(directory) => run_supervisor(&directory.path),

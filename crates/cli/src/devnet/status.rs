@@ -33,6 +33,10 @@ fn format_row(report: &NodeReport) -> [String; 7] {
     let faults = [
         report.max_cores.map(|cores| format!("{cores} cores")),
         (report.clock_offset_ms != 0).then(|| format!("clock {:+} ms", report.clock_offset_ms)),
+        (report.limits.delay_ms != 0).then(|| format!("delay {} ms", report.limits.delay_ms)),
+        (report.limits.link_mbit_per_second != 0)
+            .then(|| format!("link {} Mbit/s", report.limits.link_mbit_per_second)),
+        (report.limits.sync_ms != 0).then(|| format!("sync {} ms", report.limits.sync_ms)),
         (report.partition_group != 0).then(|| format!("partition {}", report.partition_group)),
     ];
     let faults = faults.into_iter().flatten().collect::<Vec<_>>().join(", ");

@@ -102,3 +102,45 @@ fn a_cpu_limit_survives_a_restart_and_its_removal_does_not_end_a_pause() {
     devnet.run_verb("resume f0");
     devnet.wait_for_height("f0", devnet.get_height("p0"));
 }
+
+#[test]
+fn degraded_producer_is_named_with_its_reason_until_it_recovers() {
+    let devnet = TestDevnet::start("--producers 4 --followers 1 --accounts 10");
+    assert!(devnet.get_json("f0", "/v1/status")["skipped_producers"].is_null());
+    let is_skipped = || {
+        let skipped = devnet.get_json("p0", "/v1/status")["skipped_producers"].take();
+        skipped
+            .as_array()
+            .is_some_and(|list| list.iter().any(|producer| producer["name"] == "p3"))
+    };
+    for (verb, limit, field) in [
+        ("delay --ms", 900, "delay_ms"),
+        ("slow-disk --sync-ms", 600, "sync_ms"),
+    ] {
+        assert_eq!(
+            devnet.run_verb(&format!("{verb} {limit} p3"))[3][field],
+            limit
+        );
+        wait_until("p3 is skipped", is_skipped);
+        devnet.run_verb(&format!("{verb} 0 p3"));
+        wait_until("p3 is no longer skipped", || !is_skipped());
+    }
+    let nodes = devnet.run_verb("bandwidth --mbit-per-second 1 p3 f0");
+    assert_eq!(nodes[4]["link_mbit_per_second"], 1);
+    devnet.open_packs("f0", 10);
+}
+
+#[test]
+fn second_node_with_a_producer_key_logs_a_warning() {
+    let devnet = TestDevnet::start("--producers 4 --standbys 1 --accounts 10");
+    devnet.run_verb("kill s0");
+    devnet.edit_config("s0", |config| {
+        config.producer.as_mut().unwrap().key_file = devnet.get_path("net/nodes/p0/producer.key");
+    });
+    devnet.run_verb("start s0");
+    wait_until("one of the two nodes warns", || {
+        let logs = ["p0", "s0"].map(|name| devnet.read_file(&format!("net/nodes/{name}/node.log")));
+        logs.iter()
+            .any(|log| log.contains("another node votes with this node's producer key"))
+    });
+}

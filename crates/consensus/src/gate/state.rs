@@ -20,6 +20,8 @@ pub(crate) struct Gate {
     pub highest_finalization: Option<EngineFinalization>,
     /// The highest view of this producer's notarize votes.
     pub notarize_view: u64,
+    /// The highest view of this process's finalize votes.
+    pub finalize_view: u64,
     /// The highest view entered, according to the journal or the running engine.
     pub current_view: u64,
     /// The view of the running engine, or 0 before it starts.
@@ -42,6 +44,7 @@ impl Default for Gate {
             highest_certificate: None,
             highest_finalization: None,
             notarize_view: 0,
+            finalize_view: 0,
             current_view: 1,
             engine_view: 0,
         }
@@ -52,8 +55,10 @@ impl Gate {
     /// Returns whether the vote may be signed. A notarize vote is recorded before it can be sent.
     pub fn authorize_vote(&mut self, kind: VoteKind, view: u64) -> bool {
         let is_permitted = self.limits.permits_vote(kind, view);
-        if is_permitted && kind == VoteKind::Notarize {
-            self.notarize_view = self.notarize_view.max(view);
+        match kind {
+            VoteKind::Notarize if is_permitted => self.notarize_view = self.notarize_view.max(view),
+            VoteKind::Finalize if is_permitted => self.finalize_view = self.finalize_view.max(view),
+            _ => {}
         }
         is_permitted
     }

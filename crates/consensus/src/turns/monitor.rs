@@ -12,7 +12,6 @@ use meterchain_types::EpochConfig;
 
 use super::reputation::{ProducerReport, Reputation, SkipReason};
 
-pub(crate) const BEACON_INTERVAL: Duration = Duration::from_millis(25);
 /// The limit of a beacon's age is this plus twice the age that is typical of the other leaders.
 const BEACON_AGE_MARGIN: Duration = Duration::from_millis(70);
 /// A vote is late if it arrives this long after the notarization. It exceeds a round trip between regions.
@@ -36,6 +35,8 @@ struct ViewRecord {
     notarize_times: BTreeMap<usize, SystemTime>,
     notarization_time: Option<SystemTime>,
     are_votes_rated: bool,
+    /// Whether the block is this producer's own, and too small.
+    is_block_small: bool,
 }
 
 struct Turn {
@@ -158,12 +159,21 @@ impl TurnMonitor {
 
     pub fn record_notarization(&mut self, view: u64, now: SystemTime) {
         self.record_proposal(view, now);
-        if let Some(record) = self.get_view_record(view) {
-            record.notarization_time.get_or_insert(now);
-        }
-        if let Some(leader) = self.epoch.get_leader_index(view) {
+        let Some(record) = self.get_view_record(view) else {
+            return;
+        };
+        record.notarization_time.get_or_insert(now);
+        if !record.is_block_small
+            && let Some(leader) = self.epoch.get_leader_index(view)
+        {
             self.reputation.record_success(leader);
         }
+    }
+
+    /// Counts this producer's own turn in `view` as failed, although it made a block.
+    pub fn record_small_block(&mut self, view: u64) {
+        self.views.entry(view).or_default().is_block_small = true;
+        self.reputation.record_failure(self.own_index, view);
     }
 
     pub fn record_finalization(&mut self) {

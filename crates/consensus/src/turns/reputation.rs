@@ -23,7 +23,7 @@ pub enum SkipReason {
     Unreachable,
     /// Its votes for more than `f` blocks of the last rotation were late or missing.
     LateVotes,
-    /// It is waiting out the backoff after a turn that failed late.
+    /// It is waiting out the backoff after a turn that failed late or made too small a block.
     FailedTurns,
     /// Its beacons stopped or were delayed during the turn.
     Silent,

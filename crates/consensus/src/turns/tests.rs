@@ -190,3 +190,19 @@ fn turn_that_fails_late_is_retried_after_two_rotations() {
     assert_eq!(fixture.count_turns(1, |_| Vec::new())[0], 0);
     assert_eq!(fixture.count_turns(3, |_| Vec::new())[0], 3);
 }
+
+#[test]
+fn producer_declines_one_turn_after_a_small_block_and_three_after_the_next() {
+    let mut fixture = Fixture::new();
+    for expected_turn_counts in [&[0][..], &[0, 0, 0]] {
+        while fixture.get_leader() != OWN_INDEX {
+            fixture.finalize_view(&[]);
+        }
+        assert!(!fixture.monitor.is_skipped(fixture.view));
+        fixture.monitor.record_small_block(fixture.view);
+        fixture.finalize_view(&[]);
+        for &expected in expected_turn_counts {
+            assert_eq!(fixture.count_turns(1, |_| Vec::new())[OWN_INDEX], expected);
+        }
+    }
+}

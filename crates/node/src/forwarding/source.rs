@@ -87,6 +87,11 @@ impl TransactionSource {
         self.scheduler.push_candidates(forwarded);
     }
 
+    /// Returns the number of light transactions that have arrived and not run.
+    pub fn get_backlog_count(&self) -> usize {
+        self.scheduler.get_queued_count(Lane::Light)
+    }
+
     /// Returns correctly signed transactions to run now, if there are any.
     pub fn take_batch(
         &mut self,

@@ -32,7 +32,7 @@ pub(crate) use self::cancellation::ViewTracker;
 use self::fork_choice::{
     Conflict, Finalization, ForkChoice, HeaderReader, ReplayTask, create_divergence,
 };
-use self::proposer::{Build, DeclineReason, Proposer, ProposerAction};
+use self::proposer::{Build, DeclineReason, Proposer, ProposerAction, RecentBlockSizes};
 use self::replay::{ReplayResult, Replays};
 use crate::committer::Commit;
 use crate::evidence::Divergence;
@@ -128,6 +128,7 @@ pub(crate) struct Ledger {
     block_sync: BlockSync,
     replays: Replays,
     build: Option<Build>,
+    block_sizes: RecentBlockSizes,
     views: ViewTracker,
 }
 
@@ -141,6 +142,7 @@ impl Ledger {
             block_sync: BlockSync::new(recovered.candidate_ids),
             replays: Replays::new(services.chain.clone()),
             build: None,
+            block_sizes: RecentBlockSizes::default(),
             views,
             services,
         }
@@ -223,7 +225,10 @@ impl Ledger {
                     .send_replace(Some(Round { epoch, view }));
             }
             Event::TurnSkipped { producer, reason } => {
-                self.services.metrics.record_skipped_turn(producer, reason);
+                self.services
+                    .metrics
+                    .turns
+                    .record_skipped_turn(producer, reason);
             }
             Event::PeerAhead { .. } => self.services.network.request_catch_up(),
             Event::Equivocation { producer } => self.services.metrics.record_equivocation(producer),
@@ -331,12 +336,30 @@ impl Ledger {
                 ProposerAction::Step { seal_time } => {
                     let build = self.build.as_mut().expect(HAS_BUILD);
                     let time = build.execute_step(seal_time)?;
-                    self.proposer
-                        .schedule_step(time, self.services.timers.get_uptime());
+                    let now = self.services.timers.get_uptime();
+                    self.proposer.schedule_step(time);
+                    if self.proposer.can_postpone_seal(now) && build.count_backlog() > 0 {
+                        self.proposer.postpone_seal(now);
+                    }
                     break;
                 }
                 ProposerAction::Seal(reply) => {
-                    let (block, state) = self.build.take().expect(HAS_BUILD).seal()?;
+                    let (block, state, backlog_count) =
+                        self.build.take().expect(HAS_BUILD).seal()?;
+                    // A turn after a skipped view may have been short.
+                    if block.header.view == block.header.parent_view + 1
+                        && self
+                            .block_sizes
+                            .is_block_small(block.entries.len(), backlog_count)
+                        && let Some(mesh) = &self.services.mesh
+                    {
+                        warn!(
+                            entry_count = block.entries.len(),
+                            backlog_count,
+                            "this producer cannot keep up as a leader, and declines its next turns"
+                        );
+                        mesh.status.report_small_block(block.header.view);
+                    }
                     let _ = reply.send(block.id());
                     debug!(
                         height = block.header.height,
@@ -502,6 +525,10 @@ impl Ledger {
     }
 
     async fn commit_final_blocks(&mut self, finalization: Finalization) {
+        for (final_block, _) in &finalization.blocks {
+            self.block_sizes
+                .record_block(final_block.block.entries.len());
+        }
         for depth in finalization.abandoned_depths {
             self.services.metrics.record_fork_switch(depth);
         }

@@ -4,8 +4,8 @@ mod blocks;
 mod registry;
 mod relay;
 mod status;
+mod turns;
 
-use meterchain_consensus::SkipReason;
 use meterchain_types::Name;
 use prometheus::{GaugeVec, IntCounter, IntCounterVec};
 
@@ -13,6 +13,7 @@ use self::blocks::BlockMetrics;
 use self::registry::Registry;
 use self::relay::RelayMetrics;
 pub(crate) use self::status::StatusSampler;
+use self::turns::TurnMetrics;
 use crate::stall_monitor::Activities;
 
 const RULE_COUNT: usize = 12;
@@ -23,13 +24,13 @@ pub struct NodeMetrics {
     fork_switches: IntCounterVec,
     invalid_blocks: IntCounterVec,
     equivocations: IntCounterVec,
-    skipped_turns: IntCounterVec,
     refusals: IntCounterVec,
     pub(crate) block_requests: IntCounter,
     pub(crate) activities: Activities,
     pub(crate) stalled_seconds: GaugeVec,
     pub(crate) blocks: BlockMetrics,
     pub(crate) relay: RelayMetrics,
+    pub(crate) turns: TurnMetrics,
 }
 
 impl Default for NodeMetrics {
@@ -51,11 +52,6 @@ impl Default for NodeMetrics {
                 &["producer"],
                 "Conflicting votes",
             ),
-            skipped_turns: registry.add_counters(
-                "skipped_turns_total",
-                &["producer", "reason"],
-                "Views that made no block, by leader and by the cause that this producer saw",
-            ),
             refusals: registry.add_counters(
                 "refusals_total",
                 &["code"],
@@ -73,6 +69,7 @@ impl Default for NodeMetrics {
             ),
             blocks: BlockMetrics::new(&registry),
             relay: RelayMetrics::new(&registry),
+            turns: TurnMetrics::new(&registry),
             registry,
         };
         // Prometheus sees the first increase of a series only if the series was 0 before it.
@@ -118,12 +115,6 @@ impl NodeMetrics {
     pub(crate) fn record_equivocation(&self, producer: Name) {
         self.equivocations
             .with_label_values(&[producer.as_str()])
-            .inc();
-    }
-
-    pub(crate) fn record_skipped_turn(&self, producer: Name, reason: SkipReason) {
-        self.skipped_turns
-            .with_label_values(&[producer.as_str(), reason.into()])
             .inc();
     }
 

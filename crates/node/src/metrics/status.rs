@@ -121,7 +121,7 @@ impl StatusSampler {
                     .map(|(name, help, sample)| (metrics.registry.add_gauge(name, help), sample)),
             )
         });
-        let activities = metrics.activities.clone();
+        let (activities, turns) = (metrics.activities.clone(), metrics.turns.clone());
         async move {
             let mut position = (0, 0);
             loop {
@@ -130,6 +130,7 @@ impl StatusSampler {
                     .iter()
                     .for_each(|(gauge, sample)| gauge.set(sample(&self)));
                 if let Some((status, gauges)) = &producer_gauges {
+                    turns.record_reports(status.list_producer_reports());
                     gauges
                         .iter()
                         .for_each(|(gauge, sample)| gauge.set(sample(status)));

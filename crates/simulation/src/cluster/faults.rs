@@ -145,6 +145,9 @@ fn update_conditions(machine: &Machine, scheduled: &ScheduledFault, is_active: b
         Fault::SlowDisk { sync_ms } => {
             conditions.added_sync_latency = select_latency(sync_ms, Duration::ZERO)
         }
+        Fault::SlowBlockLog { sync_ms } => {
+            conditions.added_commit_latency = select_latency(sync_ms, Duration::ZERO)
+        }
         Fault::FixedDelay { delay_ms } => {
             conditions.added_delay = select_latency(delay_ms, Duration::ZERO)
         }

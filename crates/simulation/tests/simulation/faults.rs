@@ -224,12 +224,23 @@ fn producer_with_an_empty_disk_rejoins_across_epoch_changes() {
     assert_reached(&run_checked(&scenario), "chain.epoch_changes", 3);
 }
 
-/// The lost chunks leave machine 0 without its parent at the start of some turns.
+/// One machine loses every message of a slot until just after the seal, and then sees the block's
+/// certificate. In a quarter of the runs it leads next, with a parent that it lacks.
 #[test]
 fn leader_without_its_parent_declines() {
-    let mut scenario = Scenario::new(1, 4, 30_000);
-    scenario.add_fault(2_000, 28_000, [0], Fault::MessageLoss { percent: 15 });
-    assert_reached(&run_checked(&scenario), "node.declined_turns", 3);
+    let count_declined_turns = |run_index: u64| {
+        let mut scenario = Scenario::new(1, 4, 5_000);
+        let (machine_index, duration_ms) = (run_index as usize % 4, 402 + run_index / 4);
+        scenario.add_fault(
+            3_100,
+            duration_ms,
+            [machine_index],
+            Fault::MessageLoss { percent: 100 },
+        );
+        run_checked(&scenario).get_count("node.declined_turns")
+    };
+    let declined_count: u64 = (0..40_u64).into_par_iter().map(count_declined_turns).sum();
+    assert!(declined_count >= 3, "{declined_count} declined turns");
 }
 
 /// The delay lets a leader replay its parent a slot or more before that view ends.
@@ -264,4 +275,18 @@ fn follower_that_is_ahead_of_its_stale_peers_is_not_ready_at_its_stored_height()
     scenario.add_fault(6_990, 12_000, [0, 4, 5], Fault::Partition);
     scenario.add_fault(6_900, 3_000, [5], Fault::Crash(DiskFault::Kill));
     run_checked(&scenario);
+}
+
+/// While the last block of an epoch is being stored as final, the next leader proposes it again.
+/// The checker compares each answer to the engine with the block log.
+#[test]
+fn a_certified_block_gets_no_finalize_vote_before_it_is_on_disk() {
+    let mut scenario = Scenario::new(1, 4, 8_000);
+    scenario.add_fault(2_000, 6_000, 0..4, Fault::SlowBlockLog { sync_ms: 100 });
+    scenario.add_fault(3_000, 1, [], Fault::EpochChange);
+    assert_reached(
+        &run_checked(&scenario),
+        "node.certifications_awaiting_a_final_block",
+        1,
+    );
 }

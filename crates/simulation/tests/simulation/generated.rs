@@ -44,9 +44,3 @@ fn seed_reproduces_a_run() {
         );
     }
 }
-
-/// The seed reaches this case only under some schedules. `ledger::query` tests the rule directly.
-#[test]
-fn a_certified_block_gets_no_finalize_vote_before_it_is_on_disk() {
-    run_checked(&Scenario::generate(8212));
-}

@@ -8,6 +8,7 @@ use std::{
     sync::Arc,
 };
 
+use meterchain_platform::injected_faults::SYNC_LIMIT;
 use rustix::fs::{Advice, fadvise};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
@@ -123,6 +124,9 @@ impl File for fs::File {
     }
 
     fn sync(&self) -> io::Result<()> {
+        if let Some(duration) = SYNC_LIMIT.reserve(1) {
+            std::thread::sleep(duration);
+        }
         self.sync_data()
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meterchain_consensus::ViewContext;
+use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::SignedHeader;
 
 use super::tree::{BlockTree, Verdict};
@@ -46,7 +47,17 @@ pub(super) fn evaluate_query(
             Some(delay) if !delay.is_zero() => Answer::AwaitingClock(delay),
             _ => Answer::Known(true),
         },
-        Question::Certify(_) if is_valid && is_durable => Answer::Known(true),
+        Question::Certify(_) if is_valid && is_durable => {
+            emit_event(NodeEvent::BlockCertified {
+                block_id: query.block_id.0,
+                height: header.height,
+            });
+            Answer::Known(true)
+        }
+        Question::Certify(_) if tree.get_node(&query.block_id).is_none() => {
+            emit_event(NodeEvent::CertificationAwaitsFinalBlock);
+            Answer::AwaitingData
+        }
         _ if tree
             .walk_ancestry(&query.block_id)
             .any(|node| matches!(node.verdict, Verdict::Invalid(_))) =>

@@ -120,6 +120,15 @@ impl Build {
         Ok(start_time + self.policy.compute_interval(entry_count, time_until_seal))
     }
 
+    /// Returns the number of waiting transactions for which the block has room.
+    pub fn count_backlog(&mut self) -> usize {
+        if self.is_full() {
+            return 0;
+        }
+        self.source.collect_arrivals(|id| self.builder.contains(id));
+        self.source.get_backlog_count()
+    }
+
     fn is_full(&self) -> bool {
         self.builder.is_full() || self.policy.is_block_full(self.builder.get_usage())
     }
@@ -168,11 +177,13 @@ impl Build {
         Ok(())
     }
 
-    /// Takes the latest arrivals unless others are waiting, ends the stream and returns the block.
-    pub fn seal(mut self) -> Result<(Block, ChainState), LocalFault> {
+    /// Takes the latest arrivals unless others are waiting, and ends the stream. Returns the block
+    /// and the backlog that it left.
+    pub fn seal(mut self) -> Result<(Block, ChainState, usize), LocalFault> {
         if !self.has_backlog {
             self.execute_step(self.timers.get_uptime())?;
         }
+        let backlog_count = self.count_backlog();
         self.stream.announce_root();
         let (start_time, window) = (self.timers.get_uptime(), self.stream.get_window());
         let (block, state) = self.builder.seal()?;
@@ -185,6 +196,6 @@ impl Build {
         );
         self.stream.send_seal(block.header.clone(), elapsed);
         self.source.close();
-        Ok((block, state))
+        Ok((block, state, backlog_count))
     }
 }

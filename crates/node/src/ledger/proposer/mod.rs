@@ -17,6 +17,7 @@ use meterchain_types::{Hash, PublicKey, get_slot};
 use tokio::sync::oneshot;
 
 pub(super) use self::build::Build;
+pub(super) use self::policy::RecentBlockSizes;
 use self::policy::{
     MAX_BUILD_TIME, MAX_DRAFT_TIME, MAX_RECOVERY_TIME, MIN_INTERVAL, MIN_RECOVERY_TIME,
     PARENT_TIMEOUT,
@@ -126,13 +127,21 @@ impl Proposer {
         }
     }
 
-    pub fn schedule_step(&mut self, time: Uptime, now: Uptime) {
+    pub fn schedule_step(&mut self, time: Uptime) {
         if let State::Drafting(schedule) | State::Building(_, schedule) = &mut self.state {
             schedule.next_step_time = time;
-            let postponed_time = schedule.latest_seal_time.min(now + MIN_INTERVAL);
-            if time <= now && postponed_time > schedule.seal_time {
-                (schedule.end_time, schedule.seal_time) = (postponed_time, postponed_time);
-            }
+        }
+    }
+
+    /// Returns whether the seal is due before another step, and a backlog may postpone it.
+    pub fn can_postpone_seal(&self, now: Uptime) -> bool {
+        matches!(&self.state, State::Building(_, schedule) if schedule.get_postponed_time(now) > schedule.seal_time)
+    }
+
+    pub fn postpone_seal(&mut self, now: Uptime) {
+        if let State::Building(_, schedule) = &mut self.state {
+            schedule.seal_time = schedule.seal_time.max(schedule.get_postponed_time(now));
+            schedule.end_time = schedule.seal_time;
         }
     }
 
@@ -279,6 +288,10 @@ impl Schedule {
             latest_seal_time: now.uptime + max_build_time,
             seal_time,
         }
+    }
+
+    fn get_postponed_time(&self, now: Uptime) -> Uptime {
+        self.latest_seal_time.min(now + MIN_INTERVAL)
     }
 
     fn poll_step(&self, now: Now) -> Option<ProposerAction> {

@@ -1,5 +1,6 @@
 //! Every choice that the validity rules leave to a leader, except which transactions it takes.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use meterchain_chain::BlockUsage;
@@ -53,6 +54,30 @@ pub(super) struct StepLimit {
 impl StepLimit {
     pub fn is_reached(&self, now: Uptime, usage: BlockUsage) -> bool {
         now >= self.deadline || usage.remaining_bytes < self.remaining_bytes
+    }
+}
+
+/// The sizes of the latest final blocks.
+#[derive(Default)]
+pub(crate) struct RecentBlockSizes(VecDeque<usize>);
+
+impl RecentBlockSizes {
+    const BLOCK_COUNT: usize = 21;
+
+    pub fn record_block(&mut self, entry_count: usize) {
+        self.0.truncate(Self::BLOCK_COUNT - 1);
+        self.0.push_front(entry_count);
+    }
+
+    /// Returns whether a leader was too slow for the traffic: it left `backlog_count` transactions
+    /// waiting, although most recent blocks held far more than its `entry_count`.
+    ///
+    /// Such a block is on time, so no voter objects, yet what it leaves out waits for a second slot.
+    pub fn is_block_small(&self, entry_count: usize, backlog_count: usize) -> bool {
+        let mut counts = Vec::from(self.0.clone());
+        counts.sort_unstable();
+        let typical_count = counts.get(counts.len() / 2).copied().unwrap_or(0);
+        4 * entry_count < 3 * typical_count && 4 * backlog_count > typical_count
     }
 }
 
@@ -153,6 +178,16 @@ impl BuildPolicy {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn block_is_small_only_below_the_median_and_with_a_backlog() {
+        let mut sizes = RecentBlockSizes::default();
+        assert!(!sizes.is_block_small(0, 5_000));
+        (0..21).for_each(|index| sizes.record_block(if index < 6 { 50_000 } else { 2_000 }));
+        assert!(sizes.is_block_small(1_000, 1_000));
+        assert!(!sizes.is_block_small(1_000, 20));
+        assert!(!sizes.is_block_small(1_900, 50_000));
+    }
 
     fn collect_intervals(transactions_per_ms: u128) -> Vec<Duration> {
         let (mut policy, mut remaining) = (

@@ -69,7 +69,7 @@ impl Fixture {
                     ProposerAction::Declined(_, reason) => format!("{reason:?}"),
                     ProposerAction::Step { .. } => {
                         let next_time = self.now.uptime + Duration::from_millis(200);
-                        self.proposer.schedule_step(next_time, self.now.uptime);
+                        self.proposer.schedule_step(next_time);
                         "step".into()
                     }
                     _ => "discard".into(),
@@ -183,9 +183,12 @@ fn turn_after_a_skipped_view_fills_the_missed_slot_until_the_backlog_is_gone() {
                     let pause = Duration::from_millis(if time_ms < backlog_ms { 0 } else { 20 });
                     let start_time = fixture.now.uptime;
                     time_ms += 10;
-                    fixture
-                        .proposer
-                        .schedule_step(start_time + pause, Duration::from_millis(time_ms));
+                    fixture.proposer.schedule_step(start_time + pause);
+                    if pause.is_zero() {
+                        fixture
+                            .proposer
+                            .postpone_seal(Duration::from_millis(time_ms));
+                    }
                 }
                 Some(ProposerAction::Seal(_)) => break,
                 Some(_) => {}
