@@ -79,10 +79,12 @@ impl TransactionGenerator {
         self.sign_call(player_index, call, slot + LIFETIME_SLOTS)
     }
 
-    /// Returns an endless loop and a battle, which together suit every forgery.
-    pub fn generate_forgery_targets(&mut self, slot: u64) -> [SignedTransaction; 2] {
+    /// Returns an endless loop, a call without a CPU reading and a battle, which together suit every
+    /// forgery whatever the CPU clock reads.
+    pub fn generate_forgery_targets(&mut self, slot: u64) -> [SignedTransaction; 3] {
         [
             create_script(&[Step::Loop(u64::MAX)], 200),
+            create_script(&[Step::SetRow(1)], DEFAULT_MAX_CPU_US),
             self.create_battle(),
         ]
         .map(|call| self.sign_call(1, call, slot + 1))
