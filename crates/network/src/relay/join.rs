@@ -49,11 +49,18 @@ fn is_usable_subtree(shared: &Shared, status: &PeerStatus) -> bool {
 }
 
 /// Searches, with randomized exponential backoff, until a peer accepts this node as its child.
-pub(super) async fn find_parent<E: Runtime>(context: &E, shared: &Arc<Shared>) -> Peer<E> {
+/// The peer does not have `excluded_id` on its path.
+pub(super) async fn find_parent<E: Runtime>(
+    context: &E,
+    shared: &Arc<Shared>,
+    excluded_id: Option<NodeId>,
+) -> Peer<E> {
     let mut backoff = MIN_BACKOFF;
     loop {
         // Suspended peers become candidates once the others have failed repeatedly.
-        if let Some(peer) = search_parent(context, shared, backoff >= MAX_BACKOFF).await {
+        if let Some(peer) =
+            search_parent(context, shared, excluded_id, backoff >= MAX_BACKOFF).await
+        {
             return peer;
         }
         context.sleep(shared.add_jitter(backoff)).await;
@@ -64,10 +71,9 @@ pub(super) async fn find_parent<E: Runtime>(context: &E, shared: &Arc<Shared>) -
 async fn search_parent<E: Runtime>(
     context: &E,
     shared: &Arc<Shared>,
+    excluded_id: Option<NodeId>,
     includes_suspended: bool,
 ) -> Option<Peer<E>> {
-    // A parent that is being replaced is not replaced by one of its descendants.
-    let parent_id = shared.tree.lock().get_parent_id();
     let mut visited = BTreeSet::from_iter(shared.tree.lock().get_parent_address());
     // The depth of the vacancy that each referral leads to, with its address.
     let mut referrals: Vec<(usize, String)> = Vec::new();
@@ -78,7 +84,7 @@ async fn search_parent<E: Runtime>(
         let mut peers = connect_to_nearest(context, shared, &addresses).await;
         peers.retain(|peer| {
             is_usable_subtree(shared, &peer.status)
-                && parent_id.is_none_or(|id| !peer.status.path.contains(&id))
+                && excluded_id.is_none_or(|id| !peer.status.path.contains(&id))
         });
         let min_delay = peers.iter().map(|peer| peer.get_route().delay).min();
         peers.sort_by_key(|peer| {

@@ -13,7 +13,7 @@ use super::{ParentCommand, Segment};
 use crate::Host;
 use crate::connection::FrameReader;
 use crate::error::PeerError;
-use crate::message::Message;
+use crate::message::{Message, NodeId};
 use crate::peer::Peer;
 use crate::runtime::{Runtime, run_computation};
 use crate::shared::{Shared, VIOLATION_SUSPENSION_TICKS};
@@ -34,7 +34,7 @@ pub(crate) async fn follow_parents<E: Runtime>(context: E, shared: Arc<Shared>, 
         let following = async {
             loop {
                 context.sleep(shared.add_jitter(SEARCH_DELAY)).await;
-                let mut parent = find_parent(&context, &shared).await;
+                let mut parent = find_parent(&context, &shared, None).await;
                 while let Some(next) = follow_parent(&context, &shared, &host, parent).await {
                     parent = next;
                 }
@@ -104,7 +104,7 @@ async fn execute_commands<E: Runtime>(
     loop {
         match commands.recv().await? {
             ParentCommand::Replace(reason) => {
-                return Some(replace_parent(context, shared, reason).await);
+                return Some(replace_parent(context, shared, None, reason).await);
             }
             ParentCommand::MoveTo(address) => {
                 let Ok(mut peer) = Peer::connect(context, shared, &address).await else {
@@ -127,9 +127,14 @@ async fn execute_commands<E: Runtime>(
     }
 }
 
-/// Returns a new parent whose path avoids the current one, which is then avoided for a long time.
-async fn replace_parent<E: Runtime>(context: &E, shared: &Arc<Shared>, reason: &str) -> Peer<E> {
-    let peer = find_parent(context, shared).await;
+/// Returns a new parent whose path avoids `excluded_id`, and suspends the current one.
+async fn replace_parent<E: Runtime>(
+    context: &E,
+    shared: &Arc<Shared>,
+    excluded_id: Option<NodeId>,
+    reason: &str,
+) -> Peer<E> {
+    let peer = find_parent(context, shared, excluded_id).await;
     let address = shared.tree.lock().get_parent_address().unwrap_or_default();
     tracing::info!(address, reason, "replacing the parent");
     shared.tree.lock().record_slow_parent();
@@ -156,7 +161,9 @@ async fn receive_messages<E: Runtime>(
                 Some(timeout) => context.sleep(timeout).await,
                 None => std::future::pending().await,
             }
-            Box::pin(replace_parent(context, shared, "it is silent")).await
+            // The other descendants of a silent parent get nothing either.
+            let parent_id = shared.tree.lock().get_parent_id();
+            Box::pin(replace_parent(context, shared, parent_id, "it is silent")).await
         };
         let frame = tokio::select! {
             biased;

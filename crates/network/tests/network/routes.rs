@@ -178,3 +178,20 @@ fn slow_admission_keeps_the_backlog_at_the_child_and_changes_no_parent() {
         assert_eq!(cluster.nodes[4].get_status().parent_generation, 1);
     });
 }
+
+#[test]
+fn follower_that_rejects_the_only_producer_moves_below_a_sibling() {
+    run_simulation(async |mut cluster| {
+        cluster.add_producers(1).await;
+        cluster.add_followers(2).await;
+        cluster.run_until(10, Cluster::is_converged).await;
+        cluster.nodes[2]
+            .host
+            .get_network()
+            .reject_uplink("it drops transactions");
+        cluster
+            .run_until(4, |cluster| get_parent_index(cluster, 2) == Some(1))
+            .await;
+        cluster.assert_stays_converged(4).await;
+    });
+}
