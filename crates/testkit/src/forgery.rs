@@ -184,9 +184,13 @@ fn forge_entry(
         }
         Forgery::InflatedBill => receipt.cpu_us = ceiling_us.max(receipt.cpu_us) + 1,
         Forgery::UnpaidResources => {
-            let bill_us = u64::from(receipt.resource_us.checked_sub(1)?);
-            let reading_us = find_last_reading(receipt).map_or(0, |reading_us| *reading_us);
-            receipt.cpu_us = (reading_us <= bill_us).then_some(bill_us)?;
+            receipt.cpu_us = receipt.resource_us.checked_sub(1)?.into();
+            // A reading above the bill would break R6 first.
+            for input in &mut receipt.inputs {
+                if let Input::Cpu(reading_us) = input {
+                    *reading_us = receipt.cpu_us.min(*reading_us);
+                }
+            }
         }
         Forgery::FalseCpuExceeded if ceiling_us <= transaction.max_cpu_us => {
             *receipt = Receipt {
