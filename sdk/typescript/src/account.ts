@@ -6,9 +6,7 @@ import { decodeValue } from "./abi/decode.js";
 import { encodeValue } from "./abi/encode.js";
 import { createStructType } from "./abi/schema.js";
 import type { AccountKey, AccountRecord, Action, ChainParameters, Usage, UsageWindow } from "./models.js";
-import { BYTES_32, checkVersion, ED25519_SCHEME } from "./transaction.js";
-
-const ACCOUNT_VERSION = 1;
+import { BYTES_32, checkVersion, ED25519_SCHEME, EXTENDED_VERSION } from "./transaction.js";
 
 const SESSION_TYPE = createStructType("Session", [
   { name: "contract", type: "name" },
@@ -33,6 +31,22 @@ const ACCOUNT_TYPE = createStructType("Account", [
   { name: "keys", type: { list: KEY_TYPE } },
 ]);
 
+/** A `Role` and its `Window`, which are not decoded. */
+const ROLE_GRANT_TYPE = { array: { element: "u8", length: 47 } } as const;
+
+const SPONSORSHIP_TYPE = createStructType("Sponsorship", [
+  { name: "contract", type: "name" },
+  { name: "player_allowance_us", type: "u64" },
+]);
+
+const EXTENDED_ACCOUNT_TYPE = createStructType("ExtendedAccount", [
+  { name: "base", type: ACCOUNT_TYPE },
+  { name: "is_banned", type: "bool" },
+  { name: "unpaid_us", type: "u64" },
+  { name: "role", type: { option: ROLE_GRANT_TYPE } },
+  { name: "sponsorship", type: { option: SPONSORSHIP_TYPE } },
+]);
+
 const SET_KEYS_TYPE = createStructType("SetKeys", [
   { name: "account", type: "name" },
   { name: "keys", type: { list: KEY_TYPE } },
@@ -40,11 +54,11 @@ const SET_KEYS_TYPE = createStructType("SetKeys", [
 ]);
 
 export function decodeAccount(bytes: Uint8Array): AccountRecord {
-  const { version, allowance_us, scaled_usage, last_charged_slot, keys, ...fields } = decodeValue(
-    ACCOUNT_TYPE,
-    bytes,
-  );
-  checkVersion("account", ACCOUNT_VERSION, version);
+  const { version, allowance_us, scaled_usage, last_charged_slot, keys, ...fields } =
+    bytes[0] === EXTENDED_VERSION
+      ? decodeValue(EXTENDED_ACCOUNT_TYPE, bytes).base
+      : decodeValue(ACCOUNT_TYPE, bytes);
+  checkVersion("account", version);
   return {
     ...fields,
     cpu: { allowance_us, scaled_usage, last_charged_slot: Number(last_charged_slot) },

@@ -42,6 +42,8 @@ export interface SendOptions {
   maxCpuUs?: number;
   /** How long the transaction may wait for a block. The default is 60, and the chain's maximum 300. */
   lifetimeSeconds?: number;
+  /** The account that pays, which must sponsor calls of the contract. */
+  sponsor?: string | undefined;
 }
 
 /** A client of one chain. Each read reflects every earlier read, receipt and streamed block. */
@@ -109,22 +111,38 @@ export class Client {
     return result;
   }
 
-  /** With `requiredUs`, `cpu.retry_slot` is the first slot in which that much allowance is available. */
-  async getAccount(name: string, options: { requiredUs?: number | bigint } = {}): Promise<Account> {
-    const { cpu, ...account } = await this.#transport.requestAnyNode<Json<Account>>({
+  /**
+   * With `requiredUs`, `cpu.retry_slot` is the first slot in which that much allowance is available.
+   * With `sponsor`, `sponsored_cpu` is the account's window with that sponsor.
+   */
+  async getAccount(
+    name: string,
+    options: { requiredUs?: number | bigint; sponsor?: string } = {},
+  ): Promise<Account> {
+    const { cpu, role, sponsorship, sponsored_cpu, ...account } = await this.#transport.requestAnyNode<
+      Json<Account>
+    >({
       path: getAccountPath(name),
-      query: { required_us: options.requiredUs },
+      query: { required_us: options.requiredUs, sponsor: options.sponsor },
+    });
+    const parseUsage = (usage: typeof cpu): Account["cpu"] => ({
+      ...usage,
+      allowance_us: BigInt(usage.allowance_us),
+      used_us: BigInt(usage.used_us),
+      available_us: BigInt(usage.available_us),
+      scaled_usage: BigInt(usage.scaled_usage),
     });
     return {
       ...account,
       storage_quota_bytes: BigInt(account.storage_quota_bytes),
-      cpu: {
-        ...cpu,
-        allowance_us: BigInt(cpu.allowance_us),
-        used_us: BigInt(cpu.used_us),
-        available_us: BigInt(cpu.available_us),
-        scaled_usage: BigInt(cpu.scaled_usage),
-      },
+      cpu: parseUsage(cpu),
+      ...(sponsored_cpu && { sponsored_cpu: parseUsage(sponsored_cpu) }),
+      ...(role && {
+        role: { ...role, rights: { ...role.rights, max_allowance_us: BigInt(role.rights.max_allowance_us) } },
+      }),
+      ...(sponsorship && {
+        sponsorship: { ...sponsorship, player_allowance_us: BigInt(sponsorship.player_allowance_us) },
+      }),
     };
   }
 
@@ -214,8 +232,15 @@ export class Client {
   }
 
   /** Runs `action` on the final state, with throw-away randomness, and stores nothing. */
-  async simulateAction(sender: string, { contract, action, args }: Action): Promise<Simulation> {
-    const request = { path: "v1/simulate", body: { sender, contract, action, args } };
+  async simulateAction(
+    sender: string,
+    { contract, action, args }: Action,
+    { sponsor }: Pick<SendOptions, "sponsor"> = {},
+  ): Promise<Simulation> {
+    const request = {
+      path: "v1/simulate",
+      body: { sender, contract, action, args, ...(sponsor !== undefined && { sponsor }) },
+    };
     return this.#transport.requestAnyNode<Simulation>(request, CURRENT);
   }
 
@@ -244,6 +269,7 @@ export class Client {
       args: action.encodedArgs,
       max_cpu_us,
       expiry_slot: Math.min(expiry_slot, lastSlot),
+      sponsor: options.sponsor,
     };
     return signTransaction(chain.chain_id, transaction, signer.keys);
   }
@@ -332,10 +358,10 @@ export class Client {
     }
   }
 
-  async #chooseCpuLimit(sender: string, action: Action, { maxCpuUs }: SendOptions) {
+  async #chooseCpuLimit(sender: string, action: Action, { maxCpuUs, sponsor }: SendOptions) {
     if (maxCpuUs !== undefined)
       return { max_cpu_us: maxCpuUs, finalSlot: (await this.#getReadyStatus()).final_slot };
-    const simulation = await this.simulateAction(sender, action);
+    const simulation = await this.simulateAction(sender, action, { sponsor });
     // The real draw differs from the simulated one, so a failure after it predicts nothing.
     const dependsOnDraw = simulation.warnings.some((warning) => warning.code === "failure_after_draw");
     if (simulation.outcome !== "executed" && !dependsOnDraw) throw new ExecutionError(simulation, false);

@@ -16,7 +16,9 @@ export const MAX_TRANSACTION_BYTES = 576 * 1024;
 export const ED25519_SCHEME = 1;
 export const BYTES_32 = { array: { element: "u8", length: 32 } } as const;
 
-const TRANSACTION_VERSION = 1;
+/** The format of a value whose extension is empty, and that of any other; see `docs/protocol.md`. */
+const BASE_VERSION = 1;
+export const EXTENDED_VERSION = 2;
 const DIGEST_DOMAIN = utf8ToBytes("meterchain/transaction/v1");
 const AUTHORIZATION_DOMAIN = utf8ToBytes("meterchain/authorization/v1");
 
@@ -29,6 +31,11 @@ const TRANSACTION_TYPE = createStructType("Transaction", [
   { name: "max_cpu_us", type: "u64" },
   { name: "expiry_slot", type: "u64" },
   { name: "salt", type: "u64" },
+]);
+
+const OPTIONS_TYPE = createStructType("TransactionOptions", [
+  { name: "sponsor", type: { option: "name" } },
+  { name: "abi_fingerprint", type: { option: { array: { element: "u8", length: 8 } } } },
 ]);
 
 const AUTHORIZATIONS_TYPE = {
@@ -44,6 +51,12 @@ const SIGNED_TRANSACTION_TYPE = createStructType("SignedTransaction", [
   { name: "authorizations", type: AUTHORIZATIONS_TYPE },
 ]);
 
+const EXTENDED_TRANSACTION_TYPE = createStructType("SignedTransaction", [
+  { name: "body", type: TRANSACTION_TYPE },
+  { name: "options", type: OPTIONS_TYPE },
+  { name: "authorizations", type: AUTHORIZATIONS_TYPE },
+]);
+
 const unsentTransactions = new WeakSet<SignedTransaction>();
 
 export interface Transaction {
@@ -56,6 +69,10 @@ export interface Transaction {
   expiry_slot: number | bigint;
   /** Random by default. */
   salt?: bigint;
+  /** The account that pays in place of the sender. It needs protocol version 2, like the next field. */
+  sponsor?: string | undefined;
+  /** The 8-byte fingerprint of the action that `args` were encoded for. */
+  abi_fingerprint?: Uint8Array | undefined;
 }
 
 /** Signs `transaction` for the chain `chainId`, without contacting a node. */
@@ -65,10 +82,12 @@ export async function signTransaction(
   keys: readonly SigningKey[],
 ): Promise<SignedTransaction> {
   const salt = transaction.salt ?? decodeValue("u64", randomBytes(8));
-  const body = encodeValue(
-    TRANSACTION_TYPE,
-    { ...transaction, version: TRANSACTION_VERSION, salt },
-    "transaction",
+  const { sponsor = null, abi_fingerprint = null, ...fields } = transaction;
+  const isExtended = sponsor !== null || abi_fingerprint !== null;
+  const version = isExtended ? EXTENDED_VERSION : BASE_VERSION;
+  const body = concatBytes(
+    encodeValue(TRANSACTION_TYPE, { ...fields, version, salt }, "transaction"),
+    isExtended ? encodeValue(OPTIONS_TYPE, { sponsor, abi_fingerprint }, "transaction") : new Uint8Array(),
   );
   const digest = sha256(concatBytes(DIGEST_DOMAIN, body));
   const message = sha256(concatBytes(AUTHORIZATION_DOMAIN, parseValue(BYTES_32, chainId, "chainId"), digest));
@@ -101,13 +120,26 @@ export function markAsSent(transaction: SignedTransaction): boolean {
 /** Returns the content of a signed transaction, without checking its signatures. */
 export function decodeTransaction({
   transaction,
-}: Pick<SignedTransaction, "transaction">): Required<Transaction> {
-  const { version, ...body } = decodeValue(SIGNED_TRANSACTION_TYPE, base64.decode(transaction)).body;
-  checkVersion("transaction", TRANSACTION_VERSION, version);
-  return body;
+}: Pick<SignedTransaction, "transaction">): Transaction & { salt: bigint } {
+  const bytes = base64.decode(transaction);
+  const { body, options } =
+    bytes[0] === EXTENDED_VERSION
+      ? decodeValue(EXTENDED_TRANSACTION_TYPE, bytes)
+      : { ...decodeValue(SIGNED_TRANSACTION_TYPE, bytes), options: undefined };
+  const { version, ...fields } = body;
+  checkVersion("transaction", version);
+  return {
+    ...fields,
+    ...(options?.sponsor && { sponsor: options.sponsor }),
+    ...(options?.abi_fingerprint && { abi_fingerprint: options.abi_fingerprint }),
+  };
 }
 
-export function checkVersion(format: string, expected: number, actual: number): void {
-  if (actual !== expected)
-    throw new MeterchainError("unsupported_version", `expected ${format} version ${expected}, got ${actual}`);
+export function checkVersion(format: string, actual: number): void {
+  if (actual !== BASE_VERSION && actual !== EXTENDED_VERSION) {
+    throw new MeterchainError(
+      "unsupported_version",
+      `expected ${format} version ${BASE_VERSION} or ${EXTENDED_VERSION}, got ${actual}`,
+    );
+  }
 }

@@ -307,3 +307,12 @@ describe("proofs", () => {
     expect(() => verifyAccountProof(root, "player8", { ...proof, value: null })).toThrow("does not connect");
   });
 });
+
+test("a sponsor pays for a player without an allowance", async () => {
+  await devnet.runCommand("account create sponsored --allowance-us 0");
+  await devnet.runCommand("account sponsor arcade --player-allowance-us 1000");
+  const player = await client.getDevnetSigner("sponsored");
+  const { receipt } = await arcade.callAction(player, "roll", {}, { sponsor: "arcade" });
+  expect(receipt).toMatchObject({ outcome: "executed", sponsor: "arcade" });
+  await expect(arcade.callAction(player, "roll", {})).rejects.toMatchObject({ code: "allowance_exceeded" });
+});

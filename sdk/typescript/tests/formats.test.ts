@@ -63,6 +63,15 @@ describe("the golden files of the Rust tests", () => {
     );
   });
 
+  test("the extensions of format 2 have the same bytes", async () => {
+    const transaction = base64.encode(readGolden("v2_signed_transaction"));
+    const body = decodeTransaction({ transaction });
+    expect(body).toMatchObject({ sponsor: "arcade", abi_fingerprint: Uint8Array.of(1, 2, 3, 4, 5, 6, 7, 8) });
+    const signed = await signTransaction(chain.chain_id, body, [deriveDevnetKey(chain, "player0")]);
+    expect(signed.transaction).toBe(transaction);
+    expect(decodeAccount(readGolden("v2_account")).keys).toEqual([deriveFullKey("player0"), sessionKey]);
+  });
+
   test("the key actions have the same bytes", () => {
     const key = deriveFullKey("alice");
     for (const { action, encodedArgs } of [
