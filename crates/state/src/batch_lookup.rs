@@ -2,7 +2,11 @@
 
 use meterchain_platform::{prefetch_address, prefetch_value};
 
-use crate::{State, key_bits::is_bit_set, node::Node};
+use crate::{
+    State,
+    key_bits::is_bit_set,
+    node::{Bucket, Entry, Node},
+};
 
 impl State {
     /// Calls `visit` with the index and the value of each of `keys` whose pages are in memory, in
@@ -15,19 +19,37 @@ impl State {
         let Some(root) = &self.trees.ordered else {
             return;
         };
-        let mut pages = walk_to_pages(keys, (0..keys.len()).map(|index| (index, root)), &mut visit);
-        while !pages.is_empty() {
-            let cursors = pages.iter().map(|(index, node)| (*index, node));
-            pages = walk_to_pages(keys, cursors, &mut visit);
-        }
+        walk_paths::<false>(root, keys, |index, bucket| {
+            visit(index, bucket.find_value(keys[index]))
+        });
+    }
+}
+
+/// Brings the resident nodes on the paths of `updates`, and their siblings, into the CPU cache.
+#[inline(never)]
+pub(crate) fn prefetch_update_paths(root: &Node, updates: &[Entry<'_>]) {
+    let keys = Vec::from_iter(updates.iter().map(|update| update.sort_key));
+    walk_paths::<true>(root, &keys, |_, _| {});
+}
+
+fn walk_paths<const PREFETCHES_SIBLINGS: bool>(
+    root: &Node,
+    keys: &[&[u8]],
+    mut visit: impl FnMut(usize, &Bucket),
+) {
+    let cursors = (0..keys.len()).map(|index| (index, root));
+    let mut pages = walk_to_pages::<PREFETCHES_SIBLINGS>(keys, cursors, &mut visit);
+    while !pages.is_empty() {
+        let cursors = pages.iter().map(|(index, node)| (*index, node));
+        pages = walk_to_pages::<PREFETCHES_SIBLINGS>(keys, cursors, &mut visit);
     }
 }
 
 /// Descends one level at a time for all `cursors`. Returns the top nodes of the pages that it reaches.
-fn walk_to_pages<'a>(
+fn walk_to_pages<'a, const PREFETCHES_SIBLINGS: bool>(
     keys: &[&[u8]],
     cursors: impl Iterator<Item = (usize, &'a Node)>,
-    visit: &mut impl FnMut(usize, Option<&[u8]>),
+    visit: &mut impl FnMut(usize, &Bucket),
 ) -> Vec<(usize, Node)> {
     let mut cursors = Vec::from_iter(cursors);
     let (mut buckets, mut pages) = (Vec::with_capacity(cursors.len()), Vec::new());
@@ -36,7 +58,11 @@ fn walk_to_pages<'a>(
             match *node {
                 Node::Inner(inner) => {
                     *node = &inner.children[usize::from(is_bit_set(keys[*index], inner.bit_index))];
-                    prefetch_node(node);
+                    if PREFETCHES_SIBLINGS {
+                        inner.children.iter().for_each(prefetch_whole_node);
+                    } else {
+                        prefetch_node(node);
+                    }
                     return true;
                 }
                 Node::Bucket(bucket) => {
@@ -49,12 +75,20 @@ fn walk_to_pages<'a>(
         });
     }
     for (index, bucket) in buckets {
-        visit(index, bucket.find_value(keys[index]));
+        visit(index, bucket);
     }
     Vec::from_iter(pages.into_iter().filter_map(|(index, page)| {
         page.mark_used();
         Some((index, page.get_resident_node()?))
     }))
+}
+
+#[inline]
+fn prefetch_whole_node(node: &Node) {
+    match node {
+        Node::Inner(inner) => prefetch_value(&**inner),
+        _ => prefetch_node(node),
+    }
 }
 
 #[inline]

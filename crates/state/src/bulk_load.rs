@@ -42,7 +42,7 @@ impl StateBuilder {
         };
         let (workers, node) = (&WorkerPool::inline(), root.map(Page::new).map(Node::Page));
         let updated = tree.parse_entries(records, |entries| {
-            Updater { tree, workers }.update_root(node.as_ref(), entries)
+            Updater::new(tree, workers).update_root(node.as_ref(), entries)
         });
         let updated = updated
             .map_err(|error| LocalFault::Corruption(format!("imported state: {error}")))??;

@@ -281,7 +281,7 @@ impl State {
                 .map(|change| to_update(change, change.record.key)),
         );
         let tree = self.get_tree(Commitment::Ordered);
-        Updater { tree, workers }.update_root(self.trees.ordered.as_ref(), &updates)
+        Updater::new(tree, workers).update_root(self.trees.ordered.as_ref(), &updates)
     }
 
     fn update_hashed_tree(
@@ -300,7 +300,7 @@ impl State {
             (start.map(u64::from_be_bytes), update.sort_key)
         });
         let tree = self.get_tree(Commitment::Hashed);
-        Updater { tree, workers }.update_root(root, &updates)
+        Updater::new(tree, workers).update_root(root, &updates)
     }
 }
 

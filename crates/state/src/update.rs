@@ -5,20 +5,34 @@ use meterchain_types::LocalFault;
 use smallvec::SmallVec;
 
 use crate::{
+    batch_lookup::prefetch_update_paths,
     key_bits::{find_first_difference, is_bit_set},
     node::{Bucket, Entry, Inner, Node, are_keys_equal},
     tree::{Tree, join_tasks, split_entries},
 };
 
+/// The paths of this many updates fit in the CPU cache.
+const MAX_PREFETCHED_UPDATES: usize = 128;
+
 type UpdateResult = Result<Option<Node>, LocalFault>;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Updater<'a> {
-    pub tree: Tree<'a>,
-    pub workers: &'a WorkerPool,
+    tree: Tree<'a>,
+    workers: &'a WorkerPool,
+    /// Whether the paths of the updates are in the CPU cache.
+    is_prefetched: bool,
 }
 
-impl Updater<'_> {
+impl<'a> Updater<'a> {
+    pub fn new(tree: Tree<'a>, workers: &'a WorkerPool) -> Self {
+        Self {
+            tree,
+            workers,
+            is_prefetched: false,
+        }
+    }
+
     /// Returns the tree after `updates`, whose sort keys strictly ascend.
     pub fn update_root(&self, root: Option<&Node>, updates: &[Entry<'_>]) -> UpdateResult {
         match root {
@@ -38,6 +52,14 @@ impl Updater<'_> {
         let Some(first) = updates.first() else {
             return Ok(Some(node.clone()));
         };
+        if !self.is_prefetched && updates.len() <= MAX_PREFETCHED_UPDATES {
+            prefetch_update_paths(node, updates);
+            let updater = Self {
+                is_prefetched: true,
+                ..*self
+            };
+            return updater.update_node(node, updates, sample);
+        }
         match (node, sample) {
             (Node::Bucket(bucket), _) => Ok(self.merge_updates(Some(bucket), updates)),
             (Node::Page(page), _) => self.update_node(&self.tree.load_page(page)?, updates, sample),
