@@ -1,5 +1,7 @@
 # Writing to a state larger than the cache
 
+Superseded by `ordered-state.md` and `page-log.md`.
+
 ## Problem
 
 The default fuel budget admits about 90,000 new rows a second. With millions of rows, 2-core producers

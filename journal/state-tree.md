@@ -1,5 +1,7 @@
 # The state tree and its storage
 
+Superseded by `ordered-state.md` and `page-log.md`.
+
 ## Problem
 
 The root must depend on the contents alone, is computed between the seal and the vote, and covers a
