@@ -1,11 +1,15 @@
 //! Looks up many keys at once. One lookup is a chain of cache misses; those of a batch overlap.
 
+use std::sync::Arc;
+
 use meterchain_platform::{prefetch_address, prefetch_value};
 
 use crate::{
     State,
     key_bits::is_bit_set,
     node::{Bucket, Entry, Node},
+    pager::Page,
+    tree::Tree,
 };
 
 impl State {
@@ -19,29 +23,36 @@ impl State {
         let Some(root) = &self.trees.ordered else {
             return;
         };
-        walk_paths::<false>(root, keys, |index, bucket| {
-            visit(index, bucket.find_value(keys[index]))
-        });
+        walk_paths::<false>(
+            root,
+            keys,
+            |page| page.get_resident_node(),
+            |index, bucket| visit(index, bucket.find_value(keys[index])),
+        );
     }
 }
 
-/// Brings the resident nodes on the paths of `updates`, and their siblings, into the CPU cache.
+/// Brings the nodes on the paths of `updates`, and their siblings, into the CPU cache. Where a page
+/// needs the disk, it only starts the read.
 #[inline(never)]
-pub(crate) fn prefetch_update_paths(root: &Node, updates: &[Entry<'_>]) {
+pub(crate) fn prefetch_update_paths(tree: Tree<'_>, root: &Node, updates: &[Entry<'_>]) {
     let keys = Vec::from_iter(updates.iter().map(|update| update.sort_key));
-    walk_paths::<true>(root, &keys, |_, _| {});
+    // The update meets a fault again.
+    let load_page = |page: &Arc<Page>| tree.try_load_page(page).ok()?;
+    walk_paths::<true>(root, &keys, load_page, |_, _| {});
 }
 
 fn walk_paths<const PREFETCHES_SIBLINGS: bool>(
     root: &Node,
     keys: &[&[u8]],
+    load_page: impl Fn(&Arc<Page>) -> Option<Node>,
     mut visit: impl FnMut(usize, &Bucket),
 ) {
     let cursors = (0..keys.len()).map(|index| (index, root));
-    let mut pages = walk_to_pages::<PREFETCHES_SIBLINGS>(keys, cursors, &mut visit);
+    let mut pages = walk_to_pages::<PREFETCHES_SIBLINGS>(keys, cursors, &load_page, &mut visit);
     while !pages.is_empty() {
         let cursors = pages.iter().map(|(index, node)| (*index, node));
-        pages = walk_to_pages::<PREFETCHES_SIBLINGS>(keys, cursors, &mut visit);
+        pages = walk_to_pages::<PREFETCHES_SIBLINGS>(keys, cursors, &load_page, &mut visit);
     }
 }
 
@@ -49,6 +60,7 @@ fn walk_paths<const PREFETCHES_SIBLINGS: bool>(
 fn walk_to_pages<'a, const PREFETCHES_SIBLINGS: bool>(
     keys: &[&[u8]],
     cursors: impl Iterator<Item = (usize, &'a Node)>,
+    load_page: &impl Fn(&Arc<Page>) -> Option<Node>,
     visit: &mut impl FnMut(usize, &Bucket),
 ) -> Vec<(usize, Node)> {
     let mut cursors = Vec::from_iter(cursors);
@@ -79,7 +91,7 @@ fn walk_to_pages<'a, const PREFETCHES_SIBLINGS: bool>(
     }
     Vec::from_iter(pages.into_iter().filter_map(|(index, page)| {
         page.mark_used();
-        Some((index, page.get_resident_node()?))
+        Some((index, load_page(page)?))
     }))
 }
 

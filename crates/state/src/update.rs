@@ -53,7 +53,7 @@ impl<'a> Updater<'a> {
             return Ok(Some(node.clone()));
         };
         if !self.is_prefetched && updates.len() <= MAX_PREFETCHED_UPDATES {
-            prefetch_update_paths(node, updates);
+            prefetch_update_paths(self.tree, node, updates);
             let updater = Self {
                 is_prefetched: true,
                 ..*self
