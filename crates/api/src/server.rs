@@ -14,7 +14,6 @@ use hyper_util::server::conn::auto::Builder;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::{self, Runtime};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -23,17 +22,18 @@ use tower::{Layer, ServiceExt};
 use tower_http::cors::CorsLayer;
 
 use crate::admin;
+use crate::connection_task::{CoalescingSocket, RequestExecutor};
 use crate::consistency::write_headers;
 use crate::context::Context;
 use crate::dispatch::{Dispatcher, MAX_UNREAD_BYTES};
 use crate::error::ApiError;
+use crate::io_threads::IoThreads;
 use crate::limits::{Connection, Resource};
 use crate::routes::{create_cors_layer, create_router};
 use crate::subscribers::wake_subscribers;
 use crate::tls::create_acceptor;
 use crate::waiters::wake_waiters;
 
-const MAX_DEFAULT_IO_THREADS: usize = 4;
 /// A connection is closed after this long without a request, or without reading its response.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(30);
@@ -54,48 +54,22 @@ const MAX_UNSENT_BYTES: u32 = 64 << 10;
 /// nothing until the client's requests pause for 200 ms (`journal/backlog-order.md`).
 const MAX_SEGMENT_BYTES: u32 = 16 << 10;
 
-/// Stops the threads without blocking, which a runtime's own `Drop` does not.
-struct IoThreads(Option<Runtime>);
-
-impl Drop for IoThreads {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
-    }
-}
-
-/// Serves on threads that consensus and the relay do not use, so that no client can delay their tasks.
 pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> io::Result<()> {
-    let thread_count = match context.config.io_threads {
-        Some(thread_count) => thread_count.get(),
-        None => std::thread::available_parallelism()?
-            .get()
-            .min(MAX_DEFAULT_IO_THREADS),
-    };
     let server = Arc::new(Server {
         router: create_router(),
         cors: create_cors_layer(&context.config.cors_origins)?,
-        builder: create_builder(),
         context: context.clone(),
     });
     let tls = create_acceptor(&context.config)?;
     let admin_listener = admin::bind_listener(&context, listener.local_addr()?.port())?;
     let listener = listener.into_std()?;
-    let mut threads = IoThreads(None);
-    let runtime = threads.0.insert(
-        runtime::Builder::new_multi_thread()
-            .worker_threads(thread_count)
-            .thread_name("api-io")
-            .enable_all()
-            .build()?,
-    );
+    let (_threads, handle) = IoThreads::start(&context)?;
     let register_listener = |listener: std::net::TcpListener| {
-        let _guard = runtime.enter();
+        let _guard = handle.enter();
         listener.set_nonblocking(true)?;
         TcpListener::from_std(listener)
     };
-    let (mut tasks, handle) = (JoinSet::new(), runtime.handle());
+    let (mut tasks, handle) = (JoinSet::new(), &handle);
     tasks.spawn_on(wake_waiters(context.clone()), handle);
     tasks.spawn_on(wake_subscribers(context.clone()), handle);
     tasks.spawn_on(remove_idle_clients(context.clone()), handle);
@@ -127,8 +101,8 @@ async fn remove_idle_clients(context: Arc<Context>) {
     }
 }
 
-fn create_builder() -> Builder<TokioExecutor> {
-    let mut builder = Builder::new(TokioExecutor::new());
+fn create_builder<E>(executor: E) -> Builder<E> {
+    let mut builder = Builder::new(executor);
     // Without vectored writes, hyper would copy each response and end its lease.
     builder
         .http1()
@@ -147,7 +121,6 @@ struct Server {
     context: Arc<Context>,
     router: Router,
     cors: Option<CorsLayer>,
-    builder: Builder<TokioExecutor>,
 }
 
 impl Server {
@@ -241,9 +214,12 @@ impl Server {
                 None => tower::Service::call(&mut { dispatch }, request).right_future(),
             }
         });
-        let _ = self
-            .builder
-            .serve_connection(TokioIo::new(socket), service)
+        let executor = RequestExecutor::default();
+        let builder = create_builder(executor.clone());
+        executor
+            .run_connection(
+                builder.serve_connection(CoalescingSocket(TokioIo::new(socket)), service),
+            )
             .await;
         // Queued jobs can outlive the socket, and must not cause evictions.
         dispatcher.connection.close();
@@ -260,7 +236,7 @@ impl Server {
             );
             std::future::ready(Ok::<_, Infallible>(response))
         });
-        let mut builder = self.builder.clone();
+        let mut builder = create_builder(TokioExecutor::new());
         builder.http1().keep_alive(false);
         let _ = builder
             .serve_connection(TokioIo::new(socket), service)

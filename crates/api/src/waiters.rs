@@ -2,6 +2,7 @@
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use ahash::HashMap;
 use meterchain_types::TransactionId;
@@ -13,9 +14,12 @@ use crate::context::Context;
 use crate::wake_pacing::wake_in_batches;
 
 #[derive(Default)]
-pub struct Waiters(Mutex<HashMap<TransactionId, Signals>>);
+pub struct Waiters {
+    by_id: Mutex<HashMap<TransactionId, Signals>>,
+    request_count: AtomicUsize,
+}
 
-/// By address, since any number of requests can wait for one id.
+/// Sorted by address, since any number of requests can wait for one id.
 type Signals = SmallVec<[Arc<Notify>; 1]>;
 
 /// A request's interest in some transactions, which ends when it is dropped.
@@ -27,11 +31,16 @@ pub struct Registration<'a> {
 }
 
 impl Waiters {
+    pub fn get_request_count(&self) -> usize {
+        self.request_count.load(Ordering::Relaxed)
+    }
+
     pub fn register_ids(&self, ids: impl Iterator<Item = TransactionId>) -> Registration<'_> {
         let mut ids: SmallVec<[_; 1]> = ids.collect();
         ids.sort_unstable();
         ids.dedup();
-        let (signal, mut waiters) = (Arc::new(Notify::new()), self.0.lock());
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+        let (signal, mut waiters) = (Arc::new(Notify::new()), self.by_id.lock());
         for id in &ids {
             let signals = waiters.entry(*id).or_default();
             let index = signals.partition_point(|other| Arc::as_ptr(other) < Arc::as_ptr(&signal));
@@ -47,7 +56,8 @@ impl Waiters {
 
 impl Drop for Registration<'_> {
     fn drop(&mut self) {
-        let mut waiters = self.waiters.0.lock();
+        self.waiters.request_count.fetch_sub(1, Ordering::Relaxed);
+        let mut waiters = self.waiters.by_id.lock();
         for id in &self.ids {
             if let Entry::Occupied(mut entry) = waiters.entry(*id) {
                 let signals = entry.get_mut();
@@ -76,7 +86,7 @@ pub async fn wake_waiters(context: Arc<Context>) {
         height = header.height;
         let mut signals = Vec::new();
         {
-            let waiters = context.waiters.0.lock();
+            let waiters = context.waiters.by_id.lock();
             if !waiters.is_empty() {
                 for block in blocks.iter().flatten() {
                     let ids = block

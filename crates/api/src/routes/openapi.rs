@@ -2,8 +2,7 @@
 
 use meterchain_models::{ErrorResponse, Freshness, ReceiptDetail, schema};
 use utoipa::openapi::header::HeaderBuilder;
-use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
-use utoipa::openapi::{Content, Ref, RefOr, Required, ResponseBuilder};
+use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 use utoipa::{OpenApi, PartialSchema, ToSchema};
 
 use super::transactions::WaitCondition;
@@ -14,7 +13,7 @@ use crate::payload::JSON;
     info(
         title = "meterchain node API",
         version = "1",
-        description = "Every answer comes from final blocks. Quantities that can exceed 2^53 are decimal strings."
+        description = "Every answer comes from final blocks. Quantities that can exceed 2^53 are decimal strings. Any request may carry `Meterchain-Chain-Id`, to fail with `wrong_chain` on another chain, and `Meterchain-Min-Height`, to fail with `not_ready` unless the node reaches that height within 1 s."
     ),
     components(schemas(ErrorResponse, Freshness, ReceiptDetail, WaitCondition, schema::Hex))
 )]
@@ -27,18 +26,6 @@ pub struct Binary(#[expect(dead_code, reason = "only the schema is used")] Vec<u
 /// Adds the headers and the errors that all operations have.
 pub fn add_common_parts(document: &mut utoipa::openapi::OpenApi) {
     let chain_id: RefOr<_> = Ref::from_schema_name("Hash").into();
-    let parameters = [
-        (
-            "Meterchain-Chain-Id",
-            chain_id.clone(),
-            "Fail with `wrong_chain` on any other chain.",
-        ),
-        (
-            "Meterchain-Min-Height",
-            u64::schema(),
-            "Fail with `not_ready` unless the node reaches this height within 1 s.",
-        ),
-    ];
     let headers = [
         ("Meterchain-Chain-Id", chain_id, "The node's chain."),
         (
@@ -69,18 +56,6 @@ pub fn add_common_parts(document: &mut utoipa::openapi::OpenApi) {
         .flat_map(|item| [&mut item.get, &mut item.post])
         .flatten()
     {
-        for (name, schema, description) in &parameters {
-            let parameter = ParameterBuilder::new()
-                .name(*name)
-                .parameter_in(ParameterIn::Header)
-                .required(Required::False)
-                .schema(Some(schema.clone()))
-                .description(Some(*description));
-            operation
-                .parameters
-                .get_or_insert_default()
-                .push(parameter.build().into());
-        }
         let responses = &mut operation.responses.responses;
         if let Some(RefOr::T(success)) = responses.get_mut("200") {
             success.description = "Success.".to_owned();

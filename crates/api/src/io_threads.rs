@@ -1,0 +1,64 @@
+//! The threads that serve connections. Consensus and the relay do not use them, so no client can
+//! delay their tasks.
+
+use std::cell::Cell;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::context::Context;
+
+const MAX_DEFAULT_THREAD_COUNT: usize = 4;
+/// Under load, a thread wakes at most once in this time. A wake-up costs more than a request, so each
+/// then handles several, like a network card with interrupt moderation.
+const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(2);
+/// The number of requests waiting for finality from which the node counts as under load.
+const MIN_MODERATED_WAITERS: usize = 128;
+
+/// Stops the threads without blocking when it is dropped, which a runtime itself does not.
+pub struct IoThreads(Option<Runtime>);
+
+impl IoThreads {
+    pub fn start(context: &Arc<Context>) -> io::Result<(Self, Handle)> {
+        let thread_count = match context.config.io_threads {
+            Some(thread_count) => thread_count.get(),
+            None => std::thread::available_parallelism()?
+                .get()
+                .min(MAX_DEFAULT_THREAD_COUNT),
+        };
+        let context = context.clone();
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(thread_count)
+            .thread_name("api-io")
+            .on_thread_park(move || moderate_wake_rate(&context))
+            .enable_all()
+            .build()?;
+        let handle = runtime.handle().clone();
+        Ok((Self(Some(runtime)), handle))
+    }
+}
+
+impl Drop for IoThreads {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Runs when a thread has no more work.
+fn moderate_wake_rate(context: &Context) {
+    thread_local! {
+        static NEXT_WAKE_TIME: Cell<Instant> = Cell::new(Instant::now());
+    }
+    if context.waiters.get_request_count() >= MIN_MODERATED_WAITERS {
+        std::thread::sleep(
+            NEXT_WAKE_TIME
+                .get()
+                .saturating_duration_since(Instant::now()),
+        );
+        NEXT_WAKE_TIME.set(Instant::now() + MIN_WAKE_INTERVAL);
+    }
+}
