@@ -21,6 +21,7 @@ pub struct Subscriber {
     /// The first block that has been neither sent nor skipped.
     pub next_height: AtomicU64,
     pub last_height: u64,
+    pub connection_id: u64,
     pub signal: Arc<Notify>,
 }
 
@@ -65,8 +66,7 @@ pub async fn wake_subscribers(context: Arc<Context>) {
         context.wait_for_height(height + 1).await;
         let head = context.get_head();
         height = head.chain_state.header.height;
-        // One sender's receipts, other receipts, and no receipts.
-        let mut signals: [Vec<_>; 3] = Default::default();
+        let mut signals = Vec::new();
         for subscriber in context.subscribers.by_address.lock().values() {
             let has_match = (head.block.as_ref())
                 .is_none_or(|block| block.find_match(&subscriber.filter, 0).is_some());
@@ -77,15 +77,21 @@ pub async fn wake_subscribers(context: Arc<Context>) {
                     .compare_exchange(height, height + 1, Ordering::Relaxed, Ordering::Relaxed)
                     .is_ok();
             if !is_skipped {
+                // One sender's receipts, other receipts, and no receipts.
                 let priority = if has_match {
                     usize::from(subscriber.filter.sender.is_none())
                 } else {
                     2
                 };
-                signals[priority].push(subscriber.signal.clone());
+                signals.push((
+                    (priority, subscriber.connection_id),
+                    subscriber.signal.clone(),
+                ));
             }
         }
         drop(head);
-        wake_in_batches(signals.into_iter().flatten().collect()).await;
+        // The events of one HTTP/2 connection then share their writes.
+        signals.sort_unstable_by_key(|(order, _)| *order);
+        wake_in_batches(signals.into_iter().map(|(_, signal)| signal).collect()).await;
     }
 }

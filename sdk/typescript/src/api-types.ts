@@ -4,12 +4,12 @@ export interface components {
     /** @description The response of `GET /v1/accounts/{name}/history`. */
     AccountHistory: {
       /**
-       * Format: int64
+       * Format: uint64
        * @description The oldest block that the node stores. Another node may have earlier transactions.
        */
       first_height: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The height that the answer was read at.
        */
       height: number;
@@ -27,7 +27,7 @@ export interface components {
       /** @description The allowance and usage. */
       cpu: components["schemas"]["CpuUsage"];
       /**
-       * Format: int64
+       * Format: uint64
        * @description The height that the answer was read at.
        */
       height: number;
@@ -42,7 +42,7 @@ export interface components {
       /** @description The rights that the operator has delegated to the account. */
       role?: components["schemas"]["RoleInfo"];
       /**
-       * Format: int64
+       * Format: uint64
        * @description That block's slot.
        */
       slot: number;
@@ -58,7 +58,7 @@ export interface components {
        */
       threshold: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The resource charges that earlier bills could not cover, which the next bills collect.
        */
       unpaid_us?: number;
@@ -71,12 +71,12 @@ export interface components {
     /** @description The response of `GET /v1/blocks/{height}`, and the data of a stream's `block` event. */
     Block: components["schemas"]["BlockHeader"] & {
       /**
-       * Format: int64
+       * Format: uint64
        * @description The sum of their charges.
        */
       charged_us: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The number of all of the block's transactions.
        */
       transaction_count: number;
@@ -86,12 +86,12 @@ export interface components {
     /** @description A final block without its transactions. */
     BlockHeader: {
       /**
-       * Format: int64
+       * Format: uint64
        * @description The epoch whose parameters apply to the block.
        */
       epoch: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The height.
        */
       height: number;
@@ -104,19 +104,19 @@ export interface components {
       /** @description The source of the block's random bytes. */
       seed: components["schemas"]["Hash"];
       /**
-       * Format: int64
+       * Format: uint64
        * @description The slot.
        */
       slot: number;
       /** @description The state root after the block. */
       state_root: components["schemas"]["Hash"];
       /**
-       * Format: int64
+       * Format: uint64
        * @description The start of the slot, since the Unix epoch.
        */
       time_us: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The consensus view in that epoch.
        */
       view: number;
@@ -124,19 +124,19 @@ export interface components {
     /** @description The outcome and the bill of a final transaction. */
     BriefReceipt: {
       /**
-       * Format: int64
+       * Format: uint64
        * @description What entered the usage window; 0 for a rejection.
        */
       charged_us: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The bill.
        */
       cpu_us: number;
       /** @description Null if the transaction executed. */
       error_code: string | null;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The height of the transaction's block.
        */
       height: number;
@@ -150,7 +150,7 @@ export interface components {
       /** @description The id that signatures cover. */
       chain_id: components["schemas"]["Hash"];
       /**
-       * Format: int64
+       * Format: uint64
        * @description The epoch of the next block.
        */
       epoch: number;
@@ -170,22 +170,22 @@ export interface components {
     /** @description An epoch's parameters and the protocol's constants. */
     ChainParameters: components["schemas"]["Parameters"] & {
       /**
-       * Format: int64
+       * Format: uint64
        * @description The most slots from now to a transaction's `expiry_slot`.
        */
       max_lifetime_slots: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The factor between `scaled_usage` and microseconds.
        */
       precision: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The duration of a slot.
        */
       slot_duration_us: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The slots in which usage decays to zero.
        */
       window_slots: number;
@@ -194,7 +194,7 @@ export interface components {
     ContractInfo: {
       code_hash: components["schemas"]["Hash"] | null;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The height that the answer was read at.
        */
       height: number;
@@ -203,7 +203,7 @@ export interface components {
       /** @description The contract's name. */
       name: components["schemas"]["Name"];
       /**
-       * Format: int64
+       * Format: uint64
        * @description That block's slot.
        */
       slot: number;
@@ -221,12 +221,12 @@ export interface components {
       /** @description The largest `max_cpu_us` that the account can send. */
       available_us: components["schemas"]["Decimal"];
       /**
-       * Format: int64
+       * Format: uint64
        * @description The slot to which `scaled_usage` refers.
        */
       last_charged_slot: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The first slot in which `required_us` is available. Null if there is none, or without that parameter.
        */
       retry_slot: number | null;
@@ -240,7 +240,7 @@ export interface components {
     /** @description One version of a contract. */
     Deployment: {
       /**
-       * Format: int64
+       * Format: uint64
        * @description The first slot in which it runs.
        */
       activation_slot: number;
@@ -249,9 +249,9 @@ export interface components {
     };
     /** @description The configuration of one epoch. */
     Epoch: {
-      /** Format: int64 */
+      /** Format: uint64 */
       activation_height: number;
-      /** Format: int64 */
+      /** Format: uint64 */
       epoch: number;
       parameters: components["schemas"]["Parameters"];
       producers: components["schemas"]["Producer"][];
@@ -324,12 +324,12 @@ export interface components {
     /** @description How current a node is. It is the data of a stream's `status` event. */
     Freshness: {
       /**
-       * Format: int64
+       * Format: uint64
        * @description Its age, by the node's monotonic clock.
        */
       age_ms: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The height of the latest final block.
        */
       height: number;
@@ -343,12 +343,12 @@ export interface components {
       /** @description Consecutive headers. */
       blocks: components["schemas"]["BlockHeader"][];
       /**
-       * Format: int64
+       * Format: uint64
        * @description The node's final height.
        */
       final_height: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The oldest block that the node stores.
        */
       first_height: number;
@@ -360,7 +360,7 @@ export interface components {
       /** @description The payer's stored usage after the transaction. */
       scaled_usage_after: components["schemas"]["Decimal"];
       /**
-       * Format: int64
+       * Format: uint64
        * @description The time of its block.
        */
       time_us: number;
@@ -377,7 +377,7 @@ export interface components {
     /** @description The response of `GET /v1/status`. */
     NodeStatus: {
       /**
-       * Format: int64
+       * Format: uint64
        * @description The age of the latest final block, by the node's monotonic clock.
        */
       age_ms: number;
@@ -386,17 +386,17 @@ export interface components {
       /** @description Its id. */
       final_block_id: components["schemas"]["Hash"];
       /**
-       * Format: int64
+       * Format: uint64
        * @description The height of the latest final block.
        */
       final_height: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description Its slot.
        */
       final_slot: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The oldest block that the node stores.
        */
       first_height: number;
@@ -408,7 +408,7 @@ export interface components {
       /** @description The sum of their `max_cpu_us`. */
       pending_bill_us: components["schemas"]["Decimal"];
       /**
-       * Format: int64
+       * Format: uint64
        * @description The number of transactions in the mempool.
        */
       pending_count: number;
@@ -431,19 +431,19 @@ export interface components {
     Outcome: "executed" | "failed" | "rejected";
     /** @description The limits and rates that the operator can change between epochs. */
     Parameters: {
-      /** Format: int64 */
+      /** Format: uint64 */
       deployment_delay_slots: number;
-      /** Format: int64 */
+      /** Format: uint64 */
       fuel_per_slot: number;
-      /** Format: int64 */
+      /** Format: uint64 */
       max_block_bytes: number;
-      /** Format: int64 */
+      /** Format: uint64 */
       max_fuel_per_us: number;
-      /** Format: int64 */
+      /** Format: uint64 */
       max_transaction_cpu_us: number;
-      /** Format: int64 */
+      /** Format: uint64 */
       min_fuel_per_us: number;
-      /** Format: int64 */
+      /** Format: uint64 */
       min_transaction_cpu_us: number;
     };
     /** @description A voting node. */
@@ -455,12 +455,12 @@ export interface components {
     /** @description The response of `GET /v1/producers`. */
     ProducerList: {
       /**
-       * Format: int64
+       * Format: uint64
        * @description The epoch of the next block.
        */
       epoch: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The height that the answer was read at.
        */
       height: number;
@@ -472,7 +472,7 @@ export interface components {
       /** @description Null if the node is stale, or if the producer has not had its turns yet. */
       is_live: boolean | null;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The latest of those blocks that it made.
        */
       last_height: number | null;
@@ -507,7 +507,7 @@ export interface components {
       /** @description The bytes of arguments that do not match the ABI. */
       args_hex?: components["schemas"]["Hex"];
       /**
-       * Format: int64
+       * Format: uint64
        * @description What entered the usage window; 0 for a rejection.
        */
       charged_us: number;
@@ -519,7 +519,7 @@ export interface components {
       /** @description The called contract. */
       contract: components["schemas"]["Name"];
       /**
-       * Format: int64
+       * Format: uint64
        * @description The bill.
        */
       cpu_us: number;
@@ -532,12 +532,12 @@ export interface components {
       /** @description The calls after a draw that failed. Absent if there is none. */
       failed_calls?: components["schemas"]["FailedCall"][];
       /**
-       * Format: int64
+       * Format: uint64
        * @description The deterministic work count.
        */
       fuel: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The height of its block.
        */
       height: number;
@@ -546,7 +546,7 @@ export interface components {
       /** @description What the contract read from the producer, in order. */
       inputs: components["schemas"]["RecordedInput"][];
       /**
-       * Format: int64
+       * Format: uint64
        * @description The sender's limit on the bill.
        */
       max_cpu_us: number;
@@ -564,7 +564,7 @@ export interface components {
       /** @description The account that sent it. */
       sender: components["schemas"]["Name"];
       /**
-       * Format: int64
+       * Format: uint64
        * @description The slot of its block.
        */
       slot: number;
@@ -582,7 +582,7 @@ export interface components {
           /** @enum {string} */
           kind: "time";
           /**
-           * Format: int64
+           * Format: uint64
            * @description The time in microseconds since the Unix epoch.
            */
           value: number;
@@ -591,7 +591,7 @@ export interface components {
           /** @enum {string} */
           kind: "cpu";
           /**
-           * Format: int64
+           * Format: uint64
            * @description The CPU time in microseconds.
            */
           value: number;
@@ -614,7 +614,7 @@ export interface components {
     /** @description An account's delegated rights. */
     RoleInfo: {
       /**
-       * Format: int64
+       * Format: uint64
        * @description How often the account can use them now.
        */
       available_action_count: number;
@@ -635,7 +635,7 @@ export interface components {
     /** @description The response of `GET /v1/contracts/{name}/tables/{table}/rows/{key}`. */
     RowInfo: components["schemas"]["Row"] & {
       /**
-       * Format: int64
+       * Format: uint64
        * @description The height that the answer was read at.
        */
       height: number;
@@ -645,7 +645,7 @@ export interface components {
     /** @description The response of `GET /v1/contracts/{name}/tables/{table}/rows`. */
     RowPage: {
       /**
-       * Format: int64
+       * Format: uint64
        * @description The height that the page was read at. Pass it as `height` for the next page.
        */
       height: number;
@@ -658,7 +658,7 @@ export interface components {
     /** @description The actions of one contract, for a limited time. */
     Session: {
       contract: components["schemas"]["Name"];
-      /** Format: int64 */
+      /** Format: uint64 */
       expiry_slot: number;
     };
     /** @description A line of `tx sign`'s output. The signatures are not checked. */
@@ -672,7 +672,7 @@ export interface components {
       /** @description The contracts' debug and panic messages, which no block stores. */
       logs?: components["schemas"]["SimulationLog"][];
       /**
-       * Format: int64
+       * Format: uint64
        * @description A `max_cpu_us` with which no producer can fail the transaction as `cpu_exceeded`.
        */
       suggested_max_cpu_us: number;

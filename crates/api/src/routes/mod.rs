@@ -60,18 +60,9 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(rows::get_row))
 }
 
-/// Returns the text of `/openapi.json`.
-fn render_openapi_document() -> String {
-    let mut document = list_routes().into_openapi();
-    openapi::add_common_parts(&mut document);
-    document
-        .to_pretty_json()
-        .expect("the document has only string keys")
-        + "\n"
-}
-
 pub fn create_router() -> Router {
-    static DOCUMENT: LazyLock<String> = LazyLock::new(render_openapi_document);
+    static DOCUMENT: LazyLock<String> =
+        LazyLock::new(|| openapi::render_document(list_routes().into_openapi()));
     Router::from(list_routes())
         .route(
             "/openapi.json",

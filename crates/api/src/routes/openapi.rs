@@ -1,6 +1,7 @@
 //! Completes the OpenAPI document that the routes' attributes and the models describe.
 
 use meterchain_models::{ErrorResponse, Freshness, ReceiptDetail, schema};
+use serde_json::{Value, json};
 use utoipa::openapi::header::HeaderBuilder;
 use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
 use utoipa::{OpenApi, PartialSchema, ToSchema};
@@ -23,8 +24,37 @@ pub struct BaseDocument;
 #[schema(value_type = String, format = Binary)]
 pub struct Binary(#[expect(dead_code, reason = "only the schema is used")] Vec<u8>);
 
+/// Returns the text of `document` with what its attributes cannot express.
+pub fn render_document(mut document: utoipa::openapi::OpenApi) -> String {
+    add_common_parts(&mut document);
+    let mut document = json!(document);
+    // A full receipt is a valid brief one too, which `oneOf` would forbid.
+    let receipt = &mut document["components"]["schemas"]["SelectedReceipt"];
+    if let Some(variants) = receipt
+        .as_object_mut()
+        .and_then(|schema| schema.remove("oneOf"))
+    {
+        receipt["anyOf"] = variants;
+    }
+    widen_integers(&mut document);
+    format!("{document:#}\n")
+}
+
+/// utoipa gives `u64` the format of `i64`, which has half of the range.
+fn widen_integers(value: &mut Value) {
+    match value {
+        Value::Object(schema) if schema.get("format").is_some_and(|format| format == "int64") => {
+            schema.insert("format".to_owned(), "uint64".into());
+            schema.insert("maximum".to_owned(), u64::MAX.into());
+        }
+        Value::Object(fields) => fields.values_mut().for_each(widen_integers),
+        Value::Array(items) => items.iter_mut().for_each(widen_integers),
+        _ => {}
+    }
+}
+
 /// Adds the headers and the errors that all operations have.
-pub fn add_common_parts(document: &mut utoipa::openapi::OpenApi) {
+fn add_common_parts(document: &mut utoipa::openapi::OpenApi) {
     let chain_id: RefOr<_> = Ref::from_schema_name("Hash").into();
     let headers = [
         ("Meterchain-Chain-Id", chain_id, "The node's chain."),

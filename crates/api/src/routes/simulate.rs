@@ -1,11 +1,13 @@
 //! Runs a transaction against the final state without storing anything.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use axum::body::Body;
 use axum::response::Response;
 use meterchain_chain::ChainState;
 use meterchain_models::{Simulation, SimulationLog, SimulationWarning, schema};
+use meterchain_platform::{Clocks, CpuClock};
 use meterchain_types::{
     AbiFingerprint, BlockEntry, Hash, Name, Refusal, SignedTransaction, SystemAction, Transaction,
     TransactionOptions, decimal,
@@ -85,6 +87,20 @@ struct RequestSummary<'a> {
     action: Option<Name>,
 }
 
+/// Counts only the time in which the thread runs. A simulation has a low priority, so on a busy node
+/// real time would end an ordinary action as `time_exceeded`.
+struct RunningTimeClock(Arc<dyn CpuClock>);
+
+impl CpuClock for RunningTimeClock {
+    fn thread_cpu_ns(&self) -> u64 {
+        self.0.thread_cpu_ns()
+    }
+
+    fn monotonic_ns(&self) -> u64 {
+        self.0.thread_cpu_ns()
+    }
+}
+
 /// Run an action on the final state without storing anything
 #[utoipa::path(
     post,
@@ -146,7 +162,10 @@ fn run_simulation(
         .simulate(
             head,
             &transaction,
-            services.clocks.clone(),
+            Clocks {
+                wall: services.clocks.wall.clone(),
+                cpu: Arc::new(RunningTimeClock(services.clocks.cpu.clone())),
+            },
             Hash(rand::random()),
         )?
         .map_err(|refusal| match refusal {

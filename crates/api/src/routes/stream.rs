@@ -36,6 +36,10 @@ const STATUS_INTERVAL: Duration = Duration::from_secs(5);
 const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A chunk ends with the receipt that takes it beyond this size.
 const CHUNK_BYTES: usize = 28 << 10;
+/// A stream that has produced this much without waiting for a block waits for a bulk turn.
+const MAX_BURST_BYTES: usize = 8 << 10;
+/// What a skipped block counts towards that.
+const SKIPPED_BLOCK_BYTES: usize = 64;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -67,6 +71,8 @@ struct Subscription {
     detail: ReceiptDetail,
     /// The height and the next entry of a block that has been sent in part.
     position: Option<(u64, usize)>,
+    /// What has been produced since the last wait.
+    burst_bytes: usize,
     has_failed: bool,
     _lease: Lease,
 }
@@ -80,7 +86,7 @@ struct Subscription {
         StreamOptions,
         ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "Resume after this height. Overrides `from_height`.")
     ),
-    responses((status = OK, body = String, content_type = "text/event-stream"))
+    responses((status = OK, content(("text/event-stream"))))
 )]
 pub async fn stream_blocks(
     RequestScope {
@@ -126,6 +132,7 @@ pub async fn stream_blocks(
         should_skip_empty: options.skip_empty.unwrap_or_default(),
         next_height: start_height.into(),
         last_height: options.to_height.unwrap_or(u64::MAX),
+        connection_id: connection.id,
         signal: Arc::default(),
     });
     context.subscribers.add_subscriber(&subscriber);
@@ -136,6 +143,7 @@ pub async fn stream_blocks(
         subscriber,
         detail: options.receipts.unwrap_or_default(),
         position: None,
+        burst_bytes: MAX_BURST_BYTES,
         has_failed: false,
     };
     let chunks = stream::unfold(subscription, async |mut subscription| {
@@ -157,7 +165,7 @@ pub async fn stream_blocks(
 impl Subscription {
     /// Returns the next part of the stream, or `None` at its end.
     async fn create_chunk(&mut self) -> Option<Vec<u8>> {
-        let (status_time, mut is_woken) = (Instant::now() + STATUS_INTERVAL, false);
+        let status_time = Instant::now() + STATUS_INTERVAL;
         loop {
             let next_height = self.subscriber.next_height.load(Ordering::Relaxed);
             let (height, start_index) = self.position.unwrap_or((next_height, 0));
@@ -166,18 +174,18 @@ impl Subscription {
             }
             let is_final = height <= self.context.get_head().chain_state.header.height;
             if !is_final {
-                is_woken = timeout_at(status_time, self.subscriber.signal.notified())
-                    .await
-                    .is_ok();
-                if is_woken {
-                    continue;
+                self.burst_bytes = 0;
+                match timeout_at(status_time, self.subscriber.signal.notified()).await {
+                    Ok(()) => continue,
+                    Err(_) => return Some(self.create_status_event()),
                 }
             }
-            if self.position.is_none() && !is_woken && Instant::now() >= status_time {
-                return Some(self.create_status_event());
-            }
-            if !std::mem::take(&mut is_woken) {
+            if self.burst_bytes >= MAX_BURST_BYTES {
+                self.burst_bytes = 0;
                 Box::pin(self.context.subscribers.wait_for_bulk_turn()).await;
+                if self.position.is_none() && Instant::now() >= status_time {
+                    return Some(self.create_status_event());
+                }
             }
             let block = match self.context.get_cached_block(height) {
                 Some(block) => Ok(block),
@@ -191,6 +199,7 @@ impl Subscription {
                 Ok(block) => self.encode_chunk(&block, start_index),
                 Err(error) => self.create_error_event(error),
             };
+            self.burst_bytes += chunk.len().max(SKIPPED_BLOCK_BYTES);
             if !chunk.is_empty() {
                 return Some(chunk);
             }

@@ -1,6 +1,7 @@
 //! An API server whose blocks the test produces.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use base64::Engine;
@@ -10,7 +11,7 @@ use commonware_runtime::tokio::{Config, Runner};
 use meterchain_abi::Abi;
 use meterchain_api::{Api, ApiConfig, Services};
 use meterchain_mempool::{Admission, AdmissionConfig, Mempool, MempoolConfig};
-use meterchain_platform::Clocks;
+use meterchain_platform::{Clocks, CpuClock, SystemClock};
 use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem, StateStore};
 use meterchain_testkit::{ARCADE_CODE, TestChain};
 use meterchain_types::{Block, FinalBlock, SignedTransaction};
@@ -30,6 +31,20 @@ pub struct TestServer {
     pub mempool: Mempool,
     pub client: Client,
     pub url: String,
+}
+
+/// The clock of a simulation thread on a saturated machine: 1 s of real time passes between readings.
+#[derive(Default)]
+struct PreemptedClock(AtomicU64);
+
+impl CpuClock for PreemptedClock {
+    fn thread_cpu_ns(&self) -> u64 {
+        SystemClock.thread_cpu_ns()
+    }
+
+    fn monotonic_ns(&self) -> u64 {
+        self.0.fetch_add(1_000_000_000, Ordering::Relaxed)
+    }
 }
 
 /// Returns the defaults, except that the time between a test's blocks does not make the node stale.
@@ -93,7 +108,10 @@ pub fn run_with_mempool_config(
                 Clocks::system(),
                 AdmissionConfig::default(),
             ),
-            clocks: Clocks::system(),
+            clocks: Clocks {
+                cpu: Arc::new(PreemptedClock::default()),
+                ..Clocks::system()
+            },
             is_devnet: true,
             list_skipped_producers: Arc::new(|| None),
             producer_key: None,
