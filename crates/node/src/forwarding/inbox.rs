@@ -20,6 +20,8 @@ const MAX_BYTES_PER_PEER: usize = 16 << 20;
 /// Less than this is left to the builder, which verifies it in one batch.
 const MIN_PREFETCH_BYTES: usize = 32 * 1024;
 const PREFETCH_TRANSACTION_COUNT: usize = 1024;
+/// The candidates that keep the builder busy until the next batches are verified.
+const MIN_BUILDER_COUNT: usize = 256;
 /// Nothing is verified ahead while the builder has this many candidates, since many will not run.
 const MAX_VERIFIED_AHEAD_COUNT: usize = 4 * PREFETCH_TRANSACTION_COUNT;
 
@@ -83,18 +85,23 @@ impl Inbox {
     }
 
     /// Returns what has arrived for `round`. The builder still holds `builder_count` light
-    /// candidates from earlier calls.
-    pub fn take_candidates(&self, round: Round, builder_count: usize) -> Vec<Candidate> {
+    /// candidates from earlier calls, and `is_busy` if its last step ran out of time.
+    pub fn take_candidates(
+        &self,
+        round: Round,
+        builder_count: usize,
+        is_busy: bool,
+    ) -> Vec<Candidate> {
         let mut queues = self.queues.lock();
         let mut candidates = Vec::new();
         if queues.verified_round == round {
             candidates = std::mem::take(&mut queues.verified);
         }
         queues.builder_count = builder_count;
-        // Enough verified work lets the rest wait for one step, during which it is verified too.
-        let max_count = match candidates.len() {
-            PREFETCH_TRANSACTION_COUNT.. if queues.needs_prefetch(round) => 0,
-            _ => usize::MAX,
+        // A builder with enough work leaves decoding and verification to the other thread.
+        let max_count = match candidates.len() + if is_busy { builder_count } else { 0 } {
+            MIN_BUILDER_COUNT.. => 0,
+            _ => PREFETCH_TRANSACTION_COUNT,
         };
         let batches = queues.take_batches(round, max_count);
         if queues.needs_prefetch(round) {
@@ -103,6 +110,13 @@ impl Inbox {
         drop(queues);
         candidates.extend(decode_batches(batches));
         candidates
+    }
+
+    /// Returns whether so much is waiting for `round` that the builder should not pause.
+    pub fn has_backlog(&self, round: Round) -> bool {
+        let queues = self.queues.lock();
+        queues.verified_round == round && !queues.verified.is_empty()
+            || queues.count_queued_bytes(round) >= MIN_PREFETCH_BYTES
     }
 
     /// Waits until the open round has a backlog that is worth verifying ahead of the builder.
@@ -177,14 +191,18 @@ fn decode_batches(batches: Vec<(Name, Vec<u8>)>) -> impl Iterator<Item = Candida
 }
 
 impl Queues {
-    fn needs_prefetch(&self, round: Round) -> bool {
+    fn count_queued_bytes(&self, round: Round) -> usize {
         let queues = self.peers.values().filter(|queue| queue.round == round);
+        queues.map(|queue| queue.queued_bytes).sum()
+    }
+
+    fn needs_prefetch(&self, round: Round) -> bool {
         let held_count = match self.verified_round == round {
             true => self.verified.len() + self.builder_count,
             false => 0,
         };
         held_count < MAX_VERIFIED_AHEAD_COUNT
-            && queues.map(|queue| queue.queued_bytes).sum::<usize>() >= MIN_PREFETCH_BYTES
+            && self.count_queued_bytes(round) >= MIN_PREFETCH_BYTES
     }
 
     /// Takes one batch from each peer in turn, until they hold about `max_count` transactions.
@@ -237,8 +255,28 @@ mod tests {
     }
 
     fn take_transactions(inbox: &Inbox, round: Round) -> Vec<SignedTransaction> {
-        let candidates = inbox.take_candidates(round, 0).into_iter();
+        let candidates = inbox.take_candidates(round, 0, false).into_iter();
         candidates.map(|candidate| candidate.transaction).collect()
+    }
+
+    #[test]
+    fn busy_builder_decodes_nothing_and_an_idle_one_a_bounded_amount() {
+        let (inbox, [transaction, ..]) = create_inbox();
+        for _ in 0..8 {
+            push_batch(
+                &inbox,
+                "p1",
+                ROUND,
+                &[&transaction; BATCH_TRANSACTION_COUNT],
+            );
+        }
+        let results = [true, false, false].map(|is_busy| {
+            let count = inbox
+                .take_candidates(ROUND, MIN_BUILDER_COUNT, is_busy)
+                .len();
+            (count, inbox.has_backlog(ROUND))
+        });
+        assert_eq!(results, [(0, true), (1_024, true), (1_024, false)]);
     }
 
     #[test]
@@ -249,7 +287,7 @@ mod tests {
         inbox.push(parse_name("p1"), ROUND, vec![0xff; 9]);
         push_batch(&inbox, "p1", ROUND, &[&forged, &valid, &included]);
         inbox.verify_ahead(ROUND, |transaction| *transaction == included);
-        let [candidate] = &inbox.take_candidates(ROUND, 0)[..] else {
+        let [candidate] = &inbox.take_candidates(ROUND, 0, false)[..] else {
             panic!("expected one candidate");
         };
         assert_eq!(

@@ -78,18 +78,29 @@ impl TransactionSource {
     }
 
     /// Queues the transactions that have arrived since the last call.
-    pub fn collect_arrivals(&mut self, is_on_branch: impl Fn(&TransactionId) -> bool) {
+    pub fn collect_arrivals(
+        &mut self,
+        is_busy: bool,
+        is_on_branch: impl Fn(&TransactionId) -> bool,
+    ) {
         let builder_count = self.scheduler.get_queued_count(Lane::Light);
         for (lane, count) in Lane::ALL.into_iter().zip(LOCAL_COUNTS) {
             self.take_local(lane, count, &is_on_branch);
         }
-        let forwarded = self.inbox.take_candidates(self.round, builder_count);
+        let forwarded = self
+            .inbox
+            .take_candidates(self.round, builder_count, is_busy);
         self.scheduler.push_candidates(forwarded);
     }
 
     /// Returns the number of light transactions that have arrived and not run.
     pub fn get_backlog_count(&self) -> usize {
         self.scheduler.get_queued_count(Lane::Light)
+    }
+
+    /// Returns whether many forwarded transactions wait to be collected.
+    pub fn has_waiting_arrivals(&self) -> bool {
+        self.inbox.has_backlog(self.round)
     }
 
     /// Returns correctly signed transactions to run now, if there are any.

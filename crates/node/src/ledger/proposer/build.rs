@@ -96,7 +96,8 @@ impl Build {
             (self.policy).plan_step(start_time, seal_time, self.builder.get_usage(), allowance);
         let first_index = self.builder.get_entries().len();
         if !self.is_full() {
-            self.source.collect_arrivals(|id| self.builder.contains(id));
+            self.source
+                .collect_arrivals(self.has_backlog, |id| self.builder.contains(id));
         }
         let mut has_backlog = false;
         while !has_backlog && self.execute_batch(seal_time, limit)? {
@@ -113,7 +114,7 @@ impl Build {
             .finish_step(self.timers.get_uptime() - start_time);
         self.limit_unhashed_writes(seal_time)?;
         self.has_backlog = has_backlog;
-        if has_backlog {
+        if has_backlog || !self.is_full() && self.source.has_waiting_arrivals() {
             return Ok(start_time);
         }
         let time_until_seal = seal_time.saturating_sub(start_time);
@@ -125,7 +126,8 @@ impl Build {
         if self.is_full() {
             return 0;
         }
-        self.source.collect_arrivals(|id| self.builder.contains(id));
+        self.source
+            .collect_arrivals(self.has_backlog, |id| self.builder.contains(id));
         self.source.get_backlog_count()
     }
 
