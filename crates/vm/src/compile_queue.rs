@@ -15,7 +15,6 @@ use crate::code_cache::CodeCache;
 use crate::compiler_process::CompilerProcess;
 use crate::contract::{Code, CodeKey, Contract, PreparedModule};
 use crate::native::NativeCode;
-use crate::to_fault;
 
 /// How many modules can wait that no call has needed yet. A newer one displaces the oldest.
 pub const MAX_PREFETCH_COUNT: usize = 16;
@@ -93,12 +92,16 @@ impl CompileQueue {
 
     fn run_jobs(&self) {
         while let Some(job) = self.take_job() {
+            let code_hash = match &job {
+                Job::Hot(module) => module.key.code_hash,
+                Job::Prefetch(prefetch) => prefetch.code_hash,
+            };
             let result = self.activity.track_work(|| match job {
                 Job::Hot(module) => self.compile_module(module),
                 Job::Prefetch(prefetch) => self.prefetch_module(&prefetch),
             });
             if let Err(error) = result {
-                tracing::warn!(%error, "a contract runs in the interpreter");
+                tracing::warn!(%code_hash, %error, "a contract runs in the interpreter");
             }
         }
     }
@@ -155,7 +158,7 @@ impl CompileQueue {
                 {
                     code.record_compiler_failure();
                 }
-                Err(to_fault(format!("module {}: {error}", key.code_hash)))
+                Err(error)
             }
         }
     }
