@@ -48,17 +48,7 @@ impl<B: Batch> Executor<B> {
         } = self;
         lookahead.start_reads(block, batch, index, is_cancelled);
         if index.is_multiple_of(PREFETCH_LENGTH) {
-            let indexes = (index..batch.len()).take(PREFETCH_LENGTH);
-            let transactions = indexes.map(|index| batch.get_transaction(index));
-            SignedTransaction::prefetch_all(transactions.clone());
-            if speculation.is_none() {
-                let predictor = block.key_predictor.lock();
-                let mut keys = Vec::with_capacity(4 * PREFETCH_LENGTH);
-                keys.extend(
-                    transactions.flat_map(|transaction| predictor.predict_keys(transaction)),
-                );
-                block.writes.map.preload_keys(&keys, &block.parent.state);
-            }
+            prefetch_group(block, batch, index, speculation.is_none());
         }
         let mut state = TransactionState::new(block.get_state(), None);
         let mut result = speculation
@@ -98,5 +88,19 @@ impl<B: Batch> Executor<B> {
                 .visit_read_keys(|keys| block.key_predictor.lock().record_reads(transaction, keys));
         }
         Ok(attempt.try_map(|run| run.into_output(state))?)
+    }
+}
+
+/// Reads the transactions from `index` on into the CPU cache. In a serial batch it does the same
+/// for their keys; otherwise the workers read those.
+fn prefetch_group(block: &SharedBlock, batch: &impl Batch, index: usize, is_serial: bool) {
+    let indexes = (index..batch.len()).take(PREFETCH_LENGTH);
+    let transactions = indexes.map(|index| batch.get_transaction(index));
+    SignedTransaction::prefetch_all(transactions.clone());
+    if is_serial {
+        let predictor = block.key_predictor.lock();
+        let mut keys = Vec::with_capacity(4 * PREFETCH_LENGTH);
+        keys.extend(transactions.flat_map(|transaction| predictor.predict_keys(transaction)));
+        block.writes.map.preload_keys(&keys, &block.parent.state);
     }
 }

@@ -171,6 +171,28 @@ fn create_stored_state(commitment: Commitment, writes: WriteSet, cache_bytes: us
 }
 
 #[test]
+fn batch_lookup_finds_exactly_the_keys_whose_pages_are_in_memory() {
+    let writes = create_numbered_writes(20_000);
+    let state = create_stored_state(Commitment::Ordered, writes, usize::MAX).open_reader();
+    let keys: [&[u8]; 3] = [b"key19999", b"key7", b"key7x"];
+    let list_resident_values = || {
+        let mut values = BTreeMap::new();
+        state.visit_resident_values(&keys, |index, value| {
+            assert_eq!(values.insert(index, value.map(Vec::from)), None);
+        });
+        Vec::from_iter(values)
+    };
+    assert_eq!(list_resident_values(), []);
+    for key in &keys[1..] {
+        state.get(key).unwrap();
+    }
+    assert_eq!(
+        list_resident_values(),
+        [(1, Some("value7".into())), (2, None)]
+    );
+}
+
+#[test]
 fn changed_or_missing_page_gives_a_fault() {
     let store = create_stored_state(Commitment::Ordered, create_numbered_writes(20_000), 0);
     let pages = store.log.pages.lock().clone();

@@ -63,6 +63,10 @@ impl ModelledState {
             assert!(self.state.prove(key).unwrap().verify(&root, key, value));
         }
         self.assert_reads_match(&self.state, probe_keys);
+        let keys = Vec::from_iter(probe_keys.iter().map(|key| &key[..]));
+        self.state.visit_resident_values(&keys, |index, value| {
+            assert_eq!(value, self.entries.get(keys[index]).map(|value| &value[..]));
+        });
     }
 
     /// Checks reads and scans of `reader` at each of `probe_keys`.
