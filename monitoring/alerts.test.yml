@@ -240,3 +240,29 @@ tests:
           - exp_labels: { severity: warning, job: meterchain, instance: faulty }
             exp_annotations:
               summary: The disk will be full within a day.
+  - interval: 30s
+    input_series:
+      - series: meterchain_archive_errors{job="meterchain",instance="healthy"}
+        values: 0 1x19
+      - series: meterchain_archive_errors{job="meterchain",instance="faulty"}
+        values: 0+1x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainArchiveFailing
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: The archive is unreachable, full or damaged. The node's log has the cause.
+  - interval: 30s
+    input_series:
+      - series: meterchain_unarchived_blocks{job="meterchain",instance="healthy"}
+        values: 130x20
+      - series: meterchain_unarchived_blocks{job="meterchain",instance="faulty"}
+        values: 1000+60x20
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainArchiveBehind
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: Ten minutes of blocks are not in the archive, so the node cannot prune them.

@@ -91,6 +91,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The disk will be full within a day.
+      - alert: MeterchainArchiveFailing
+        expr: changes(meterchain_archive_errors[5m]) > 0
+        for: 7m
+        labels: { severity: warning }
+        annotations:
+          summary: The archive is unreachable, full or damaged. The node's log has the cause.
+      - alert: MeterchainArchiveBehind
+        expr: meterchain_unarchived_blocks > 1200
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Ten minutes of blocks are not in the archive, so the node cannot prune them.
       - alert: MeterchainDiskFull
         expr: meterchain_disk_available_bytes < 2 ^ 29
         labels: { severity: critical }

@@ -25,6 +25,8 @@ use crate::waiters::Waiters;
 const MAX_RECENT_BLOCK_BYTES: usize = 144 << 20;
 const MAX_STORED_BLOCK_BYTES: usize = 48 << 20;
 const READ_QUEUE_LENGTH: usize = 4_096;
+const ARCHIVE_THREAD_COUNT: usize = 4;
+const ARCHIVE_QUEUE_LENGTH: usize = 64;
 const SIMULATION_QUEUE_LENGTH: usize = 1_024;
 
 pub(crate) struct Context {
@@ -41,6 +43,8 @@ pub(crate) struct Context {
     pub waiters: Waiters,
     pub subscribers: Subscribers,
     pub reads: FairPool,
+    /// Reads that can wait for the archive, and so must not occupy the threads of `reads`.
+    archive_reads: FairPool,
     pub simulations: FairPool,
     pub connections: Arc<ConnectionTable>,
     pub rates: ClientRateLimiter,
@@ -67,6 +71,7 @@ impl Context {
             waiters: Waiters::default(),
             subscribers: Subscribers::default(),
             reads: FairPool::new("read", config.read_threads, READ_QUEUE_LENGTH),
+            archive_reads: FairPool::new("archive", ARCHIVE_THREAD_COUNT, ARCHIVE_QUEUE_LENGTH),
             simulations: FairPool::new(
                 "simulation",
                 config.simulation_threads,
@@ -117,6 +122,17 @@ impl Context {
 
     pub fn get_cached_block(&self, height: u64) -> Option<Arc<IndexedBlock>> {
         (self.recent_blocks.get_block(height)).or_else(|| self.stored_blocks.get_block(height))
+    }
+
+    pub fn select_read_pool(&self, reads_archive: bool) -> &FairPool {
+        match reads_archive {
+            true => &self.archive_reads,
+            false => &self.reads,
+        }
+    }
+
+    pub fn is_archived(&self, height: u64) -> bool {
+        self.services.history.is_only_in_archive(height)
     }
 
     /// Returns the height of the oldest stored block.

@@ -37,9 +37,32 @@ impl RequestScope {
     }
 
     /// Answers with what `read` returns on a read thread.
-    pub async fn read_payload<Read>(self, read: Read) -> ApiResult<Response>
+    pub async fn read_payload(
+        self,
+        read: impl FnOnce(&Self) -> ApiResult<Payload> + Send + 'static,
+    ) -> ApiResult<Response> {
+        self.read_stored_payload(false, read).await
+    }
+
+    /// Like [`Self::read_payload`], but on an archive thread if `reads_archive`.
+    pub async fn read_stored_payload(
+        self,
+        reads_archive: bool,
+        read: impl FnOnce(&Self) -> ApiResult<Payload> + Send + 'static,
+    ) -> ApiResult<Response> {
+        self.run_read(reads_archive, |scope| {
+            Ok(read(scope)?.into_response(&scope.connection))
+        })
+        .await
+    }
+
+    pub async fn run_read<T: Send + 'static, Read>(
+        self,
+        reads_archive: bool,
+        read: Read,
+    ) -> ApiResult<T>
     where
-        Read: FnOnce(&Self) -> ApiResult<Payload> + Send + 'static,
+        Read: FnOnce(&Self) -> ApiResult<T> + Send + 'static,
     {
         // Each route has its own closure type, and so is one kind of work.
         let kind = std::any::TypeId::of::<Read>();
@@ -47,9 +70,12 @@ impl RequestScope {
         let context = self.context.clone();
         let job = move || {
             self.context.connections.block_for_room(Resource::Bytes);
-            Ok(read(&self)?.into_response(&self.connection))
+            read(&self)
         };
-        context.reads.run_job(flow, job).await
+        context
+            .select_read_pool(reads_archive)
+            .run_job(flow, job)
+            .await
     }
 }
 

@@ -97,6 +97,9 @@ impl StatusTracker<'_> {
     async fn search_history(&mut self, lookups: Vec<(usize, TransactionId)>) -> ApiResult<()> {
         let (context, detail) = (self.context.clone(), self.detail);
         let connection = self.connection.clone();
+        let history = &context.services.history;
+        let reads_archive =
+            (lookups.iter()).any(|(_, id)| history.searches_archive(id.expiry_slot()));
         let search = move || {
             context.connections.block_for_room(Resource::Bytes);
             let head = context.get_head();
@@ -113,7 +116,11 @@ impl StatusTracker<'_> {
             Ok((results?, decoder.decoded_bytes, lease))
         };
         let flow = Flow::new(self.connection.client, "lookup", self.connection.id);
-        let (results, decoded_bytes, _lease) = self.context.reads.run_job(flow, search).await?;
+        let (results, decoded_bytes, _lease) = self
+            .context
+            .select_read_pool(reads_archive)
+            .run_job(flow, search)
+            .await?;
         self.lease.add_amount(decoded_bytes);
         for (index, result) in results {
             self.results[index] = result;

@@ -114,8 +114,19 @@ impl Chain {
         parent: &ChainState,
         block: &Block,
     ) -> Result<ChainState, BlockError> {
+        self.replay_block(parent, block, true)
+    }
+
+    /// Like [`Self::apply_block`], but skips the transactions' signatures unless `checks_signatures`.
+    /// The header commits to them, so a block that was verified before needs no second check.
+    pub fn replay_block(
+        &self,
+        parent: &ChainState,
+        block: &Block,
+        checks_signatures: bool,
+    ) -> Result<ChainState, BlockError> {
         let mut replayer = BlockReplayer::new(self, parent, block.header.context())?;
-        replayer.replay(&self.verify_signatures(block.entries.clone(), |_| false)?)?;
+        replayer.replay(&self.verify_signatures(block.entries.clone(), |_| !checks_signatures)?)?;
         replayer.finish(&block.header)
     }
 

@@ -12,6 +12,7 @@ mod delegation;
 mod demo;
 mod devnet;
 mod epoch;
+mod export;
 mod files;
 mod genesis;
 mod key;
@@ -114,6 +115,9 @@ enum Command {
     /// Exports and imports final blocks
     #[command(subcommand)]
     Blocks(backup::BlocksCommand),
+    /// Saves receipts, events or a table as CSV or Parquet
+    #[command(subcommand)]
+    Export(export::ExportCommand),
     /// Dumps and compares states, and reproduces a divergence
     #[command(subcommand)]
     State(state::StateCommand),
@@ -166,6 +170,7 @@ fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Epoch(command) => block_on(command.run(output)),
         Command::Snapshot(command) => block_on(command.run(output)),
         Command::Blocks(command) => block_on(command.run(output)),
+        Command::Export(command) => block_on(command.run(output)),
         Command::State(command) => block_on(command.run(output)),
     }
 }

@@ -2,11 +2,10 @@
 
 use std::ops::RangeInclusive;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use futures::{Stream, StreamExt, stream};
-use meterchain_chain::{BlockReplayer, Chain, ChainState};
+use meterchain_chain::Chain;
 use meterchain_client::Client;
-use meterchain_crypto::verify_header;
 use meterchain_platform::WorkerPool;
 use meterchain_storage::{StateConfig, StateStore};
 use meterchain_types::{FinalBlock, Hash};
@@ -47,20 +46,6 @@ pub fn create_chain(chain_id: Hash) -> anyhow::Result<Chain> {
     ))
 }
 
-/// Runs `function` on a thread with a stack of [`WorkerPool::STACK_BYTES`].
-pub fn run_on_worker_stack<T: Send>(
-    function: impl FnOnce() -> anyhow::Result<T> + Send,
-) -> anyhow::Result<T> {
-    std::thread::scope(|scope| {
-        let thread = std::thread::Builder::new()
-            .stack_size(WorkerPool::STACK_BYTES)
-            .spawn_scoped(scope, function)?;
-        thread
-            .join()
-            .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-    })
-}
-
 /// Streams the blocks of `heights`, and then later ones for a caller that needs a certificate.
 pub fn download_blocks(
     client: &Client,
@@ -77,27 +62,4 @@ pub fn download_blocks(
         .map(download_block)
         .buffered(PREFETCHED_BLOCK_COUNT)
         .chain(later_blocks)
-}
-
-/// Checks every rule for `block`, and its certificate if it has one.
-pub fn apply_final_block(
-    chain: &Chain,
-    parent: &ChainState,
-    FinalBlock { block, certificate }: &FinalBlock,
-    checks_signatures: bool,
-) -> anyhow::Result<ChainState> {
-    ensure!(
-        certificate.is_some() || block.header.next_epoch.is_none(),
-        "it ends epoch {} without a certificate of that epoch",
-        block.header.epoch
-    );
-    verify_header(
-        &chain.id(),
-        &parent.epoch,
-        &block.header,
-        certificate.as_ref(),
-    )?;
-    let mut replayer = BlockReplayer::new(chain, parent, block.header.context())?;
-    replayer.replay(&chain.verify_signatures(block.entries.clone(), |_| !checks_signatures)?)?;
-    Ok(replayer.finish(&block.header)?)
 }

@@ -51,6 +51,35 @@ impl FutureTime {
     }
 }
 
+/// A time on the command line that bounds a search of the history.
+#[derive(Clone, Copy, Debug, serde::Serialize)]
+pub enum PastTime {
+    Age { slot_count: u64 },
+    Absolute { slot: u64 },
+}
+
+impl std::str::FromStr for PastTime {
+    type Err = anyhow::Error;
+
+    /// Parses an age, such as `90min`, a UTC time, or a date, which stands for its start in UTC.
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let time = (text.parse()).or_else(|_| format!("{text}T00:00:00Z").parse());
+        Ok(match time.ok().context("expected an age such as 2h, a date such as 2027-03-01, or a UTC time such as 2027-03-01T09:00:00Z")? {
+            FutureTime::Delay { slot_count } => Self::Age { slot_count },
+            FutureTime::Absolute { slot } => Self::Absolute { slot },
+        })
+    }
+}
+
+impl PastTime {
+    pub fn resolve_slot(self, current_slot: u64) -> u64 {
+        match self {
+            Self::Age { slot_count } => current_slot.saturating_sub(slot_count),
+            Self::Absolute { slot } => slot,
+        }
+    }
+}
+
 /// Returns the block time of `slot` in UTC.
 pub fn format_slot_time(slot: u64) -> String {
     match get_block_time_us(slot)

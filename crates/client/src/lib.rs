@@ -10,8 +10,8 @@ mod submission;
 pub use client::{Client, DEFAULT_LIFETIME_SLOTS};
 pub use error::ClientError;
 pub use models::{
-    AccountInfo, ApiError, ChainInfo, ContractInfo, CpuUsage, Deployment, HeaderPage,
-    HeaderSummary, NodeStatus, ReceiptSummary, RoleInfo, Simulation, TransactionResult,
-    TransactionStatus,
+    AccountInfo, AccountTotals, ActionTotal, ApiError, ChainInfo, ContractInfo, CpuUsage,
+    Deployment, HeaderPage, HeaderSummary, NodeStatus, ReceiptSummary, RoleInfo, Simulation,
+    TransactionResult, TransactionStatus,
 };
 pub use node_client::{MAX_BATCH_SIZE, NodeClient, Protocol, encode_transaction};

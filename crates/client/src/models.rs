@@ -1,9 +1,9 @@
 //! The API's response bodies, which the node defines.
 
 pub use meterchain_models::{
-    AccountInfo, BlockHeader as HeaderSummary, BriefReceipt as ReceiptSummary, ChainInfo,
-    ContractInfo, CpuUsage, Deployment, ErrorBody as ApiError, HeaderPage, NodeStatus, RoleInfo,
-    Simulation, TransactionStatus,
+    AccountInfo, AccountTotals, ActionTotal, BlockHeader as HeaderSummary,
+    BriefReceipt as ReceiptSummary, ChainInfo, ContractInfo, CpuUsage, Deployment,
+    ErrorBody as ApiError, HeaderPage, NodeStatus, RoleInfo, Simulation, TransactionStatus,
 };
 
 /// The status of one submitted transaction, with a receipt of type `R`.

@@ -107,6 +107,52 @@ pub struct AccountHistory {
     pub transactions: Vec<HistoryEntry>,
 }
 
+/// The response of `GET /v1/accounts/{name}/totals`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AccountTotals {
+    /// The account's name.
+    #[schema(value_type = schema::Name)]
+    pub name: Name,
+    /// The height that the answer was read at.
+    pub height: u64,
+    /// The oldest block that the node stores. Another node may have earlier transactions.
+    pub first_height: u64,
+    /// The `cursor` of the page that covers earlier transactions. Null on the last page.
+    #[schema(required)]
+    pub next_cursor: Option<String>,
+    /// The totals of this page, ordered by contract and action.
+    pub totals: Vec<ActionTotal>,
+}
+
+/// The totals of an account's transactions that call one action.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ActionTotal {
+    /// The contract.
+    #[schema(value_type = schema::Name)]
+    pub contract: Name,
+    /// The action.
+    #[schema(value_type = schema::Name)]
+    pub action: Name,
+    /// The number that executed.
+    pub executed_count: u64,
+    /// The number that failed, and were charged.
+    pub failed_count: u64,
+    /// The number that were rejected, and not charged.
+    pub rejected_count: u64,
+    /// The sum of their charges, including those that a sponsor paid.
+    pub charged_us: u64,
+}
+
+impl ActionTotal {
+    /// Adds the counts and the charges of `other`.
+    pub fn add_total(&mut self, other: &Self) {
+        self.executed_count += other.executed_count;
+        self.failed_count += other.failed_count;
+        self.rejected_count += other.rejected_count;
+        self.charged_us = self.charged_us.saturating_add(other.charged_us);
+    }
+}
+
 /// A receipt with the sender's usage after it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct HistoryEntry {

@@ -9,6 +9,7 @@ use meterchain_api::ApiConfig;
 use meterchain_consensus::Timeouts;
 use meterchain_mempool::{AdmissionConfig, MempoolConfig};
 use meterchain_network::SnapshotPolicy;
+use meterchain_storage::archive::ArchiveConfig;
 use meterchain_types::Name;
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +49,8 @@ pub struct NodeConfig {
     /// The retention of final blocks.
     #[serde(default)]
     pub storage: StorageConfig,
+    /// The directory or S3 bucket to which the node moves old blocks and writes snapshots.
+    pub archive: Option<ArchiveConfig>,
 }
 
 /// The settings of a node that votes.
@@ -86,9 +89,10 @@ pub struct RelayConfig {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, documented::DocumentedFields)]
 #[serde(deny_unknown_fields, default)]
 pub struct StorageConfig {
-    /// The byte budget of history. By default a producer keeps everything and a follower 20 GiB.
+    /// The byte budget of history. By default a producer without an archive keeps everything, and other
+    /// nodes keep 20 GiB.
     pub retention_bytes: Option<u64>,
-    /// Keeps every block, whatever the node's role.
+    /// Keeps every block on the local disk, whatever the node's role.
     pub archive: bool,
     /// The node stops cleanly when the disk has less free space.
     pub min_free_bytes: Option<u64>,
@@ -105,7 +109,7 @@ pub const NETWORK_KEY_FILE: &str = "network.key";
 pub const DEVNET_NETWORK_KEY_NAME: &str = "network";
 
 const DEFAULT_SNAPSHOT_SYNC_MIN_HEIGHT: u64 = 1_200;
-const DEFAULT_FOLLOWER_RETENTION_BYTES: u64 = 20 << 30;
+const DEFAULT_RETENTION_BYTES: u64 = 20 << 30;
 
 fn get_default_api_address() -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], 8480))
@@ -145,6 +149,7 @@ impl NodeConfig {
             mempool: MempoolConfig::default(),
             admission: AdmissionConfig::default(),
             storage: StorageConfig::default(),
+            archive: None,
         }
     }
 
@@ -162,6 +167,12 @@ impl NodeConfig {
         for file in [&mut config.genesis_file, &mut config.data_directory]
             .into_iter()
             .chain(key_file)
+            .chain(
+                config
+                    .archive
+                    .iter_mut()
+                    .flat_map(ArchiveConfig::list_paths),
+            )
             .chain(&mut config.relay.network_key_file)
             .chain(&mut config.api.tls_certificate_file)
             .chain(&mut config.api.tls_key_file)
@@ -172,23 +183,29 @@ impl NodeConfig {
         Ok(config)
     }
 
-    /// A snapshot replaces the history, so a node that keeps every block never installs one.
-    pub(crate) fn get_snapshot_policy(&self) -> SnapshotPolicy {
+    /// A snapshot replaces the history, so a node that keeps every block never installs one. Nor
+    /// does one that starts at a `final_height` with blocks that it may still have to archive.
+    pub(crate) fn get_snapshot_policy(&self, final_height: u64) -> SnapshotPolicy {
         let min_height = self.storage.snapshot_sync_min_height;
         match self.get_retention_bytes() {
             None => SnapshotPolicy::Never,
+            Some(_) if final_height > 0 && self.writes_archive() => SnapshotPolicy::Never,
             Some(_) => SnapshotPolicy::Preferred {
                 min_height: min_height.unwrap_or(DEFAULT_SNAPSHOT_SYNC_MIN_HEIGHT),
             },
         }
     }
 
+    fn writes_archive(&self) -> bool {
+        self.archive
+            .as_ref()
+            .is_some_and(|archive| !archive.read_only)
+    }
+
     /// Returns the byte budget of history, or `None` if every block is kept.
     pub fn get_retention_bytes(&self) -> Option<u64> {
-        let default_bytes = self
-            .producer
-            .is_none()
-            .then_some(DEFAULT_FOLLOWER_RETENTION_BYTES);
+        let default_bytes =
+            (self.producer.is_none() || self.writes_archive()).then_some(DEFAULT_RETENTION_BYTES);
         self.storage
             .retention_bytes
             .or(default_bytes)

@@ -22,6 +22,13 @@ impl NodeConfig {
                 Some(render_settings(&self.relay, &Table::new(), &[])?),
             ),
             ("storage", Some(render_with_defaults(&self.storage)?)),
+            (
+                "archive",
+                self.archive
+                    .as_ref()
+                    .map(render_with_defaults)
+                    .transpose()?,
+            ),
             ("api", Some(render_with_defaults(&self.api)?)),
             ("mempool", Some(render_with_defaults(&self.mempool)?)),
             ("admission", Some(render_with_defaults(&self.admission)?)),

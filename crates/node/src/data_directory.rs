@@ -18,6 +18,7 @@ const MIN_SEGMENT_BYTES: u64 = 64 << 10;
 /// A data directory that this process alone uses, for as long as the value lives.
 pub struct DataDirectory {
     path: PathBuf,
+    chain_id: Hash,
     _lock: File,
 }
 
@@ -28,12 +29,12 @@ impl DataDirectory {
             .with_context(|| format!("cannot open data directory {}", path.display()))?;
         Ok(Self {
             path: path.to_owned(),
+            chain_id: *chain_id,
             _lock: lock,
         })
     }
 
-    /// Opens the block log and the state checkpoints, with the limits of `config`.
-    pub fn open_stores(&self, config: &NodeConfig) -> anyhow::Result<(HistoryStore, StateStore)> {
+    pub(crate) fn open_history(&self, config: &NodeConfig) -> anyhow::Result<HistoryStore> {
         let defaults = HistoryConfig::default();
         let history_config = HistoryConfig {
             retention_bytes: config.get_retention_bytes(),
@@ -44,9 +45,20 @@ impl DataDirectory {
             // Pruning removes whole segments, so a small budget needs small ones.
             segment_bytes: (config.get_retention_bytes().unwrap_or(u64::MAX) / 8)
                 .clamp(MIN_SEGMENT_BYTES, defaults.segment_bytes),
+            ..defaults
         };
         let history_files = DiskFileSystem::open(self.path.join("history"))?;
-        let history = HistoryStore::open(Arc::new(history_files), history_config)?;
+        let archive = (config.archive.as_ref()).map(|archive| archive.open_archive(self.chain_id));
+        Ok(HistoryStore::open_with_archive(
+            Arc::new(history_files),
+            history_config,
+            archive.transpose()?,
+        )?)
+    }
+
+    /// Opens the block log and the state checkpoints, with the limits of `config`.
+    pub fn open_stores(&self, config: &NodeConfig) -> anyhow::Result<(HistoryStore, StateStore)> {
+        let history = self.open_history(config)?;
         let mut state_config = StateConfig::default();
         if let Some(cache_bytes) = config.storage.state_cache_bytes {
             state_config.cache_bytes = cache_bytes;

@@ -9,6 +9,7 @@
 //!
 //! [`Node`] runs on any Commonware runtime; [`run_node`] gives it real sockets, disks and clocks.
 
+mod archive;
 mod committer;
 mod config;
 mod config_comments;
@@ -19,6 +20,7 @@ mod evidence;
 mod fault_controls;
 mod files;
 mod forwarding;
+mod import;
 mod ledger;
 mod mailbox;
 mod maintenance;
@@ -43,6 +45,7 @@ mod timer;
 pub mod wire;
 mod wiring;
 
+pub use archive::import_from_archive;
 pub use config::{
     DEVNET_NETWORK_KEY_NAME, NETWORK_KEY_FILE, NodeConfig, ProducerConfig, RelayConfig,
     StorageConfig,
@@ -51,6 +54,7 @@ pub use data_directory::DataDirectory;
 pub use evidence::{Evidence, ReplayOutcome};
 pub use fault_controls::{FaultControls, HardwareLimits};
 pub use files::{load_genesis, read_key_file, read_text_file, write_key_file};
+pub use import::{BlockImporter, apply_final_block, run_on_worker_stack};
 pub use metrics::NodeMetrics;
 pub use node::Node;
 pub use preflight::{check_config, check_key_is_private};

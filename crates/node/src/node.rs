@@ -165,7 +165,9 @@ impl Node {
             seed_addresses: relay.seeds.clone(),
             access_policy: AccessPolicy::new(self.resources.network_key, relay.allow_plaintext),
             peer_filter: self.resources.peer_filter.clone(),
-            snapshot_policy: self.config.get_snapshot_policy(),
+            snapshot_policy: self
+                .config
+                .get_snapshot_policy(self.recovered.state.header.height),
             limits: NetworkLimits::default(),
         }
     }

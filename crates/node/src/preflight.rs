@@ -41,6 +41,9 @@ pub fn check_config(config: &NodeConfig, genesis: &Genesis) -> anyhow::Result<Op
         !(config.storage.archive && config.storage.retention_bytes.is_some()),
         "storage.archive keeps every block, so it excludes storage.retention_bytes"
     );
+    if let Some(archive) = &config.archive {
+        archive.open_archive(genesis.compute_chain_id())?;
+    }
     genesis
         .create_epoch_config()
         .validate()

@@ -15,6 +15,7 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
+use crate::archive;
 use crate::config::NodeConfig;
 use crate::data_directory::DataDirectory;
 use crate::disk_full::{diagnose_full_disk, install_panic_hook};
@@ -75,6 +76,7 @@ fn run_runtime(config: NodeConfig) -> anyhow::Result<()> {
             .get()
             .min(MAX_DEFAULT_WORKER_THREADS),
     );
+    archive::catch_up_at_startup(&config, &genesis, &directory, thread_count);
     let runtime_config = runtime::Config::new()
         .with_worker_threads(thread_count.div_ceil(2).max(2))
         .with_thread_stack_size(WorkerPool::STACK_BYTES)
@@ -104,13 +106,14 @@ async fn serve_node(
     let node = Node::open(&context, config.clone(), &genesis, resources)?;
     let is_devnet = genesis.is_devnet;
     drop(genesis);
+    archive::start_threads(&config, &history, &node.snapshots)?;
 
     let (metrics, refusal_metrics) = (node.metrics.clone(), node.metrics.clone());
     let (snapshots, turn_metrics) = (node.snapshots.clone(), node.metrics.clone());
     let services = Services {
         read_snapshot: Arc::new(move |query| Box::pin(snapshots.clone().answer_query(query))),
         chain: node.chain.clone(),
-        history,
+        history: history.with_archive(),
         state_store,
         mempool: node.mempool.clone(),
         admission: node.admission.clone(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use meterchain_chain::{BlockError, BlockReplayer, Chain, ChainState, RecentHistory};
+use meterchain_chain::{BlockError, Chain, ChainState, RecentHistory};
 use meterchain_platform::report_progress;
 use meterchain_state::State;
 use meterchain_storage::snapshot::resume_installation;
@@ -116,16 +116,13 @@ fn replay_stored_block(
     let stored = history
         .read_block(height)?
         .ok_or_else(|| LocalFault::Corruption(format!("the block log lacks block {height}")))?;
-    let replay_block = || {
-        let mut replayer = BlockReplayer::new(chain, parent, stored.block.header.context())?;
-        // The signatures were verified before the block was stored, and the header commits to them.
-        replayer.replay(&chain.verify_signatures(stored.block.entries.clone(), |_| true)?)?;
-        replayer.finish(&stored.block.header)
-    };
-    replay_block().map_err(|error| match error {
-        BlockError::Fault(fault) => fault,
-        BlockError::Invalid(error) => {
-            LocalFault::Corruption(format!("stored block {height} does not replay: {error}"))
-        }
-    })
+    // The signatures were verified before the block was stored.
+    chain
+        .replay_block(parent, &stored.block, false)
+        .map_err(|error| match error {
+            BlockError::Fault(fault) => fault,
+            BlockError::Invalid(error) => {
+                LocalFault::Corruption(format!("stored block {height} does not replay: {error}"))
+            }
+        })
 }

@@ -1,5 +1,6 @@
 //! Final blocks, durable state, indexes and snapshots.
 
+pub mod archive;
 pub mod file_system;
 pub mod frame_file;
 mod history;
@@ -8,7 +9,7 @@ mod state_store;
 
 pub use file_system::{DiskFileSystem, FileSystem, MemoryFileSystem};
 pub use history::{
-    AccountHistoryPage, HistoryConfig, HistoryCursor, HistoryStore, InvalidCursor,
+    AccountHistoryPage, HistoryConfig, HistoryCursor, HistoryFilter, HistoryStore, InvalidCursor,
     StoredTransaction,
 };
 pub use meterchain_state::PastState;

@@ -68,6 +68,52 @@ export interface components {
       public_key: components["schemas"]["Hash"];
       scope: components["schemas"]["KeyScope"];
     };
+    /** @description The response of `GET /v1/accounts/{name}/totals`. */
+    AccountTotals: {
+      /**
+       * Format: int64
+       * @description The oldest block that the node stores. Another node may have earlier transactions.
+       */
+      first_height: number;
+      /**
+       * Format: int64
+       * @description The height that the answer was read at.
+       */
+      height: number;
+      /** @description The account's name. */
+      name: components["schemas"]["Name"];
+      /** @description The `cursor` of the page that covers earlier transactions. Null on the last page. */
+      next_cursor: string | null;
+      /** @description The totals of this page, ordered by contract and action. */
+      totals: components["schemas"]["ActionTotal"][];
+    };
+    /** @description The totals of an account's transactions that call one action. */
+    ActionTotal: {
+      /** @description The action. */
+      action: components["schemas"]["Name"];
+      /**
+       * Format: int64
+       * @description The sum of their charges, including those that a sponsor paid.
+       */
+      charged_us: number;
+      /** @description The contract. */
+      contract: components["schemas"]["Name"];
+      /**
+       * Format: int64
+       * @description The number that executed.
+       */
+      executed_count: number;
+      /**
+       * Format: int64
+       * @description The number that failed, and were charged.
+       */
+      failed_count: number;
+      /**
+       * Format: int64
+       * @description The number that were rejected, and not charged.
+       */
+      rejected_count: number;
+    };
     /** @description The response of `GET /v1/blocks/{height}`, and the data of a stream's `block` event. */
     Block: components["schemas"]["BlockHeader"] & {
       /**

@@ -1,21 +1,17 @@
-//! Accounts and their history.
+//! Accounts.
 
 use axum::response::Response;
 use meterchain_chain::records::{read_account, read_sponsored_usage};
 use meterchain_metering::window::{compute_usage, find_retry_slot};
-use meterchain_models::{AccountHistory, AccountInfo, CpuUsage, HistoryEntry, RoleInfo, schema};
-use meterchain_storage::HistoryCursor;
-use meterchain_types::{
-    Account, Name, Outcome, PRECISION, Refusal, UsageWindow, get_block_time_us, state_key,
-};
+use meterchain_models::{AccountInfo, CpuUsage, RoleInfo, schema};
+use meterchain_types::{Account, Name, Refusal, UsageWindow, state_key};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::proof::create_proof;
 use crate::error::{ApiError, ApiResult};
-use crate::extract::{PageLimit, Path, Query};
+use crate::extract::{Path, Query};
 use crate::pinned_state::{PinnedState, read_pinned};
-use crate::receipts::ReceiptDecoder;
 use crate::request_scope::RequestScope;
 
 #[derive(Deserialize, IntoParams)]
@@ -116,77 +112,4 @@ fn describe_usage(
 pub fn load_account(scope: &RequestScope, pinned: &PinnedState, name: Name) -> ApiResult<Account> {
     let account = read_pinned!(scope, pinned, |state| read_account(state, &name))?;
     Ok(account.ok_or(Refusal::UnknownAccount { account: name })?)
-}
-
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub struct HistoryOptions {
-    /// The `next_cursor` of the previous page.
-    #[param(pattern = "^[0-9]{1,19}-[0-9]{1,9}$")]
-    cursor: Option<String>,
-    #[serde(default)]
-    #[param(value_type = Option<u32>, minimum = 1, maximum = 1000)]
-    limit: PageLimit,
-}
-
-/// An account's transactions, newest first, with the usage after each charge
-#[utoipa::path(
-    get,
-    path = "/v1/accounts/{name}/history",
-    operation_id = "listAccountHistory",
-    params(("name" = schema::Name, Path, example = "player0"), HistoryOptions),
-    responses((status = OK, body = AccountHistory))
-)]
-pub async fn list_history(
-    scope: RequestScope,
-    Path(name): Path<Name>,
-    Query(options): Query<HistoryOptions>,
-) -> ApiResult<Response> {
-    let cursor = options.cursor.map(|text| text.parse()).transpose();
-    let cursor = cursor.map_err(|_| ApiError::invalid_cursor())?;
-    scope.head.check_caught_up()?;
-    scope
-        .read_json(move |scope| describe_history(scope, name, cursor, options.limit))
-        .await
-}
-
-fn describe_history(
-    scope: &RequestScope,
-    name: Name,
-    cursor: Option<HistoryCursor>,
-    limit: PageLimit,
-) -> ApiResult<AccountHistory> {
-    load_account(scope, &scope.pin_state(None)?, name)?;
-    let (context, height) = (&scope.context, scope.get_height());
-    let page = context
-        .services
-        .history
-        .read_account_history(&name, cursor, limit.0)?;
-    let mut decoder = ReceiptDecoder::new(&context.abis, &scope.head.chain_state);
-    // The history can be ahead of the head, whose state has the ABIs.
-    let transactions = page
-        .transactions
-        .iter()
-        .filter(|stored| stored.height <= height)
-        .map(|stored| {
-            let receipt = &stored.entry.receipt;
-            // A rejection stores no decay, so its `scaled_usage` belongs to an earlier slot.
-            let is_charged = receipt.outcome() != Outcome::Rejected
-                && stored.entry.transaction.get_payer() == name;
-            HistoryEntry {
-                receipt: decoder.decode_receipt(stored.into()),
-                time_us: get_block_time_us(stored.slot).unwrap_or(u64::MAX),
-                scaled_usage_after: receipt.scaled_usage,
-                used_us_after: is_charged
-                    .then(|| receipt.scaled_usage.div_ceil(PRECISION.into()).to_string()),
-            }
-        });
-    Ok(AccountHistory {
-        name,
-        height,
-        first_height: context.get_first_height()?,
-        next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
-        transactions: transactions.collect(),
-    })
 }

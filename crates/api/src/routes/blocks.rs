@@ -49,12 +49,13 @@ pub async fn get_block(
         let receipts = (block.entries.iter()).filter_map(|entry| {
             decoder.select_block_receipt(FinalEntry::new(block, entry), detail)
         });
-        Ok(describe_block(
+        Ok(Payload::from_json(&describe_block(
             block,
             (detail != ReceiptDetail::None).then(|| receipts.collect()),
-        ))
+        )))
     };
-    scope.read_json(read).await
+    let reads_archive = scope.context.is_archived(height);
+    scope.read_stored_payload(reads_archive, read).await
 }
 
 /// The canonical encoding of a final block and its certificate
@@ -70,7 +71,8 @@ pub async fn get_raw_block(scope: RequestScope, Path(height): Path<u64>) -> ApiR
         let bytes = read_at_height(context, head, height, HistoryStore::read_encoded_block)?;
         Ok(Payload::new(OCTET_STREAM, bytes))
     };
-    scope.read_payload(read).await
+    let reads_archive = scope.context.is_archived(height);
+    scope.read_stored_payload(reads_archive, read).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -96,13 +98,13 @@ pub async fn list_headers(
     scope: RequestScope,
     Query(range): Query<HeaderRange>,
 ) -> ApiResult<Response> {
+    let (first_height, final_height) = (scope.context.get_first_height()?, scope.get_height());
+    let latest_page_start = (final_height + 1)
+        .saturating_sub(range.limit.0 as u64)
+        .max(first_height);
+    let from_height = range.from_height.unwrap_or(latest_page_start);
     let read = move |scope: &RequestScope| {
-        let (first_height, final_height) = (scope.context.get_first_height()?, scope.get_height());
-        let latest_page_start = (final_height + 1)
-            .saturating_sub(range.limit.0 as u64)
-            .max(first_height);
-        let heights =
-            (range.from_height.unwrap_or(latest_page_start)..=final_height).take(range.limit.0);
+        let heights = (from_height..=final_height).take(range.limit.0);
         let blocks = heights.map(|height| {
             read_at_height(
                 &scope.context,
@@ -112,13 +114,14 @@ pub async fn list_headers(
             )
             .map(|header| (&header).into())
         });
-        Ok(HeaderPage {
+        Ok(Payload::from_json(&HeaderPage {
             first_height,
             final_height,
             blocks: blocks.collect::<ApiResult<_>>()?,
-        })
+        }))
     };
-    scope.read_json(read).await
+    let reads_archive = scope.context.is_archived(from_height);
+    scope.read_stored_payload(reads_archive, read).await
 }
 
 /// Returns the block at `height` from memory, or else from the history.

@@ -1,5 +1,6 @@
 //! The routing table, from which `openapi.json` is generated. It omits the web pages.
 
+mod account_history;
 mod accounts;
 mod blocks;
 mod contracts;
@@ -50,9 +51,12 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(blocks::get_raw_block))
         .routes(routes!(snapshots::get_manifest))
         .routes(routes!(snapshots::get_part))
+        .routes(routes!(snapshots::get_archived_manifest))
+        .routes(routes!(snapshots::get_archived_part))
         .routes(routes!(stream::stream_blocks))
         .routes(routes!(accounts::get_account))
-        .routes(routes!(accounts::list_history))
+        .routes(routes!(account_history::list_history))
+        .routes(routes!(account_history::get_totals))
         .routes(routes!(contracts::get_contract))
         .routes(routes!(contracts::get_abi))
         .routes(routes!(contracts::get_code))

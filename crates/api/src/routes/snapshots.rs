@@ -1,6 +1,7 @@
 //! Snapshots of the final state, for backups and for comparing nodes.
 
 use axum::response::Response;
+use meterchain_storage::archive::Archive;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -61,4 +62,64 @@ async fn read_snapshot(scope: RequestScope, query: SnapshotQuery) -> ApiResult<R
     let bytes = (context.services.read_snapshot)(query).await;
     let bytes = bytes.map_err(|reason| ApiError::not_found(reason).into_retryable())?;
     Ok(Payload::new(OCTET_STREAM, bytes).into_response(&connection))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ArchivedManifestOptions {
+    /// The highest acceptable height. By default the latest snapshot is returned.
+    max_height: Option<u64>,
+}
+
+/// The manifest of the latest fitting snapshot in the node's archive. Only on the admin address
+#[utoipa::path(
+    get,
+    path = "/v1/archive/snapshots",
+    operation_id = "getArchivedSnapshotManifest",
+    params(ArchivedManifestOptions),
+    responses((status = OK, body = inline(Binary), content_type = OCTET_STREAM))
+)]
+pub async fn get_archived_manifest(
+    scope: RequestScope,
+    Query(options): Query<ArchivedManifestOptions>,
+) -> ApiResult<Response> {
+    read_archive(scope, move |archive| {
+        let height = archive.find_snapshot(options.max_height.unwrap_or(u64::MAX))?;
+        let height =
+            height.ok_or_else(|| ApiError::not_found("the archive has no such snapshot"))?;
+        Ok(archive.read_snapshot_object(height, None)?)
+    })
+    .await
+}
+
+/// A part of a snapshot in the node's archive. Only on the admin address
+#[utoipa::path(
+    get,
+    path = "/v1/archive/snapshots/{height}/parts/{index}",
+    operation_id = "getArchivedSnapshotPart",
+    params(("height" = u64, Path), ("index" = u32, Path)),
+    responses((status = OK, body = inline(Binary), content_type = OCTET_STREAM))
+)]
+pub async fn get_archived_part(
+    scope: RequestScope,
+    Path((height, index)): Path<(u64, u32)>,
+) -> ApiResult<Response> {
+    read_archive(scope, move |archive| {
+        Ok(archive.read_snapshot_object(height, Some(index))?)
+    })
+    .await
+}
+
+async fn read_archive(
+    scope: RequestScope,
+    read: impl FnOnce(&Archive) -> ApiResult<bytes::Bytes> + Send + 'static,
+) -> ApiResult<Response> {
+    scope.check_admin_access()?;
+    let read = |scope: &RequestScope| {
+        let archive = scope.context.services.history.get_archive();
+        let archive = archive.ok_or_else(|| ApiError::not_found("this node has no archive"))?;
+        Ok(Payload::new(OCTET_STREAM, read(archive)?))
+    };
+    scope.read_stored_payload(true, read).await
 }

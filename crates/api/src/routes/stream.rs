@@ -211,7 +211,8 @@ impl Subscription {
             let context = self.context.clone();
             let flow = Flow::new(self.connection.client, "stream", self.connection.id);
             let read = move || load_block(&context, &context.get_head(), height);
-            match self.context.reads.run_job(flow, read).await {
+            let pool = (self.context).select_read_pool(self.context.is_archived(height));
+            match pool.run_job(flow, read).await {
                 Err(error) if error.is_overloaded() => sleep(OVERLOAD_RETRY_DELAY).await,
                 result => return result,
             }

@@ -1,6 +1,7 @@
 //! `meterchain account`: players and their keys, allowances and history.
 
 mod changes;
+mod history;
 mod import;
 mod queries;
 
@@ -23,7 +24,7 @@ pub enum AccountCommand {
         network: NetworkOptions,
     },
     /// Lists an account's transactions, newest first, with each charge and the usage after it
-    History(queries::HistoryOptions),
+    History(history::HistoryOptions),
     #[command(flatten)]
     Change(Box<changes::ChangeCommand>),
     #[command(flatten)]

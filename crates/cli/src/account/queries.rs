@@ -5,8 +5,8 @@ use meterchain_types::{KeyScope, Name};
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::options::{Network, NetworkOptions};
-use crate::output::{Output, format_table};
+use crate::options::Network;
+use crate::output::Output;
 use crate::time::format_slot_time;
 
 fn describe_role(
@@ -107,83 +107,4 @@ pub async fn show_account(
         ),
     }));
     output.print_result(&network.mark_staleness(response), lines.join("\n"))
-}
-
-#[derive(clap::Args)]
-pub struct HistoryOptions {
-    /// The account
-    name: Name,
-    /// The number of transactions on a page
-    #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u16).range(1..=1_000))]
-    limit: u16,
-    /// Continues after the page that returned this cursor
-    #[arg(long)]
-    cursor: Option<String>,
-    #[command(flatten)]
-    network: NetworkOptions,
-}
-
-impl HistoryOptions {
-    pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let Self {
-            name,
-            limit,
-            cursor,
-            network,
-        } = self;
-        let query = form_urlencoded::Serializer::new(format!("limit={limit}"))
-            .extend_pairs(cursor.map(|cursor| ("cursor", cursor)))
-            .finish();
-        let network = network.connect().await?;
-        let page = network.client.get_history_page(name, &query).await?;
-        let rows = page["transactions"]
-            .as_array()
-            .into_iter()
-            .flatten()
-            .map(format_history_row);
-        let mut text = format_table(
-            [
-                "TIME",
-                "HEIGHT",
-                "ACTION",
-                "RESULT",
-                "CHARGED US",
-                "USED US AFTER",
-                "ID",
-            ],
-            rows,
-        );
-        if let Some(cursor) = page["next_cursor"].as_str() {
-            text += &format!("\nolder transactions: --cursor {cursor}");
-        } else if let Some(height @ 1..) = page["first_height"].as_u64() {
-            text += &format!(
-                "\nthe history of these nodes starts at height {height}; older transactions need a node with earlier blocks"
-            );
-        }
-        output.print_result(&network.mark_staleness(page), text)
-    }
-}
-
-fn format_history_row(receipt: &Value) -> [String; 7] {
-    let get_field = |name: &str| match &receipt[name] {
-        Value::Null => "-".to_owned(),
-        Value::String(text) => text.clone(),
-        value => value.to_string(),
-    };
-    [
-        receipt["slot"]
-            .as_u64()
-            .map(format_slot_time)
-            .unwrap_or_default(),
-        get_field("height"),
-        format!("{}.{}", get_field("contract"), get_field("action")),
-        get_field(if receipt["error_code"].is_null() {
-            "outcome"
-        } else {
-            "error_code"
-        }),
-        get_field("charged_us"),
-        get_field("used_us_after"),
-        get_field("id"),
-    ]
 }

@@ -6,21 +6,20 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::StreamExt;
-use meterchain_chain::{Chain, ChainState};
-use meterchain_node::{DataDirectory, NodeConfig, load_genesis, recover_final_state};
+use meterchain_node::{
+    BlockImporter, DataDirectory, NodeConfig, import_from_archive, load_genesis,
+    run_on_worker_stack,
+};
 use meterchain_storage::frame_file::{FrameFormat, FrameReader, FrameWriter};
-use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{FinalBlock, decode, encode};
 use serde_json::json;
 
 use super::files::{OutputFile, open_frames};
 use crate::options::NetworkOptions;
 use crate::output::Output;
-use crate::replay::{apply_final_block, create_chain, download_blocks, run_on_worker_stack};
+use crate::replay::{create_chain, download_blocks};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
-/// Imported blocks are synced once they reach this size.
-const BATCH_BYTES: usize = 16 << 20;
 
 #[derive(clap::Subcommand)]
 pub enum BlocksCommand {
@@ -32,8 +31,11 @@ pub enum BlocksCommand {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
         /// The files, in any order. Blocks that the node has already are skipped
-        #[arg(required = true, value_name = "FILE")]
+        #[arg(required_unless_present = "from_archive", value_name = "FILE")]
         files: Vec<PathBuf>,
+        /// Reads the configuration's archive instead of files
+        #[arg(long, conflicts_with = "files")]
+        from_archive: bool,
     },
 }
 
@@ -56,7 +58,7 @@ impl BlocksCommand {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
             Self::Export(options) => options.export_blocks(output).await,
-            Self::Import { config, files } => {
+            Self::Import { config, files, .. } => {
                 run_on_worker_stack(|| import_blocks(&NodeConfig::load(&config)?, &files, output))
             }
         }
@@ -106,34 +108,28 @@ impl ExportOptions {
 }
 
 fn import_blocks(config: &NodeConfig, paths: &[PathBuf], output: Output) -> anyhow::Result<()> {
-    let mut archives = paths
+    let mut files = paths
         .iter()
-        .map(|path| Archive::open(path))
+        .map(|path| BlockFile::open(path))
         .collect::<anyhow::Result<Vec<_>>>()?;
-    archives.sort_by_key(|archive| archive.first_height);
+    files.sort_by_key(|file| file.first_height);
 
     let genesis = load_genesis(&config.genesis_file)?;
     let chain = create_chain(genesis.compute_chain_id())?;
     let directory = DataDirectory::open(&config.data_directory, &chain.id())?;
-    let (history, state_store) = directory.open_stores(config)?;
-    let head = recover_final_state(&chain, &genesis, &history, &state_store)?;
-    drop(genesis);
-
-    let initial_height = head.header.height;
-    let mut importer = Importer {
-        chain,
-        history,
-        state_store,
-        head,
-        checkpointed_at: Instant::now(),
+    let (initial_height, header) = if files.is_empty() {
+        import_from_archive(config, &genesis, &directory, chain)?
+    } else {
+        let (history, state_store) = directory.open_stores(config)?;
+        let mut importer = BlockImporter::new(chain, &genesis, history, state_store)?;
+        let initial_height = importer.get_height();
+        for file in &files {
+            (file.import_blocks(&mut importer))
+                .with_context(|| format!("cannot import {}", file.path.display()))?;
+        }
+        (initial_height, importer.finish()?)
     };
-    for archive in &archives {
-        importer
-            .import_archive(&archive.frames)
-            .with_context(|| format!("cannot import {}", archive.path.display()))?;
-    }
-    importer.write_checkpoint()?;
-    let (height, state_root) = (importer.head.header.height, importer.head.header.state_root);
+    let (height, state_root) = (header.height, header.state_root);
     let imported_count = height - initial_height;
     output.print_result(
         &json!({ "imported_count": imported_count, "final_height": height, "state_root": state_root }),
@@ -141,13 +137,13 @@ fn import_blocks(config: &NodeConfig, paths: &[PathBuf], output: Output) -> anyh
     )
 }
 
-struct Archive<'a> {
+struct BlockFile<'a> {
     path: &'a Path,
     frames: FrameReader,
     first_height: u64,
 }
 
-impl<'a> Archive<'a> {
+impl<'a> BlockFile<'a> {
     fn open(path: &'a Path) -> anyhow::Result<Self> {
         let frames = open_frames(path, FrameFormat::Blocks)?;
         let first: FinalBlock = decode(&frames.read_frame(0)?)
@@ -158,67 +154,14 @@ impl<'a> Archive<'a> {
             first_height: first.block.header.height,
         })
     }
-}
 
-struct Importer {
-    chain: Chain,
-    history: HistoryStore,
-    state_store: StateStore,
-    head: ChainState,
-    checkpointed_at: Instant,
-}
-
-impl Importer {
-    /// Stores a block only after a certificate that covers it has been verified.
-    fn import_archive(&mut self, frames: &FrameReader) -> anyhow::Result<()> {
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-        for index in 0..frames.frame_count() {
-            let frame = frames.read_frame(index)?;
-            let block: FinalBlock =
-                decode(&frame).with_context(|| format!("frame {index} is not a block"))?;
-            let (height, next_height) = (block.block.header.height, self.head.header.height + 1);
-            if height < next_height && batch.is_empty() {
-                let stored = self.history.read_header(height)?;
-                ensure!(
-                    stored.is_none_or(|stored| stored.id() == block.block.id()),
-                    "the node has a different block at height {height}"
-                );
-                continue;
-            }
-            ensure!(
-                height == next_height,
-                "its next block has height {height}, but the node needs block {next_height}"
-            );
-            self.head = apply_final_block(&self.chain, &self.head, &block, true)
-                .with_context(|| format!("block {height} does not verify"))?;
-            batch_bytes += frame.len();
-            let ends_batch = block.certificate.is_some()
-                && (batch_bytes >= BATCH_BYTES || index + 1 == frames.frame_count());
-            batch.push(block);
-            if ends_batch {
-                self.store_batch(&std::mem::take(&mut batch))?;
-                batch_bytes = 0;
-            }
+    fn import_blocks(&self, importer: &mut BlockImporter) -> anyhow::Result<()> {
+        for index in 0..self.frames.frame_count() {
+            let block = decode(&self.frames.read_frame(index)?)
+                .with_context(|| format!("frame {index} is not a block"))?;
+            importer.import_block(block)?;
         }
-        ensure!(batch.is_empty(), "its last block has no certificate");
-        Ok(())
-    }
-
-    fn store_batch(&mut self, blocks: &[FinalBlock]) -> anyhow::Result<()> {
-        self.history.append_final(blocks)?;
-        self.state_store
-            .finalize(&self.head.header, &self.head.state);
-        if self.checkpointed_at.elapsed() >= PROGRESS_INTERVAL {
-            self.write_checkpoint()?;
-            tracing::info!("imported up to height {}", self.head.header.height);
-        }
-        Ok(())
-    }
-
-    fn write_checkpoint(&mut self) -> anyhow::Result<()> {
-        self.state_store.checkpoint()?;
-        self.history.maintain(self.head.header.height)?;
-        self.checkpointed_at = Instant::now();
-        Ok(())
+        ensure!(importer.is_certified(), "its last block has no certificate");
+        importer.store_certified_blocks()
     }
 }

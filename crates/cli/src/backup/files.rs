@@ -15,8 +15,13 @@ pub struct OutputFile {
 }
 
 impl OutputFile {
-    pub fn create(path: &Path) -> anyhow::Result<Self> {
+    pub fn check_absent(path: &Path) -> anyhow::Result<()> {
         ensure!(!path.exists(), "{} already exists", path.display());
+        Ok(())
+    }
+
+    pub fn create(path: &Path) -> anyhow::Result<Self> {
+        Self::check_absent(path)?;
         let path = std::path::absolute(path)?;
         let temporary = tempfile::Builder::new()
             .suffix(".partial")

@@ -133,14 +133,15 @@ async fn import_snapshot(config: &NodeConfig, path: &Path) -> anyhow::Result<Man
     Ok(source.manifest)
 }
 
-/// Verifies the snapshot file at `path` and loads it into the empty scratch `store`.
+/// Verifies `source` and loads it into the empty scratch `store`.
 pub async fn load_chain_state(
     genesis: &Genesis,
-    path: &Path,
+    source: &SnapshotSource,
     store: &StateStore,
 ) -> anyhow::Result<ChainState> {
-    let (source, verifier) = open_snapshot(genesis, path)?;
-    let (state, seeds, ids) = stage_snapshot(&source, verifier, store)
+    let verifier =
+        SnapshotVerifier::new(source.manifest.clone(), &TrustAnchor::from_genesis(genesis))?;
+    let (state, seeds, ids) = stage_snapshot(source, verifier, store)
         .await?
         .install_state(store)?;
     let header = source.manifest.header();

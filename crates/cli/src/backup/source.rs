@@ -16,6 +16,7 @@ use crate::options::NetworkOptions;
 
 /// A node of storage format 1 writes the whole snapshot before it returns the manifest.
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(3_600);
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A snapshot whose subtrees match its header. The header itself is not verified.
 pub struct SnapshotSource {
@@ -25,7 +26,8 @@ pub struct SnapshotSource {
 
 enum Location {
     File(FrameReader),
-    Node(NodeClient),
+    /// A node, and the path below which it serves the snapshot.
+    Node(NodeClient, &'static str),
 }
 
 impl SnapshotSource {
@@ -51,7 +53,7 @@ impl SnapshotSource {
                 .with_timeout(MANIFEST_TIMEOUT)
                 .get_bytes(&format!("/v1/snapshots?min_height={min_height}"))
                 .await?;
-            Self::new(&manifest, Location::Node(node.clone()))
+            Self::new(&manifest, Location::Node(node.clone(), "/v1/snapshots"))
         };
         request
             .await
@@ -65,6 +67,16 @@ impl SnapshotSource {
         Self::request(network.client.get_selected_node(), status.final_height).await
     }
 
+    /// Opens the latest snapshot up to `max_height` in the archive of `node`.
+    pub async fn open_archived(node: &NodeClient, max_height: u64) -> anyhow::Result<Self> {
+        const PATH: &str = "/v1/archive/snapshots";
+        let node = node.with_timeout(ARCHIVE_TIMEOUT);
+        let manifest = node
+            .get_bytes(&format!("{PATH}?max_height={max_height}"))
+            .await?;
+        Self::new(&manifest, Location::Node(node, PATH))
+    }
+
     fn new(manifest: &[u8], location: Location) -> anyhow::Result<Self> {
         let manifest: Manifest = decode(manifest)?;
         manifest.verify_subtrees()?;
@@ -75,9 +87,9 @@ impl SnapshotSource {
     pub async fn read_part(&self, index: usize) -> anyhow::Result<Bytes> {
         Ok(match &self.location {
             Location::File(frames) => frames.read_frame(index + 1)?,
-            Location::Node(node) => {
+            Location::Node(node, path) => {
                 node.get_bytes(&format!(
-                    "/v1/snapshots/{}/parts/{index}",
+                    "{path}/{}/parts/{index}",
                     self.manifest.header().height
                 ))
                 .await?

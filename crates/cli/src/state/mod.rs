@@ -13,7 +13,7 @@ use anyhow::Context;
 use crate::backup::SnapshotSource;
 use crate::options::NetworkOptions;
 use crate::output::Output;
-use crate::replay::run_on_worker_stack;
+use meterchain_node::run_on_worker_stack;
 
 #[derive(clap::Subcommand)]
 pub enum StateCommand {

@@ -11,7 +11,7 @@ use serde_json::json;
 use crate::backup::OutputFile;
 use crate::options::NetworkOptions;
 use crate::output::Output;
-use crate::verify::replay::replay_chain;
+use crate::verify::replay::{StartingPoint, replay_chain};
 
 #[derive(clap::Args)]
 pub struct RebuildOptions {
@@ -53,7 +53,7 @@ impl RebuildOptions {
         let replay = replay_chain(
             &network.client,
             genesis,
-            None,
+            StartingPoint::Genesis,
             height..=height + 1,
             save_parent,
         )

@@ -13,7 +13,7 @@ use meterchain_types::Hash;
 use serde::Serialize;
 
 use self::comparison::{NodeComparison, Verdict, compare_nodes};
-use self::replay::replay_chain;
+use self::replay::{StartingPoint, replay_chain};
 use crate::options::{Network, NetworkOptions, parse_seconds};
 use crate::output::{Output, format_table};
 use crate::runtime::run_until_interrupted;
@@ -97,7 +97,7 @@ pub async fn verify_chain(
     let replay = replay_chain(
         &network.client,
         genesis,
-        None,
+        StartingPoint::Genesis,
         from_height..=to_height,
         |_, _, _| Ok(()),
     )

@@ -9,18 +9,18 @@ use anyhow::{Context, ensure};
 use futures::StreamExt;
 use meterchain_chain::{Chain, ChainState};
 use meterchain_client::{Client, HeaderSummary};
+use meterchain_node::apply_final_block;
 use meterchain_platform::WorkerPool;
 use meterchain_storage::StateStore;
 use meterchain_types::{Block, FinalBlock, Genesis, SignedHeader};
 use tokio::sync::mpsc;
 
-use crate::backup::load_chain_state;
-use crate::replay::{
-    PREFETCHED_BLOCK_COUNT, ScratchStore, apply_final_block, create_chain, download_blocks,
-};
+use crate::backup::{SnapshotSource, load_chain_state};
+use crate::replay::{PREFETCHED_BLOCK_COUNT, ScratchStore, create_chain, download_blocks};
 
 /// The state is written to a temporary directory this often, so that it can outgrow memory.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_SNAPSHOT_ATTEMPTS: usize = 3;
 
 #[derive(Default)]
 pub struct Replay {
@@ -41,20 +41,39 @@ impl<F: Fn(&Chain, &ChainState, &Block) -> anyhow::Result<()> + Send + 'static> 
 {
 }
 
-/// Replays from genesis, or from an earlier snapshot, to the first block at or after the end of
+/// The state from which a replay starts.
+pub enum StartingPoint<'a> {
+    Genesis,
+    SnapshotFile(&'a Path),
+    /// The latest usable snapshot in a node's archive, or else genesis.
+    Nearest,
+}
+
+/// Replays from `start` to the first block at or after the end of
 /// `heights` that has its own certificate.
 pub async fn replay_chain(
     client: &Client,
     genesis: Genesis,
-    snapshot_path: Option<&Path>,
+    start: StartingPoint<'_>,
     heights: RangeInclusive<u64>,
     inspect_block: impl BlockInspector,
 ) -> anyhow::Result<Replay> {
     let scratch = ScratchStore::create()?;
     let store = scratch.store.clone();
     let chain = create_chain(genesis.compute_chain_id())?;
-    let head = match snapshot_path {
-        Some(path) => load_chain_state(&genesis, path, &store).await?,
+    let snapshot_state = match start {
+        StartingPoint::Genesis => None,
+        StartingPoint::SnapshotFile(path) => {
+            let source = SnapshotSource::open_file(path)?;
+            let state = load_chain_state(&genesis, &source, &store).await;
+            Some(state.with_context(|| format!("invalid snapshot {}", path.display()))?)
+        }
+        StartingPoint::Nearest => {
+            load_archived_state(client, &genesis, *heights.start(), &store).await
+        }
+    };
+    let head = match snapshot_state {
+        Some(state) => state,
         None => chain.create_genesis(&genesis, store.get_empty_state())?.1,
     };
     drop(genesis);
@@ -77,6 +96,38 @@ pub async fn replay_chain(
             () = sender.closed() => return replayer.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
         }
     }
+}
+
+/// Returns a verified state below `height`. A snapshot that fails is replaced by an earlier one.
+async fn load_archived_state(
+    client: &Client,
+    genesis: &Genesis,
+    mut height: u64,
+    store: &StateStore,
+) -> Option<ChainState> {
+    let mut last_error = None;
+    for node in std::iter::once(client.get_selected_node()).chain(client.nodes()) {
+        for _ in 0..MAX_SNAPSHOT_ATTEMPTS {
+            let source = match SnapshotSource::open_archived(node, height.checked_sub(1)?).await {
+                Ok(source) => source,
+                Err(error) => {
+                    last_error = Some(error);
+                    break;
+                }
+            };
+            height = source.manifest.header().height;
+            tracing::info!("starting from the archived snapshot at height {height}");
+            match load_chain_state(genesis, &source, store).await {
+                Ok(state) => return Some(state),
+                Err(error) => tracing::warn!("cannot use that snapshot: {error:#}"),
+            }
+        }
+    }
+    tracing::info!(
+        "starting from genesis, for lack of an archived snapshot: {:#}",
+        last_error?
+    );
+    None
 }
 
 fn apply_blocks(

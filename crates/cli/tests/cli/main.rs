@@ -1,6 +1,7 @@
 //! Drives the `meterchain` binary from outside, against networks of real processes on loopback.
 
 mod accounts;
+mod archive;
 mod backup;
 mod bench;
 mod compatibility;
@@ -11,6 +12,7 @@ mod delegation;
 mod demo;
 mod devnet;
 mod epochs;
+mod export;
 mod faults;
 mod followers;
 mod installation;
@@ -22,6 +24,7 @@ mod operator_errors;
 mod protocol_upgrade;
 #[cfg(target_os = "linux")]
 mod relay_port;
+mod s3_server;
 mod snapshot_sync;
 mod support;
 mod tx;

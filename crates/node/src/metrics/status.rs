@@ -17,7 +17,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A gauge's name, its help text and the function that samples it.
 type GaugeDefinition<Source> = (&'static str, &'static str, fn(&Source) -> f64);
 
-const NODE_GAUGES: [GaugeDefinition<StatusSampler>; 8] = [
+const NODE_GAUGES: [GaugeDefinition<StatusSampler>; 10] = [
     ("ready", "1 once the node has caught up", |node| {
         node.local_status.borrow().is_ready.into()
     }),
@@ -55,8 +55,18 @@ const NODE_GAUGES: [GaugeDefinition<StatusSampler>; 8] = [
     ),
     (
         "history_bytes",
-        "Size of the block log and its indexes",
+        "Size of the block log, its indexes and the local packs",
         |node| node.history.get_stored_bytes() as f64,
+    ),
+    (
+        "unarchived_blocks",
+        "Final blocks that this node has not yet found in its archive",
+        |node| node.history.count_unarchived_blocks() as f64,
+    ),
+    (
+        "archive_errors",
+        "Failed archive operations and damaged objects since the start",
+        |node| (node.history.get_archive()).map_or(0.0, |archive| archive.get_error_count() as f64),
     ),
     (
         "disk_available_bytes",

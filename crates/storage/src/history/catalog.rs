@@ -3,28 +3,55 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use meterchain_types::{Hash, MAX_LIFETIME_SLOTS, SignedHeader};
+use meterchain_types::{Hash, SignedHeader};
 
 use super::base::Base;
 use super::block_index::BlockRow;
 use super::error::{HistoryError, Result};
 use super::index_file::get_index_name;
 use super::log::{SegmentLog, get_log_name};
+use super::pack::Pack;
+use super::pack_range::{PackRange, parse_pack_name};
 use super::record::{RecordFile, TEMPORARY_SUFFIX};
 use super::segment::Segment;
 use crate::file_system::FileSystem;
+
+/// The first block of some part of the history.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct HistoryStart {
+    pub height: u64,
+    pub slot: u64,
+}
+
+impl HistoryStart {
+    pub fn of_pack(pack: &Pack) -> Self {
+        Self {
+            height: pack.header.heights.start,
+            slot: pack.header.first_slot,
+        }
+    }
+
+    /// Returns whether no earlier block can have `slot` or a later one.
+    pub fn covers_slot(self, slot: u64) -> bool {
+        self.height == 0 || self.slot <= slot
+    }
+}
 
 /// The stored history. It has at least one segment, and only the last one grows.
 #[derive(Clone)]
 pub(super) struct Catalog {
     pub base: Arc<Base>,
+    pub packs: PackRange,
     pub segments: Vec<Arc<Segment>>,
 }
 
 impl Catalog {
     /// Follows the sealed segments from the base to the active one, whose log it returns.
     /// Only that log is read, unless an index file is missing or damaged.
-    pub fn recover(file_system: &Arc<dyn FileSystem>) -> Result<(Self, SegmentLog)> {
+    pub fn recover(
+        file_system: &Arc<dyn FileSystem>,
+        pack_block_count: u64,
+    ) -> Result<(Self, SegmentLog)> {
         // After SIGKILL, a file can be visible although its directory entry is not durable.
         file_system
             .sync_directory()
@@ -42,6 +69,7 @@ impl Catalog {
         let has_log = |number| names.binary_search(&get_log_name(number)).is_ok();
         let mut catalog = Self {
             base,
+            packs: PackRange::starting_at(0),
             segments: Vec::new(),
         };
         loop {
@@ -67,8 +95,14 @@ impl Catalog {
                     catalog.base.first_segment_number..=number,
                     get_index_name(number),
                 );
+                let log_start_height = catalog.get_heights().start;
+                catalog.packs =
+                    PackRange::load(&**file_system, &names, log_start_height, pack_block_count)?;
+                let pack_heights = catalog.packs.align_heights(pack_block_count);
                 remove_files(&**file_system, |name, number| {
                     name == stale_index
+                        || parse_pack_name(name)
+                            .is_some_and(|height| !pack_heights.contains(&height))
                         || number.is_some_and(|number| !used_numbers.contains(&number))
                 })?;
                 return Ok((catalog, log));
@@ -97,25 +131,39 @@ impl Catalog {
             .expect("a catalog has an active segment")
     }
 
-    /// Returns the heights of the stored final blocks.
+    /// Returns the heights of the final blocks in the log.
     pub fn get_heights(&self) -> Range<u64> {
         self.segments[0].get_heights().start..self.split_segments().0.get_heights().end
     }
 
-    /// Returns whether every final block within one lifetime before `expiry_slot` is stored.
-    pub fn covers_lifetime(&self, expiry_slot: u64) -> bool {
+    /// Returns the heights of the final blocks in the log and in the local packs.
+    pub fn get_local_heights(&self) -> Range<u64> {
+        let heights = self.get_heights();
+        (self.get_local_start()).map_or(heights.start, |start| start.height)..heights.end
+    }
+
+    pub fn get_log_start(&self) -> Option<HistoryStart> {
         let summary = self.segments[0].get_summary();
-        let lifetime_start = expiry_slot.saturating_sub(MAX_LIFETIME_SLOTS);
-        summary
-            .first_slot
-            .is_some_and(|slot| summary.heights.start == 0 || slot <= lifetime_start)
+        Some(HistoryStart {
+            height: summary.heights.start,
+            slot: summary.first_slot?,
+        })
+    }
+
+    pub fn get_local_start(&self) -> Option<HistoryStart> {
+        let pack_start = (self.packs.heights.clone().next()).map(|height| HistoryStart {
+            height,
+            slot: self.packs.first_slot,
+        });
+        pack_start.into_iter().chain(self.get_log_start()).min()
     }
 
     pub fn get_stored_bytes(&self) -> u64 {
         self.segments
             .iter()
             .map(|segment| segment.get_stored_bytes())
-            .sum()
+            .sum::<u64>()
+            + self.packs.byte_count
     }
 
     /// Returns the log file and the row of the final block at `height`.
@@ -190,7 +238,7 @@ fn parse_segment_number(name: &str) -> Option<u64> {
 }
 
 /// Durably removes each file for which `is_obsolete(name, segment_number)` holds.
-pub(super) fn remove_files(
+fn remove_files(
     file_system: &dyn FileSystem,
     is_obsolete: impl Fn(&str, Option<u64>) -> bool,
 ) -> Result<()> {

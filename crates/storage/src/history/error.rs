@@ -32,6 +32,10 @@ pub(super) enum HistoryError {
         actual: u16,
         expected: u16,
     },
+    #[error("cannot compress blocks: {0}")]
+    Compression(io::Error),
+    #[error("archive: {0}")]
+    Archive(String),
     #[error("record size {byte_count} exceeds the maximum of 4 GiB")]
     RecordTooLarge { byte_count: usize },
     #[error(

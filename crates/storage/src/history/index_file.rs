@@ -90,8 +90,7 @@ impl IndexFile {
     ) -> Result<Vec<BlockRow>> {
         let file = RecordFile::open(file_system, &get_index_name(self.segment_number))?;
         let size = BlockRow::ENCODED_BYTES;
-        read_array(
-            &file,
+        file.read_array(
             self.rows,
             indices.start as u32 * size..indices.end as u32 * size,
             size,
@@ -113,7 +112,7 @@ impl IndexFile {
         let directory_offset = 4 * get_bucket(key) as u32;
         let range = file.read_value(location, directory_offset..directory_offset + 8)?;
         let mut postings: Vec<Posting> =
-            read_array(&file, location, range, Posting::ENCODED_BYTES)?;
+            file.read_array(location, range, Posting::ENCODED_BYTES)?;
         postings.retain(|posting| posting.key == key);
         Ok(postings)
     }
@@ -121,18 +120,6 @@ impl IndexFile {
 
 fn get_bucket(key: u32) -> usize {
     key as usize % BUCKET_COUNT
-}
-
-fn read_array<T: BorshDeserialize>(
-    file: &RecordFile,
-    location: RecordLocation,
-    range: Range<u32>,
-    item_bytes: u32,
-) -> Result<Vec<T>> {
-    file.read_range(location, range)?
-        .chunks(item_bytes as usize)
-        .map(|bytes| file.decode_value(location.offset, bytes))
-        .collect()
 }
 
 fn encode_hash_table(blocks: &[BlockIndex], table: Table) -> Vec<u8> {

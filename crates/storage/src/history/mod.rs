@@ -1,15 +1,20 @@
 //! The durable block log, with indexes by height, transaction id and sender.
 //!
-//! The log is the only primary data; `docs/storage.md` describes the files. Locks are taken in the
+//! Blocks move from the log into compressed packs, and from there into an archive if the node has
+//! one; `docs/storage.md` describes the files. Locks are taken in the
 //! order `maintenance`, `writer`, `readers`, `catalog`.
 
 mod account_history;
+mod archiving;
 mod base;
 mod block_index;
 mod catalog;
 mod error;
 mod index_file;
 mod log;
+mod pack;
+mod pack_range;
+mod packing;
 mod read;
 mod record;
 mod retention;
@@ -17,17 +22,21 @@ mod segment;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use meterchain_types::{Block, FinalBlock, Hash, LocalFault};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use serde::{Deserialize, Serialize};
 
-pub use self::account_history::{AccountHistoryPage, HistoryCursor, InvalidCursor};
+pub use self::account_history::{AccountHistoryPage, HistoryCursor, HistoryFilter, InvalidCursor};
+use self::archiving::ArchiveLink;
 use self::catalog::Catalog;
 use self::error::HistoryError;
 use self::log::SegmentLog;
+use self::packing::PackCache;
 pub use self::read::StoredTransaction;
 use self::segment::Segment;
+use crate::archive::Archive;
 use crate::file_system::FileSystem;
 
 /// The disk limits of a [`HistoryStore`].
@@ -36,7 +45,9 @@ use crate::file_system::FileSystem;
 pub struct HistoryConfig {
     /// The size at which a log segment is sealed. A restart scans one segment.
     pub segment_bytes: u64,
-    /// The size above which the oldest segments are removed. `None` keeps every block.
+    /// The number of blocks in a pack. It is part of the format: only tests change it.
+    pub pack_block_count: u64,
+    /// The size above which the oldest blocks are removed. `None` keeps every block.
     pub retention_bytes: Option<u64>,
     /// The free disk space below which writes fail, so that the node stops before the disk is full.
     pub min_free_bytes: u64,
@@ -46,6 +57,7 @@ impl Default for HistoryConfig {
     fn default() -> Self {
         Self {
             segment_bytes: 64 << 20,
+            pack_block_count: 128,
             retention_bytes: None,
             min_free_bytes: 256 << 20,
         }
@@ -56,7 +68,9 @@ impl Default for HistoryConfig {
 ///
 /// Reads never wait for a sync, and they see only durable blocks.
 #[derive(Clone)]
-pub struct HistoryStore(Arc<Shared>);
+pub struct HistoryStore(Arc<Shared>, ReadsArchive);
+
+type ReadsArchive = bool;
 
 struct Shared {
     file_system: Arc<dyn FileSystem>,
@@ -67,6 +81,10 @@ struct Shared {
     /// Held by every read, so that files are removed only after the reads that can reach them.
     readers: RwLock<()>,
     catalog: Mutex<Arc<Catalog>>,
+    /// The height of the last state checkpoint that `maintain` was told of.
+    checkpoint_height: AtomicU64,
+    local_packs: PackCache,
+    archive: Option<ArchiveLink>,
 }
 
 struct Writer {
@@ -93,15 +111,31 @@ impl HistoryStore {
         file_system: Arc<dyn FileSystem>,
         config: HistoryConfig,
     ) -> Result<Self, LocalFault> {
-        let (catalog, log) = Catalog::recover(&file_system)?;
-        Ok(Self(Arc::new(Shared {
-            file_system,
-            config,
-            maintenance: Mutex::default(),
-            writer: Mutex::new(Writer { log, failure: None }),
-            readers: RwLock::default(),
-            catalog: Mutex::new(Arc::new(catalog)),
-        })))
+        Self::open_with_archive(file_system, config, None)
+    }
+
+    /// Opens a history that removes no block before it has verified it in a writable `archive`.
+    /// It does not access the archive, and the handle reads only the local disk.
+    pub fn open_with_archive(
+        file_system: Arc<dyn FileSystem>,
+        config: HistoryConfig,
+        archive: Option<Archive>,
+    ) -> Result<Self, LocalFault> {
+        let (catalog, log) = Catalog::recover(&file_system, config.pack_block_count)?;
+        Ok(Self(
+            Arc::new(Shared {
+                file_system,
+                config,
+                maintenance: Mutex::default(),
+                writer: Mutex::new(Writer { log, failure: None }),
+                readers: RwLock::default(),
+                catalog: Mutex::new(Arc::new(catalog)),
+                checkpoint_height: AtomicU64::new(0),
+                local_packs: PackCache::default(),
+                archive: archive.map(ArchiveLink::new),
+            }),
+            false,
+        ))
     }
 
     /// Durably stores a block that may become final. Storing it again does nothing.
@@ -149,7 +183,8 @@ impl HistoryStore {
     /// `checkpoint_height` reads.
     pub fn maintain(&self, checkpoint_height: u64) -> Result<(), LocalFault> {
         let _maintenance = self.0.maintenance.lock();
-        self.prune_segments(checkpoint_height)?;
+        (self.0.checkpoint_height).store(checkpoint_height, Ordering::Relaxed);
+        self.prune_history()?;
         self.rotate_log(&mut *self.lock_writer()?, self.0.config.segment_bytes)?;
         for segment in self.get_catalog().split_segments().1 {
             segment.flush_index()?;
@@ -157,7 +192,7 @@ impl HistoryStore {
         Ok(())
     }
 
-    /// Returns the total size of the log and index files.
+    /// Returns the total size of the log, its indexes and the local packs.
     pub fn get_stored_bytes(&self) -> u64 {
         self.get_catalog().get_stored_bytes()
     }
@@ -171,16 +206,20 @@ impl HistoryStore {
             .map_err(HistoryError::wrap_io("stat", "."))?)
     }
 
-    fn prepare_append(&self) -> Result<MutexGuard<'_, Writer>, LocalFault> {
-        let (available_bytes, min_free_bytes) =
-            (self.get_available_bytes()?, self.0.config.min_free_bytes);
+    fn check_free_space(&self, min_free_bytes: u64) -> error::Result<()> {
+        let available_bytes = (self.0.file_system.get_available_bytes())
+            .map_err(HistoryError::wrap_io("stat", "."))?;
         if available_bytes < min_free_bytes {
             return Err(HistoryError::LowDiskSpace {
                 available_bytes,
                 min_free_bytes,
-            }
-            .into());
+            });
         }
+        Ok(())
+    }
+
+    fn prepare_append(&self) -> Result<MutexGuard<'_, Writer>, LocalFault> {
+        self.check_free_space(self.0.config.min_free_bytes)?;
         let mut writer = self.lock_writer()?;
         // Rotation takes several syncs, so an append does it only if `maintain` has fallen behind.
         self.rotate_log(&mut writer, self.0.config.segment_bytes.saturating_mul(4))?;
@@ -217,12 +256,9 @@ impl HistoryStore {
         self.0.catalog.lock().clone()
     }
 
-    /// Runs `read` while no file of its catalog can be removed.
-    fn read_catalog<T>(
-        &self,
-        read: impl FnOnce(&Catalog) -> error::Result<T>,
-    ) -> Result<T, LocalFault> {
+    /// Runs `read` while no log of its catalog can be removed.
+    fn read_catalog<T>(&self, read: impl FnOnce(&Catalog) -> error::Result<T>) -> error::Result<T> {
         let _reader = self.0.readers.read();
-        Ok(read(&self.get_catalog())?)
+        read(&self.get_catalog())
     }
 }

@@ -1,15 +1,16 @@
 //! Reads of final blocks and transactions. Every byte returned has passed its checksum.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use meterchain_types::{
-    Block, BlockEntry, BlockHeader, Certificate, FinalBlock, Hash, LocalFault, SEED_HISTORY_LENGTH,
-    SignedHeader, TransactionId,
+    BlockEntry, BlockHeader, Certificate, FinalBlock, Hash, LocalFault, MAX_LIFETIME_SLOTS,
+    SEED_HISTORY_LENGTH, SignedHeader, TransactionId, encode,
 };
 
 use super::HistoryStore;
-use super::block_index::{BlockRow, Posting};
+use super::block_index::{BlockRow, Posting, Table};
+use super::catalog::HistoryStart;
 use super::error::{self, HistoryError};
 use super::record::RecordFile;
 use super::segment::Segment;
@@ -31,28 +32,32 @@ impl HistoryStore {
         Ok(self.get_catalog().get_heights().next_back())
     }
 
-    /// Returns the height of the oldest stored block, or `None` if the store is empty.
+    /// Returns the height of the oldest block that this handle reads, or `None` if the store is empty.
     pub fn get_first_height(&self) -> Result<Option<u64>, LocalFault> {
-        Ok(self.get_catalog().get_heights().next())
+        Ok(self.get_start_for_slot(0).map(|start| start.height))
     }
 
     /// Returns the final block at `height`, or `None` if it is not stored.
     pub fn read_block(&self, height: u64) -> Result<Option<FinalBlock>, LocalFault> {
-        self.read_at_height(height, |log, row| {
-            log.decode_value(row.block.offset, &read_final_bytes(log, row)?)
-        })
+        match self.read_logged_block(height)? {
+            None => Ok(self.read_pack(height, |pack| pack.read_block(height))?),
+            block => Ok(block),
+        }
     }
 
-    /// Returns the canonical encoding of what [`Self::read_block`] returns, without decoding it.
+    /// Returns the canonical encoding of what [`Self::read_block`] returns. A block in the log is
+    /// not decoded.
     pub fn read_encoded_block(&self, height: u64) -> Result<Option<Bytes>, LocalFault> {
-        self.read_at_height(height, |log, row| {
-            read_final_bytes(log, row).map(Bytes::from)
-        })
+        let bytes = match self.read_from_log(height, read_final_bytes)? {
+            None => self.read_pack(height, |pack| Ok(encode(&pack.read_block(height)?)))?,
+            bytes => bytes,
+        };
+        Ok(bytes.map(Bytes::from))
     }
 
     /// Returns the header at `height`, or `None` if it is not stored.
     pub fn read_header(&self, height: u64) -> Result<Option<SignedHeader>, LocalFault> {
-        self.read_catalog(|catalog| catalog.read_header(height))
+        Ok(self.find_header(height)?)
     }
 
     /// Returns the ids in the block at `height`, in block order, or `None` if it is not stored.
@@ -60,26 +65,38 @@ impl HistoryStore {
         &self,
         height: u64,
     ) -> Result<Option<Vec<TransactionId>>, LocalFault> {
-        self.read_at_height(height, read_ids)
+        Ok(self.read_block(height)?.map(|stored| {
+            let entries = stored.block.entries.iter();
+            entries.map(|entry| entry.transaction.id()).collect()
+        }))
     }
 
     /// Returns the seeds of `heights`, or fails if one is unknown. The store knows the seeds of its
-    /// blocks and of up to [`SEED_HISTORY_LENGTH`] blocks before them.
+    /// blocks and of up to [`SEED_HISTORY_LENGTH`] blocks before its log.
     pub fn read_seeds(&self, heights: RangeInclusive<u64>) -> Result<Vec<Hash>, LocalFault> {
-        self.read_catalog(|catalog| {
-            catalog.read_seeds(*heights.start()..heights.end().saturating_add(1))
-        })
+        let Range { start, end } = *heights.start()..heights.end().saturating_add(1);
+        let later_seeds = self.read_catalog(|catalog| {
+            catalog.read_seeds(start.max(catalog.get_first_seed_height())..end)
+        })?;
+        let mut seeds = Vec::new();
+        for height in start..end - later_seeds.len() as u64 {
+            let seed = self.read_pack(height, |pack| pack.read_seed(height))?;
+            seeds.push(seed.ok_or(HistoryError::HeightUnavailable { height })?);
+        }
+        seeds.extend(later_seeds);
+        Ok(seeds)
     }
 
     /// Returns the `seeds_hash` at `height`, which is known from one block before the oldest seed.
     pub fn read_seeds_hash(&self, height: u64) -> Result<Option<Hash>, LocalFault> {
-        self.read_catalog(|catalog| {
-            if height >= catalog.get_heights().start {
-                return Ok(catalog.read_header(height)?.map(|header| header.seeds_hash));
-            }
-            let seed_count = (height + 1).checked_sub(catalog.get_first_seed_height());
-            Ok(seed_count.map(|seed_count| catalog.base.compute_seeds_hash(seed_count as usize)))
-        })
+        if let Some(header) = self.find_header(height)? {
+            return Ok(Some(header.seeds_hash));
+        }
+        let catalog = self.get_catalog();
+        let seed_count = (height + 1).checked_sub(catalog.get_first_seed_height());
+        Ok(seed_count
+            .filter(|_| height < catalog.get_heights().start)
+            .map(|seed_count| catalog.base.compute_seeds_hash(seed_count as usize)))
     }
 
     /// Returns the readable seeds, ending with that of the stored block `header`, and the sorted
@@ -88,45 +105,32 @@ impl HistoryStore {
         &self,
         header: &BlockHeader,
     ) -> Result<(Vec<Hash>, Vec<TransactionId>), LocalFault> {
-        self.read_catalog(|catalog| {
-            // After pruning, the stored blocks must reach one transaction lifetime back.
-            let is_complete =
-                catalog.base.transaction_ids.is_some() || catalog.covers_lifetime(header.slot);
-            if !is_complete || !catalog.get_heights().contains(&header.height) {
-                return Err(HistoryError::HeightUnavailable {
-                    height: header.height,
-                });
+        let (catalog, height) = (self.get_catalog(), header.height);
+        let heights = catalog.get_local_heights();
+        let lifetime_start = header.slot.saturating_sub(MAX_LIFETIME_SLOTS);
+        // After pruning, the stored blocks must reach one transaction lifetime back.
+        let is_complete = catalog.base.transaction_ids.is_some()
+            || (catalog.get_local_start()).is_some_and(|start| start.covers_slot(lifetime_start));
+        if !is_complete || !heights.contains(&height) {
+            return Err(HistoryError::HeightUnavailable { height }.into());
+        }
+        let seeds = self.read_seeds((height + 1).saturating_sub(SEED_HISTORY_LENGTH)..=height)?;
+        let mut ids = catalog.base.transaction_ids.clone().unwrap_or_default();
+        for height in (heights.start..=height).rev() {
+            let stored = self.read_block(height)?;
+            let block = stored
+                .ok_or(HistoryError::HeightUnavailable { height })?
+                .block;
+            let block_ids = block.entries.iter().map(|entry| entry.transaction.id());
+            ids.extend(block_ids.filter(|id| id.expiry_slot() >= header.slot));
+            if block.header.slot <= lifetime_start {
+                break;
             }
-            let end_height = header.height + 1;
-            let seeds =
-                catalog.read_seeds(end_height.saturating_sub(SEED_HISTORY_LENGTH)..end_height)?;
-            let is_unexpired = |id: &TransactionId| id.expiry_slot() >= header.slot;
-            let mut ids: Vec<_> = catalog
-                .base
-                .transaction_ids
-                .iter()
-                .flatten()
-                .copied()
-                .filter(is_unexpired)
-                .collect();
-            for segment in catalog
-                .segments
-                .iter()
-                .filter(|segment| segment.get_summary().max_expiry_slot >= header.slot)
-            {
-                let log = segment.open_log()?;
-                for row in segment
-                    .read_rows(0..end_height)?
-                    .iter()
-                    .filter(|row| row.max_expiry_slot >= header.slot)
-                {
-                    ids.extend(read_ids(&log, row)?.into_iter().filter(is_unexpired));
-                }
-            }
-            ids.sort_unstable();
-            ids.dedup();
-            Ok((seeds, ids))
-        })
+        }
+        ids.retain(|id| id.expiry_slot() >= header.slot);
+        ids.sort_unstable();
+        ids.dedup();
+        Ok((seeds, ids))
     }
 
     /// Returns the final transaction with the id `id`, if a stored block holds it.
@@ -134,23 +138,34 @@ impl HistoryStore {
         &self,
         id: &TransactionId,
     ) -> Result<Option<StoredTransaction>, LocalFault> {
-        self.read_catalog(|catalog| {
+        let (stored, log_start) = self.read_catalog(|catalog| {
             for segment in catalog.segments.iter().rev() {
                 for posting in segment.find_by_id(id)? {
                     let stored = read_transaction(segment, &posting)?;
                     if stored.entry.transaction.id() == *id {
-                        return Ok(Some(stored));
+                        return Ok((Some(stored), None));
                     }
                 }
             }
-            Ok(None)
-        })
+            Ok((None, catalog.get_log_start()))
+        })?;
+        let lifetime_start = id.expiry_slot().saturating_sub(MAX_LIFETIME_SLOTS);
+        match (log_start, self.get_start_for_slot(lifetime_start)) {
+            (Some(log_start), Some(start)) if !log_start.covers_slot(lifetime_start) => {
+                let height =
+                    self.find_pack_by_slot(start.height..log_start.height, lifetime_start)?;
+                Ok(self.find_packed_transaction(id, height..log_start.height)?)
+            }
+            _ => Ok(stored),
+        }
     }
 
     /// Returns whether no block that could hold a transaction with `expiry_slot` precedes the
     /// stored history. Call it after [`Self::find_transaction`], because pruning runs concurrently.
     pub fn covers_lifetime(&self, expiry_slot: u64) -> Result<bool, LocalFault> {
-        Ok(self.get_catalog().covers_lifetime(expiry_slot))
+        let lifetime_start = expiry_slot.saturating_sub(MAX_LIFETIME_SLOTS);
+        let start = self.get_start_for_slot(lifetime_start);
+        Ok(start.is_some_and(|start| start.covers_slot(lifetime_start)))
     }
 
     /// Returns the last header of every finished epoch since genesis, with its certificate.
@@ -163,11 +178,57 @@ impl HistoryStore {
         Ok(boundaries)
     }
 
-    fn read_at_height<T>(
+    /// Returns the start of the local history if that covers `slot`, and else the earliest start
+    /// that this handle reads.
+    pub(super) fn get_start_for_slot(&self, slot: u64) -> Option<HistoryStart> {
+        let local = self.get_catalog().get_local_start()?;
+        let archived = (self.get_archive_link().filter(|_| !local.covers_slot(slot)))
+            .and_then(|link| link.get_start());
+        Some(archived.map_or(local, |archived| archived.min(local)))
+    }
+
+    pub(super) fn find_header(&self, height: u64) -> error::Result<Option<SignedHeader>> {
+        match self.read_catalog(|catalog| catalog.read_header(height))? {
+            None => self.read_pack(height, |pack| Ok(pack.read_header(height)?.0)),
+            header => Ok(header),
+        }
+    }
+
+    pub(super) fn read_logged_block(&self, height: u64) -> error::Result<Option<FinalBlock>> {
+        self.read_from_log(height, |log, row| {
+            log.decode_value(row.block.offset, &read_final_bytes(log, row)?)
+        })
+    }
+
+    /// Searches the packs of `heights` up to the transaction's expiry.
+    fn find_packed_transaction(
+        &self,
+        id: &TransactionId,
+        mut heights: Range<u64>,
+    ) -> error::Result<Option<StoredTransaction>> {
+        while !heights.is_empty() {
+            let result = self.read_pack(heights.start, |pack| {
+                for ordinal in pack.find_ordinals(Table::ById, &id.0)? {
+                    let (_, stored) = pack.read_transaction(ordinal)?;
+                    if stored.entry.transaction.id() == *id {
+                        return Ok((Some(stored), true));
+                    }
+                }
+                Ok((None, pack.header.last_slot >= id.expiry_slot()))
+            })?;
+            if let Some((stored, true)) = result {
+                return Ok(stored);
+            }
+            heights.start = self.get_pack_heights(heights.start).end;
+        }
+        Ok(None)
+    }
+
+    fn read_from_log<T>(
         &self,
         height: u64,
         read: impl FnOnce(&RecordFile, &BlockRow) -> error::Result<T>,
-    ) -> Result<Option<T>, LocalFault> {
+    ) -> error::Result<Option<T>> {
         self.read_catalog(|catalog| {
             catalog
                 .locate_block(height)?
@@ -184,15 +245,6 @@ fn read_final_bytes(log: &RecordFile, row: &BlockRow) -> error::Result<Vec<u8>> 
     bytes.reserve_exact(certificate.len());
     bytes.extend(certificate);
     Ok(bytes)
-}
-
-fn read_ids(log: &RecordFile, row: &BlockRow) -> error::Result<Vec<TransactionId>> {
-    let block: Block = log.read_value(row.block, 0..row.block.payload_length)?;
-    Ok(block
-        .entries
-        .iter()
-        .map(|entry| entry.transaction.id())
-        .collect())
 }
 
 pub(super) fn read_transaction(

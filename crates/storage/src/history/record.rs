@@ -30,7 +30,7 @@ pub(super) enum RecordKind {
     Block,
     /// The list of block records that became final, with their certificates.
     Finalization,
-    /// A table in an index file.
+    /// A table in an index file, or a part of a pack.
     Table,
 }
 
@@ -68,14 +68,22 @@ pub(super) struct RecordFile {
 }
 
 impl RecordFile {
+    pub fn new(name: &str, file: Arc<dyn File>) -> Self {
+        Self {
+            name: name.into(),
+            file,
+        }
+    }
+
+    pub fn get_handle(&self) -> Arc<dyn File> {
+        self.file.clone()
+    }
+
     pub fn open(file_system: &dyn FileSystem, name: &str) -> Result<Self> {
         let file = file_system
             .open_file(name)
             .map_err(HistoryError::wrap_io("open", name))?;
-        Ok(Self {
-            name: name.into(),
-            file,
-        })
+        Ok(Self::new(name, file))
     }
 
     /// Creates or replaces the file `name` with what `write` stores. After a crash, the file is
@@ -89,10 +97,7 @@ impl RecordFile {
         let file = file_system
             .create_file(&temporary_name)
             .map_err(HistoryError::wrap_io("create", &temporary_name))?;
-        let file = Self {
-            name: name.into(),
-            file,
-        };
+        let file = Self::new(name, file);
         let output = write(&file)?;
         file.sync()?;
         file_system
@@ -254,6 +259,19 @@ impl RecordFile {
         range: Range<u32>,
     ) -> Result<T> {
         self.decode_value(location.offset, &self.read_range(location, range)?)
+    }
+
+    /// Reads, verifies and decodes `range` of a payload as items of `item_bytes` each.
+    pub fn read_array<T: BorshDeserialize>(
+        &self,
+        location: RecordLocation,
+        range: Range<u32>,
+        item_bytes: u32,
+    ) -> Result<Vec<T>> {
+        self.read_range(location, range)?
+            .chunks(item_bytes as usize)
+            .map(|bytes| self.decode_value(location.offset, bytes))
+            .collect()
     }
 
     /// Decodes `bytes`, which were read from the record at `offset`.

@@ -1,6 +1,8 @@
 //! The two operations that move the start of the history: pruning and installing a snapshot.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use meterchain_types::{
     Certificate, FinalBlock, Hash, LocalFault, MAX_LIFETIME_SLOTS, SignedHeader, TransactionId,
@@ -8,9 +10,11 @@ use meterchain_types::{
 
 use super::HistoryStore;
 use super::base::Base;
-use super::catalog::{Catalog, remove_files};
+use super::catalog::Catalog;
 use super::error::{self, HistoryError};
-use super::log::{SegmentLog, check_certificate};
+use super::index_file::get_index_name;
+use super::log::{SegmentLog, check_certificate, get_log_name};
+use super::pack_range::{PackRange, get_pack_name};
 use super::segment::Segment;
 
 /// A pruning node keeps this multiple of `min_free_bytes` free, so that it prunes instead of stopping.
@@ -66,29 +70,103 @@ impl HistoryStore {
             base.store(&**file_system)?;
             Ok(Segment::from_log(file_system, log, blocks))
         })?;
+        let previous = self.get_catalog();
         *self.0.catalog.lock() = Arc::new(Catalog {
             base: Arc::new(base),
+            packs: keep_adjacent_packs(&previous.packs, height),
             segments: vec![Arc::new(segment)],
         });
         drop(writer);
-        Ok(self.remove_segments_below(first_segment_number)?)
+        Ok(self.remove_unlisted_files(&previous)?)
     }
 
-    /// Removes the oldest segments until the history fits `retention_bytes` and the disk.
-    pub(super) fn prune_segments(&self, checkpoint_height: u64) -> error::Result<()> {
+    /// Removes the segments that are packed, and then the oldest blocks until the history fits
+    /// `retention_bytes` and the disk. With a writable archive, [`Self::archive_pack`] does the latter.
+    pub(super) fn prune_history(&self) -> error::Result<()> {
         let catalog = self.get_catalog();
-        let prune_count = self.count_prunable_segments(&catalog, checkpoint_height)?;
-        if prune_count == 0 {
+        // The log keeps the checkpoint's block, so that `base` has the seeds that a restart reads.
+        let packed_height = (catalog.packs.heights.end).min(self.get_checkpoint_height());
+        let is_packed = |next: &Arc<Segment>| next.get_heights().start <= packed_height;
+        self.remove_segments(catalog.segments[1..].partition_point(is_packed))?;
+        if self.get_writable_link().is_some() {
             return Ok(());
         }
-        let first_retained = &catalog.segments[prune_count];
-        let mut base = Base::clone(&catalog.base);
+        while self.should_remove_pack()? {
+            self.remove_oldest_pack()?;
+        }
+        self.remove_segments(self.count_excess_segments()?)
+    }
+
+    /// Returns whether the history exceeds its budget, and no restart needs the oldest pack.
+    pub(super) fn should_remove_pack(&self) -> error::Result<bool> {
+        let heights = self.get_catalog().packs.heights.clone();
+        if heights.is_empty() || self.compute_excess_bytes()? == 0 {
+            return Ok(false);
+        }
+        let next_height = self.get_pack_heights(heights.start).end;
+        let required_slot = self.find_oldest_required_slot()?;
+        // While the state is rebuilt, the seeds before the checkpoint are only in the packs.
+        Ok(
+            self.get_checkpoint_height() >= self.get_catalog().get_heights().start
+                && (self.find_header(next_height)?).is_some_and(|next| next.slot < required_slot),
+        )
+    }
+
+    /// The caller holds the lock `maintenance`.
+    pub(super) fn remove_oldest_pack(&self) -> error::Result<()> {
+        let previous = self.get_catalog();
+        let mut packs = previous.packs.clone();
+        let oldest = self.open_local_pack(packs.heights.start)?;
+        packs.byte_count = packs.byte_count.saturating_sub(oldest.get_length());
+        packs.heights.start = oldest.header.heights.end;
+        if !packs.heights.is_empty() {
+            packs.first_slot = self.open_local_pack(packs.heights.start)?.header.first_slot;
+        }
+        // The ids of a snapshot complete only a history that still starts at it.
+        if previous.base.transaction_ids.is_some() {
+            let mut base = Base::clone(&previous.base);
+            base.transaction_ids = None;
+            base.store(&*self.0.file_system)?;
+            Arc::make_mut(&mut self.0.catalog.lock()).base = Arc::new(base);
+        }
+        packs.store(&*self.0.file_system)?;
+        Arc::make_mut(&mut self.0.catalog.lock()).packs = packs;
+        self.remove_unlisted_files(&previous)
+    }
+
+    fn count_excess_segments(&self) -> error::Result<usize> {
+        let (catalog, mut excess_bytes) = (self.get_catalog(), self.compute_excess_bytes()?);
+        if excess_bytes == 0 || !catalog.packs.heights.is_empty() {
+            return Ok(0);
+        }
+        let required_slot = self.find_oldest_required_slot()?;
+        let mut segment_count = 0;
+        for [segment, next] in catalog.segments.array_windows() {
+            let first_slot = next.get_summary().first_slot;
+            if excess_bytes == 0 || first_slot.is_none_or(|slot| slot >= required_slot) {
+                break;
+            }
+            excess_bytes = excess_bytes.saturating_sub(segment.get_stored_bytes());
+            segment_count += 1;
+        }
+        Ok(segment_count)
+    }
+
+    fn remove_segments(&self, segment_count: usize) -> error::Result<()> {
+        if segment_count == 0 {
+            return Ok(());
+        }
+        let previous = self.get_catalog();
+        let first_retained = &previous.segments[segment_count];
+        let log_start_height = first_retained.get_heights().start;
+        let packs = keep_adjacent_packs(&previous.packs, log_start_height);
+        let mut base = Base::clone(&previous.base);
         base.first_segment_number = first_retained.number;
-        base.transaction_ids = None;
-        base.extend_seeds(
-            &catalog.read_seeds(catalog.get_heights().start..first_retained.get_heights().start)?,
-        );
-        for segment in &catalog.segments[..prune_count] {
+        if packs.heights.start > previous.get_local_heights().start {
+            base.transaction_ids = None;
+        }
+        base.extend_seeds(&previous.read_seeds(previous.get_heights().start..log_start_height)?);
+        for segment in &previous.segments[..segment_count] {
             base.boundaries
                 .extend_from_slice(&segment.get_summary().boundaries);
         }
@@ -97,65 +175,76 @@ impl HistoryStore {
             let mut current = self.0.catalog.lock();
             *current = Arc::new(Catalog {
                 base: Arc::new(base),
-                segments: current.segments[prune_count..].to_vec(),
+                packs,
+                segments: current.segments[segment_count..].to_vec(),
             });
         }
-        self.remove_segments_below(first_retained.number)
+        self.remove_unlisted_files(&previous)
     }
 
-    fn count_prunable_segments(
-        &self,
-        catalog: &Catalog,
-        checkpoint_height: u64,
-    ) -> error::Result<usize> {
+    fn get_checkpoint_height(&self) -> u64 {
+        self.0.checkpoint_height.load(Ordering::Relaxed)
+    }
+
+    /// The duplicate set is rebuilt from the blocks of one transaction lifetime. A snapshot also
+    /// needs one older header, which proves that none of those blocks is missing.
+    fn find_oldest_required_slot(&self) -> error::Result<u64> {
+        let checkpoint = self
+            .without_archive()
+            .find_header(self.get_checkpoint_height())?;
+        Ok(checkpoint.map_or(0, |header| header.slot.saturating_sub(MAX_LIFETIME_SLOTS)))
+    }
+
+    fn compute_excess_bytes(&self) -> error::Result<u64> {
         let Some(retention_bytes) = self.0.config.retention_bytes else {
             return Ok(0);
         };
-        let available_bytes = self
-            .0
-            .file_system
-            .get_available_bytes()
+        let available_bytes = (self.0.file_system.get_available_bytes())
             .map_err(HistoryError::wrap_io("stat", "."))?;
-        let missing_bytes = self
-            .0
-            .config
-            .min_free_bytes
+        let missing_bytes = (self.0.config.min_free_bytes)
             .saturating_mul(FREE_SPACE_FACTOR)
             .saturating_sub(available_bytes);
-        let mut excess_bytes = catalog
-            .get_stored_bytes()
+        let stored_bytes = self.get_catalog().get_stored_bytes();
+        Ok(stored_bytes
             .saturating_sub(retention_bytes)
-            .max(missing_bytes);
-        if excess_bytes == 0 {
-            return Ok(0);
-        }
-        let Some((_, checkpoint)) = catalog.locate_block(checkpoint_height)? else {
-            return Ok(0);
-        };
-        // The duplicate set is rebuilt from the blocks of one transaction lifetime. A snapshot also
-        // needs one older header, which proves that none of those blocks is missing.
-        let oldest_required_slot = checkpoint.slot.saturating_sub(MAX_LIFETIME_SLOTS);
-        let mut prune_count = 0;
-        for [segment, next] in catalog.segments.array_windows() {
-            if excess_bytes == 0
-                || next
-                    .get_summary()
-                    .first_slot
-                    .is_none_or(|slot| slot >= oldest_required_slot)
-            {
-                break;
-            }
-            excess_bytes = excess_bytes.saturating_sub(segment.get_stored_bytes());
-            prune_count += 1;
-        }
-        Ok(prune_count)
+            .max(missing_bytes))
     }
 
-    fn remove_segments_below(&self, first_segment_number: u64) -> error::Result<()> {
-        // Waits for the reads that started with the previous catalog.
-        drop(self.0.readers.write());
-        remove_files(&*self.0.file_system, |_, number| {
-            number.is_some_and(|number| number < first_segment_number)
-        })
+    /// Removes the files of `previous` that precede the current catalog. Recovery removes those
+    /// that a crash leaves.
+    fn remove_unlisted_files(&self, previous: &Catalog) -> error::Result<()> {
+        let (current, block_count) = (self.get_catalog(), self.0.config.pack_block_count);
+        let numbers = previous.base.first_segment_number..current.base.first_segment_number;
+        if !numbers.is_empty() {
+            // Waits for the reads that started with the previous catalog.
+            drop(self.0.readers.write());
+        }
+        for number in numbers {
+            self.remove_file(&get_log_name(number))?;
+            self.remove_file(&get_index_name(number))?;
+        }
+        let retained_heights = current.packs.align_heights(block_count);
+        for height in (previous.packs.list_start_heights(block_count))
+            .take_while(|height| !retained_heights.contains(height))
+        {
+            self.remove_file(&get_pack_name(height))?;
+            self.0.local_packs.clear();
+        }
+        Ok(())
+    }
+
+    pub(super) fn remove_file(&self, name: &str) -> error::Result<()> {
+        match self.0.file_system.remove_file(name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.map_err(HistoryError::wrap_io("remove", name)),
+        }
+    }
+}
+
+/// Returns `packs` if no block is missing between them and the log, as recovery does.
+fn keep_adjacent_packs(packs: &PackRange, log_start_height: u64) -> PackRange {
+    match packs.heights.end >= log_start_height {
+        true => packs.clone(),
+        false => PackRange::starting_at(log_start_height),
     }
 }

@@ -23,7 +23,7 @@ use self::tracer::{HostCall, Tracer};
 use crate::options::NetworkOptions;
 use crate::output::Output;
 use crate::runtime::run_until_interrupted;
-use crate::verify::replay::replay_chain;
+use crate::verify::replay::{StartingPoint, replay_chain};
 
 #[derive(clap::Args)]
 pub struct ReplayOptions {
@@ -34,7 +34,7 @@ pub struct ReplayOptions {
     /// The chain's genesis, from which the state is rebuilt [default: the devnet's]
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
-    /// Starts from this earlier file of `snapshot export`, instead of replaying from genesis
+    /// Starts from this earlier file of `snapshot export`, instead of a snapshot in a node's archive
     #[arg(long, value_name = "FILE")]
     snapshot: Option<PathBuf>,
 }
@@ -68,7 +68,7 @@ impl ReplayOptions {
         let replay = replay_chain(
             &network.client,
             genesis,
-            self.snapshot.as_deref(),
+            (self.snapshot.as_deref()).map_or(StartingPoint::Nearest, StartingPoint::SnapshotFile),
             height..=height,
             inspect_block,
         );

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem, StoredTransaction};
+use meterchain_storage::{
+    HistoryConfig, HistoryFilter, HistoryStore, MemoryFileSystem, StoredTransaction,
+};
 use meterchain_types::*;
 
 pub const SENDER_COUNT: u64 = 3;
+pub const PACK_BLOCK_COUNT: u64 = 4;
 /// A transaction lifetime spans six blocks.
 const SLOTS_PER_BLOCK: u64 = 100;
 
@@ -26,13 +29,20 @@ pub fn create_entry(sender: Name, expiry_slot: u64, salt: u64) -> BlockEntry {
     };
     let authorization = Authorization {
         scheme: Version,
-        public_key: PublicKey([1; 32]),
-        signature: Signature([2; 64]),
+        public_key: PublicKey([salt as u8 % 5; 32]),
+        signature: Signature([salt as u8; 64]),
     };
     BlockEntry {
-        transaction: SignedTransaction::new(body, vec![authorization]),
+        transaction: SignedTransaction::new(body, vec![authorization; 1 + salt as usize % 2]),
         receipt: Receipt {
             fuel: salt,
+            scaled_usage: u128::from(salt) << (salt % 100),
+            inputs: [
+                Input::Time(salt),
+                Input::Random(vec![7; 40]),
+                Input::Cpu(salt),
+            ][..salt as usize % 4]
+                .to_vec(),
             ..Receipt::default()
         },
     }
@@ -119,6 +129,7 @@ pub fn create_chain(block_count: u64) -> Vec<FinalBlock> {
 pub fn create_config() -> HistoryConfig {
     HistoryConfig {
         segment_bytes: 10_000,
+        pack_block_count: PACK_BLOCK_COUNT,
         retention_bytes: None,
         min_free_bytes: 0,
     }
@@ -143,6 +154,12 @@ pub fn create_store(
         store.maintain(blocks[0].block.header.height).unwrap();
     }
     (file_system, store)
+}
+
+/// Packs all complete ranges, and removes their log.
+pub fn pack_history(store: &HistoryStore) -> Result<(), LocalFault> {
+    while store.pack_blocks()? {}
+    store.maintain(store.get_final_height()?.unwrap())
 }
 
 pub fn list_transactions(chain: &[FinalBlock]) -> Vec<StoredTransaction> {
@@ -275,7 +292,7 @@ pub fn read_all_pages(
 ) -> Result<Vec<StoredTransaction>, LocalFault> {
     let (mut transactions, mut cursor) = (Vec::new(), None);
     loop {
-        let page = store.read_account_history(sender, cursor, 5)?;
+        let page = store.read_account_history(sender, &HistoryFilter::default(), cursor, 5)?;
         assert!(
             page.transactions.len() == 5
                 || (page.transactions.len() < 5 && page.next_cursor.is_none())

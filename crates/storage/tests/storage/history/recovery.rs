@@ -63,7 +63,7 @@ fn run_node(
             _ => store.append_final(&chain[start..end])?,
         }
         acknowledged.final_height = store.get_final_height()?;
-        store.maintain(acknowledged.final_height.unwrap())?;
+        pack_history(&store)?;
     }
 }
 
@@ -181,15 +181,28 @@ fn flip_bit(file_system: &MemoryFileSystem, name: &str, offset: u64) {
 /// and any other damage must be reported as corruption.
 fn damage_every_file(damage: impl Fn(&MemoryFileSystem, &str, u64)) {
     let (chain, config) = (create_chain(15), create_pruning_config());
+    let create_store = |chain: &[FinalBlock], config| {
+        let (file_system, store) = create_store(&chain[..9], config);
+        pack_history(&store).unwrap();
+        for blocks in chain[9..].chunks(1) {
+            store.append_final(blocks).unwrap();
+            store.maintain(8).unwrap();
+        }
+        (file_system, store)
+    };
     let (original, _) = create_store(&chain, &config);
     let names = original.list_files().unwrap();
     assert!(
-        names.len() > 5 && names.contains(&"base".to_owned()),
+        names.len() > 5
+            && ["base", "000000000004.pack"]
+                .iter()
+                .all(|name| names.contains(&name.to_string())),
         "{names:?}"
     );
     for name in names {
         let length = original.open_file(&name).unwrap().get_length().unwrap();
-        for offset in (0..length).step_by(211).chain([3, 10, 52, 59, length - 1]) {
+        let offsets = (0..length).step_by(211).chain([3, 10, 52, 59, length - 1]);
+        for offset in offsets.filter(|offset| *offset < length) {
             let (file_system, _) = create_store(&chain, &config);
             damage(&file_system, &name, offset);
             let result = open_store(&file_system, &config).and_then(|store| {

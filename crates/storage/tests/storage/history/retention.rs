@@ -151,6 +151,11 @@ fn reads_that_race_with_appends_and_pruning_are_right_or_report_missing_history(
         });
         scope.spawn(|| {
             while is_running() {
+                store.pack_blocks().unwrap();
+            }
+        });
+        scope.spawn(|| {
+            while is_running() {
                 for height in [store.get_first_height(), store.get_final_height()] {
                     let height = height.unwrap().unwrap() as usize;
                     for expected in list_transactions(&chain[height..=height]) {

@@ -1,0 +1,186 @@
+//! `account history`: an account's transactions, or their totals.
+
+use std::collections::BTreeMap;
+
+use meterchain_client::{AccountTotals, ActionTotal};
+use meterchain_types::{Name, SLOT_DURATION_US};
+use serde_json::Value;
+
+use crate::options::{Network, NetworkOptions};
+use crate::output::{Output, format_table};
+use crate::time::{PastTime, format_slot_time};
+
+#[derive(clap::Args)]
+pub struct HistoryOptions {
+    /// The account
+    name: Name,
+    /// The number of transactions on a page
+    #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u16).range(1..=1_000))]
+    limit: u16,
+    /// Continues after the page that returned this cursor
+    #[arg(long)]
+    cursor: Option<String>,
+    /// Only blocks from this time on: a UTC time or date, or an age such as 2h
+    #[arg(long, value_name = "TIME")]
+    from: Option<PastTime>,
+    /// Only blocks before this time
+    #[arg(long, value_name = "TIME")]
+    to: Option<PastTime>,
+    /// Only transactions that call this contract
+    #[arg(long)]
+    contract: Option<Name>,
+    /// Only transactions that call this action
+    #[arg(long)]
+    action: Option<Name>,
+    /// Adds up all matching transactions by action, instead of listing a page
+    #[arg(long, conflicts_with_all = ["limit", "cursor"])]
+    totals: bool,
+    #[command(flatten)]
+    network: NetworkOptions,
+}
+
+impl HistoryOptions {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let network = self.network.connect().await?;
+        let current_slot = network.client.get_current_slot();
+        let format_time =
+            |time: PastTime| (time.resolve_slot(current_slot) * SLOT_DURATION_US).to_string();
+        let filters = [
+            ("from_time_us", self.from.map(format_time)),
+            ("to_time_us", self.to.map(format_time)),
+            ("contract", self.contract.map(|name| name.to_string())),
+            ("action", self.action.map(|name| name.to_string())),
+        ];
+        let create_query = |limit: Option<usize>, cursor: Option<String>| {
+            let paging = [
+                ("limit", limit.map(|limit| limit.to_string())),
+                ("cursor", cursor),
+            ];
+            let pairs = paging.iter().chain(&filters);
+            form_urlencoded::Serializer::new(String::new())
+                .extend_pairs(pairs.filter_map(|(name, value)| Some((name, value.as_ref()?))))
+                .finish()
+        };
+        if self.totals {
+            return print_totals(
+                &network,
+                self.name,
+                |cursor| create_query(None, cursor),
+                output,
+            )
+            .await;
+        }
+
+        // A node ends a page early when it has searched far, and where its archive begins.
+        let (mut receipts, mut cursor) = (Vec::new(), self.cursor);
+        let mut page = loop {
+            let query = create_query(Some(usize::from(self.limit) - receipts.len()), cursor);
+            let mut page = match network.client.get_history_page(self.name, &query).await {
+                Ok(page) => page,
+                Err(error) if receipts.is_empty() => return Err(error.into()),
+                Err(error) => anyhow::bail!(
+                    "{error}; --limit {} lists the newer transactions",
+                    receipts.len()
+                ),
+            };
+            receipts.append(
+                page["transactions"]
+                    .as_array_mut()
+                    .unwrap_or(&mut Vec::new()),
+            );
+            cursor = page["next_cursor"].as_str().map(str::to_owned);
+            if cursor.is_none() || receipts.len() >= self.limit.into() {
+                break page;
+            }
+        };
+        let mut text = format_table(
+            [
+                "TIME",
+                "HEIGHT",
+                "ACTION",
+                "RESULT",
+                "CHARGED US",
+                "USED US AFTER",
+                "ID",
+            ],
+            receipts.iter().map(format_history_row),
+        );
+        text += &match cursor {
+            Some(cursor) => format!("\nolder transactions: --cursor {cursor}"),
+            None => describe_history_start(page["first_height"].as_u64().unwrap_or(0)),
+        };
+        page["transactions"] = receipts.into();
+        output.print_result(&network.mark_staleness(page), text)
+    }
+}
+
+fn describe_history_start(first_height: u64) -> String {
+    match first_height {
+        0 => String::new(),
+        height => format!(
+            "\nthe history of these nodes starts at height {height}; older transactions need a node with earlier blocks"
+        ),
+    }
+}
+
+async fn print_totals(
+    network: &Network,
+    name: Name,
+    create_query: impl Fn(Option<String>) -> String,
+    output: Output,
+) -> anyhow::Result<()> {
+    let (mut totals, mut cursor, mut height) = (BTreeMap::<_, ActionTotal>::new(), None, None);
+    let mut result = loop {
+        let path = format!("/v1/accounts/{name}/totals?{}", create_query(cursor));
+        let mut page: AccountTotals = network.client.get_json(&path).await?;
+        page.height = *height.get_or_insert(page.height);
+        for total in page.totals.drain(..) {
+            (totals.entry((total.contract, total.action)))
+                .and_modify(|sum| sum.add_total(&total))
+                .or_insert(total);
+        }
+        cursor = page.next_cursor.take();
+        if cursor.is_none() {
+            break page;
+        }
+    };
+    result.totals = totals.into_values().collect();
+    let rows = result.totals.iter().map(|total| {
+        [
+            format!("{}.{}", total.contract, total.action),
+            total.executed_count.to_string(),
+            total.failed_count.to_string(),
+            total.rejected_count.to_string(),
+            total.charged_us.to_string(),
+        ]
+    });
+    let text = format_table(
+        ["ACTION", "EXECUTED", "FAILED", "REJECTED", "CHARGED US"],
+        rows,
+    ) + &describe_history_start(result.first_height);
+    output.print_result(&network.mark_staleness(serde_json::to_value(result)?), text)
+}
+
+fn format_history_row(receipt: &Value) -> [String; 7] {
+    let get_field = |name: &str| match &receipt[name] {
+        Value::Null => "-".to_owned(),
+        Value::String(text) => text.clone(),
+        value => value.to_string(),
+    };
+    [
+        receipt["slot"]
+            .as_u64()
+            .map(format_slot_time)
+            .unwrap_or_default(),
+        get_field("height"),
+        format!("{}.{}", get_field("contract"), get_field("action")),
+        get_field(if receipt["error_code"].is_null() {
+            "outcome"
+        } else {
+            "error_code"
+        }),
+        get_field("charged_us"),
+        get_field("used_us_after"),
+        get_field("id"),
+    ]
+}

@@ -1,0 +1,178 @@
+//! Converts downloaded rows to CSV or Parquet.
+
+use std::fs::File;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::bail;
+use parquet::basic::{Compression, ConvertedType, Repetition, Type as PhysicalType};
+use parquet::data_type::{BoolType, ByteArrayType, DataType, Int64Type};
+use parquet::file::properties::WriterProperties;
+use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
+use parquet::schema::types::Type;
+use serde_json::Value;
+
+use super::spool::{Column, ColumnType, Spool};
+
+/// A row group is held in memory.
+const ROWS_PER_GROUP: usize = 65_536;
+
+#[derive(Clone, Copy)]
+pub enum Format {
+    Csv,
+    Parquet,
+}
+
+impl Format {
+    pub fn from_path(path: &Path) -> anyhow::Result<Self> {
+        let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
+        match extension.to_str() {
+            Some("csv") => Ok(Self::Csv),
+            Some("parquet") => Ok(Self::Parquet),
+            _ => bail!(
+                "expected --output to end in .csv or .parquet, got {}",
+                path.display()
+            ),
+        }
+    }
+
+    /// Returns the number of rows.
+    pub fn write_rows(self, spool: &Spool, file: &File) -> anyhow::Result<usize> {
+        match self {
+            Self::Csv => write_csv(spool, file),
+            Self::Parquet => write_parquet(spool, file),
+        }
+    }
+}
+
+fn format_text(value: &Value) -> Option<String> {
+    match value {
+        Value::Null => None,
+        Value::String(text) => Some(text.clone()),
+        value => Some(value.to_string()),
+    }
+}
+
+/// Prefixes an apostrophe to `text` that a spreadsheet could evaluate or convert: all text that
+/// starts with a sign, and all that has only the characters of numbers, dates and times.
+fn protect_text(text: String) -> String {
+    let is_formula = text.starts_with(['\t', '\r', '\n'])
+        || (text.trim_start()).starts_with(['=', '+', '-', '@', '\'', '＝', '＋', '－', '＠']);
+    let is_numeric = text.contains(|character: char| character.is_ascii_digit())
+        && (text.chars()).all(|character| "0123456789eE+-.,:/%$() ".contains(character));
+    match is_formula || is_numeric {
+        true => format!("'{text}"),
+        false => text,
+    }
+}
+
+fn write_csv(spool: &Spool, file: &File) -> anyhow::Result<usize> {
+    // Quotes keep a semicolon from starting a cell where it is the separator.
+    let mut writer = csv::WriterBuilder::new()
+        .quote_style(csv::QuoteStyle::NonNumeric)
+        .from_writer(file);
+    let columns = spool.get_columns();
+    writer.write_record(
+        columns
+            .iter()
+            .map(|column| protect_text(column.name.clone())),
+    )?;
+    let mut row_count = 0;
+    for row in spool.read_rows()? {
+        let format_cell =
+            |(column, value): (&Column, &Value)| match (column.column_type, value.as_u64()) {
+                (ColumnType::Time, Some(time_us)) => {
+                    let time = SystemTime::UNIX_EPOCH + Duration::from_micros(time_us);
+                    humantime::format_rfc3339_millis(time).to_string()
+                }
+                (ColumnType::Text, _) if !value.is_number() => {
+                    format_text(value).map(protect_text).unwrap_or_default()
+                }
+                _ => format_text(value).unwrap_or_default(),
+            };
+        writer.write_record(columns.iter().zip(&row?).map(format_cell))?;
+        row_count += 1;
+    }
+    writer.flush()?;
+    Ok(row_count)
+}
+
+fn write_parquet(spool: &Spool, file: &File) -> anyhow::Result<usize> {
+    let describe_column = |column: &Column| {
+        let (physical_type, converted_type) = match column.column_type {
+            ColumnType::Unsigned => (PhysicalType::INT64, ConvertedType::UINT_64),
+            ColumnType::Signed => (PhysicalType::INT64, ConvertedType::INT_64),
+            ColumnType::Time => (PhysicalType::INT64, ConvertedType::TIMESTAMP_MICROS),
+            ColumnType::Boolean => (PhysicalType::BOOLEAN, ConvertedType::NONE),
+            ColumnType::Text => (PhysicalType::BYTE_ARRAY, ConvertedType::UTF8),
+        };
+        Type::primitive_type_builder(&column.name, physical_type)
+            .with_repetition(Repetition::OPTIONAL)
+            .with_converted_type(converted_type)
+            .build()
+            .map(Arc::new)
+    };
+    let fields = spool.get_columns().iter().map(describe_column);
+    let schema = Type::group_type_builder("row").with_fields(fields.collect::<Result<_, _>>()?);
+    let properties = WriterProperties::builder().set_compression(Compression::SNAPPY);
+    let mut writer =
+        SerializedFileWriter::new(file, schema.build()?.into(), properties.build().into())?;
+    let (mut rows, mut row_count) = (spool.read_rows()?.peekable(), 0);
+    while rows.peek().is_some() {
+        let group: Vec<_> = (rows.by_ref().take(ROWS_PER_GROUP)).collect::<Result<_, _>>()?;
+        let mut group_writer = writer.next_row_group()?;
+        for (index, column) in spool.get_columns().iter().enumerate() {
+            let Some(writer) = group_writer.next_column()? else {
+                bail!("the schema lacks column {}", column.name);
+            };
+            let cells = group.iter().map(|row| &row[index]);
+            match column.column_type {
+                ColumnType::Boolean => write_column::<BoolType>(writer, cells.map(Value::as_bool)),
+                ColumnType::Text => write_column::<ByteArrayType>(
+                    writer,
+                    cells.map(|value| Some(format_text(value)?.into_bytes().into())),
+                ),
+                // Parquet stores an unsigned integer in the same 64 bits.
+                _ => write_column::<Int64Type>(
+                    writer,
+                    cells.map(|value| Some(format_text(value)?.parse::<i128>().ok()? as i64)),
+                ),
+            }?;
+        }
+        group_writer.close()?;
+        row_count += group.len();
+    }
+    writer.close()?;
+    Ok(row_count)
+}
+
+fn write_column<T: DataType>(
+    mut writer: SerializedColumnWriter,
+    cells: impl Iterator<Item = Option<T::T>>,
+) -> parquet::errors::Result<()> {
+    let (mut values, mut definition_levels) = (Vec::new(), Vec::new());
+    for cell in cells {
+        definition_levels.push(cell.is_some().into());
+        values.extend(cell);
+    }
+    (writer.typed::<T>()).write_batch(&values, Some(&definition_levels), None)?;
+    writer.close()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_that_a_spreadsheet_would_interpret_gets_an_apostrophe() {
+        for text in [
+            "=1+1", " =A1", "+x", "-x", "@SUM(A1)", "\tx", "007", "1e5", "1/2", "'x",
+        ] {
+            assert_eq!(protect_text(text.to_owned()), format!("'{text}"));
+        }
+        for text in ["", "player0", "e", "a=b", "00af", r#"{"name":"=1"}"#] {
+            assert_eq!(protect_text(text.to_owned()), text);
+        }
+    }
+}

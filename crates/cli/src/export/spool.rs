@@ -1,0 +1,159 @@
+//! The rows that an export has downloaded so far, in `OUTPUT.partial/`.
+//!
+//! `rows` has Zstandard frames of JSON arrays. `progress.json` is replaced atomically, and names
+//! the length of `rows` and the position at which the download continues.
+
+use std::fs::{self, File};
+use std::io::{BufReader, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ColumnType {
+    Unsigned,
+    Signed,
+    Boolean,
+    /// Microseconds since the Unix epoch.
+    Time,
+    /// A value that is no string is written as JSON.
+    Text,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    pub column_type: ColumnType,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Progress {
+    query: Value,
+    columns: Vec<Column>,
+    position: Value,
+    byte_count: u64,
+    row_count: u64,
+}
+
+pub struct Spool {
+    directory: PathBuf,
+    rows: File,
+    progress: Progress,
+    unsaved_rows: Vec<u8>,
+    saved_at: Instant,
+    reported_at: Instant,
+}
+
+impl Spool {
+    /// Creates the spool of `output_path`, or resumes one of the same `query`.
+    pub fn open(output_path: &Path, query: Value) -> anyhow::Result<Self> {
+        let directory = output_path.with_added_extension("partial");
+        Self::open_directory(directory.clone(), query)
+            .with_context(|| format!("cannot use {}", directory.display()))
+    }
+
+    fn open_directory(directory: PathBuf, query: Value) -> anyhow::Result<Self> {
+        match fs::create_dir(&directory) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            result => result?,
+        }
+        let rows = (File::options().append(true).create(true)).open(directory.join("rows"))?;
+        rows.try_lock().context("another export is using it")?;
+        let progress = match fs::read(directory.join("progress.json")) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Progress {
+                query: query.clone(),
+                ..Progress::default()
+            },
+            bytes => serde_json::from_slice(&bytes?)?,
+        };
+        ensure!(
+            progress.query == query,
+            "it belongs to the export {}; repeat that command, or delete the directory",
+            progress.query
+        );
+        ensure!(
+            rows.metadata()?.len() >= progress.byte_count,
+            "its rows are truncated"
+        );
+        rows.set_len(progress.byte_count)?;
+        if !progress.position.is_null() {
+            tracing::info!("resuming after {} rows", progress.row_count);
+        }
+        Ok(Self {
+            directory,
+            rows,
+            progress,
+            unsaved_rows: Vec::new(),
+            saved_at: Instant::now(),
+            reported_at: Instant::now(),
+        })
+    }
+
+    /// Returns the position of the last saved [`Self::append_rows`].
+    pub fn get_position<T: DeserializeOwned>(&self) -> anyhow::Result<Option<T>> {
+        Ok(Deserialize::deserialize(&self.progress.position)?)
+    }
+
+    pub fn get_columns(&self) -> &[Column] {
+        &self.progress.columns
+    }
+
+    pub fn set_columns(&mut self, columns: Vec<Column>) {
+        self.progress.columns = columns;
+    }
+
+    /// Adds `rows`, after which the download continues at `position`.
+    pub fn append_rows(
+        &mut self,
+        rows: Vec<Vec<Value>>,
+        position: &impl Serialize,
+    ) -> anyhow::Result<()> {
+        for row in &rows {
+            serde_json::to_writer(&mut self.unsaved_rows, row)?;
+        }
+        self.progress.row_count += rows.len() as u64;
+        let is_first = self.progress.position.is_null();
+        self.progress.position = serde_json::to_value(position)?;
+        if is_first || self.saved_at.elapsed() >= SAVE_INTERVAL {
+            self.save_progress()?;
+        }
+        if self.reported_at.elapsed() >= REPORT_INTERVAL {
+            tracing::info!(position = %self.progress.position, "downloaded {} rows", self.progress.row_count);
+            self.reported_at = Instant::now();
+        }
+        Ok(())
+    }
+
+    pub fn save_progress(&mut self) -> anyhow::Result<()> {
+        let frame = zstd::bulk::compress(&std::mem::take(&mut self.unsaved_rows), 1)?;
+        self.rows.write_all(&frame)?;
+        self.rows.sync_data()?;
+        self.progress.byte_count += frame.len() as u64;
+        let mut temporary = tempfile::NamedTempFile::new_in(&self.directory)?;
+        temporary.write_all(&serde_json::to_vec(&self.progress)?)?;
+        temporary.as_file().sync_data()?;
+        temporary.persist(self.directory.join("progress.json"))?;
+        self.saved_at = Instant::now();
+        Ok(())
+    }
+
+    /// Returns the saved rows.
+    pub fn read_rows(
+        &self,
+    ) -> anyhow::Result<impl Iterator<Item = serde_json::Result<Vec<Value>>>> {
+        let file = File::open(self.directory.join("rows"))?.take(self.progress.byte_count);
+        let reader = BufReader::new(zstd::Decoder::new(file)?);
+        Ok(serde_json::Deserializer::from_reader(reader).into_iter())
+    }
+
+    pub fn remove(self) -> std::io::Result<()> {
+        fs::remove_dir_all(&self.directory)
+    }
+}

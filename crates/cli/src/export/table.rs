@@ -1,0 +1,108 @@
+//! Downloads the rows of a table, with a column for each key part and each field.
+
+use anyhow::Context;
+use meterchain_abi::Type;
+use meterchain_types::Name;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::spool::{Column, ColumnType, Spool};
+use crate::options::Network;
+
+const PAGE_SIZE: usize = 1_000;
+
+#[derive(clap::Args, Serialize)]
+pub struct TableSelection {
+    /// The contract
+    contract: Name,
+    /// The table
+    table: String,
+    /// Reads each page at the latest height, for a table that takes longer than the ten minutes for
+    /// which nodes keep a height
+    #[arg(long)]
+    allow_mixed_heights: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Position {
+    height: u64,
+    next_cursor: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Page {
+    #[serde(flatten)]
+    position: Position,
+    rows: Vec<Value>,
+}
+
+fn get_column_type(value_type: &Type) -> ColumnType {
+    match value_type {
+        Type::Bool => ColumnType::Boolean,
+        Type::U8 | Type::U16 | Type::U32 | Type::U64 => ColumnType::Unsigned,
+        Type::I8 | Type::I16 | Type::I32 | Type::I64 => ColumnType::Signed,
+        Type::Option(inner) => get_column_type(inner),
+        _ => ColumnType::Text,
+    }
+}
+
+impl TableSelection {
+    pub async fn download_rows(&self, network: &Network, spool: &mut Spool) -> anyhow::Result<()> {
+        let abi = network.get_abi(self.contract).await?;
+        let table = abi.get_table(&self.table)?;
+        // Each column's name is the path of its value in a row of the API.
+        let mut columns = vec![("height".to_owned(), ColumnType::Unsigned)];
+        let key_types = table.key.iter().map(get_column_type).enumerate();
+        columns.extend(key_types.map(|(index, key_type)| (format!("key.{index}"), key_type)));
+        match &table.value {
+            Type::Struct { fields, .. } => columns.extend(fields.iter().map(|field| {
+                (
+                    format!("value.{}", field.name),
+                    get_column_type(&field.value_type),
+                )
+            })),
+            value_type => columns.push(("value".to_owned(), get_column_type(value_type))),
+        }
+        columns.extend(["key_hex", "value_hex"].map(|name| (name.to_owned(), ColumnType::Text)));
+
+        let mut position: Option<Position> = spool.get_position()?;
+        if position.is_none() {
+            let columns =
+                (columns.into_iter()).map(|(name, column_type)| Column { name, column_type });
+            spool.set_columns(columns.collect());
+        }
+        let create_pointer = |column: &Column| format!("/{}", column.name.replace('.', "/"));
+        let pointers = Vec::from_iter(spool.get_columns().iter().map(create_pointer));
+        loop {
+            let mut path = format!(
+                "/v1/contracts/{}/tables/{}/rows?limit={PAGE_SIZE}",
+                self.contract, table.name
+            );
+            if let Some(Position {
+                height,
+                next_cursor,
+            }) = &position
+            {
+                let Some(cursor) = next_cursor else {
+                    return spool.save_progress();
+                };
+                path += &format!("&cursor={cursor}");
+                if !self.allow_mixed_heights {
+                    path += &format!("&height={height}");
+                }
+            }
+            let page: Page = (network.client.request_with_retries(|node| node.get_json(&path)).await)
+                .context("cannot read the next rows; the same command resumes within ten minutes of the export's start, and an export with --allow-mixed-heights at any time")?;
+            let rows = page.rows.into_iter().map(|mut row| {
+                row["height"] = page.position.height.into();
+                Vec::from_iter(
+                    pointers
+                        .iter()
+                        .map(|pointer| row.pointer(pointer).cloned().unwrap_or_default()),
+                )
+            });
+            spool.append_rows(rows.collect(), &page.position)?;
+            position = Some(page.position);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Writes snapshots to the archive, from which replays and empty nodes start.
+
+use anyhow::anyhow;
+use bytes::Bytes;
+use meterchain_api::SnapshotQuery;
+use meterchain_storage::HistoryStore;
+use meterchain_storage::archive::{Archive, ArchiveConfig};
+use meterchain_storage::snapshot::Manifest;
+use meterchain_types::decode;
+use rand::RngExt;
+
+use crate::SnapshotServer;
+
+const DEFAULT_INTERVAL_BLOCKS: u64 = 7_200;
+/// About the size of a packed block at 4,000 transactions a second. Snapshots of a large state are
+/// spaced out so that they take no more of the archive than such blocks.
+const STATE_BYTES_PER_BLOCK: u64 = 256 << 10;
+/// The wait of a node that has installed a snapshot too recently to take a complete one.
+const INCOMPLETE_RETRY_BLOCKS: u64 = 128;
+
+pub(super) struct SnapshotArchiver {
+    archive: Archive,
+    history: HistoryStore,
+    server: SnapshotServer,
+    min_interval_blocks: u64,
+    /// A fixed share of the interval that this node waits longer. Of the nodes that share an
+    /// archive, the first one's snapshot is then usually complete before the next one looks.
+    delay_share: f64,
+    /// The archive is not asked before this height.
+    next_height: u64,
+}
+
+impl SnapshotArchiver {
+    pub fn new(
+        config: &ArchiveConfig,
+        archive: &Archive,
+        history: &HistoryStore,
+        server: &SnapshotServer,
+    ) -> Self {
+        Self {
+            archive: archive.clone(),
+            history: history.clone(),
+            server: server.clone(),
+            min_interval_blocks: (config.snapshot_interval_blocks)
+                .map_or(DEFAULT_INTERVAL_BLOCKS, u64::from),
+            delay_share: rand::rng().random_range(0.0..0.5),
+            next_height: 0,
+        }
+    }
+
+    pub fn archive_snapshot_if_due(&mut self) -> anyhow::Result<()> {
+        let final_height = self.history.get_final_height()?.unwrap_or(0);
+        if final_height < self.next_height {
+            return Ok(());
+        }
+        self.next_height = self.find_due_height()?;
+        if final_height < self.next_height {
+            return Ok(());
+        }
+        let min_height = Some(final_height);
+        let encoded_manifest = self.query_server(SnapshotQuery::Manifest { min_height })?;
+        let manifest: Manifest = decode(&encoded_manifest)?;
+        let height = manifest.header().height;
+        if manifest.history.is_none() {
+            self.next_height = height + INCOMPLETE_RETRY_BLOCKS.min(self.min_interval_blocks);
+            return Ok(());
+        }
+        for index in 0..manifest.count_parts() as u32 {
+            let part = self.query_server(SnapshotQuery::Part { height, index })?;
+            (self.archive).write_snapshot_object(height, Some(index), part)?;
+        }
+        (self.archive).write_snapshot_object(height, None, encoded_manifest)?;
+        tracing::info!(height, "archived a snapshot");
+        Ok(())
+    }
+
+    fn find_due_height(&self) -> anyhow::Result<u64> {
+        let latest_height = self.archive.find_snapshot(u64::MAX)?;
+        let manifest = latest_height.map(|height| self.archive.read_snapshot_object(height, None));
+        // A damaged manifest must not prevent later snapshots.
+        let state_bytes = (manifest.transpose()?)
+            .and_then(|bytes| decode::<Manifest>(&bytes).ok()?.verify_subtrees().ok())
+            .map_or(0, |summary| summary.byte_count as u64);
+        let interval = (state_bytes / STATE_BYTES_PER_BLOCK).max(self.min_interval_blocks);
+        let distance = interval as f64 * (1.0 + self.delay_share);
+        Ok(latest_height.unwrap_or(0).saturating_add(distance as u64))
+    }
+
+    fn query_server(&self, query: SnapshotQuery) -> anyhow::Result<Bytes> {
+        futures::executor::block_on(self.server.clone().answer_query(query)).map_err(|reason| {
+            self.archive.record_error();
+            anyhow!(reason)
+        })
+    }
+}

@@ -1,0 +1,174 @@
+//! The archive: a directory or an S3 bucket that several nodes can share, with the packs and the
+//! snapshots of a chain. All calls block, and must not run on a thread of an async runtime.
+
+mod config;
+mod directory;
+mod object_file;
+mod s3;
+
+use std::io::{self, Read};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use meterchain_types::{Hash, LocalFault};
+
+pub use self::config::ArchiveConfig;
+use self::object_file::{FileReader, ObjectFile};
+use crate::file_system::File;
+
+/// Above the largest snapshot manifest and part.
+const MAX_SNAPSHOT_OBJECT_BYTES: u64 = 256 << 20;
+const MANIFEST_PREFIX: &str = "snapshots/";
+
+/// What a write does if its key exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteMode {
+    /// It keeps the existing object, and succeeds.
+    Create,
+    /// It replaces the object.
+    Replace,
+}
+
+/// How much a read of an object fetches ahead.
+#[derive(Clone, Copy)]
+pub(crate) enum ReadPattern {
+    Random,
+    Sequential,
+}
+
+/// Immutable objects under keys with slashes.
+pub trait ObjectStore: Send + Sync + 'static {
+    /// Returns the bytes in `range`, which are fewer if the object ends before it does. Fails with
+    /// [`io::ErrorKind::NotFound`] if the object does not exist.
+    fn read_range(&self, key: &str, range: Range<u64>) -> io::Result<Vec<u8>>;
+    /// Stores the `length` bytes of `content` atomically and durably.
+    fn write_object(
+        &self,
+        key: &str,
+        content: Box<dyn Read + Send>,
+        length: u64,
+        mode: WriteMode,
+    ) -> io::Result<()>;
+    /// Returns the first `limit` names below `prefix`, which ends with a slash, in ascending order.
+    fn list_names(&self, prefix: &str, limit: usize) -> io::Result<Vec<String>>;
+}
+
+/// The part of an [`ObjectStore`] that belongs to one chain. Clones share the error count.
+#[derive(Clone)]
+pub struct Archive {
+    store: Arc<dyn ObjectStore>,
+    chain_id: Hash,
+    is_writable: bool,
+    error_count: Arc<AtomicU64>,
+}
+
+impl Archive {
+    /// Uses the keys of `store` below the chain's id. It sends no request.
+    pub fn new(store: Arc<dyn ObjectStore>, chain_id: Hash, is_writable: bool) -> Self {
+        Self {
+            store,
+            chain_id,
+            is_writable,
+            error_count: Arc::default(),
+        }
+    }
+
+    /// Returns whether this node writes to the archive.
+    pub fn is_writable(&self) -> bool {
+        self.is_writable
+    }
+
+    /// Returns the number of failed operations and damaged objects so far.
+    pub fn get_error_count(&self) -> u64 {
+        self.error_count.load(Ordering::Relaxed)
+    }
+
+    /// Counts a failure.
+    pub fn record_error(&self) {
+        self.error_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Returns the height of the latest complete snapshot at or below `max_height`.
+    pub fn find_snapshot(&self, max_height: u64) -> Result<Option<u64>, LocalFault> {
+        let names = (self.store).list_names(&self.qualify_key(MANIFEST_PREFIX), usize::MAX);
+        let names = names.map_err(|error| self.report_error("list", MANIFEST_PREFIX, error))?;
+        let heights = names.iter().filter_map(|name| name.parse().ok());
+        Ok(heights.filter(|height| *height <= max_height).max())
+    }
+
+    /// Returns the unverified part `index` of the snapshot at `height`, or with `None` its manifest.
+    pub fn read_snapshot_object(
+        &self,
+        height: u64,
+        index: Option<u32>,
+    ) -> Result<Bytes, LocalFault> {
+        let key = get_snapshot_key(height, index);
+        (self.store)
+            .read_range(&self.qualify_key(&key), 0..MAX_SNAPSHOT_OBJECT_BYTES)
+            .map(Bytes::from)
+            .map_err(|error| self.report_error("read", &key, error))
+    }
+
+    /// Writes a part or the manifest, and reads it back. The manifest completes a snapshot.
+    pub fn write_snapshot_object(
+        &self,
+        height: u64,
+        index: Option<u32>,
+        content: Bytes,
+    ) -> Result<(), LocalFault> {
+        let key = get_snapshot_key(height, index);
+        let (reader, length) = (
+            Box::new(io::Cursor::new(content.clone())),
+            content.len() as u64,
+        );
+        (self.store)
+            .write_object(&self.qualify_key(&key), reader, length, WriteMode::Replace)
+            .map_err(|error| self.report_error("write", &key, error))?;
+        if self.read_snapshot_object(height, index)? != content {
+            let error = io::Error::other("it differs from what was written");
+            return Err(self.report_error("verify", &key, error));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn open_object(&self, key: &str, pattern: ReadPattern) -> Arc<dyn File> {
+        Arc::new(ObjectFile::new(
+            self.store.clone(),
+            self.qualify_key(key),
+            pattern,
+        ))
+    }
+
+    pub(crate) fn write_file(
+        &self,
+        key: &str,
+        file: Arc<dyn File>,
+        mode: WriteMode,
+    ) -> io::Result<()> {
+        let length = file.get_length()?;
+        let content = Box::new(FileReader::new(file, length));
+        (self.store).write_object(&self.qualify_key(key), content, length, mode)
+    }
+
+    pub(crate) fn find_first_name(&self, prefix: &str) -> io::Result<Option<String>> {
+        Ok(self.store.list_names(&self.qualify_key(prefix), 1)?.pop())
+    }
+
+    fn qualify_key(&self, key: &str) -> String {
+        format!("{}/{key}", self.chain_id)
+    }
+
+    fn report_error(&self, operation: &str, key: &str, error: io::Error) -> LocalFault {
+        self.record_error();
+        LocalFault::Storage(format!("archive: cannot {operation} {key}: {error}"))
+    }
+}
+
+fn get_snapshot_key(height: u64, index: Option<u32>) -> String {
+    match index {
+        None => format!("{MANIFEST_PREFIX}{height:012}"),
+        Some(index) => format!("snapshot-parts/{height:012}/{index:06}"),
+    }
+}

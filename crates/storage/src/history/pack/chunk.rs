@@ -1,0 +1,246 @@
+//! The unit of compression: consecutive entries, stored as columns.
+//!
+//! Values that other data determines are masked to zeros first. Every step is reversible for any
+//! entry, valid or not.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterchain_metering::derive_draw;
+use meterchain_types::{
+    Authorization, BlockEntry, Hash, Input, Name, PublicKey, Receipt, Signature, SignedTransaction,
+    Transaction, TransactionId, Version, encode, encode_into, get_block_time_us,
+};
+
+const COMPRESSION_LEVEL: i32 = 3;
+const INTEGER_COLUMN_COUNT: usize = 8;
+const KEY_COLUMN: usize = INTEGER_COLUMN_COUNT - 1;
+
+/// The values of a block that predict parts of its entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Predictor {
+    pub slot: u64,
+    pub seed: Hash,
+}
+
+impl Predictor {
+    /// Masks `inputs` if `shift_time` subtracts, and restores them if it adds.
+    fn mask_inputs(
+        self,
+        id: &TransactionId,
+        inputs: &mut [Input],
+        shift_time: fn(u64, u64) -> u64,
+    ) {
+        let (mut draw_index, mut draw) = (0, Vec::new());
+        for input in inputs {
+            match input {
+                Input::Time(time_us) => {
+                    *time_us = shift_time(*time_us, get_block_time_us(self.slot).unwrap_or(0));
+                }
+                Input::Cpu(_) => {}
+                Input::Random(bytes) => {
+                    draw.resize(bytes.len(), 0);
+                    derive_draw(&self.seed, id, draw_index, &mut draw);
+                    (bytes.iter_mut().zip(&draw)).for_each(|(byte, mask)| *byte ^= mask);
+                    draw_index += 1;
+                }
+            }
+        }
+    }
+}
+
+/// An entry with its expiry, times and draws relative to its block, and its keys in the key table.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MaskedEntry {
+    /// The start of the entry within its encoded block.
+    pub offset: u32,
+    body: Transaction,
+    authorizations: Vec<(u32, Signature)>,
+    receipt: Receipt,
+}
+
+impl MaskedEntry {
+    pub fn new(
+        BlockEntry {
+            transaction,
+            receipt,
+        }: &BlockEntry,
+        offset: u32,
+        predictor: Predictor,
+        mut get_key_index: impl FnMut(PublicKey) -> u32,
+    ) -> Self {
+        let (mut body, mut receipt) = (transaction.body().clone(), receipt.clone());
+        body.expiry_slot = body.expiry_slot.wrapping_sub(predictor.slot);
+        predictor.mask_inputs(&transaction.id(), &mut receipt.inputs, u64::wrapping_sub);
+        let authorizations = (transaction.authorizations().iter())
+            .map(|signed| (get_key_index(signed.public_key), signed.signature))
+            .collect();
+        Self {
+            offset,
+            body,
+            authorizations,
+            receipt,
+        }
+    }
+
+    pub fn restore_entry<E>(
+        &self,
+        predictor: Predictor,
+        get_key: impl Fn(u32) -> Result<PublicKey, E>,
+    ) -> Result<BlockEntry, E> {
+        let (mut body, mut receipt) = (self.body.clone(), self.receipt.clone());
+        body.expiry_slot = body.expiry_slot.wrapping_add(predictor.slot);
+        let authorizations = self.authorizations.iter().map(|(key_index, signature)| {
+            Ok(Authorization {
+                scheme: Version,
+                public_key: get_key(*key_index)?,
+                signature: *signature,
+            })
+        });
+        let transaction = SignedTransaction::new(body, authorizations.collect::<Result<_, E>>()?);
+        predictor.mask_inputs(&transaction.id(), &mut receipt.inputs, u64::wrapping_add);
+        Ok(BlockEntry {
+            transaction,
+            receipt,
+        })
+    }
+}
+
+/// A chunk as it is stored. Each `Vec<u8>` is a Zstandard frame.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct EncodedChunk {
+    entry_count: u32,
+    /// Each body, signature count and receipt, with zeros for the values of the other columns.
+    templates: Vec<u8>,
+    senders: Vec<u8>,
+    /// The readings of the clock and of the meter.
+    readings: Vec<u8>,
+    /// Seven columns with one value for each entry, then the key index of each signature.
+    integers: [Vec<u8>; INTEGER_COLUMN_COUNT],
+    signatures: Vec<Signature>,
+}
+
+fn list_readings(receipt: &mut Receipt) -> impl Iterator<Item = &mut u64> {
+    receipt.inputs.iter_mut().filter_map(|input| match input {
+        Input::Time(value) | Input::Cpu(value) => Some(value),
+        Input::Random(_) => None,
+    })
+}
+
+pub fn encode_chunk(
+    entries: &[MaskedEntry],
+    compressor: &mut zstd::bulk::Compressor,
+) -> io::Result<Vec<u8>> {
+    use std::mem::{replace, take};
+
+    let (mut templates, mut senders) = (Vec::new(), Vec::new());
+    let (mut readings, mut signatures) = (Vec::new(), Vec::new());
+    let mut columns: [Vec<u64>; INTEGER_COLUMN_COUNT] = Default::default();
+    let mut previous_offset = 0;
+    for entry in entries {
+        let (mut body, mut receipt) = (entry.body.clone(), entry.receipt.clone());
+        let usage = take(&mut receipt.scaled_usage);
+        let values = [
+            (entry.offset)
+                .wrapping_sub(replace(&mut previous_offset, entry.offset))
+                .into(),
+            take(&mut body.salt),
+            take(&mut body.expiry_slot),
+            take(&mut receipt.fuel),
+            take(&mut receipt.cpu_us),
+            usage as u64,
+            (usage >> u64::BITS) as u64,
+        ];
+        for (column, value) in columns.iter_mut().zip(values) {
+            column.push(value);
+        }
+        for (key_index, signature) in &entry.authorizations {
+            columns[KEY_COLUMN].push((*key_index).into());
+            signatures.push(*signature);
+        }
+        readings.extend(list_readings(&mut receipt).map(take));
+        encode_into(&replace(&mut body.sender, Name::SYSTEM), &mut senders);
+        let signature_count = entry.authorizations.len() as u32;
+        encode_into(&(body, signature_count, receipt), &mut templates);
+    }
+    let mut integers: [Vec<u8>; INTEGER_COLUMN_COUNT] = Default::default();
+    for (frame, column) in integers.iter_mut().zip(&columns) {
+        *frame = compressor.compress(&split_byte_planes(column))?;
+    }
+    Ok(encode(&EncodedChunk {
+        entry_count: entries.len() as u32,
+        templates: compressor.compress(&templates)?,
+        senders: compressor.compress(&senders)?,
+        readings: compressor.compress(&split_byte_planes(&readings))?,
+        integers,
+        signatures,
+    }))
+}
+
+pub fn create_compressor() -> io::Result<zstd::bulk::Compressor<'static>> {
+    zstd::bulk::Compressor::new(COMPRESSION_LEVEL)
+}
+
+pub fn decode_chunk(bytes: &[u8]) -> io::Result<Vec<MaskedEntry>> {
+    let chunk: EncodedChunk = borsh::from_slice(bytes)?;
+    let mut decompressor = zstd::bulk::Decompressor::new()?;
+    let mut decompress = |frame: &[u8]| {
+        let length = zstd::zstd_safe::get_frame_content_size(frame)
+            .ok()
+            .flatten();
+        let length = length.and_then(|length| u32::try_from(length).ok());
+        decompressor.decompress(frame, take_next(&mut length.into_iter())? as usize)
+    };
+    let (templates, senders) = (decompress(&chunk.templates)?, decompress(&chunk.senders)?);
+    let (mut templates, mut senders) = (&templates[..], &senders[..]);
+    let mut readings = join_byte_planes(&decompress(&chunk.readings)?).into_iter();
+    let mut columns = Vec::new();
+    for frame in &chunk.integers {
+        columns.push(join_byte_planes(&decompress(frame)?).into_iter());
+    }
+    let (mut signatures, mut offset) = (chunk.signatures.into_iter(), 0u32);
+    let decode_entry = |_| {
+        let (mut body, signature_count, mut receipt): (Transaction, u32, Receipt) =
+            BorshDeserialize::deserialize(&mut templates)?;
+        body.sender = BorshDeserialize::deserialize(&mut senders)?;
+        let mut read_column = |index: usize| take_next(&mut columns[index]);
+        offset = offset.wrapping_add(read_column(0)? as u32);
+        (body.salt, body.expiry_slot) = (read_column(1)?, read_column(2)?);
+        (receipt.fuel, receipt.cpu_us) = (read_column(3)?, read_column(4)?);
+        receipt.scaled_usage =
+            u128::from(read_column(5)?) | u128::from(read_column(6)?) << u64::BITS;
+        for reading in list_readings(&mut receipt) {
+            *reading = take_next(&mut readings)?;
+        }
+        let authorizations = (0..signature_count)
+            .map(|_| Ok((read_column(KEY_COLUMN)? as u32, take_next(&mut signatures)?)))
+            .collect::<io::Result<_>>()?;
+        Ok(MaskedEntry {
+            offset,
+            body,
+            authorizations,
+            receipt,
+        })
+    };
+    (0..chunk.entry_count).map(decode_entry).collect()
+}
+
+fn take_next<T>(values: &mut impl Iterator<Item = T>) -> io::Result<T> {
+    (values.next()).ok_or_else(|| io::Error::other("a column of the chunk is incomplete"))
+}
+
+/// Returns the lowest byte of every value, then the second byte of every value, and so on.
+fn split_byte_planes(values: &[u64]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(size_of_val(values));
+    for shift in (0..u64::BITS).step_by(8) {
+        bytes.extend(values.iter().map(|value| (value >> shift) as u8));
+    }
+    bytes
+}
+
+fn join_byte_planes(bytes: &[u8]) -> Vec<u64> {
+    let count = bytes.len() / size_of::<u64>();
+    (0..count)
+        .map(|index| u64::from_le_bytes(std::array::from_fn(|plane| bytes[plane * count + index])))
+        .collect()
+}

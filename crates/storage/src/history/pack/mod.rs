@@ -1,0 +1,285 @@
+//! A pack: the final blocks of a fixed range of heights, compressed, with their indexes.
+//!
+//! The same file is read from the local disk and from an archive. An entry's *ordinal* is its
+//! index among all entries of the pack. `docs/storage.md` describes the format.
+
+mod chunk;
+mod writer;
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meterchain_types::{Block, BlockEntry, Certificate, FinalBlock, Hash, PublicKey, SignedHeader};
+use parking_lot::Mutex;
+
+use self::chunk::{MaskedEntry, Predictor, decode_chunk};
+pub(super) use self::writer::write_pack;
+use super::block_index::{Table, compute_key};
+use super::error::{HistoryError, Result};
+use super::read::StoredTransaction;
+use super::record::{RecordFile, RecordLocation};
+
+const BUCKET_BITS: u32 = 10;
+const BUCKET_COUNT: u32 = 1 << BUCKET_BITS;
+const KEY_BYTES: u32 = size_of::<PublicKey>() as u32;
+
+fn get_bucket(key: u32) -> u32 {
+    key >> (u32::BITS - BUCKET_BITS)
+}
+
+/// The first record. Its encoding has a fixed size.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct PackHeader {
+    pub heights: Range<u64>,
+    pub first_slot: u64,
+    pub last_slot: u64,
+    /// The distinct public keys.
+    keys: RecordLocation,
+    by_id: RecordLocation,
+    by_sender: RecordLocation,
+    directory: RecordLocation,
+    /// Each block's header and certificate. Only certificates differ between nodes, so this is last.
+    headers: RecordLocation,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Directory {
+    blocks: Vec<PackedBlock>,
+    /// The first ordinal and the record of each chunk.
+    chunks: Vec<(u32, RecordLocation)>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct PackedBlock {
+    predictor: Predictor,
+    ordinals: Range<u32>,
+    /// The block's bytes within [`PackHeader::headers`].
+    header: Range<u32>,
+}
+
+/// The decoded entries from `first_ordinal` on.
+struct Chunk {
+    first_ordinal: u32,
+    entries: Vec<MaskedEntry>,
+}
+
+impl Chunk {
+    fn get_entry(&self, ordinal: u32) -> Option<&MaskedEntry> {
+        (self.entries).get(ordinal.checked_sub(self.first_ordinal)? as usize)
+    }
+}
+
+/// An open pack. It reads each table when that is first needed.
+pub(super) struct Pack {
+    pub header: PackHeader,
+    pub file: RecordFile,
+    directory: OnceLock<Directory>,
+    keys: OnceLock<Vec<u8>>,
+    last_chunk: Mutex<Option<Arc<Chunk>>>,
+}
+
+impl Pack {
+    pub fn open(file: RecordFile) -> Result<Self> {
+        Ok(Self {
+            header: file.read_file_header()?.0,
+            file,
+            directory: OnceLock::new(),
+            keys: OnceLock::new(),
+            last_chunk: Mutex::default(),
+        })
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.header.headers.get_end()
+    }
+
+    pub fn read_header(&self, height: u64) -> Result<(SignedHeader, Option<Certificate>)> {
+        let range = self.locate_block(height)?.header.clone();
+        self.file.read_value(self.header.headers, range)
+    }
+
+    pub fn read_seed(&self, height: u64) -> Result<Hash> {
+        Ok(self.locate_block(height)?.predictor.seed)
+    }
+
+    pub fn read_block(&self, height: u64) -> Result<FinalBlock> {
+        let (block, (header, certificate)) =
+            (self.locate_block(height)?, self.read_header(height)?);
+        load_once(&self.keys, || self.file.read_payload(self.header.keys))?;
+        let entries = (block.ordinals.clone())
+            .map(|ordinal| Ok(self.read_entry(block, ordinal)?.1))
+            .collect::<Result<_>>()?;
+        Ok(FinalBlock {
+            block: Block::new(header, entries),
+            certificate,
+        })
+    }
+
+    /// Returns the ascending ordinals of the entries whose id or sender may be `value`.
+    pub fn find_ordinals(&self, table: Table, value: &[u8]) -> Result<Vec<u32>> {
+        let location = match table {
+            Table::ById => self.header.by_id,
+            Table::BySender => self.header.by_sender,
+        };
+        let key = compute_key(value);
+        let start = 4 * get_bucket(key);
+        let bucket = self.file.read_value(location, start..start + 8)?;
+        let postings: Vec<(u32, u32)> = self.file.read_array(location, bucket, 8)?;
+        let matches = postings.into_iter().filter(|posting| posting.0 == key);
+        Ok(matches.map(|(_, ordinal)| ordinal).collect())
+    }
+
+    /// Returns the height and the slot of the block that holds `ordinal`.
+    pub fn locate_entry(&self, ordinal: u32) -> Result<(u64, u64)> {
+        let blocks = &self.load_directory()?.blocks;
+        let index = blocks.partition_point(|block| block.ordinals.end <= ordinal);
+        let height = self.header.heights.start + index as u64;
+        Ok((height, self.locate_block(height)?.predictor.slot))
+    }
+
+    /// Returns the offset of the entry `ordinal` within its encoded block, and the entry.
+    pub fn read_transaction(&self, ordinal: u32) -> Result<(u32, StoredTransaction)> {
+        let (height, slot) = self.locate_entry(ordinal)?;
+        let (offset, entry) = self.read_entry(self.locate_block(height)?, ordinal)?;
+        Ok((
+            offset,
+            StoredTransaction {
+                height,
+                slot,
+                entry,
+            },
+        ))
+    }
+
+    /// Reads every record.
+    pub fn verify_checksums(&self) -> Result<()> {
+        let header = &self.header;
+        (self.list_entry_records()?)
+            .chain([header.by_id, header.by_sender, header.headers])
+            .try_for_each(|location| self.file.read_payload(location).map(drop))
+    }
+
+    /// Reads every record, and returns the first height at which a block of `original` differs.
+    /// Certificates are checked only for their block id, because each node collects its own.
+    pub fn find_difference(&self, original: &Self) -> Result<Option<u64>> {
+        let has_equal_entries = self.has_equal_entry_records(original)?;
+        for height in self.header.heights.clone() {
+            let (header, certificate) = self.read_header(height)?;
+            let has_right_certificate = match certificate {
+                Some(certificate) => certificate.block_id == header.id(),
+                None => height == 0 || header.next_epoch.is_none(),
+            };
+            let is_equal = if has_equal_entries {
+                original.read_header(height)?.0 == header
+            } else {
+                let block = self.read_block(height)?.block;
+                !original.header.heights.contains(&height)
+                    || original.read_block(height)?.block == block
+            };
+            if !has_right_certificate || !is_equal {
+                return Ok(Some(height));
+            }
+        }
+        for (actual, expected) in [
+            (self.header.by_id, original.header.by_id),
+            (self.header.by_sender, original.header.by_sender),
+        ] {
+            let index = self.file.read_payload(actual)?;
+            if self.header.heights == original.header.heights
+                && index != original.file.read_payload(expected)?
+            {
+                return Err(self.report_corruption("an index does not match the blocks"));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the records from which entries are decoded.
+    fn list_entry_records(&self) -> Result<impl Iterator<Item = RecordLocation>> {
+        let chunks = self.load_directory()?.chunks.iter();
+        Ok(chunks.map(|chunk| chunk.1).chain([self.header.keys]))
+    }
+
+    /// Holds for packs of the same blocks, unless their writers compress differently.
+    fn has_equal_entry_records(&self, other: &Self) -> Result<bool> {
+        let (own, others) = (self.load_directory()?, other.load_directory()?);
+        let describe_block = |block: &PackedBlock| (block.predictor, block.ordinals.clone());
+        if self.header.heights != other.header.heights
+            || (&own.chunks, self.header.keys) != (&others.chunks, other.header.keys)
+            || !(own.blocks.iter().map(describe_block)).eq(others.blocks.iter().map(describe_block))
+        {
+            return Ok(false);
+        }
+        for location in self.list_entry_records()? {
+            if self.file.read_payload(location)? != other.file.read_payload(location)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn load_directory(&self) -> Result<&Directory> {
+        let location = self.header.directory;
+        load_once(&self.directory, || {
+            self.file.read_value(location, 0..location.payload_length)
+        })
+    }
+
+    fn locate_block(&self, height: u64) -> Result<&PackedBlock> {
+        let blocks = &self.load_directory()?.blocks;
+        (height.checked_sub(self.header.heights.start))
+            .and_then(|index| blocks.get(index as usize))
+            .ok_or_else(|| self.report_corruption(format!("the pack lacks block {height}")))
+    }
+
+    fn read_entry(&self, block: &PackedBlock, ordinal: u32) -> Result<(u32, BlockEntry)> {
+        let chunk = self.load_chunk(ordinal)?;
+        let masked = (chunk.get_entry(ordinal))
+            .ok_or_else(|| self.report_corruption(format!("the pack lacks entry {ordinal}")))?;
+        let entry = masked.restore_entry(block.predictor, |index| self.read_key(index))?;
+        Ok((masked.offset, entry))
+    }
+
+    fn load_chunk(&self, ordinal: u32) -> Result<Arc<Chunk>> {
+        let cached = self.last_chunk.lock().clone();
+        if let Some(chunk) = cached.filter(|chunk| chunk.get_entry(ordinal).is_some()) {
+            return Ok(chunk);
+        }
+        let chunks = &self.load_directory()?.chunks;
+        let (first_ordinal, location) = *chunks
+            [..chunks.partition_point(|chunk| chunk.0 <= ordinal)]
+            .last()
+            .ok_or_else(|| self.report_corruption("the pack has no chunk"))?;
+        let entries = decode_chunk(&self.file.read_payload(location)?)
+            .map_err(|error| self.file.report_corruption(location.offset, error))?;
+        let chunk = Arc::new(Chunk {
+            first_ordinal,
+            entries,
+        });
+        *self.last_chunk.lock() = Some(chunk.clone());
+        Ok(chunk)
+    }
+
+    fn read_key(&self, index: u32) -> Result<PublicKey> {
+        let loaded = (self.keys.get()).and_then(|keys| keys.as_chunks().0.get(index as usize));
+        match loaded {
+            Some(key) => Ok(PublicKey(*key)),
+            None => {
+                let start = index.saturating_mul(KEY_BYTES);
+                (self.file).read_value(self.header.keys, start..start.saturating_add(KEY_BYTES))
+            }
+        }
+    }
+
+    fn report_corruption(&self, reason: impl std::fmt::Display) -> HistoryError {
+        (self.file).report_corruption(self.header.directory.offset, reason)
+    }
+}
+
+fn load_once<T>(cell: &OnceLock<T>, load: impl FnOnce() -> Result<T>) -> Result<&T> {
+    match cell.get() {
+        Some(value) => Ok(value),
+        None => load().map(|value| cell.get_or_init(|| value)),
+    }
+}

@@ -1,0 +1,167 @@
+//! Writes a pack, one block at a time.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use meterchain_types::{FinalBlock, PublicKey, encode, encode_into, get_encoded_length};
+
+use super::chunk::{MaskedEntry, Predictor, create_compressor, decode_chunk, encode_chunk};
+use super::{BUCKET_COUNT, Directory, PackHeader, PackedBlock, get_bucket};
+use crate::history::block_index::compute_key;
+use crate::history::error::{HistoryError, Result};
+use crate::history::record::{RecordFile, RecordKind, RecordLocation};
+
+/// A chunk ends at either limit. Reading one transaction decodes one chunk.
+const CHUNK_ENTRY_COUNT: usize = 256;
+const CHUNK_BYTES: usize = 128 << 10;
+/// Syncing in steps keeps the block log's syncs from waiting behind a whole pack.
+const SYNC_INTERVAL_BYTES: u64 = 1 << 20;
+
+struct PackWriter<'a> {
+    file: &'a RecordFile,
+    length: u64,
+    synced_length: u64,
+    compressor: zstd::bulk::Compressor<'static>,
+    directory: Directory,
+    chunk: Vec<MaskedEntry>,
+    chunk_bytes: usize,
+    key_indices: HashMap<PublicKey, u32>,
+    keys: Vec<u8>,
+    /// The index key and the ordinal of each entry.
+    by_id: Vec<(u32, u32)>,
+    by_sender: Vec<(u32, u32)>,
+    headers: Vec<u8>,
+}
+
+/// Writes the blocks of `heights`, which must not be empty, and returns the header and the file length.
+pub fn write_pack(
+    file: &RecordFile,
+    heights: Range<u64>,
+    read_block: impl Fn(u64) -> Result<FinalBlock>,
+) -> Result<(PackHeader, u64)> {
+    let mut writer = PackWriter {
+        file,
+        length: file.write_file_header(&PackHeader::default())?,
+        synced_length: 0,
+        compressor: create_compressor().map_err(HistoryError::Compression)?,
+        directory: Directory::default(),
+        chunk: Vec::new(),
+        chunk_bytes: 0,
+        key_indices: HashMap::new(),
+        keys: Vec::new(),
+        by_id: Vec::new(),
+        by_sender: Vec::new(),
+        headers: Vec::new(),
+    };
+    for height in heights.clone() {
+        writer.add_block(&read_block(height)?)?;
+    }
+    writer.finish(heights)
+}
+
+impl PackWriter<'_> {
+    fn add_block(&mut self, FinalBlock { block, certificate }: &FinalBlock) -> Result<()> {
+        let predictor = Predictor {
+            slot: block.header.slot,
+            seed: block.header.seed(),
+        };
+        let mut offset = get_encoded_length(&block.header) + size_of::<u32>();
+        for entry in block.entries.iter() {
+            let (ordinal, transaction) = (self.by_id.len() as u32, &entry.transaction);
+            self.by_id.push((compute_key(&transaction.id().0), ordinal));
+            self.by_sender
+                .push((compute_key(transaction.sender.as_bytes()), ordinal));
+            let get_key_index = |key: PublicKey| {
+                let next_index = self.key_indices.len() as u32;
+                *self.key_indices.entry(key).or_insert_with(|| {
+                    self.keys.extend(key.0);
+                    next_index
+                })
+            };
+            let masked = MaskedEntry::new(entry, offset as u32, predictor, get_key_index);
+            self.chunk.push(masked);
+            let entry_bytes = get_encoded_length(entry);
+            offset += entry_bytes;
+            self.chunk_bytes += entry_bytes;
+            if self.chunk.len() == CHUNK_ENTRY_COUNT || self.chunk_bytes >= CHUNK_BYTES {
+                self.flush_chunk()?;
+            }
+        }
+        let header_start = self.headers.len() as u32;
+        encode_into(&(&block.header, certificate), &mut self.headers);
+        let end_ordinal = self.by_id.len() as u32;
+        self.directory.blocks.push(PackedBlock {
+            predictor,
+            ordinals: end_ordinal - block.entries.len() as u32..end_ordinal,
+            header: header_start..self.headers.len() as u32,
+        });
+        Ok(())
+    }
+
+    fn flush_chunk(&mut self) -> Result<()> {
+        if self.chunk.is_empty() {
+            return Ok(());
+        }
+        let payload =
+            encode_chunk(&self.chunk, &mut self.compressor).map_err(HistoryError::Compression)?;
+        // The log is deleted on the strength of this comparison.
+        if decode_chunk(&payload).map_err(HistoryError::Compression)? != self.chunk {
+            let reason = "the chunk does not decode to its entries";
+            return Err(self.file.report_corruption(self.length, reason));
+        }
+        let first_ordinal = (self.by_id.len() - self.chunk.len()) as u32;
+        let location = self.append_record(&payload)?;
+        self.directory.chunks.push((first_ordinal, location));
+        self.chunk.clear();
+        self.chunk_bytes = 0;
+        Ok(())
+    }
+
+    fn append_record(&mut self, payload: &[u8]) -> Result<RecordLocation> {
+        let location = (self.file).write_record(self.length, RecordKind::Table, payload)?;
+        self.length = location.get_end();
+        if self.length - self.synced_length >= SYNC_INTERVAL_BYTES {
+            self.file.sync()?;
+            self.synced_length = self.length;
+        }
+        Ok(location)
+    }
+
+    fn finish(mut self, heights: Range<u64>) -> Result<(PackHeader, u64)> {
+        use std::mem::take;
+
+        self.flush_chunk()?;
+        let (keys, headers) = (take(&mut self.keys), take(&mut self.headers));
+        let (by_id, by_sender) = (take(&mut self.by_id), take(&mut self.by_sender));
+        let blocks = &self.directory.blocks;
+        let header = PackHeader {
+            heights,
+            first_slot: blocks[0].predictor.slot,
+            last_slot: blocks[blocks.len() - 1].predictor.slot,
+            keys: self.append_record(&keys)?,
+            by_id: self.append_record(&encode_index(by_id))?,
+            by_sender: self.append_record(&encode_index(by_sender))?,
+            directory: self.append_record(&encode(&self.directory))?,
+            headers: self.append_record(&headers)?,
+        };
+        self.file.write_file_header(&header)?;
+        Ok((header, self.length))
+    }
+}
+
+/// Returns the byte offset of each bucket and of the end, followed by the sorted `postings`.
+fn encode_index(mut postings: Vec<(u32, u32)>) -> Vec<u8> {
+    postings.sort_unstable();
+    let mut bytes = Vec::new();
+    for bucket in 0..=BUCKET_COUNT {
+        let posting_count = postings.partition_point(|(key, _)| get_bucket(*key) < bucket);
+        encode_into(
+            &(4 * (BUCKET_COUNT + 1) + 8 * posting_count as u32),
+            &mut bytes,
+        );
+    }
+    for posting in &postings {
+        encode_into(posting, &mut bytes);
+    }
+    bytes
+}

@@ -1,0 +1,156 @@
+//! Compresses final blocks into packs, and finds the pack of a height on disk or in the archive.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use meterchain_types::LocalFault;
+use parking_lot::Mutex;
+
+use super::HistoryStore;
+use super::error::{HistoryError, Result};
+use super::pack::{Pack, write_pack};
+use super::pack_range::get_pack_name;
+use super::record::{RecordFile, TEMPORARY_SUFFIX};
+
+/// More than the packs of one transaction lifetime, which status requests search.
+const CACHED_PACK_COUNT: usize = 8;
+
+/// The most recently used packs.
+#[derive(Default)]
+pub(super) struct PackCache(Mutex<VecDeque<Arc<Pack>>>);
+
+impl PackCache {
+    /// Runs `read` on the pack of `height`. A pack that fails is opened again by the next call.
+    pub fn read_pack<T>(
+        &self,
+        height: u64,
+        open_pack: impl FnOnce() -> Result<Pack>,
+        read: impl FnOnce(&Pack) -> Result<T>,
+    ) -> Result<T> {
+        let has_height = |pack: &Arc<Pack>| pack.header.heights.contains(&height);
+        let cached = self.0.lock().iter().find(|pack| has_height(pack)).cloned();
+        let pack = cached.map_or_else(|| open_pack().map(Arc::new), Ok)?;
+        let result = match has_height(&pack) {
+            true => read(&pack),
+            false => Err((pack.file).report_corruption(0, format!("it lacks block {height}"))),
+        };
+        let mut packs = self.0.lock();
+        packs.retain(|pack| !has_height(pack));
+        if result.is_ok() {
+            packs.truncate(CACHED_PACK_COUNT - 1);
+            packs.push_front(pack);
+        }
+        result
+    }
+
+    /// Closes the files, which releases the disk space of removed ones.
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+}
+
+impl HistoryStore {
+    /// Compresses the oldest range of final blocks that has no pack, and returns whether there was
+    /// one. [`Self::maintain`] then removes their log. Call it from one background thread; a failure
+    /// leaves the history as it was.
+    pub fn pack_blocks(&self) -> std::result::Result<bool, LocalFault> {
+        let (file_system, config) = (&*self.0.file_system, &self.0.config);
+        let catalog = self.get_catalog();
+        let start_height = catalog.packs.heights.end;
+        let heights = start_height..self.get_pack_heights(start_height).end;
+        if heights.end > catalog.get_heights().end {
+            return Ok(false);
+        }
+        let name = get_pack_name(self.get_pack_heights(start_height).start);
+        if catalog.packs.heights.is_empty() {
+            // A pack without the file `packs` then always means that the file was lost.
+            let _maintenance = self.0.maintenance.lock();
+            self.get_catalog().packs.store(file_system)?;
+        }
+        let read_block = |height| {
+            // The block log needs the reserve more than a pack does.
+            self.check_free_space(
+                config
+                    .min_free_bytes
+                    .saturating_add(config.min_free_bytes / 2),
+            )?;
+            (self.read_logged_block(height)?).ok_or(HistoryError::HeightUnavailable { height })
+        };
+        let result = RecordFile::create_atomically(file_system, &name, |file| {
+            write_pack(file, heights.clone(), read_block)
+        });
+        if result.is_err() {
+            (file_system.remove_file(&format!("{name}{TEMPORARY_SUFFIX}"))).ok();
+        }
+
+        let _maintenance = self.0.maintenance.lock();
+        let mut packs = self.get_catalog().packs.clone();
+        if packs.heights.end != start_height {
+            // Pruning or a snapshot has removed those blocks meanwhile.
+            self.remove_file(&name)?;
+            return Ok(true);
+        }
+        let (header, byte_count) = result?;
+        if packs.heights.is_empty() {
+            packs.first_slot = header.first_slot;
+        }
+        packs.heights.end = heights.end;
+        packs.byte_count += byte_count;
+        packs.store(file_system)?;
+        Arc::make_mut(&mut self.0.catalog.lock()).packs = packs;
+        Ok(true)
+    }
+
+    /// Returns the range of heights of a complete pack that holds `height`.
+    pub(super) fn get_pack_heights(&self, height: u64) -> Range<u64> {
+        let block_count = self.0.config.pack_block_count;
+        let start = height - height % block_count;
+        start..start.saturating_add(block_count)
+    }
+
+    pub(super) fn open_local_pack(&self, height: u64) -> Result<Pack> {
+        let name = get_pack_name(self.get_pack_heights(height).start);
+        Pack::open(RecordFile::open(&*self.0.file_system, &name)?)
+    }
+
+    /// Runs `read` on the pack of `height`, or returns `None` if this handle reaches no such pack.
+    /// It holds no lock, because the archive can be slow.
+    pub(super) fn read_pack<T>(
+        &self,
+        height: u64,
+        mut read: impl FnMut(&Pack) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let is_local = || self.get_catalog().packs.heights.contains(&height);
+        if is_local() {
+            match (self.0.local_packs).read_pack(height, || self.open_local_pack(height), &mut read)
+            {
+                Err(HistoryError::MissingFile { .. }) if !is_local() => {}
+                result => return result.map(Some),
+            }
+        }
+        match self.get_archive_link() {
+            Some(link) if self.is_only_in_archive(height) => {
+                let start_height = self.get_pack_heights(height).start;
+                link.read_pack(start_height, height, read).map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Returns the first of the packed `heights` in the first pack whose last block has at least
+    /// `slot`, or their end.
+    pub(super) fn find_pack_by_slot(&self, mut heights: Range<u64>, slot: u64) -> Result<u64> {
+        while !heights.is_empty() {
+            let middle = heights.start.midpoint(heights.end);
+            let pack_heights = self.get_pack_heights(middle);
+            match self.read_pack(middle, |pack| Ok(pack.header.last_slot))? {
+                Some(last_slot) if last_slot >= slot => {
+                    heights.end = pack_heights.start.max(heights.start);
+                }
+                _ => heights.start = pack_heights.end.min(heights.end),
+            }
+        }
+        Ok(heights.start)
+    }
+}

@@ -1,0 +1,138 @@
+use meterchain_storage::{FileSystem, HistoryConfig, HistoryFilter};
+use meterchain_types::*;
+use rand::{Rng, RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::fixture::*;
+
+#[test]
+fn packed_history_gives_the_same_answers_and_cursors_as_the_log() {
+    let chain = create_chain(70);
+    let (file_system, store) = create_store(&chain, &create_config());
+    let read_page = |cursor| {
+        (store.read_account_history(&get_sender(0), &HistoryFilter::default(), cursor, 60)).unwrap()
+    };
+    let first_page = read_page(None);
+    let (second_page, log_bytes) = (read_page(first_page.next_cursor), store.get_stored_bytes());
+    let old_recent_history = store.read_recent_history(&chain[30].block.header);
+
+    pack_history(&store).unwrap();
+    assert!(store.get_stored_bytes() < log_bytes);
+    assert!(file_system.open_file("0000000005.log").is_err());
+    assert_eq!(read_page(None), first_page);
+    assert_eq!(read_page(first_page.next_cursor), second_page);
+    assert_eq!(
+        store.read_recent_history(&chain[30].block.header),
+        old_recent_history
+    );
+    file_system.crash(1);
+    let store = open_store(&file_system, &create_config()).unwrap();
+    assert_eq!(store.get_first_height(), Ok(Some(0)));
+    compare_with_chain(&store, &chain).unwrap();
+}
+
+#[test]
+fn packs_are_pruned_within_retention_bytes() {
+    let chain = create_chain(200);
+    let config = HistoryConfig {
+        retention_bytes: Some(200_000),
+        ..create_config()
+    };
+    let (_, store) = create_store(&chain[..1], &config);
+    for blocks in chain[1..].chunks(1) {
+        store.append_final(blocks).unwrap();
+        pack_history(&store).unwrap();
+    }
+    assert!((170_000..=210_000).contains(&store.get_stored_bytes()));
+    assert!(store.get_first_height().unwrap() > Some(0));
+    compare_with_chain(&store, &chain).unwrap();
+}
+
+#[test]
+fn filters_select_the_same_transactions_in_packs_and_in_the_log() {
+    let chain = create_chain(50);
+    let (_, store) = create_store(&chain[..30], &create_config());
+    pack_history(&store).unwrap();
+    store.append_final(&chain[30..]).unwrap();
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..200 {
+        let mut draw_slot = || get_block_slot(rng.random_range(0..52)) - rng.random_range(0..2);
+        let filter = HistoryFilter {
+            slots: draw_slot()..draw_slot(),
+            contract: [None, "arcade".parse().ok(), "other".parse().ok()][rng.random_range(0..3)],
+            action: [None, "roll".parse().ok(), "other".parse().ok()][rng.random_range(0..3)],
+        };
+        let mut expected = list_transactions(&chain);
+        expected.reverse();
+        expected.retain(|stored| {
+            let transaction = &stored.entry.transaction;
+            transaction.sender == get_sender(1)
+                && filter.slots.contains(&stored.slot)
+                && filter
+                    .contract
+                    .is_none_or(|name| name == transaction.contract)
+                && filter.action.is_none_or(|name| name == transaction.action)
+        });
+        let (mut actual, mut cursor) = (Vec::new(), None);
+        loop {
+            let page = (store.read_account_history(&get_sender(1), &filter, cursor, 7)).unwrap();
+            actual.extend(page.transactions);
+            cursor = page.next_cursor;
+            if cursor.is_none() {
+                break;
+            }
+        }
+        assert_eq!(actual, expected, "{filter:?}");
+    }
+}
+
+/// The worst case of `arcade` traffic: random salts, and senders that seldom repeat within a pack.
+#[test]
+fn a_roll_takes_at_most_160_bytes_even_with_uniform_senders() {
+    const ENTRY_COUNT: u64 = 2_000;
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
+    let mut chain = create_chain(1);
+    for height in 1..PACK_BLOCK_COUNT {
+        let seed = create_block(chain.last(), Vec::new()).block.header.seed();
+        let entries = (0..ENTRY_COUNT).map(|_| {
+            let sender = format!("player{}", rng.random_range(0..60_000));
+            let template = create_entry(sender.parse().unwrap(), get_block_slot(height + 1), 0);
+            let mut authorization = template.transaction.authorizations()[0];
+            authorization.public_key.0 = Hash::of_value("key", &sender).0;
+            rng.fill_bytes(&mut authorization.signature.0);
+            let body = Transaction {
+                salt: rng.random(),
+                ..template.transaction.body().clone()
+            };
+            let transaction = SignedTransaction::new(body, vec![authorization]);
+            let mut draw = vec![0; 8];
+            meterchain_metering::derive_draw(&seed, &transaction.id(), 0, &mut draw);
+            let time_us = get_block_slot(height) * 500_000 + rng.random_range(0..500_000);
+            let receipt = Receipt {
+                fuel: rng.random_range(40_000..40_100),
+                cpu_us: rng.random_range(4..12),
+                scaled_usage: rng.random_range(0..1 << 40),
+                inputs: vec![Input::Time(time_us), Input::Random(draw), Input::Cpu(3)],
+                return_value: encode(&rng.random_range(1..=100u32)),
+                ..Receipt::default()
+            };
+            BlockEntry {
+                transaction,
+                receipt,
+            }
+        });
+        let entries = entries.collect();
+        chain.push(create_block(chain.last(), entries));
+    }
+    let (file_system, store) = create_store(&chain, &create_config());
+    chain.push(create_block(chain.last(), Vec::new()));
+    store.append_final(&chain[chain.len() - 1..]).unwrap();
+    pack_history(&store).unwrap();
+    let pack = file_system.open_file("000000000000.pack").unwrap();
+    let entry_bytes = pack.get_length().unwrap() / (ENTRY_COUNT * (PACK_BLOCK_COUNT - 1));
+    assert!(entry_bytes <= 160, "{entry_bytes}");
+    assert!(file_system.open_file("0000000000.log").is_err());
+    for (height, expected) in (0..).zip(&chain) {
+        assert_eq!(store.read_block(height).unwrap().as_ref(), Some(expected));
+    }
+}
