@@ -86,6 +86,15 @@ test("an account shows its refill, when it can play again, and its paged history
   await clickButton(page, "Next");
   await expectText(getRows(page, "History").last()).toContain("system.add_key");
   expect(await getRows(page, "History").count()).toBe(2);
+
+  await page.getByLabel("Action", { exact: true }).fill(" Add_Key");
+  await expect.poll(() => getRows(page, "History").count()).toBe(1);
+  await page.getByLabel("Action", { exact: true }).fill("roll");
+  await page.getByLabel("From").fill("2020-01-01 09:00");
+  await clickButton(page, "Add up the matching transactions");
+  await page.reload();
+  await expectText(getRows(page, "Totals")).toMatch(/^arcade\.roll\s*26/);
+  expect((await client.getAccountTotals("alice", { to: new Date("2020-01-01") })).totals).toEqual([]);
   await saveScreenshot(page, "account");
   await page.setViewportSize({ width: 390, height: 800 });
   expect(await page.evaluate(() => document.documentElement.scrollWidth)).toBe(390);

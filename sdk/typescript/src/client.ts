@@ -4,11 +4,13 @@ import { createAddKeyAction } from "./account.js";
 import { checkCompatibility, Contract } from "./contract.js";
 import { checkEncoding, DeploymentCache, getContractPath } from "./deployments.js";
 import { ExecutionError, MeterchainError } from "./errors.js";
+import { createFilterQuery, getFirstHeight, type HistoryFilter, mergeTotals } from "./history.js";
 import { deriveDevnetKey, SecretKey, type Signer } from "./keys.js";
 import type {
   Account,
   AccountHistory,
   AccountRecord,
+  AccountTotals,
   Action,
   Block,
   BlockSummary,
@@ -161,12 +163,11 @@ export class Client {
   /** Returns a page of the account's transactions, newest first, from the node with the longest history. */
   async getAccountHistory(
     name: string,
-    { limit, cursor }: { limit?: number; cursor?: string | null } = {},
+    { limit, cursor, ...filter }: HistoryFilter & { limit?: number; cursor?: string | null } = {},
   ): Promise<AccountHistory> {
     const page = await this.#transport.requestAnyNode<Json<AccountHistory>>(
-      { path: `${getAccountPath(name)}/history`, query: { limit, cursor } },
-      // Only the last page can lack anything.
-      { getFirstHeight: ({ first_height, next_cursor }) => (next_cursor === null ? first_height : 0) },
+      { path: `${getAccountPath(name)}/history`, query: { limit, cursor, ...createFilterQuery(filter) } },
+      { getFirstHeight },
     );
     const transactions = page.transactions.map((entry) => ({
       ...entry,
@@ -174,6 +175,21 @@ export class Client {
       used_us_after: entry.used_us_after === null ? null : BigInt(entry.used_us_after),
     }));
     return { ...page, transactions };
+  }
+
+  /** Adds up all of the account's matching transactions by action. It takes a request for each 4,000 that it reads. */
+  async getAccountTotals(name: string, filter: HistoryFilter = {}): Promise<AccountTotals> {
+    const requestPage = (cursor: string | null) =>
+      this.#transport.requestAnyNode<AccountTotals>(
+        { path: `${getAccountPath(name)}/totals`, query: { cursor, ...createFilterQuery(filter) } },
+        { getFirstHeight },
+      );
+    let result = await requestPage(null);
+    while (result.next_cursor !== null) {
+      const page = await requestPage(result.next_cursor);
+      result = { ...page, height: result.height, totals: mergeTotals([...result.totals, ...page.totals]) };
+    }
+    return result;
   }
 
   async getContractInfo(name: string): Promise<ContractInfo> {

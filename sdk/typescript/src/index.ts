@@ -7,6 +7,7 @@ export { Client, type SendOptions } from "./client.js";
 export type { ActionArgs, ActionResult, Contract, EventData, Row, RowRange, RowValue } from "./contract.js";
 export * from "./errors.js";
 export { SecretKey, type Signer, type SigningKey } from "./keys.js";
+export type { HistoryFilter } from "./history.js";
 export type * from "./models.js";
 export type { PendingTransaction, TransactionWatcher } from "./outbox.js";
 export { type StateRootSource, verifyAccountProof, verifyRowProof } from "./proof.js";

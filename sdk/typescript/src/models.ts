@@ -63,6 +63,10 @@ export interface AccountHistory extends Omit<Schemas["AccountHistory"], "transac
   transactions: HistoryEntry[];
 }
 
+export type AccountTotals = Schemas["AccountTotals"];
+
+export type ActionTotal = Schemas["ActionTotal"];
+
 export type ContractInfo = Schemas["ContractInfo"];
 
 export interface Proof {

@@ -1,49 +1,16 @@
-import type { AccountKey, ChainInfo, HistoryEntry } from "@meterchain/client";
+import type { AccountKey, ChainInfo } from "@meterchain/client";
 import { useCallback, useState } from "preact/hooks";
 
 import { client } from "../common/client.js";
 import { Panel, QueryResult, Statistics } from "../common/components.js";
-import { formatInteger, formatMicroseconds, formatTime } from "../common/format.js";
+import { formatMicroseconds, formatTime } from "../common/format.js";
 import { useQuery } from "../common/query.js";
-import {
-  type Column,
-  Link,
-  PAGE_SIZE,
-  PagedTable,
-  RECEIPT_COLUMNS,
-  REFRESH_INTERVAL_MS,
-  Table,
-} from "./components.js";
+import { AccountHistory } from "./account-history.js";
+import { type Column, Link, REFRESH_INTERVAL_MS, Table } from "./components.js";
 import { RefillChart } from "./refill-chart.js";
-
-const HISTORY_COLUMNS: Column<HistoryEntry>[] = [
-  RECEIPT_COLUMNS.id,
-  { title: "Time", renderCell: (entry) => formatTime(entry.time_us) },
-  RECEIPT_COLUMNS.action,
-  RECEIPT_COLUMNS.outcome,
-  RECEIPT_COLUMNS.charge,
-  {
-    title: "Usage after",
-    isNumeric: true,
-    renderCell: ({ used_us_after }) => (used_us_after === null ? "–" : formatMicroseconds(used_us_after)),
-  },
-];
 
 export function AccountPage({ id, chain: { parameters } }: { id: string; chain: ChainInfo }) {
   const loadAccount = useCallback(() => client.getAccount(id), [id]);
-  const loadHistory = useCallback(
-    async (cursor?: string) => {
-      const page = await client.getAccountHistory(id, { limit: PAGE_SIZE, cursor });
-      const note = page.next_cursor === null && page.first_height > 0 && (
-        <p role="alert" class="warning">
-          This node's history starts at height {formatInteger(page.first_height)}. For earlier transactions,
-          open this page on a node with a longer history.
-        </p>
-      );
-      return { rows: page.transactions, nextCursor: page.next_cursor ?? undefined, note };
-    },
-    [id],
-  );
   const keyColumns: Column<AccountKey>[] = [
     { title: "Public key", renderCell: (key) => <code>{key.public_key}</code> },
     {
@@ -77,9 +44,7 @@ export function AccountPage({ id, chain: { parameters } }: { id: string; chain: 
             <Table columns={keyColumns} rows={account.keys} />
             <p class="note">Threshold of full keys: {account.threshold}.</p>
           </Panel>
-          <Panel title="History">
-            <PagedTable columns={HISTORY_COLUMNS} loadPage={loadHistory} refreshMs={REFRESH_INTERVAL_MS} />
-          </Panel>
+          <AccountHistory name={id} />
         </>
       )}
     </QueryResult>

@@ -1,0 +1,35 @@
+/** The filters and totals of an account's history. */
+
+import type { ActionTotal } from "./models.js";
+
+export interface HistoryFilter {
+  /** Only blocks at or after this time. */
+  from?: Date;
+  /** Only blocks before this time. */
+  to?: Date;
+  contract?: string;
+  action?: string;
+}
+
+export function createFilterQuery({ from, to, contract, action }: HistoryFilter) {
+  const convertTime = (time?: Date) => time && BigInt(time.getTime()) * 1_000n;
+  return { from_time_us: convertTime(from), to_time_us: convertTime(to), contract, action };
+}
+
+/** Only the last page of a history can lack anything. */
+export function getFirstHeight(page: { first_height: number; next_cursor: string | null }): number {
+  return page.next_cursor === null ? page.first_height : 0;
+}
+
+/** Returns one total for each action, ordered by contract and action. */
+export function mergeTotals(totals: ActionTotal[]): ActionTotal[] {
+  const sums = new Map<string, ActionTotal>();
+  for (const total of totals) {
+    const key = `${total.contract} ${total.action}`;
+    const sum = { ...total };
+    for (const field of ["executed_count", "failed_count", "rejected_count", "charged_us"] as const)
+      sum[field] += sums.get(key)?.[field] ?? 0;
+    sums.set(key, sum);
+  }
+  return [...sums].sort(([left], [right]) => (left < right ? -1 : 1)).map(([, sum]) => sum);
+}

@@ -1,0 +1,131 @@
+import type { ActionTotal, HistoryEntry, HistoryFilter } from "@meterchain/client";
+import { useCallback, useMemo } from "preact/hooks";
+
+import { client } from "../common/client.js";
+import { Panel, QueryResult } from "../common/components.js";
+import { formatInteger, formatMicroseconds, formatTime } from "../common/format.js";
+import { useQuery } from "../common/query.js";
+import {
+  type Column,
+  FilterInput,
+  PAGE_SIZE,
+  PagedTable,
+  RECEIPT_COLUMNS,
+  REFRESH_INTERVAL_MS,
+  Table,
+} from "./components.js";
+import { updateParameters, useRoute } from "./route.js";
+
+const HISTORY_COLUMNS: Column<HistoryEntry>[] = [
+  RECEIPT_COLUMNS.id,
+  { title: "Time", renderCell: (entry) => formatTime(entry.time_us) },
+  RECEIPT_COLUMNS.action,
+  RECEIPT_COLUMNS.outcome,
+  RECEIPT_COLUMNS.charge,
+  {
+    title: "Usage after",
+    isNumeric: true,
+    renderCell: ({ used_us_after }) => (used_us_after === null ? "–" : formatMicroseconds(used_us_after)),
+  },
+];
+
+const TOTAL_COLUMNS: Column<ActionTotal>[] = [
+  { title: "Action", renderCell: ({ contract, action }) => `${contract}.${action}` },
+  { title: "Executed", isNumeric: true, renderCell: (total) => formatInteger(total.executed_count) },
+  { title: "Failed", isNumeric: true, renderCell: (total) => formatInteger(total.failed_count) },
+  { title: "Rejected", isNumeric: true, renderCell: (total) => formatInteger(total.rejected_count) },
+  { title: "Charged", isNumeric: true, renderCell: (total) => formatMicroseconds(total.charged_us) },
+];
+
+const FILTER_NAMES = ["contract", "action", "from", "to"] as const;
+
+/** Reads a date or a time as the page shows it. Without an offset it is in UTC. */
+function parseTime(label: string, text: string): Date | undefined {
+  if (text === "") return undefined;
+  const match =
+    /^(\d{4}-\d\d-\d\d)(?:[ t](\d\d:\d\d(?::\d\d(?:\.\d+)?)?))? *(?:z|utc|([+-]\d\d:\d\d))?$/.exec(text);
+  const time = new Date(match ? `${match[1] ?? ""}T${match[2] ?? "00:00"}${match[3] ?? "Z"}` : NaN);
+  if (!(time.getTime() >= 0))
+    throw new Error(`${label}: expected a UTC time such as 2027-03-01 09:00, got "${text}"`);
+  return time;
+}
+
+function parseFilter(texts: string[]): HistoryFilter {
+  const [contract, action, from = "", to = ""] = texts.map((text) => text.trim().toLowerCase());
+  return {
+    contract: contract === "" ? undefined : contract,
+    action: action === "" ? undefined : action,
+    from: parseTime("From", from),
+    to: parseTime("Before", to),
+  };
+}
+
+function renderHistoryStart(firstHeight: number) {
+  return (
+    firstHeight > 0 && (
+      <p role="alert" class="warning">
+        This node's history starts at height {formatInteger(firstHeight)}. For earlier transactions, open this
+        page on a node with a longer history.
+      </p>
+    )
+  );
+}
+
+export function AccountHistory({ name }: { name: string }) {
+  const { parameters } = useRoute();
+  const filterKey = JSON.stringify(FILTER_NAMES.map((filterName) => parameters.get(filterName) ?? ""));
+  const texts = useMemo(() => JSON.parse(filterKey) as string[], [filterKey]);
+  const loadPage = useCallback(
+    async (cursor?: string) => {
+      const page = await client.getAccountHistory(name, { ...parseFilter(texts), limit: PAGE_SIZE, cursor });
+      const note =
+        page.next_cursor === null
+          ? renderHistoryStart(page.first_height)
+          : page.transactions.length < PAGE_SIZE && <p class="note">Next searches earlier blocks.</p>;
+      return { rows: page.transactions, nextCursor: page.next_cursor ?? undefined, note };
+    },
+    [name, texts],
+  );
+  // Repeating a filtered search would make the node read thousands of transactions each time.
+  const refreshMs = texts.every((text) => text === "") ? REFRESH_INTERVAL_MS : undefined;
+  return (
+    <>
+      <Panel title="History">
+        <div class="controls">
+          <FilterInput name="contract" label="Contract" placeholder="Contract" />
+          <FilterInput name="action" label="Action" placeholder="Action" />
+          <FilterInput name="from" label="From" placeholder="From (UTC): 2027-03-01 09:00" />
+          <FilterInput name="to" label="Before" placeholder="Before (UTC)" />
+        </div>
+        <PagedTable columns={HISTORY_COLUMNS} loadPage={loadPage} refreshMs={refreshMs} />
+      </Panel>
+      <Panel title="Totals">
+        {parameters.get("totals") === filterKey ? (
+          <Totals name={name} texts={texts} />
+        ) : (
+          <button onClick={() => updateParameters({ totals: filterKey })}>
+            Add up the matching transactions
+          </button>
+        )}
+      </Panel>
+    </>
+  );
+}
+
+function Totals({ name, texts }: { name: string; texts: string[] }) {
+  const loadTotals = useCallback(
+    async () => client.getAccountTotals(name, parseFilter(texts)),
+    [name, texts],
+  );
+  return (
+    <QueryResult query={useQuery(loadTotals)}>
+      {({ totals, height, first_height }) => (
+        <>
+          <Table columns={TOTAL_COLUMNS} rows={totals} />
+          <p class="note">Up to height {formatInteger(height)}.</p>
+          {renderHistoryStart(first_height)}
+        </>
+      )}
+    </QueryResult>
+  );
+}
