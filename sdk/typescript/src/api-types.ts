@@ -71,12 +71,12 @@ export interface components {
     /** @description The response of `GET /v1/accounts/{name}/totals`. */
     AccountTotals: {
       /**
-       * Format: int64
+       * Format: uint64
        * @description The oldest block that the node stores. Another node may have earlier transactions.
        */
       first_height: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The height that the answer was read at.
        */
       height: number;
@@ -92,24 +92,24 @@ export interface components {
       /** @description The action. */
       action: components["schemas"]["Name"];
       /**
-       * Format: int64
+       * Format: uint64
        * @description The sum of their charges, including those that a sponsor paid.
        */
       charged_us: number;
       /** @description The contract. */
       contract: components["schemas"]["Name"];
       /**
-       * Format: int64
+       * Format: uint64
        * @description The number that executed.
        */
       executed_count: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The number that failed, and were charged.
        */
       failed_count: number;
       /**
-       * Format: int64
+       * Format: uint64
        * @description The number that were rejected, and not charged.
        */
       rejected_count: number;
