@@ -52,8 +52,15 @@ impl TableSelection {
         let table = abi.get_table(&self.table)?;
         // Each column's name is the path of its value in a row of the API.
         let mut columns = vec![("height".to_owned(), ColumnType::Unsigned)];
-        let key_types = table.key.iter().map(get_column_type).enumerate();
-        columns.extend(key_types.map(|(index, key_type)| (format!("key.{index}"), key_type)));
+        match &table.key[..] {
+            [key_type] => columns.push(("key".to_owned(), get_column_type(key_type))),
+            key_types => columns.extend(
+                key_types
+                    .iter()
+                    .enumerate()
+                    .map(|(index, key_type)| (format!("key.{index}"), get_column_type(key_type))),
+            ),
+        }
         match &table.value {
             Type::Struct { fields, .. } => columns.extend(fields.iter().map(|field| {
                 (

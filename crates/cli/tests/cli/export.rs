@@ -135,9 +135,12 @@ fn exports_match_the_api_and_resume_after_sigkill() {
         balance["value"],
         row.unwrap().get_ulong(2).unwrap().to_string()
     );
+    devnet.open_packs("p0", 1);
+    assert_eq!(export_rows("table arcade items --output items.csv"), 2);
+    assert_eq!(read_csv(&devnet, "items.csv")[2][1..3], ["player0", "1"]);
     export_rows("table arcade players --output players.csv");
     assert_eq!(
         read_csv(&devnet, "players.csv")[0][..3],
-        ["height", "key.0", "value.score"]
+        ["height", "key", "value.score"]
     );
 }
