@@ -13,7 +13,7 @@ from pathlib import Path
 from audit.checker.check import check_record
 from audit.checker.formats import FormatError, read_block_file
 from audit.local.devnet import Devnet, start_devnet
-from audit.local.faults import FAULTS, inject_faults
+from audit.local.faults import FAULTS, inject_faults, upgrade_protocol
 from audit.record import BLOCKS_FILE, FAULTS_FILE, REPORT_FILE, load_record
 from audit.recorder.binary import AuditError, run_meterchain
 from audit.recorder.probes import SENDER_COUNT
@@ -92,7 +92,14 @@ def run_local_audit(arguments: argparse.Namespace) -> bool:
     devnet_directory = directory / "devnet"
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        start_devnet(devnet_directory, arguments.producers, arguments.followers, arguments.accounts)
+        protocol_version = 1 if upgrade_protocol.__name__ in arguments.faults else None
+        start_devnet(
+            devnet_directory,
+            arguments.producers,
+            arguments.followers,
+            arguments.accounts,
+            protocol_version,
+        )
         devnet = Devnet(devnet_directory, directory / FAULTS_FILE)
         record_session(
             RecordingOptions(devnet_directory, directory, arguments.rate, arguments.seed),

@@ -17,6 +17,8 @@ END_STATE_FILE = "end-state.json"
 REPORT_FILE = "report.json"
 
 BLOCKS_FILE_HEADER = b"meterchain/blocks/v1\n"
+# The action of the recorder's own contract. It returns the last 8 bytes of its module.
+PROBE_ACTION = "get_version"
 
 
 class Kind(StrEnum):
@@ -27,6 +29,7 @@ class Kind(StrEnum):
     LOOKUP = "lookup"
     ACCOUNT = "account"
     BALANCE = "balance"
+    CONTRACT = "contract"
     HISTORY = "history"
     STREAM = "stream"
 
@@ -44,7 +47,8 @@ class Exchange:
     """One request and its response. Times are seconds on the recorder's monotonic clock.
 
     `request` is a base64 transaction for SUBMIT, an id for LOOKUP, an account name for ACCOUNT,
-    BALANCE and HISTORY, and the first and last height for STREAM.
+    BALANCE, CONTRACT and HISTORY, and the first and last height for STREAM. `min_height` is the
+    request's `Meterchain-Min-Height`, and `height`, `age_ms` and `is_stale` are response headers.
     """
 
     node: str
@@ -55,6 +59,10 @@ class Exchange:
     http_status: int | None = None
     response: Json = None
     transport_error: TransportError | None = None
+    min_height: int | None = None
+    height: int | None = None
+    age_ms: int | None = None
+    is_stale: bool | None = None
 
 
 @dataclass

@@ -18,6 +18,7 @@ from audit.checker.inputs import SLOT_US, derive_draw
 from audit.checker.merkle import compute_root
 from audit.checker.reads import encode_account_key, encode_balance_key
 from audit.checker.report import Report
+from audit.checker.responses import get_head_height
 from audit.record import EndState, Exchange, Json, Kind, Record, TransportError
 
 NODES = ("p0", "p1", "f0")
@@ -27,6 +28,8 @@ ALLOWANCE_US = 106_751_383_393
 # 106,751,991,168,000 x 172,799 / 172,800, rounded down, plus a bill of 20 us.
 SCALED_USAGE = 106_751_373_410_273
 SEED = bytes(range(32))
+PUBLIC_KEY = "a1" * 32
+KEYS = {"keys": [{"public_key": PUBLIC_KEY, "scope": "full"}], "threshold": 1}
 
 
 def encode_name(name: str) -> bytes:
@@ -44,17 +47,29 @@ class Submission:
 
 
 def create_submission(
-    action: str, args: bytes = b"", max_cpu_us: int = 5_000, expiry_slot: int = GENESIS_SLOT + 500
+    action: str,
+    args: bytes = b"",
+    max_cpu_us: int = 5_000,
+    expiry_slot: int = GENESIS_SLOT + 500,
+    *,
+    contract: str = "arcade",
+    public_key: str = PUBLIC_KEY,
 ) -> Submission:
-    data = b"\x01" + b"".join(map(encode_name, ("alice", "arcade", action)))
+    data = b"\x01" + b"".join(map(encode_name, ("alice", contract, action)))
     data += encode_integer(len(args), 4) + args
-    data += b"".join(map(encode_integer, (max_cpu_us, expiry_slot, 0))) + bytes(4)
+    data += b"".join(map(encode_integer, (max_cpu_us, expiry_slot, 0)))
+    data += encode_integer(1, 4) + b"\x01" + bytes.fromhex(public_key) + bytes(64)
     return Submission(b64encode(data).decode(), read_signed_transaction(Reader(data)))
 
 
-def encode_account(scaled_usage: int) -> bytes:
+def encode_full_key(public_key: str) -> bytes:
+    return b"\x01" + bytes.fromhex(public_key) + b"\0"
+
+
+def encode_account(scaled_usage: int, public_key: str = PUBLIC_KEY) -> bytes:
     window = encode_integer(scaled_usage, 16) + encode_integer(GENESIS_SLOT + 1)
-    return b"\x01" + encode_integer(ALLOWANCE_US) + window
+    keys = b"\x01" + encode_integer(1, 4) + encode_full_key(public_key)
+    return b"\x01" + encode_integer(ALLOWANCE_US) + window + bytes(8 + 1) + keys
 
 
 def encode_entries(entries: dict[bytes, bytes]) -> list[Json]:
@@ -66,7 +81,7 @@ STATE = {
     encode_balance_key("alice"): encode_integer(5),
     encode_balance_key("sink"): encode_integer(2**64 - 1),
 }
-STATE_ROOT = compute_root(STATE)
+STATE_ROOT = compute_root(STATE, 1)
 
 
 def create_proof(key: bytes) -> Json:
@@ -75,7 +90,7 @@ def create_proof(key: bytes) -> Json:
         bits = {other: int.from_bytes(hash_bytes(other)) >> (255 - bit_index) for other in subtree}
         sibling = {other: STATE[other] for other in subtree if bits[other] != bits[key]}
         if sibling:
-            steps.append({"bit_index": bit_index, "sibling": compute_root(sibling)})
+            steps.append({"bit_index": bit_index, "sibling": compute_root(sibling, 1)})
             subtree = {other: STATE[other] for other in subtree if other not in sibling}
     return {"value": STATE[key].hex(), "steps": steps}
 
@@ -114,11 +129,19 @@ def create_status(height: int, is_ready: bool = True) -> Json:
 def create_genesis() -> Json:
     rows = {b"balances\0alice\0": encode_integer(5), b"balances\0sink\0": encode_integer(2**64 - 1)}
     return {
+        "protocol_version": 1,
         "slot": GENESIS_SLOT,
         "producers": [{"name": "p1", "public_key": "bb"}, {"name": "p0", "public_key": "aa"}],
-        "parameters": {"min_fuel_per_us": 2_000, "max_fuel_per_us": 32_000, "fuel_per_slot": 10**6},
-        "accounts": [{"name": "alice", "allowance_us": str(ALLOWANCE_US), "used_us": str(USED_US)}],
-        "contracts": [{"name": "arcade", "rows": encode_entries(rows)}],
+        "parameters": {
+            "min_fuel_per_us": 2_000,
+            "max_fuel_per_us": 32_000,
+            "fuel_per_slot": 10**6,
+            "deployment_delay_slots": 1,
+        },
+        "accounts": [
+            {"name": "alice", "allowance_us": str(ALLOWANCE_US), "used_us": str(USED_US), **KEYS}
+        ],
+        "contracts": [{"name": "arcade", "code": "00", "rows": encode_entries(rows)}],
     }
 
 
@@ -166,6 +189,7 @@ class Fixture:
         self.refusals = [self.add_refusal(node) for node in NODES]
         self.add_submission("p0", transfer, "final", receipt=self.client_receipt)
         self.account: Json = {
+            **KEYS,
             "height": 2,
             "cpu": {
                 "allowance_us": str(ALLOWANCE_US),
@@ -190,8 +214,19 @@ class Fixture:
 
     def add_exchange(self, node: str, kind: Kind, request: Json, response: Json) -> Exchange:
         time = self.get_time()
-        self.record.exchanges.append(Exchange(node, kind, request, time, time + 0.5, 200, response))
-        return self.record.exchanges[-1]
+        exchange = Exchange(node, kind, request, time, time + 0.5, 200, response)
+        exchange.height, exchange.age_ms, exchange.is_stale = 4, 0, False
+        if response:
+            exchange.height = get_head_height(exchange) or exchange.height
+            exchange.is_stale = kind == Kind.STATUS and not response["ready"]
+        self.record.exchanges.append(exchange)
+        return exchange
+
+    def add_entry(self, height: int, submission: Submission) -> Receipt:
+        """Appends an executed transaction. It leaves the dump at height 3 and later usage wrong."""
+        receipt = Receipt(None, 0, 1, 0, [], [], [])
+        self.blocks[height].entries.append((submission.transaction, receipt))
+        return receipt
 
     def add_status(self, node: str, height: int, is_ready: bool = True) -> Json:
         return self.add_exchange(node, Kind.STATUS, None, create_status(height, is_ready)).response
@@ -202,9 +237,9 @@ class Fixture:
 
     def add_submission(
         self, node: str, submission: Submission, status: str, **fields: Json
-    ) -> None:
+    ) -> Exchange:
         result = {"id": submission.transaction.id, "status": status, **fields}
-        self.add_exchange(node, Kind.SUBMIT, submission.encoded, {"results": [result]})
+        return self.add_exchange(node, Kind.SUBMIT, submission.encoded, {"results": [result]})
 
     def add_lookup(self, node: str, submission: Submission, status: str) -> None:
         transaction_id = submission.transaction.id

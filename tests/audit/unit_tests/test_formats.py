@@ -3,8 +3,15 @@
 import unittest
 from pathlib import Path
 
-from audit.checker.formats import FormatError, Reader, decode_final_block, read_signed_transaction
-from audit.checker.merkle import compute_root
+from audit.checker.formats import (
+    FormatError,
+    Reader,
+    decode_final_block,
+    read_receipt,
+    read_signed_transaction,
+)
+from audit.checker.merkle import compute_proof_root, compute_root
+from audit.checker.reads import decode_account
 from audit.checker.window import WINDOW_SLOTS, Window
 
 VECTOR_DIRECTORY = Path(__file__).parents[3] / "crates/chain/tests/golden"
@@ -29,6 +36,27 @@ class FormatsTest(unittest.TestCase):
         self.assertIsNotNone(block.header.next_epoch)
         self.assertEqual(block.body_hashes, block.header.commitments)
 
+    def test_version_2_extensions_decode(self) -> None:
+        reader = Reader(read_vector("v2_receipts"))
+        receipts = [read_receipt(reader), read_receipt(reader)]
+        self.assertEqual(reader.offset, len(reader.data))
+        self.assertEqual(
+            [
+                (receipt.error_code, receipt.resource_us, receipt.cold_key_count)
+                for receipt in receipts
+            ],
+            [(None, 4, 5), ("resources_exceeded", 4, 5)],
+        )
+        _, authority, unpaid_us = decode_account(read_vector("v2_account"))
+        self.assertEqual((len(authority.keys), unpaid_us), (2, 11))
+
+    def test_ordered_proof_must_hold_the_entry(self) -> None:
+        entries = {b"a": b"1", b"b": b"x" * 1024}
+        step = {"bit_index": 7, "sibling": compute_root({b"b": entries[b"b"]}, 2)}
+        proof = {"steps": [step], "entries": [{"key": b"a".hex(), "value": b"1".hex()}]}
+        self.assertEqual(compute_proof_root(b"a", b"1", proof, 2), compute_root(entries, 2))
+        self.assertIsNone(compute_proof_root(b"a", b"2", proof, 2))
+
     def test_missing_and_trailing_bytes_are_errors(self) -> None:
         data = read_vector("final_block")
         self.assertRaises(FormatError, decode_final_block, data[:-1])
@@ -36,7 +64,7 @@ class FormatsTest(unittest.TestCase):
 
     def test_root_matches_the_documented_example(self) -> None:
         expected = "f38284db44433640bf4f174fcf5227f684fb0a8cf0c4c552653ec6d6f4a6ff1f"
-        self.assertEqual(compute_root({b"a": b"1", b"b": b"2", b"c": b""}), expected)
+        self.assertEqual(compute_root({b"a": b"1", b"b": b"2", b"c": b""}, 1), expected)
         expected = "fcb72026da99aeaacbf73b4ce864ecdb200ed2a419bd98deb4e26e69de63d571"
         entries = {b"a": b"1", b"ab": b"x" * 1024, b"b": b"2", b"c": b""}
         self.assertEqual(compute_root(entries, protocol_version=2), expected)

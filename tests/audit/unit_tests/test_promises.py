@@ -3,10 +3,11 @@
 import unittest
 from dataclasses import replace
 
+from audit.checker.formats import Reader, hash_bytes, read_epoch_settings
 from audit.checker.reads import encode_account_key, encode_balance_key
 from audit.checker.report import Promise
 from audit.checker.window import Window
-from audit.record import FaultEvent, Kind
+from audit.record import PROBE_ACTION, FaultEvent, Kind, TransportError
 from unit_tests.fixture import (
     GENESIS_SLOT,
     SCALED_USAGE,
@@ -16,7 +17,9 @@ from unit_tests.fixture import (
     create_submission,
     encode_account,
     encode_entries,
+    encode_full_key,
     encode_integer,
+    encode_name,
 )
 
 
@@ -30,6 +33,10 @@ class CheckerTest(unittest.TestCase):
         report = self.fixture.check_record()
         self.assertFalse(report.has_passed())
         self.assertIn(expected_text, "\n".join(report.messages[self.promise]), report.format_text())
+
+    def assert_promise_is_kept(self) -> None:
+        report = self.fixture.check_record()
+        self.assertFalse(report.violation_counts[self.promise], report.format_text())
 
     def assert_passes(self) -> None:
         report = self.fixture.check_record()
@@ -266,6 +273,20 @@ class TransactionStatusTest(CheckerTest):
         self.fixture.record.exchanges[0].response["results"][0]["status"] = "refused"
         self.assert_violation("every submission was refused")
 
+    def test_http_error_admits_nothing(self) -> None:
+        submission = self.fixture.record.exchanges[0]
+        submission.http_status = 503
+        self.assert_violation("every submission was refused")
+        submission.http_status, submission.transport_error = None, TransportError.TIMEOUT
+        self.assert_promise_is_kept()
+
+    def test_transaction_is_pending_after_an_http_error(self) -> None:
+        submission = create_submission("raid")
+        self.fixture.add_submission("p0", submission, "refused").http_status = 503
+        self.assert_passes()
+        self.fixture.add_lookup("p0", submission, "pending")
+        self.assert_violation("every submission was refused")
+
 
 class FreshnessTest(CheckerTest):
     promise = Promise.FRESHNESS
@@ -303,6 +324,33 @@ class BoundedBillsTest(CheckerTest):
         receipt = replace(self.fixture.roll_receipt, error_code="cpu_exceeded", cpu_us=5_000)
         self.fixture.blocks[1].entries = [(self.fixture.roll.transaction, receipt)]
         self.assert_violation("cpu_exceeded")
+
+    def test_resource_charge_under_version_1(self) -> None:
+        self.fixture.roll_receipt.resource_us = 1
+        self.assert_violation("resource_us is 1, expected 0")
+
+    def test_resource_charge_follows_the_prices(self) -> None:
+        self.fixture.blocks[1].header.protocol_version = 2
+        receipt = self.fixture.roll_receipt
+        self.fixture.roll.transaction.size_bytes, receipt.size_bytes = 1_000, 124
+        receipt.cold_key_count = 9
+        # 1,024 x 32 + 100 x 250 + 8 x 500 + 20,000 ns
+        self.assert_violation("resource_us is 0, expected 82")
+        receipt.resource_us = receipt.cpu_us = 82
+        self.assert_promise_is_kept()
+        for cpu_us in (40, 83):
+            receipt.cpu_us = cpu_us
+            self.assert_violation("a charge of 82 us")
+
+    def test_protected_run_is_ended(self) -> None:
+        receipt = self.fixture.roll_receipt
+        receipt.error_code, receipt.resource_us, receipt.cpu_us = "time_exceeded", 5, 40
+        self.assert_violation("invalid bill")
+
+    def test_resources_exceeded_although_the_limit_covers_them(self) -> None:
+        receipt = self.fixture.roll_receipt
+        receipt.error_code, receipt.resource_us, receipt.cpu_us = "resources_exceeded", 5, 5_000
+        self.assert_violation("invalid bill")
 
 
 class DrawsTest(CheckerTest):
@@ -351,3 +399,105 @@ class RecoveryTest(CheckerTest):
     def test_fault_injector_saw_no_recovery(self) -> None:
         self.fixture.end_state.recovery_failures.append("p1 exited unexpectedly")
         self.assert_violation("p1 exited unexpectedly")
+
+
+class StalenessTest(CheckerTest):
+    promise = Promise.STALENESS
+
+    def test_old_answer_is_not_marked(self) -> None:
+        read = self.fixture.add_exchange("p1", Kind.ACCOUNT, "alice", self.fixture.account)
+        read.sent_at = read.received_at = 60
+        self.assert_violation("not marked stale")
+        read.is_stale = True
+        self.assert_passes()
+
+    def test_stale_node_refuses_from_its_state(self) -> None:
+        refusal = self.fixture.record.exchanges[3]
+        refusal.sent_at, refusal.received_at, refusal.is_stale = 60, 60, True
+        self.assert_violation("refusal from stale state")
+
+    def test_stale_node_is_ready(self) -> None:
+        self.fixture.record.exchanges[-1].is_stale = True
+        self.assert_violation("headers and body differ")
+
+    def test_header_is_missing(self) -> None:
+        self.fixture.record.exchanges[-1].age_ms = None
+        self.assert_violation("a header is missing")
+
+    def test_answer_is_below_the_requested_height(self) -> None:
+        self.fixture.record.exchanges[-1].min_height = 4
+        self.assert_violation("below min_height")
+
+
+class ReconfigurationTest(CheckerTest):
+    promise = Promise.RECONFIGURATION
+    other_key = "b2" * 32
+
+    def add_system_action(self, height: int, action: str, args: bytes) -> None:
+        self.fixture.add_entry(height, create_submission(action, args, contract="system"))
+
+    def test_revoked_key_signs(self) -> None:
+        keys = encode_integer(1, 4) + encode_full_key(self.other_key)
+        self.add_system_action(4, "set_keys", encode_name("alice") + keys + b"\x01")
+        self.fixture.add_entry(4, create_submission("raid", public_key=self.other_key))
+        self.assert_promise_is_kept()
+        self.fixture.add_entry(4, create_submission("battle"))
+        self.assert_violation("unauthorized")
+
+    def test_session_key_is_limited_to_its_contract_and_expiry(self) -> None:
+        session = b"\x01" + encode_name("arcade") + encode_integer(GENESIS_SLOT + 4)
+        self.add_system_action(4, "add_key", encode_full_key(self.other_key)[:-1] + session)
+        play = create_submission("raid", public_key=self.other_key)
+        self.fixture.add_entry(4, play)
+        self.assert_promise_is_kept()
+        play.transaction.contract = "other"
+        self.assert_violation("unauthorized")
+        play.transaction.contract = "arcade"
+        self.fixture.blocks[4].header.slot += 1
+        self.fixture.add_entry(4, play)
+        self.assert_violation("unauthorized")
+
+    def test_only_an_invalid_key_is_refused(self) -> None:
+        error = {"code": "invalid_signature"}
+        submission = create_submission("raid", public_key=self.other_key)
+        self.fixture.add_submission("p0", submission, "refused", error=error)
+        self.assert_passes()
+        self.fixture.add_submission("p0", create_submission("raid"), "refused", error=error)
+        self.assert_violation("its key is valid")
+
+    def test_state_holds_other_keys(self) -> None:
+        account = encode_account(SCALED_USAGE, self.other_key)
+        self.set_dumped_value(encode_account_key("alice"), account)
+        self.assert_violation("dumped keys of alice")
+
+    def test_old_code_runs_after_the_activation(self) -> None:
+        self.add_system_action(3, "deploy", encode_integer(8, 4) + b"version2")
+        receipt = self.fixture.add_entry(4, create_submission(PROBE_ACTION, contract="alice"))
+        receipt.return_value = b"version2"
+        self.assert_promise_is_kept()
+        receipt.return_value = b"version1"
+        self.assert_violation("the result of the active code")
+
+    def test_contract_read_names_other_code(self) -> None:
+        code_hash = hash_bytes(b"\0").hex()
+        versions = [{"activation_slot": GENESIS_SLOT, "code_hash": code_hash}]
+        contract = {"height": 4, "code_hash": code_hash, "versions": versions}
+        self.fixture.add_exchange("p0", Kind.CONTRACT, "arcade", contract)
+        self.assert_passes()
+        contract["code_hash"] = "other"
+        self.assert_violation("code_hash is other")
+
+    def test_epoch_ends_exactly_as_scheduled(self) -> None:
+        producers = encode_integer(1, 4) + encode_name("p0") + bytes(64)
+        args = encode_integer(5) + encode_integer(2, 4) + producers + bytes(7 * 8)
+        header = self.fixture.blocks[4].header
+        header.next_epoch = read_epoch_settings(Reader(args), number=1)
+        self.assert_violation("block 4: next_epoch")
+        self.add_system_action(3, "schedule_epoch", args)
+        self.assert_promise_is_kept()
+        header.next_epoch = None
+        self.assert_violation("block 4: next_epoch is None")
+
+    def test_protocol_version_changes_unscheduled(self) -> None:
+        self.fixture.blocks[4].header.protocol_version = 2
+        self.assert_violation("protocol_version is 2")

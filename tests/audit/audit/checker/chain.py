@@ -1,15 +1,18 @@
-"""A model of every usage window and `arcade` balance, fed only with final blocks."""
+"""A model of the accounts, contracts, epochs and `arcade` balances, fed only with final blocks."""
 
+from collections import Counter
+
+from audit.checker.deployments import DeploymentModel
+from audit.checker.epochs import EpochModel
 from audit.checker.formats import (
     Block,
-    Epoch,
     Header,
     Reader,
     Receipt,
     Transaction,
-    skip_account_keys,
 )
-from audit.checker.inputs import check_bill, check_inputs
+from audit.checker.inputs import check_bill, check_inputs, check_resources
+from audit.checker.keys import KeyModel, read_authority
 from audit.checker.report import Promise, Report
 from audit.checker.window import PRECISION, WINDOW_SLOTS, Window
 from audit.record import Json
@@ -36,8 +39,10 @@ class ChainModel:
 
     def __init__(self, report: Report, genesis: Json) -> None:
         self.report = report
-        producers = sorted(genesis["producers"], key=lambda producer: producer["public_key"])
-        self.epoch = Epoch([producer["name"] for producer in producers], genesis["parameters"])
+        self.epochs = EpochModel(report, genesis)
+        self.keys = KeyModel(report, genesis)
+        self.deployments = DeploymentModel(report, genesis)
+        self.unpaid_us: Counter[str] = Counter()
         self.windows = {
             account["name"]: Window(
                 int(account["allowance_us"]),
@@ -54,7 +59,7 @@ class ChainModel:
 
     def apply_block(self, block: Block) -> None:
         header = block.header
-        self.report.coverage["blocks"] += 1
+        self.report.coverage[f"blocks of protocol version {header.protocol_version}"] += 1
         self.report.require_equal(
             Promise.DURABILITY, header.height, len(self.headers), "height of the next block"
         )
@@ -64,16 +69,16 @@ class ChainModel:
         for transaction, receipt in block.entries:
             self.apply_entry(header, transaction, receipt)
         self.headers.append(header)
-        self.epoch = header.next_epoch or self.epoch
+        self.epochs.finish_block(header)
 
     def check_header(self, block: Block, parent: Header) -> None:
-        report, header, producers = self.report, block.header, self.epoch.producers
+        report, header, producers = self.report, block.header, self.epochs.current.producers
         subject = f"block {header.height}"
         report.require_equal(
             Promise.DURABILITY, header.parent_id, parent.id, "{}: parent_id", subject
         )
 
-        refill = self.epoch.parameters["fuel_per_slot"]
+        refill = self.epochs.current.parameters["fuel_per_slot"]
         budget = min(2 * refill, parent.fuel_bucket + (header.slot - parent.slot) * refill)
         expected = {
             "producer": producers[(header.epoch + header.view) % len(producers)],
@@ -89,8 +94,11 @@ class ChainModel:
             Promise.VALID_BLOCKS, is_later, "{}: slot or view is not after its parent's", subject
         )
 
-        if block.entries and all(receipt.outcome == "rejected" for _, receipt in block.entries):
-            report.coverage["blocks with only rejections"] += 1
+        # A new protocol version hashes the same entries differently.
+        if header.protocol_version == parent.protocol_version and all(
+            receipt.outcome == "rejected" for _, receipt in block.entries
+        ):
+            report.coverage["blocks with only rejections"] += bool(block.entries)
             template = "{} has only rejections, but its state_root"
             report.require_equal(
                 Promise.OVERFLOW, header.state_root, parent.state_root, template, subject
@@ -99,7 +107,7 @@ class ChainModel:
     def check_certificate(self, block: Block) -> None:
         if (certificate := block.certificate) is None:
             return
-        producer_count = len(self.epoch.producers)
+        producer_count = len(self.epochs.current.producers)
         quorum = producer_count - (producer_count - 1) // 3
         signers = set(certificate.signer_indexes).intersection(range(producer_count))
         is_valid = certificate.block_id == block.header.id and len(signers) >= quorum
@@ -128,10 +136,14 @@ class ChainModel:
         report.require(Promise.VALID_BLOCKS, is_unexpired, template, transaction.id, header.slot)
 
         check_inputs(report, header, transaction.id, receipt)
-        check_bill(report, self.epoch.parameters, transaction, receipt)
+        check_resources(report, header.protocol_version, transaction, receipt)
+        parameters = self.epochs.current.parameters
+        check_bill(report, parameters, transaction, receipt, self.unpaid_us[transaction.sender])
+        self.keys.check_authorization(header, transaction)
+        self.deployments.check_call(header, transaction, receipt)
         self.charge_sender(header.slot, transaction, receipt)
         if transaction.contract == "system" and receipt.error_code is None:
-            self.apply_system_action(header.slot, transaction)
+            self.apply_system_action(header, transaction)
         elif (transaction.contract, transaction.action) == ("arcade", "transfer"):
             self.apply_transfer(transaction, receipt)
 
@@ -146,6 +158,8 @@ class ChainModel:
         )
         if receipt.outcome != "rejected":
             window.charge_bill(slot, receipt.cpu_us)
+            unpaid_us = self.unpaid_us[transaction.sender] + receipt.resource_us - receipt.cpu_us
+            self.unpaid_us[transaction.sender] = max(0, unpaid_us)
             if window.scaled_usage * WINDOW_SLOTS >= 2**64:
                 self.report.coverage["charges beyond 64-bit window arithmetic"] += 1
         self.report.require_equal(
@@ -156,20 +170,40 @@ class ChainModel:
             transaction.id,
         )
 
-    def apply_system_action(self, slot: int, transaction: Transaction) -> None:
+    def apply_system_action(self, header: Header, transaction: Transaction) -> None:
         reader = Reader(transaction.args)
-        if transaction.action == "create_account":
-            name = reader.read_name()
-            skip_account_keys(reader)
-            reader.read_integer(1)  # threshold
-            allowance_us, used_us = reader.read_integer(), reader.read_integer()
-            self.windows[name] = Window(allowance_us, used_us * PRECISION, slot)
-        elif transaction.action == "set_allowance":
-            name = reader.read_name()
-            self.windows[name].allowance_us = reader.read_integer()
+        self.report.coverage[f"system actions: {transaction.action}"] += 1
+        match transaction.action:
+            case "create_account":
+                name = reader.read_name()
+                self.keys.set_authority(header, name, read_authority(reader))
+                allowance_us, used_us = reader.read_integer(), reader.read_integer()
+                self.windows[name] = Window(allowance_us, used_us * PRECISION, header.slot)
+            case "set_allowance":
+                name = reader.read_name()
+                self.windows[name].allowance_us = reader.read_integer()
+            case "set_keys":
+                self.keys.set_authority(header, reader.read_name(), read_authority(reader))
+            case "add_key":
+                self.keys.add_key(header, transaction.sender, reader)
+            case "remove_key":
+                self.keys.remove_key(header, transaction.sender, reader)
+            case "deploy":
+                delay_slots = self.epochs.current.parameters["deployment_delay_slots"]
+                self.deployments.deploy_code(
+                    header, transaction.sender, reader.read_bytes(), delay_slots
+                )
+            case "schedule_epoch" | "change_epoch":
+                reader.read_fixed(32 if transaction.action == "change_epoch" else 0)  # base
+                self.epochs.schedule_epoch(header, reader)
 
     def apply_transfer(self, transaction: Transaction, receipt: Receipt) -> None:
-        if receipt.error_code in ("allowance_exceeded", "cpu_exceeded", "invalid_arguments"):
+        if receipt.error_code in (
+            "allowance_exceeded",
+            "cpu_exceeded",
+            "resources_exceeded",
+            "invalid_arguments",
+        ):
             return
         reader = Reader(transaction.args)
         recipient, amount = reader.read_name(), reader.read_integer()

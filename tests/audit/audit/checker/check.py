@@ -9,6 +9,7 @@ from audit.checker.formats import Block
 from audit.checker.reads import check_reads, check_state_dump
 from audit.checker.report import Promise, Report
 from audit.checker.responses import get_head_height
+from audit.checker.staleness import check_staleness
 from audit.checker.timeline import (
     HeightBounds,
     build_timelines,
@@ -26,7 +27,7 @@ def check_record(
     report = Report()
     model = ChainModel(report, record.genesis)
     timelines = build_timelines(record.exchanges)
-    bounds = HeightBounds(timelines, model.epoch.producers)
+    bounds = HeightBounds(timelines, model.epochs)
     transaction_checker = TransactionChecker(model, record.exchanges, bounds)
     reads_by_height = defaultdict(list)
     for exchange in record.exchanges:
@@ -47,6 +48,7 @@ def check_record(
     report.require(Promise.DURABILITY, has_dump_height, "the final chain lacks the dump's height")
     transaction_checker.check_statuses()
     check_freshness(report, bounds)
+    check_staleness(report, record.exchanges)
     check_local_durability(report, record, timelines, damaged_nodes)
     check_end_state(model, record.end_state)
 

@@ -43,7 +43,9 @@ def check_end_state(model: ChainModel, end_state: EndState) -> None:
         report.require_fields(Promise.PENDING_BILLS, status, expected, f"{node} at the end")
         headers = end_state.headers[node]
         # A follower may have started from a snapshot.
-        first_height = 0 if node in model.epoch.producers or not headers else headers[0]["height"]
+        first_height = (
+            0 if node in model.epochs.all_producers or not headers else headers[0]["height"]
+        )
         check_headers(model, node, headers, range(first_height, status["final_height"] + 1))
     for failure in end_state.recovery_failures:
         report.require(Promise.RECOVERY, False, "{}", failure)

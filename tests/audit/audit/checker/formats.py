@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from audit.record import BLOCKS_FILE_HEADER
@@ -15,6 +15,8 @@ ERROR_CODES = (
     "row_limit_exceeded", "data_limit_exceeded", "event_limit_exceeded", "input_limit_exceeded",
     "quota_exceeded", "unknown_contract", "unknown_action", "invalid_arguments",
     "unauthorized", "account_exists", "unknown_account", "invalid_module", "deployment_too_soon",
+    "time_exceeded", "resources_exceeded", "abi_mismatch", "contract_paused",
+    "role_limit_exceeded", "stale_epoch_change",
 )  # fmt: skip
 PARAMETER_NAMES = (
     "min_fuel_per_us", "max_fuel_per_us", "min_transaction_cpu_us", "max_transaction_cpu_us",
@@ -60,6 +62,12 @@ class Reader:
         if (version := self.read_integer(1)) != 1:
             raise FormatError(f"expected version 1 at offset {self.offset - 1}, got {version}")
 
+    def read_has_extension(self) -> bool:
+        """Reads the version of a value that can have an extension."""
+        if (version := self.read_integer(1)) not in (1, 2):
+            raise FormatError(f"expected version 1 or 2 at offset {self.offset - 1}, got {version}")
+        return version == 2
+
     def get_bytes_since(self, start: int) -> bytes:
         return self.data[start : self.offset]
 
@@ -73,6 +81,9 @@ class Transaction:
     args: bytes
     max_cpu_us: int
     expiry_slot: int
+    public_keys: list[str]
+    has_extension: bool
+    size_bytes: int
 
 
 @dataclass(slots=True)
@@ -84,10 +95,14 @@ class Receipt:
     times_us: list[int]
     cpu_readings_us: list[int]
     draws: list[bytes]
+    return_value: bytes = b""
+    resource_us: int = 0
+    cold_key_count: int = 0
+    size_bytes: int = 0
 
     @property
     def outcome(self) -> str:
-        if self.error_code in ("allowance_exceeded", "arithmetic_overflow"):
+        if self.error_code in ("allowance_exceeded", "arithmetic_overflow", "abi_mismatch"):
             return "rejected"
         return "failed" if self.error_code else "executed"
 
@@ -102,6 +117,18 @@ class Epoch:
 
     producers: list[str]
     parameters: dict[str, int]
+    protocol_version: int
+    number: int = 0
+    activation_height: int = 1
+    producer_keys: list[str] = field(default_factory=list)
+
+
+@dataclass(frozen=True, slots=True)
+class AccountKey:
+    """`session` is the contract and the expiry slot, or None for a full key."""
+
+    public_key: str
+    session: tuple[str, int] | None = None
 
 
 @dataclass
@@ -139,22 +166,44 @@ class Block:
 
 def read_signed_transaction(reader: Reader) -> Transaction:
     start = reader.offset
-    reader.read_version()
+    has_extension = reader.read_has_extension()
     sender, contract, action = reader.read_name(), reader.read_name(), reader.read_name()
     args = reader.read_bytes()
     max_cpu_us, expiry_slot, _salt = (reader.read_integer() for _ in range(3))
+    if has_extension:
+        if reader.read_integer(1):
+            raise FormatError(f"a transaction of {sender} has a sponsor, which is not modelled")
+        reader.read_fixed(8 * reader.read_integer(1))  # ABI fingerprint
     digest = hash_bytes(b"meterchain/transaction/v1", reader.get_bytes_since(start))
-    reader.read_fixed(reader.read_integer(4) * (1 + 32 + 64))  # authorizations
-    transaction_id = (expiry_slot.to_bytes(8, "big") + digest[:24]).hex()
-    return Transaction(transaction_id, sender, contract, action, args, max_cpu_us, expiry_slot)
+    public_keys = [reader.read_fixed(1 + 32 + 64)[1:33].hex() for _ in reader.read_count()]
+    return Transaction(
+        id=(expiry_slot.to_bytes(8, "big") + digest[:24]).hex(),
+        sender=sender,
+        contract=contract,
+        action=action,
+        args=args,
+        max_cpu_us=max_cpu_us,
+        expiry_slot=expiry_slot,
+        public_keys=public_keys,
+        has_extension=has_extension,
+        size_bytes=reader.offset - start,
+    )
+
+
+def read_error_code(reader: Reader) -> str:
+    error_code = ERROR_CODES[reader.read_integer(1)]
+    if error_code == "aborted":
+        reader.read_name()
+    if error_code in ("aborted", "cpu_exceeded", "time_exceeded"):
+        reader.read_integer(4)
+    return error_code
 
 
 def read_receipt(reader: Reader) -> Receipt:
-    error_code = ERROR_CODES[reader.read_integer(1)] if reader.read_integer(1) else None
-    if error_code == "aborted":
-        reader.read_name()
-    if error_code in ("aborted", "cpu_exceeded"):
-        reader.read_integer(4)
+    start = reader.offset
+    if (flags := reader.read_integer(1)) > 3:
+        raise FormatError(f"unknown receipt flags {flags} at offset {start}")
+    error_code = read_error_code(reader) if flags & 1 else None
     fuel, cpu_us = reader.read_integer(), reader.read_integer()
     receipt = Receipt(error_code, fuel, cpu_us, reader.read_integer(16), [], [], [])
     for _ in reader.read_count():
@@ -167,22 +216,38 @@ def read_receipt(reader: Reader) -> Receipt:
                 receipt.draws.append(reader.read_bytes())
             case variant:
                 raise FormatError(f"unknown input variant {variant}")
-    reader.read_bytes()  # return value
+    receipt.return_value = reader.read_bytes()
     for _ in reader.read_count():  # events
         reader.read_name()
         reader.read_name()
         reader.read_bytes()
+    if flags & 2:
+        receipt.resource_us, receipt.cold_key_count = reader.read_integer(4), reader.read_integer(4)
+        for _ in reader.read_count():  # failed calls
+            reader.read_integer(1)
+            read_error_code(reader)
+    receipt.size_bytes = reader.offset - start
     return receipt
 
 
 def read_epoch(reader: Reader) -> Epoch:
     reader.read_version()
-    reader.read_fixed(8 + 8 + 4)  # epoch, activation height, protocol version
-    producers = []
-    for _ in reader.read_count():
-        producers.append(reader.read_name())
-        reader.read_fixed(32 + 32)  # keys
-    return Epoch(producers, {name: reader.read_integer() for name in PARAMETER_NAMES})
+    return read_epoch_settings(reader, number=reader.read_integer())
+
+
+def read_epoch_settings(reader: Reader, number: int) -> Epoch:
+    """Reads the arguments of `schedule_epoch`, which are also the end of an `EpochConfig`."""
+    activation_height, protocol_version = reader.read_integer(), reader.read_integer(4)
+    producers = [(reader.read_name(), reader.read_fixed(64).hex()) for _ in reader.read_count()]
+    producers.sort(key=lambda producer: producer[1])
+    return Epoch(
+        producers=[name for name, _ in producers],
+        parameters={name: reader.read_integer() for name in PARAMETER_NAMES},
+        protocol_version=protocol_version,
+        number=number,
+        activation_height=activation_height,
+        producer_keys=[keys for _, keys in producers],
+    )
 
 
 def read_header(reader: Reader) -> Header:
@@ -217,12 +282,11 @@ def read_certificate(reader: Reader) -> Certificate:
     return certificate
 
 
-def skip_account_keys(reader: Reader) -> None:
-    for _ in reader.read_count():
-        reader.read_fixed(1 + 32)
-        if reader.read_integer(1):  # session scope
-            reader.read_name()
-            reader.read_integer()
+def read_account_key(reader: Reader) -> AccountKey:
+    reader.read_version()
+    public_key = reader.read_fixed(32).hex()
+    session = (reader.read_name(), reader.read_integer()) if reader.read_integer(1) else None
+    return AccountKey(public_key, session)
 
 
 def decode_final_block(data: bytes) -> Block:

@@ -5,6 +5,11 @@ from audit.checker.report import Promise, Report
 from audit.checker.window import divide_rounding_up
 
 SLOT_US = 500_000
+NOT_RUN_ERROR_CODES = ("allowance_exceeded", "abi_mismatch")
+MIN_PROTECTED_FUEL = 2_000_000
+# A failed receipt omits the output that took the charge above the limit. For the audit's
+# contracts that is under 256 bytes.
+MAX_DROPPED_OUTPUT_US = 8
 
 
 def derive_draw(seed: bytes, transaction_id: str, draw_index: int, length: int) -> bytes:
@@ -33,18 +38,60 @@ def check_inputs(report: Report, header: Header, transaction_id: str, receipt: R
         report.require_equal(Promise.DRAWS, draw, expected, "{}: draw {}", transaction_id, index)
 
 
+def compute_resource_us(transaction: Transaction, receipt: Receipt) -> int:
+    """Returns the charge for the entry's bytes and cold keys, and the least one for compilation."""
+    size_bytes, key_count = transaction.size_bytes + receipt.size_bytes, receipt.cold_key_count
+    charge_ns = 32 * min(size_bytes, 1024) + 250 * max(0, size_bytes - 1024)
+    charge_ns += 500 * min(key_count, 8) + 20_000 * max(0, key_count - 8)
+    compilation_us = len(transaction.args) if is_deployment(transaction) else 0
+    return divide_rounding_up(charge_ns, 1000) + compilation_us
+
+
+def is_deployment(transaction: Transaction) -> bool:
+    return (transaction.contract, transaction.action) == ("system", "deploy")
+
+
+def check_resources(
+    report: Report, protocol_version: int, transaction: Transaction, receipt: Receipt
+) -> None:
+    expected_us = 0
+    if protocol_version == 1:
+        has_extension = transaction.has_extension or receipt.cold_key_count > 0
+        template = "{} has an extension under protocol version 1"
+        report.require(Promise.VALID_BLOCKS, not has_extension, template, transaction.id)
+    elif receipt.error_code not in NOT_RUN_ERROR_CODES:
+        expected_us = compute_resource_us(transaction, receipt)
+        if is_deployment(transaction):  # The estimated compile time is not modelled.
+            expected_us = max(expected_us, receipt.resource_us)
+    template = "{} with {}: resource_us"
+    report.require_equal(
+        Promise.BOUNDED_BILLS, receipt.resource_us, expected_us, template, transaction, receipt
+    )
+
+
 def check_bill(
-    report: Report, parameters: dict[str, int], transaction: Transaction, receipt: Receipt
+    report: Report,
+    parameters: dict[str, int],
+    transaction: Transaction,
+    receipt: Receipt,
+    unpaid_us: int,
 ) -> None:
     floor_us = max(1, receipt.fuel // parameters["max_fuel_per_us"])
     ceiling_us = max(1, divide_rounding_up(receipt.fuel, parameters["min_fuel_per_us"]))
-    if receipt.error_code == "allowance_exceeded":
+    charge_us = min(receipt.resource_us + unpaid_us, transaction.max_cpu_us)
+    highest_us = max(min(ceiling_us, transaction.max_cpu_us), charge_us)
+    if receipt.error_code in NOT_RUN_ERROR_CODES:
         is_valid = receipt.cpu_us == 0
     elif receipt.error_code == "cpu_exceeded":
         is_valid = receipt.cpu_us == transaction.max_cpu_us < ceiling_us
+    elif receipt.error_code == "resources_exceeded":
+        limit_us = receipt.resource_us + MAX_DROPPED_OUTPUT_US
+        is_valid = receipt.resource_us > 0 and receipt.cpu_us == transaction.max_cpu_us < limit_us
+    elif receipt.error_code == "time_exceeded":
+        is_unprotected = receipt.fuel > MIN_PROTECTED_FUEL or receipt.cold_key_count > 512
+        is_valid = receipt.resource_us > 0 and is_unprotected and receipt.cpu_us == highest_us
     else:
-        is_valid = floor_us <= receipt.cpu_us <= min(ceiling_us, transaction.max_cpu_us)
-    template = "invalid bill for the band of {} to {} us: {}, {}"
-    report.require(
-        Promise.BOUNDED_BILLS, is_valid, template, floor_us, ceiling_us, transaction, receipt
-    )
+        is_valid = max(floor_us, charge_us) <= receipt.cpu_us <= highest_us
+    template = "invalid bill for the band of {} to {} us and a charge of {} us: {}, {}"
+    values = (floor_us, ceiling_us, charge_us, transaction, receipt)
+    report.require(Promise.BOUNDED_BILLS, is_valid, template, *values)

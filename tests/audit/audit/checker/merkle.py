@@ -10,7 +10,7 @@ from audit.record import Json
 MAX_BUCKET_BYTES = 1024
 
 
-def compute_root(entries: Mapping[bytes, bytes], protocol_version: int = 1) -> str:
+def compute_root(entries: Mapping[bytes, bytes], protocol_version: int) -> str:
     if protocol_version >= 2:
         return hash_entries(sorted(entries.items())).hex()
     leaves = []
@@ -50,11 +50,12 @@ def hash_entries(entries: list[tuple[bytes, bytes]]) -> bytes:
     return hash_bytes(struct.pack("<BH", 3, index), left, right)
 
 
-def compute_proof_root(key: bytes, value: bytes, proof: Json) -> str | None:
+def compute_proof_root(key: bytes, value: bytes, proof: Json, protocol_version: int) -> str | None:
     """Returns the root under which `proof` shows that `key` has `value`, if there is one."""
-    if "entries" not in proof:
+    if protocol_version == 1:
         return compute_hashed_proof_root(key, value, proof["steps"])
-    entries = [(bytes.fromhex(row["key"]), bytes.fromhex(row["value"])) for row in proof["entries"]]
+    rows = proof.get("entries", [])
+    entries = [(bytes.fromhex(row["key"]), bytes.fromhex(row["value"])) for row in rows]
     node_hash = hash_bucket(entries)
     for step in reversed(proof["steps"]):
         children = [node_hash, bytes.fromhex(step["sibling"])]

@@ -3,7 +3,8 @@
 from dataclasses import asdict
 
 from audit.checker.chain import BALANCE_ROW_PREFIX, ChainModel, decode_balances, decode_entries
-from audit.checker.formats import Reader
+from audit.checker.formats import Reader, read_account_key
+from audit.checker.keys import Authority, parse_authority
 from audit.checker.merkle import compute_proof_root, compute_root
 from audit.checker.report import Promise
 from audit.checker.responses import decode_submission, get_allowance_refusal
@@ -22,10 +23,20 @@ def encode_balance_key(name: str) -> bytes:
     return BALANCE_KEY_PREFIX + name.encode() + b"\0"
 
 
-def decode_window(account: bytes) -> Window:
+def decode_account(account: bytes) -> tuple[Window, Authority, int]:
+    """Returns the window, the keys and `unpaid_us`."""
     reader = Reader(account)
-    reader.read_version()
-    return Window(reader.read_integer(), reader.read_integer(16), reader.read_integer())
+    has_extension = reader.read_has_extension()
+    window = Window(reader.read_integer(), reader.read_integer(16), reader.read_integer())
+    reader.read_fixed(8 + 1)  # storage quota, can_deploy
+    threshold = reader.read_integer(1)
+    authority = Authority(
+        frozenset(read_account_key(reader) for _ in reader.read_count()), threshold
+    )
+    if not has_extension:
+        return window, authority, 0
+    reader.read_integer(1)  # is_banned
+    return window, authority, reader.read_integer()
 
 
 def check_reads(model: ChainModel, exchanges: list[Exchange]) -> None:
@@ -48,6 +59,8 @@ def check_reads(model: ChainModel, exchanges: list[Exchange]) -> None:
             expected = {"value": model.balances.get(exchange.request)}
             model.report.require_fields(Promise.AGREEMENT, exchange.response, expected, subject)
             check_proof(model, encode_balance_key(exchange.request), exchange, subject)
+        elif exchange.kind == Kind.CONTRACT:
+            model.deployments.check_read(header, exchange, subject)
         elif exchange.kind == Kind.SUBMIT:
             check_refusal(model, exchange, first_refusals)
 
@@ -60,13 +73,21 @@ def check_account(model: ChainModel, exchange: Exchange, subject: str) -> None:
         "available_us": window.get_available_us(slot),
     }
     model.report.require_fields(Promise.EXACT_WINDOWS, exchange.response["cpu"], expected, subject)
+    model.report.require_equal(
+        Promise.RECONFIGURATION,
+        parse_authority(exchange.response),
+        model.keys.get_authority(exchange.request),
+        "{}: keys",
+        subject,
+    )
     check_proof(model, encode_account_key(exchange.request), exchange, subject)
 
 
 def check_proof(model: ChainModel, key: bytes, exchange: Exchange, subject: str) -> None:
     proof = exchange.response["proof"]
-    root = compute_proof_root(key, bytes.fromhex(proof["value"]), proof)
-    expected = model.headers[-1].state_root
+    header = model.headers[-1]
+    root = compute_proof_root(key, bytes.fromhex(proof["value"]), proof, header.protocol_version)
+    expected = header.state_root
     model.report.coverage["proofs"] += 1
     model.report.require_equal(Promise.AGREEMENT, root, expected, "{}: proof root", subject)
 
@@ -101,19 +122,22 @@ def check_state_dump(model: ChainModel, dump: Json) -> None:
     header = model.headers[-1]
     root = compute_root(entries, header.protocol_version)
     report.require_equal(Promise.AGREEMENT, root, header.state_root, "root of the dump")
-    windows = {
-        key[2:].decode(): decode_window(value)
+    accounts = {
+        key[2:].decode(): decode_account(value)
         for key, value in entries.items()
         if key.startswith(ACCOUNT_KEY_PREFIX)
     }
-    for name in sorted(windows.keys() | model.windows.keys()):
-        report.require_equal(
-            Promise.EXACT_WINDOWS,
-            windows.get(name),
-            model.windows.get(name),
-            "dumped window of {}",
-            name,
-        )
+    unmatched_names = sorted(accounts.keys() ^ model.windows.keys())
+    template = "accounts that only the dump or only the chain has"
+    report.require_equal(Promise.EXACT_WINDOWS, unmatched_names, [], template)
+    for name in sorted(accounts.keys() & model.windows.keys()):
+        window, authority, unpaid_us = accounts[name]
+        for promise, subject, actual, expected in (
+            (Promise.EXACT_WINDOWS, "window", window, model.windows[name]),
+            (Promise.RECONFIGURATION, "keys", authority, model.keys.get_authority(name)),
+            (Promise.BOUNDED_BILLS, "unpaid_us", unpaid_us, model.unpaid_us[name]),
+        ):
+            report.require_equal(promise, actual, expected, "dumped {} of {}", subject, name)
     balances = decode_balances(entries, BALANCE_KEY_PREFIX)
     for name in sorted(balances.keys() | model.balances.keys()):
         report.require_equal(

@@ -25,6 +25,8 @@ class Promise(StrEnum):
     DRAWS = "G7"
     VALID_BLOCKS = "G8"
     RECOVERY = "G9"
+    STALENESS = "G10"
+    RECONFIGURATION = "G11"
 
 
 class Report:
@@ -81,7 +83,7 @@ class Report:
         lines = [f"{count:>12,}  {name}" for name, count in sorted(self.coverage.items())]
         for promise in Promise:
             lines.append(
-                f"{promise} {promise.name.lower():<20}{self.check_counts[promise]:>12,} checks"
+                f"{promise:<4}{promise.name.lower():<20}{self.check_counts[promise]:>12,} checks"
                 f"{self.violation_counts[promise]:>8,} violations"
             )
             lines.extend(f"     {message}" for message in self.messages.get(promise, []))

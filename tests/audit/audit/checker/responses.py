@@ -13,6 +13,12 @@ def get_transaction_result(exchange: Exchange) -> Json:
     return exchange.response["results"][0] if exchange.kind == Kind.SUBMIT else exchange.response
 
 
+def get_error_code(exchange: Exchange) -> str | None:
+    """Returns the error code of the response's one transaction."""
+    code: str | None = (get_transaction_result(exchange) or {}).get("error", {}).get("code")
+    return code
+
+
 def get_allowance_refusal(exchange: Exchange) -> Json:
     error = (get_transaction_result(exchange) or {}).get("error")
     return error if error and error["code"] == "allowance_exceeded" else None
@@ -28,7 +34,7 @@ def get_head_height(exchange: Exchange) -> int | None:
         return None
     if exchange.kind == Kind.STATUS:
         return int(exchange.response["final_height"])
-    if exchange.kind in (Kind.ACCOUNT, Kind.BALANCE, Kind.HISTORY):
+    if exchange.kind in (Kind.ACCOUNT, Kind.BALANCE, Kind.CONTRACT, Kind.HISTORY):
         return int(exchange.response["height"])
     refusal = get_allowance_refusal(exchange)
     return int(refusal["details"]["height"]) if refusal else None

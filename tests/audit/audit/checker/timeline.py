@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Collection
 from math import inf
 
+from audit.checker.epochs import EpochModel
 from audit.checker.report import Promise, Report
 from audit.checker.responses import get_confirmed_height, get_head_height
 from audit.record import Exchange, Kind, Record, TransportError
@@ -45,6 +46,11 @@ class NodeTimeline:
         """Returns the highest height that the node had confirmed to a client before `time`."""
         return self.confirmed_heights[bisect_left(self.confirmation_times, time) - 1]
 
+    def find_confirmation_time(self, height: int) -> float:
+        """Returns when a client first got a confirmation of `height` or of a later one."""
+        index = bisect_left(self.confirmed_heights, max(1, height))
+        return self.confirmation_times[index] if index < len(self.confirmation_times) else inf
+
     def find_last_downtime(self, time: float) -> float | None:
         """Returns the last moment before `time` at which the node's port was closed."""
         index = bisect_left(self.refusal_times, time)
@@ -68,9 +74,9 @@ def is_ready_answer(exchange: Exchange) -> bool:
 class HeightBounds:
     """The lowest height from which a ready node may answer at a given time."""
 
-    def __init__(self, timelines: dict[str, NodeTimeline], producers: Collection[str]) -> None:
+    def __init__(self, timelines: dict[str, NodeTimeline], epochs: EpochModel) -> None:
         self.timelines = timelines
-        self.producers = producers
+        self.epochs = epochs
 
     def get_minimum_height(self, node: str, time: float) -> int:
         timeline = self.timelines[node]
@@ -83,7 +89,8 @@ class HeightBounds:
             if peer is not timeline
         ]
         # A starting producer polls a quorum. A follower relies on any one ready peer.
-        select_height = max if node in self.producers else min
+        is_producer = node in self.epochs.find_epoch(max(peer_heights, default=0) + 1).producers
+        select_height = max if is_producer else min
         return max(own_height, select_height(peer_heights, default=0))
 
 

@@ -7,7 +7,7 @@ from audit.checker.formats import Block
 from audit.checker.report import Promise
 from audit.checker.responses import decode_submission, get_transaction_result
 from audit.checker.timeline import HeightBounds
-from audit.record import Exchange, Json, Kind
+from audit.record import Exchange, Json, Kind, TransportError
 
 # A transaction that a running node holds for this many blocks counts as lost if it then expires.
 MAX_INCLUSION_DELAY_BLOCKS = 240
@@ -55,13 +55,14 @@ class TransactionChecker:
                     "cpu_us": receipt.cpu_us,
                     "charged_us": receipt.charged_us,
                     "fuel": receipt.fuel,
+                    "resource_us": receipt.resource_us,
                     "time": receipt.times_us,
                     "cpu": receipt.cpu_readings_us,
                     "random": [draw.hex() for draw in receipt.draws],
                 }
                 subject = f"receipt of {transaction.id} from {node}"
                 self.report.require_fields(
-                    Promise.SINGLE_CHARGE, actual | inputs, expected, subject
+                    Promise.SINGLE_CHARGE, {"resource_us": 0} | actual | inputs, expected, subject
                 )
 
     def check_statuses(self) -> None:
@@ -74,9 +75,12 @@ class TransactionChecker:
                 if result := get_transaction_result(exchange):
                     self.check_status(transaction_id, exchange, result)
             submissions = [exchange for exchange in exchanges if exchange.kind == Kind.SUBMIT]
-            if submissions and all(has_status(exchange, "refused") for exchange in submissions):
+            if submissions and all(map(has_admitted_nothing, submissions)):
+                if any(exchange.http_status not in (None, 200) for exchange in submissions):
+                    self.report.coverage["transactions that got only errors"] += 1
                 is_absent = transaction_id not in self.model.heights_by_id
-                template = "{} is in the chain although every submission was refused"
+                is_absent &= not any(has_status(exchange, "pending") for exchange in exchanges)
+                template = "{} is pending or in the chain although every submission was refused"
                 self.report.require(Promise.TRANSACTION_STATUS, is_absent, template, transaction_id)
 
     def check_status(self, transaction_id: str, exchange: Exchange, result: Json) -> None:
@@ -101,8 +105,23 @@ class TransactionChecker:
             minimum = self.bounds.get_minimum_height(exchange.node, exchange.sent_at)
             template = "{}, but it is in block {} and the node must have had block {}"
             report.require(Promise.FRESHNESS, height > minimum, template, subject, height, minimum)
+        if error_code == "invalid_signature":
+            self.check_key_refusal(exchange, subject)
         if status == "pending":
             self.check_acceptance(transaction_id, exchange, subject)
+
+    def check_key_refusal(self, exchange: Exchange, subject: str) -> None:
+        """The recorder's signatures all verify, so only the sender's keys justify the refusal."""
+        transaction = decode_submission(exchange)
+        first_height = self.bounds.get_minimum_height(exchange.node, exchange.sent_at)
+        stop_height = None if exchange.height is None else exchange.height + 1
+        headers = self.model.headers[first_height:stop_height]
+        is_justified = not all(
+            self.model.keys.is_authorized(header, transaction) for header in headers
+        )
+        template = "{}, but its key is valid from height {} to {}"
+        values = (subject, first_height, exchange.height)
+        self.report.require(Promise.RECONFIGURATION, is_justified, template, *values)
 
     def check_acceptance(self, transaction_id: str, acceptance: Exchange, subject: str) -> None:
         """Requires that a node keeps what it accepted for as long as its process runs."""
@@ -128,6 +147,13 @@ class TransactionChecker:
         )
         template = "{} and kept running, but it is not in the chain"
         self.report.require(Promise.PENDING_BILLS, has_expired_early, template, subject)
+
+
+def has_admitted_nothing(submission: Exchange) -> bool:
+    """An HTTP error and `refused` promise this. A connection that failed later promises nothing."""
+    if submission.http_status is None:
+        return submission.transport_error == TransportError.REFUSED
+    return submission.http_status != 200 or has_status(submission, "refused")
 
 
 def has_status(exchange: Exchange, status: str) -> bool:

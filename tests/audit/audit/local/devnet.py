@@ -7,7 +7,7 @@ import time
 from dataclasses import asdict
 from pathlib import Path
 
-from audit.record import FaultEvent, read_json
+from audit.record import FaultEvent, Json, read_json
 from audit.recorder.accounts import BOUNDARY_VALUES_US
 from audit.recorder.binary import AuditError, run_meterchain
 from audit.recorder.client import Nodes
@@ -19,9 +19,16 @@ logger = logging.getLogger(__name__)
 
 
 def start_devnet(
-    directory: Path, producer_count: int, follower_count: int, account_count: int
+    directory: Path,
+    producer_count: int,
+    follower_count: int,
+    account_count: int,
+    protocol_version: int | None,
 ) -> None:
-    """Every player starts with a usage at or near an integer limit."""
+    """Every player starts with a usage at or near an integer limit.
+
+    The standbys are as many as must retire for f lost disks to complete a quorum of the old set.
+    """
     usages_us = BOUNDARY_VALUES_US[:-1]
     rows = (
         f"player{index},{2**64 - 1},{10**12},{usages_us[index % len(usages_us)]}\n"
@@ -36,6 +43,8 @@ def start_devnet(
         f"--producers={producer_count}",
         f"--followers={follower_count}",
         f"--accounts-file={accounts_path}",
+        f"--standbys={producer_count - 2 * ((producer_count - 1) // 3)}",
+        *([f"--protocol-version={protocol_version}"] if protocol_version else []),
         "--detach",
     )
     # After losing its disk, every second follower installs a snapshot instead of replaying.
@@ -54,12 +63,49 @@ class Devnet:
             node["name"]: Path(node["data_directory"])
             for node in read_json(directory / "devnet.json")["nodes"]
         }
-        producers = read_json(directory / "genesis.json")["producers"]
-        producers.sort(key=lambda producer: producer["public_key"])
-        self.producers: list[str] = [producer["name"] for producer in producers]
-        self.followers = [name for name in self.nodes.names if name not in self.producers]
-        self.fault_bound = (len(self.producers) - 1) // 3
         self.corrupted_nodes: set[str] = set()
+        self.producers = self.fetch_producers()
+        self.genesis_producers = self.producers
+        self.standbys = [name for name in self.nodes.names if name.startswith("s")]
+
+    @property
+    def followers(self) -> list[str]:
+        """The nodes outside the current producer set, which include standbys."""
+        return [name for name in self.nodes.names if name not in self.producers]
+
+    @property
+    def fault_bound(self) -> int:
+        return (len(self.producers) - 1) // 3
+
+    def fetch_chain(self) -> Json:
+        return self.nodes.fetch_json(self.nodes.names[0], "/v1/chain")
+
+    def fetch_producers(self) -> list[str]:
+        """Returns the current producers in the order of their keys."""
+        return [producer["name"] for producer in self.fetch_chain()["producers"]]
+
+    def get_node_file(self, node: str, name: str) -> Path:
+        return self.directory / "nodes" / node / name
+
+    def run_command(self, *arguments: object) -> None:
+        """Runs a client command against the devnet."""
+        self.log_fault(" ".join(map(str, arguments)), [])
+        run_meterchain(*arguments, "--devnet", self.directory)
+
+    def set_producers(self, producers: list[str]) -> None:
+        """Adds and then removes producers, with one epoch for each."""
+        changes = [("--remove-producer", name) for name in self.producers if name not in producers]
+        for name in set(producers).difference(self.producers):
+            record_path = self.get_node_file(name, "producer.json")
+            key_path = self.get_node_file(name, "producer.key")
+            record_path.write_text(run_meterchain("key", "show", key_path, "--producer", name))
+            changes.append(("--add-producer", str(record_path)))
+        for change in sorted(changes):
+            self.run_command("epoch", "schedule", *change)
+            self.wait_for_recovery()
+        self.producers = self.fetch_producers()
+        if sorted(self.producers) != sorted(producers):
+            raise AuditError(f"the producers are {self.producers}, expected {producers}")
 
     def log_fault(self, action: str, nodes: list[str], damages_disk: bool = False) -> None:
         logger.info("  %s %s", action, " ".join(nodes))
@@ -90,7 +136,7 @@ class Devnet:
         )
 
     def read_log(self, node: str) -> list[str]:
-        return (self.directory / "nodes" / node / "node.log").read_text().splitlines()
+        return self.get_node_file(node, "node.log").read_text().splitlines()
 
     def read_log_tail(self, node: str) -> str:
         return "\n".join(self.read_log(node)[-6:])

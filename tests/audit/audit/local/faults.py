@@ -8,8 +8,9 @@ from collections.abc import Callable
 from random import Random
 
 from audit.local.devnet import Devnet
-from audit.recorder.binary import AuditError
+from audit.recorder.binary import AuditError, run_meterchain
 from audit.recorder.collection import wait_until
+from audit.recorder.mutable_accounts import encode_custom_section
 
 DAY_MS = 86_400_000
 
@@ -215,6 +216,104 @@ def fill_disk(devnet: Devnet, random: Random) -> None:
     devnet.run_verb("start", [node])
 
 
+def isolate_until_stale(devnet: Devnet, random: Random) -> None:
+    """Cuts off a minority and a follower for longer than the API's `max_age_ms`."""
+    nodes = {*choose_minority(devnet, random), random.choice(devnet.followers)}
+    devnet.run_verb("partition", sorted(nodes))
+    time.sleep(random.uniform(9, 11))
+    devnet.run_verb("heal", [])
+
+
+def change_producers_and_lose_disks(devnet: Devnet, random: Random) -> None:
+    """Wipes a quorum of the genesis producers, of which f still produce, in both orders."""
+    original_producers = devnet.genesis_producers
+    quorum = len(original_producers) - (len(original_producers) - 1) // 3
+    wiped_nodes = random.sample(original_producers, quorum)
+    retired_nodes = wiped_nodes[: len(devnet.standbys)]
+    devnet.set_producers(
+        [name for name in original_producers if name not in retired_nodes] + devnet.standbys
+    )
+    other_nodes = [name for name in devnet.nodes.names if name not in wiped_nodes]
+    for first_nodes, last_nodes, delay_seconds in (
+        (wiped_nodes, other_nodes, 8),
+        (other_nodes, wiped_nodes, random.uniform(0, 2)),
+    ):
+        devnet.run_verb("kill", devnet.nodes.names)
+        for node in wiped_nodes:
+            devnet.wipe_disk(node)
+        devnet.run_verb("start", random.sample(first_nodes, len(first_nodes)))
+        time.sleep(delay_seconds)
+        devnet.run_verb("start", random.sample(last_nodes, len(last_nodes)))
+        devnet.wait_for_recovery()
+
+
+def wipe_all_producers(devnet: Devnet, random: Random) -> None:
+    """Beyond the fault bound, the chain must halt at its last block until it is resumed."""
+    producers = devnet.producers
+    height = halt_chain(devnet, random)
+    devnet.run_verb("kill", producers)
+    for node in producers:
+        devnet.wipe_disk(node)
+    devnet.run_verb("heal", [])
+    devnet.run_verb("start", producers)
+    wait_until(lambda: min(fetch_heights(devnet, producers)) >= height)
+    time.sleep(5)
+    if set(heights := fetch_heights(devnet, devnet.nodes.names)) != {height}:
+        raise AuditError(f"expected a halt at height {height}, but the nodes are at {heights}")
+    devnet.run_verb("kill", producers)
+    for node in producers:
+        devnet.log_fault("chain resume", [node])
+        config_path = devnet.get_node_file(node, "config.toml")
+        run_meterchain("chain", "resume", "--config", config_path, "--height", height)
+    devnet.run_verb("start", producers)
+
+
+def fetch_heights(devnet: Devnet, nodes: list[str]) -> list[int]:
+    """Returns -1 for a node that does not answer."""
+    return [
+        status["final_height"] if status else -1 for status in map(devnet.nodes.fetch_status, nodes)
+    ]
+
+
+def halt_chain(devnet: Devnet, random: Random) -> int:
+    """Partitions the producers at a height that a follower has, and returns that height."""
+    nodes = random.sample(devnet.producers, len(devnet.producers) // 2)
+    while True:
+        devnet.run_verb("partition", nodes)
+        time.sleep(3)
+        if (height := devnet.nodes.fetch_highest_height()) in fetch_heights(
+            devnet, devnet.followers
+        ):
+            return height
+        devnet.run_verb("heal", [])
+        devnet.wait_for_recovery()
+
+
+def redeploy_arcade(devnet: Devnet, random: Random) -> None:
+    """Gives the busy contract a new code hash, while a minority misses the deployment."""
+    module = devnet.nodes.fetch_bytes(devnet.producers[0], "/v1/contracts/arcade/code")
+    module_path = devnet.directory.with_name("arcade.wasm")
+    module_path.write_bytes(module + encode_custom_section("audit", random.randbytes(8)))
+    nodes = choose_minority(devnet, random)
+    devnet.run_verb("kill", nodes)
+    devnet.run_command("contract", "deploy", "--module", module_path, "--account", "arcade")
+    devnet.run_verb("start", nodes)
+
+
+def upgrade_protocol(devnet: Devnet, random: Random) -> None:
+    """Schedules protocol version 2, while a minority misses the switch."""
+    if devnet.fetch_chain()["protocol_version"] == 2:
+        return
+    nodes = choose_minority(devnet, random)
+    devnet.run_verb("kill", nodes)
+    devnet.run_command("epoch", "schedule", "--protocol-version=2")
+    hold_fault(random)
+    devnet.run_verb("start", nodes)
+    devnet.wait_for_recovery()
+    if (version := devnet.fetch_chain()["protocol_version"]) != 2:
+        raise AuditError(f"the chain runs protocol version {version}, expected 2")
+
+
 FAULTS: dict[str, Callable[[Devnet, Random], None]] = {
     fault.__name__: fault
     for fault in (
@@ -235,6 +334,11 @@ FAULTS: dict[str, Callable[[Devnet, Random], None]] = {
         wipe_disk_without_quorum,
         corrupt_files,
         fill_disk,
+        isolate_until_stale,
+        change_producers_and_lose_disks,
+        wipe_all_producers,
+        redeploy_arcade,
+        upgrade_protocol,
     )
 }
 
@@ -243,7 +347,11 @@ def inject_faults(devnet: Devnet, seed: int, fault_names: list[str], round_count
     """Injects every fault once per round, in a seeded order, and requires recovery after each."""
     random = Random(seed)
     for _ in range(round_count):
-        for name in random.sample(fault_names, len(fault_names)):
+        names = random.sample(fault_names, len(fault_names))
+        if upgrade_protocol.__name__ in names:  # Most faults should hit the newest version.
+            names.remove(upgrade_protocol.__name__)
+            names.insert(len(names) // 4, upgrade_protocol.__name__)
+        for name in names:
             logger.info("fault: %s", name)
             time.sleep(random.uniform(0, 0.5))
             FAULTS[name](devnet, random)

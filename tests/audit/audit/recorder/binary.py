@@ -31,8 +31,8 @@ def run_meterchain(*arguments: object) -> str:
 class Signer:
     """One `meterchain tx sign` process, shared by all threads."""
 
-    def __init__(self, devnet_directory: Path) -> None:
-        command = build_command("tx", "sign", "--devnet", devnet_directory)
+    def __init__(self, devnet_directory: Path, *options: object) -> None:
+        command = build_command("tx", "sign", "--devnet", devnet_directory, *options)
         self.process = subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
         )

@@ -21,6 +21,7 @@ PATH_TEMPLATES = {
     Kind.LOOKUP: "/v1/transactions/{0}",
     Kind.ACCOUNT: "/v1/accounts/{0}?proof=true",
     Kind.BALANCE: "/v1/contracts/arcade/tables/balances/rows/{0}?proof=true",
+    Kind.CONTRACT: "/v1/contracts/{0}",
     Kind.HISTORY: "/v1/accounts/{0}/history?limit=3",
     Kind.STREAM: "/v1/stream?from_height={0[0]}&to_height={0[1]}&receipts=none",
 }
@@ -75,9 +76,11 @@ class RecordingClient:
         self.output = output
         self.lock = threading.Lock()
 
-    def send_request(self, node: str, kind: Kind, request: Json, query: str = "") -> Exchange:
+    def send_request(
+        self, node: str, kind: Kind, request: Json, query: str = "", min_height: int | None = None
+    ) -> Exchange:
         with closing(self.nodes.create_connection(node)) as connection:
-            return self.send_on_connection(connection, node, kind, request, query)
+            return self.send_on_connection(connection, node, kind, request, query, min_height)
 
     def send_on_connection(
         self,
@@ -86,19 +89,27 @@ class RecordingClient:
         kind: Kind,
         request: Json = None,
         query: str = "",
+        min_height: int | None = None,
     ) -> Exchange:
         path = PATH_TEMPLATES[kind].format(request) + query
         exchange = Exchange(node, kind, request, sent_at=time.monotonic(), received_at=0)
+        exchange.min_height = min_height
+        headers = {} if min_height is None else {"Meterchain-Min-Height": str(min_height)}
         try:
             if kind == Kind.SUBMIT:
-                connection.request("POST", path, json.dumps({"transactions": [request]}).encode())
+                body = json.dumps({"transactions": [request]}).encode()
+                connection.request("POST", path, body, headers)
             else:
-                connection.request("GET", path)
+                connection.request("GET", path, headers=headers)
             response = connection.getresponse()
             body = response.read()
             is_stream = kind == Kind.STREAM and response.status == 200
             exchange.response = parse_events(body) if is_stream else json.loads(body)
             exchange.http_status = response.status
+            exchange.height, exchange.age_ms, exchange.is_stale = (
+                json.loads(response.getheader(f"Meterchain-{name}", "null"))
+                for name in ("Height", "Age-Ms", "Stale")
+            )
         except (OSError, HTTPException) as error:
             connection.close()
             exchange.transport_error = classify_error(error)
@@ -110,7 +121,9 @@ class RecordingClient:
 
 
 def parse_events(body: bytes) -> list[Json]:
-    lines = body.splitlines()
+    """Returns the data of all events but `status`."""
+    events = [event.splitlines() for event in body.split(b"\n\n")]
+    lines = [line for event in events if b"event: status" not in event for line in event]
     return [json.loads(line.removeprefix(b"data:")) for line in lines if line.startswith(b"data:")]
 
 

@@ -5,10 +5,11 @@ import time
 from contextlib import closing
 from random import Random
 
-from audit.record import Exchange, Json, Kind
+from audit.record import PROBE_ACTION, Exchange, Json, Kind
 from audit.recorder.accounts import MAX_CPU_US, ProbeAccounts
 from audit.recorder.binary import Signer
 from audit.recorder.client import RecordingClient
+from audit.recorder.mutable_accounts import MutableAccounts, build_probe_module
 
 STATUS_INTERVAL_SECONDS = 0.1
 SCENARIO_INTERVAL_SECONDS = 0.2
@@ -26,7 +27,14 @@ def get_status(exchange: Exchange) -> str | None:
 class Probes:
     """Needs `player0` to `player99`. Only the upper half overflows, which gets it throttled."""
 
-    def __init__(self, client: RecordingClient, signer: Signer, accounts: ProbeAccounts) -> None:
+    def __init__(
+        self,
+        client: RecordingClient,
+        signer: Signer,
+        accounts: ProbeAccounts,
+        mutable_accounts: MutableAccounts,
+    ) -> None:
+        self.mutable_accounts = mutable_accounts
         self.client = client
         self.signer = signer
         self.accounts = accounts
@@ -55,6 +63,10 @@ class Probes:
             self.submit_overflow: 1,
             self.read_state: 8,
             self.stream_blocks: 1,
+            self.change_keys: 0.5,
+            self.play_with_changing_key: 2,
+            self.deploy_probe_contract: 0.15,
+            self.call_probe_contract: 2,
         }
         while not self.stop_event.wait(SCENARIO_INTERVAL_SECONDS):
             random.choices(list(weights), list(weights.values()))[0](random)
@@ -68,13 +80,15 @@ class Probes:
         contract: str = "arcade",
         max_cpu_us: int = MAX_CPU_US,
         lifetime_slots: int = LONG_LIFETIME_SLOTS,
+        signer: Signer | None = None,
     ) -> Json:
-        return self.signer.sign_transaction(
+        """`args` is JSON, or the encoded bytes."""
+        return (signer or self.signer).sign_transaction(
             {
                 "sender": sender,
                 "contract": contract,
                 "action": action,
-                "args": args,
+                **({"args_hex": args.hex()} if isinstance(args, bytes) else {"args": args}),
                 "max_cpu_us": max_cpu_us,
                 "expiry_slot": int(time.time() * 2) + lifetime_slots,
             }
@@ -98,6 +112,11 @@ class Probes:
 
     def choose_nodes(self, random: Random, count: int) -> list[str]:
         return random.sample(self.node_names, min(count, len(self.node_names)))
+
+    def choose_min_height(self, random: Random) -> int | None:
+        """Usually none or the latest height, and sometimes one that no node reaches in time."""
+        heights = [None, self.latest_height, self.latest_height + 10]
+        return random.choices(heights, [20, 10, 1])[0]
 
     def submit_transaction(self, node: str, signed: Json, query: str = "") -> str | None:
         return get_status(self.client.send_request(node, Kind.SUBMIT, signed["transaction"], query))
@@ -125,7 +144,9 @@ class Probes:
     def submit_once(self, random: Random) -> None:
         """Does not resend, so that a transaction which the node drops stays lost."""
         node, signed = random.choice(self.node_names), self.sign_random_play(random)
-        self.submit_transaction(node, signed)
+        query = random.choice(["", "", "?wait=final&timeout_ms=300"])
+        min_height = self.choose_min_height(random)
+        self.client.send_request(node, Kind.SUBMIT, signed["transaction"], query, min_height)
         self.stop_event.wait(random.uniform(0, 0.6))
         self.client.send_request(node, Kind.LOOKUP, signed["id"])
 
@@ -174,9 +195,60 @@ class Probes:
     def read_state(self, random: Random) -> None:
         node, player = random.choice(self.node_names), choose_player(random)
         name = random.choice(random.choice([[player], *vars(self.accounts).values()]))
-        self.client.send_request(node, Kind.ACCOUNT, name)
+        self.client.send_request(
+            node, Kind.ACCOUNT, name, min_height=self.choose_min_height(random)
+        )
         self.client.send_request(node, Kind.BALANCE, player)
         self.client.send_request(node, Kind.HISTORY, name)
+
+    def change_keys(self, random: Random) -> None:
+        """Replaces the keys as the operator, or edits a session key with a possibly revoked key."""
+        name, signers = self.mutable_accounts.key_account, self.mutable_accounts.signers
+        full_key, other_key = random.sample(list(signers), 2)
+        session = {
+            "contract": "arcade",
+            "expiry_slot": int(time.time() * 2) + random.randint(2, 30),
+        }
+        session_key = {"public_key": other_key, "scope": {"session": session}}
+        keys = [{"public_key": full_key, "scope": "full"}, session_key][: random.randint(1, 2)]
+        sender, signer, action, args = random.choice(
+            [
+                ("operator", None, "set_keys", {"account": name, "keys": keys, "threshold": 1}),
+                (name, signers[full_key], "add_key", {"key": session_key}),
+                (name, signers[full_key], "remove_key", {"public_key": other_key}),
+            ]
+        )
+        signed = self.sign_action(
+            sender,
+            action,
+            args,
+            contract="system",
+            lifetime_slots=SHORT_LIFETIME_SLOTS,
+            signer=signer,
+        )
+        self.submit_transaction(random.choice(self.node_names), signed)
+
+    def play_with_changing_key(self, random: Random) -> None:
+        name, signers = self.mutable_accounts.key_account, self.mutable_accounts.signers
+        signer = random.choice(list(signers.values()))
+        signed = self.sign_action(
+            name, "roll", {}, lifetime_slots=SHORT_LIFETIME_SLOTS, signer=signer
+        )
+        for node in self.choose_nodes(random, 2):
+            self.submit_transaction(node, signed)
+        self.client.send_request(random.choice(self.node_names), Kind.ACCOUNT, name)
+
+    def deploy_probe_contract(self, random: Random) -> None:
+        module = build_probe_module(random.randbytes(8))
+        args = len(module).to_bytes(4, "little") + module
+        signed = self.sign_action(self.mutable_accounts.contract, "deploy", args, contract="system")
+        self.submit_transaction(random.choice(self.node_names), signed)
+
+    def call_probe_contract(self, random: Random) -> None:
+        contract, node = self.mutable_accounts.contract, random.choice(self.node_names)
+        signed = self.sign_action(choose_player(random), PROBE_ACTION, b"", contract=contract)
+        self.submit_transaction(node, signed)
+        self.client.send_request(node, Kind.CONTRACT, random.choice([contract, "arcade"]))
 
     def stream_blocks(self, random: Random) -> None:
         heights = [max(0, self.latest_height - 5), self.latest_height + 1]

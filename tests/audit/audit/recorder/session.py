@@ -18,6 +18,7 @@ from audit.recorder.accounts import create_probe_accounts
 from audit.recorder.binary import AuditError, Signer, build_command
 from audit.recorder.client import Nodes, RecordingClient
 from audit.recorder.collection import are_all_idle, collect_end_state, have_all_reached, wait_until
+from audit.recorder.mutable_accounts import MutableAccounts
 from audit.recorder.probes import LONG_LIFETIME_SLOTS, Probes
 
 CLIENT_COUNT = 16
@@ -73,15 +74,17 @@ def record_session(options: RecordingOptions, inject_faults: Callable[[], object
     accounts = create_probe_accounts(
         devnet_directory, output_directory / "probe-accounts.csv", prefix
     )
-    require_progress(nodes)
 
     failures: list[str] = []
     with ExitStack() as stack:
+        mutable_accounts = MutableAccounts(devnet_directory, output_directory, prefix)
+        stack.callback(mutable_accounts.close)
+        require_progress(nodes)
         output = stack.enter_context((output_directory / EXCHANGES_FILE).open("w"))
         signer = stack.enter_context(closing(Signer(devnet_directory)))
         load = stack.enter_context(closing(BackgroundLoad(options))) if options.rate else None
         executor = stack.enter_context(ThreadPoolExecutor(len(nodes.names) + CLIENT_COUNT))
-        probes = Probes(RecordingClient(nodes, output), signer, accounts)
+        probes = Probes(RecordingClient(nodes, output), signer, accounts, mutable_accounts)
         stop_polling = threading.Event()
         stack.callback(stop_polling.set)
         stack.callback(probes.stop_event.set)

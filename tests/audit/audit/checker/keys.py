@@ -1,0 +1,84 @@
+"""Follows every account's keys, and checks who signed each transaction."""
+
+from bisect import bisect_right
+from dataclasses import dataclass
+from math import inf
+
+from audit.checker.formats import AccountKey, Header, Reader, Transaction, read_account_key
+from audit.checker.report import Promise, Report
+from audit.record import Json
+
+
+@dataclass(frozen=True, slots=True)
+class Authority:
+    keys: frozenset[AccountKey]
+    threshold: int
+
+    def is_authorized(self, slot: int, transaction: Transaction) -> bool:
+        signer_keys = set(transaction.public_keys)
+        keys = [key for key in self.keys if key.public_key in signer_keys]
+        if len(keys) != len(transaction.public_keys):
+            return False
+        if len(keys) == 1 and keys[0].session:
+            contract, expiry_slot = keys[0].session
+            return contract == transaction.contract and slot <= expiry_slot
+        return len(keys) >= self.threshold and not any(key.session for key in keys)
+
+
+def parse_key(key: Json) -> AccountKey:
+    if key.get("scope", "full") == "full":
+        return AccountKey(key["public_key"])
+    session = key["scope"]["session"]
+    return AccountKey(key["public_key"], (session["contract"], int(session["expiry_slot"])))
+
+
+def parse_authority(account: Json) -> Authority:
+    """`account` is from the genesis file or the API."""
+    return Authority(frozenset(map(parse_key, account["keys"])), account["threshold"])
+
+
+def read_authority(reader: Reader) -> Authority:
+    keys = frozenset(read_account_key(reader) for _ in reader.read_count())
+    return Authority(keys, reader.read_integer(1))
+
+
+class KeyModel:
+    def __init__(self, report: Report, genesis: Json) -> None:
+        self.report = report
+        self.histories = {
+            account["name"]: [(0, parse_authority(account))] for account in genesis["accounts"]
+        }
+
+    def get_authority(self, name: str, height: float = inf) -> Authority:
+        """Returns the keys after the block at `height`, by default the latest ones."""
+        history = self.histories[name]
+        return history[max(0, bisect_right(history, height, key=lambda entry: entry[0]) - 1)][1]
+
+    def is_authorized(self, header: Header, transaction: Transaction) -> bool:
+        authority = self.get_authority(transaction.sender, header.height)
+        return authority.is_authorized(header.slot, transaction)
+
+    def check_authorization(self, header: Header, transaction: Transaction) -> None:
+        is_authorized = self.is_authorized(header, transaction)
+        template = "block {} has an unauthorized transaction: {}"
+        self.report.require(
+            Promise.RECONFIGURATION, is_authorized, template, header.height, transaction
+        )
+
+    def set_authority(self, header: Header, name: str, authority: Authority) -> None:
+        self.histories.setdefault(name, []).append((header.height, authority))
+
+    def add_key(self, header: Header, name: str, reader: Reader) -> None:
+        added, authority = read_account_key(reader), self.get_authority(name)
+        keys = {
+            key
+            for key in authority.keys
+            if not key.session
+            or (key.session[1] >= header.slot and key.public_key != added.public_key)
+        }
+        self.set_authority(header, name, Authority(frozenset(keys | {added}), authority.threshold))
+
+    def remove_key(self, header: Header, name: str, reader: Reader) -> None:
+        public_key, authority = reader.read_fixed(32).hex(), self.get_authority(name)
+        keys = frozenset(key for key in authority.keys if key.public_key != public_key)
+        self.set_authority(header, name, Authority(keys, authority.threshold))

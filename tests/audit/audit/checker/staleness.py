@@ -1,0 +1,52 @@
+"""Checks that a node marks answers from an old block as stale, and refuses nothing from one."""
+
+from audit.checker.report import Promise, Report
+from audit.checker.responses import get_error_code, get_head_height
+from audit.checker.timeline import NodeTimeline
+from audit.record import Exchange, Kind
+
+MAX_AGE_MS = 5_000
+# A block can be final before its block time, by the voting lead and the clock skew.
+AGE_TOLERANCE_MS = 1_000
+STATE_ERROR_CODES = (
+    "allowance_exceeded", "pending_limit", "invalid_signature", "invalid_max_cpu",
+    "expiry_too_far", "unknown_account", "account_banned", "contract_paused", "not_sponsored",
+    "abi_mismatch",
+)  # fmt: skip
+
+
+def check_staleness(report: Report, exchanges: list[Exchange]) -> None:
+    """A block is at least as old as the first confirmation that any client got for it."""
+    timeline = NodeTimeline(exchanges)
+
+    def is_old(height: int, exchange: Exchange) -> bool:
+        age_ms = (exchange.sent_at - timeline.find_confirmation_time(height)) * 1000
+        return age_ms > MAX_AGE_MS + AGE_TOLERANCE_MS
+
+    for exchange in exchanges:
+        if exchange.http_status is None:
+            continue
+        if exchange.height is None or exchange.age_ms is None or exchange.is_stale is None:
+            report.require(Promise.STALENESS, False, "a header is missing: {}", exchange)
+            continue
+        head_height = get_head_height(exchange)
+        if is_old(exchange.height, exchange) or exchange.age_ms > MAX_AGE_MS:
+            report.coverage["answers from old blocks"] += 1
+            report.require(Promise.STALENESS, exchange.is_stale, "not marked stale: {}", exchange)
+        if get_error_code(exchange) in STATE_ERROR_CODES:
+            is_fresh = not is_old(head_height or exchange.height, exchange)
+            report.require(Promise.STALENESS, is_fresh, "refusal from stale state: {}", exchange)
+        if exchange.http_status == 200:
+            check_headers(report, exchange, exchange.height, head_height)
+
+
+def check_headers(report: Report, exchange: Exchange, height: int, head_height: int | None) -> None:
+    is_read = head_height is not None and exchange.kind != Kind.SUBMIT
+    is_consistent = not is_read or height == head_height
+    if exchange.kind == Kind.STATUS:
+        is_consistent &= exchange.response["ready"] != exchange.is_stale
+    report.require(Promise.STALENESS, is_consistent, "headers and body differ: {}", exchange)
+    if exchange.min_height is not None:
+        lowest_height = min(height, head_height or height)
+        is_reached = lowest_height >= exchange.min_height
+        report.require(Promise.STALENESS, is_reached, "answer below min_height: {}", exchange)
