@@ -7,7 +7,7 @@ use meterchain_types::{Block, BlockContext, LocalFault, Name};
 use tracing::debug;
 
 use super::BuildPlan;
-use super::policy::{BuildPolicy, FLOW_POLL_INTERVAL, StepLimit};
+use super::policy::{BuildPolicy, POLL_INTERVAL, StepLimit};
 use crate::forwarding::TransactionSource;
 use crate::ledger::LedgerServices;
 use crate::peers::Mesh;
@@ -24,6 +24,8 @@ pub(in crate::ledger) struct Build {
     timers: TimerSource,
     /// Whether the last step ended with transactions waiting.
     has_backlog: bool,
+    /// When the next step is due unless a backlog forms earlier.
+    pause_end_time: Uptime,
 }
 
 impl Build {
@@ -69,6 +71,7 @@ impl Build {
             ),
             timers: services.timers.clone(),
             has_backlog: false,
+            pause_end_time: Uptime::ZERO,
         })
     }
 
@@ -84,13 +87,17 @@ impl Build {
     /// Sends the chunks so far, and later ones at once.
     pub fn publish(&mut self) {
         self.stream.release_chunks();
+        self.pause_end_time = Uptime::ZERO;
     }
 
     /// Executes and streams transactions for a bounded time. Returns when the next step is due.
     pub fn execute_step(&mut self, seal_time: Uptime) -> Result<Uptime, LocalFault> {
         let start_time = self.timers.get_uptime();
+        if start_time < self.pause_end_time.min(seal_time) && !self.has_waiting_arrivals() {
+            return Ok(self.pause_end_time.min(start_time + POLL_INTERVAL));
+        }
         let Some(allowance) = self.stream.get_step_allowance() else {
-            return Ok(start_time + FLOW_POLL_INTERVAL);
+            return Ok(start_time + POLL_INTERVAL);
         };
         let limit =
             (self.policy).plan_step(start_time, seal_time, self.builder.get_usage(), allowance);
@@ -114,11 +121,19 @@ impl Build {
             .finish_step(self.timers.get_uptime() - start_time);
         self.limit_unhashed_writes(seal_time)?;
         self.has_backlog = has_backlog;
-        if has_backlog || !self.is_full() && self.source.has_waiting_arrivals() {
+        if has_backlog || self.has_waiting_arrivals() {
+            self.policy.record_backlog();
+            self.pause_end_time = start_time;
             return Ok(start_time);
         }
         let time_until_seal = seal_time.saturating_sub(start_time);
-        Ok(start_time + self.policy.compute_interval(entry_count, time_until_seal))
+        self.pause_end_time =
+            start_time + self.policy.compute_interval(entry_count, time_until_seal);
+        Ok(self.pause_end_time.min(start_time + POLL_INTERVAL))
+    }
+
+    fn has_waiting_arrivals(&self) -> bool {
+        !self.is_full() && self.source.has_waiting_arrivals()
     }
 
     /// Returns the number of waiting transactions for which the block has room.

@@ -20,8 +20,8 @@ pub(super) const MIN_RECOVERY_TIME: Duration = Duration::from_millis(50);
 pub(super) const MAX_RECOVERY_TIME: Duration = Duration::from_millis(220);
 /// Voters get a draft's chunks all at once and must catch up with the leader before the seal.
 pub(super) const MAX_DRAFT_TIME: Duration = Duration::from_millis(100);
-/// How often a leader checks whether the quorum has caught up with its stream.
-pub(super) const FLOW_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// How often a leader checks whether the quorum has caught up with its stream, or a backlog has formed.
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 const INITIAL_INTERVAL: Duration = Duration::from_millis(15);
 pub(super) const MIN_INTERVAL: Duration = Duration::from_millis(8);
@@ -133,6 +133,11 @@ impl BuildPolicy {
             deadline: now + allowance.time.min(step_time),
             remaining_bytes: usage.remaining_bytes.saturating_sub(allowance.byte_count),
         }
+    }
+
+    /// Keeps the next pause short, since a backlog can run out for a moment while more is in transit.
+    pub fn record_backlog(&mut self) {
+        self.interval = MIN_INTERVAL / 2;
     }
 
     /// Returns the time from a step that took `transaction_count` transactions and left none until
