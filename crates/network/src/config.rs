@@ -75,7 +75,7 @@ impl Default for NetworkLimits {
             max_inbound_connections: 192,
             max_frame_bytes: 256 << 20,
             max_child_queue_bytes: 16 << 20,
-            serving_bytes_per_second: 48 << 20,
+            serving_bytes_per_second: 80 << 20,
         }
     }
 }

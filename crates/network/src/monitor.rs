@@ -140,6 +140,8 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
             let command = ParentCommand::Replace("its blocks arrive later than other peers'");
             shared.tree.lock().request_parent_change(command);
         } else if route.is_some_and(|route| offered_route.is_better_than(&route, scale))
+            // The pongs of a node that is behind wait for its own processor.
+            && shared.get_sync_status() < SyncStatus::Behind
             && is_eligible_parent(&shared, &peer_status)
             && !shared.addresses.lock().is_suspended(&address)
         {
