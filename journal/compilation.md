@@ -18,7 +18,7 @@ block then used a core for ever and made a restart take 35 s. Both modules are v
 wasmi was already the second engine of the differential tests. The price is that it is now in the validity path, and that nodes switch
 engines at different moments, so any difference between the two is a fork. Every test of the engine therefore runs each call on both and
 compares results, fuel, checkpoints and rows. Further tests cover every floating point operation on special values, as constants and as variables,
-and functions at the size limits.
+and functions at the size limits. One run of the differential fuzzer with 15,000 seeds found no difference.
 
 ## Measurements
 

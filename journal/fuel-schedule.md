@@ -69,6 +69,8 @@ inherits them, split at its inserted keys. A cache for each block would have rep
 
 ## Known underpricing
 
+This list is that of protocol version 1. [Bounding real time](real-time-bounds.md) has the worst cases and the changes of version 2.
+
 - Compilation is limited for each deployer, not for the chain. Deployment needs the operator's permission.
 - One scan can skip all uncompacted removed keys of a contract. That repeats after a restart, or after 65,536 distinct
   ranges have cleared the cache.
