@@ -249,6 +249,8 @@ impl Frame<'_, '_> {
             .session
             .get_fuel()
             .checked_add(fuel)
+            // A deferred call that reserved more could make the leader abandon the run after a loss.
+            .filter(|total_fuel| *total_fuel <= self.session.fuel_limit)
             .ok_or(ErrorCode::ReservationExceeded)?;
         // No producer may stop a run within its reservation, so that must be unable to take long.
         if let Some(rules) = &self.session.call.rules.engine.time

@@ -27,7 +27,7 @@ pub(crate) struct Session<'a> {
     pub deferred_calls: Vec<DeferredCall>,
     pub failed_calls: Vec<FailedCall>,
     /// The total fuel above which a deferred call fails.
-    fuel_limit: u64,
+    pub fuel_limit: u64,
     remaining_input_count: usize,
     stack_units: i64,
     /// Total fuel when the host last had control.

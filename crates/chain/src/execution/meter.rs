@@ -52,11 +52,13 @@ impl<S: InputSource> Meter<S> {
     }
 
     /// Calls `read` on the source. If that fails, the returned code only unwinds the contract:
-    /// [`Self::into_receipt`] reports the source's error instead.
+    /// [`Self::into_receipt`] reports the source's error instead. The first error is final, because
+    /// a replayer would judge the rest of an interrupted run against the receipt of a whole one.
     pub fn read_source<T>(
         &mut self,
         read: impl FnOnce(&mut S) -> Result<T, S::Error>,
     ) -> Result<T, ErrorCode> {
+        self.check_source()?;
         read(&mut self.source).map_err(|error| {
             self.source_error = Some(error);
             ErrorCode::InputLimitExceeded
@@ -184,11 +186,7 @@ impl<S: InputSource> Meter<S> {
             receipt.record_failure(code);
         }
         let bill = match receipt.error_code {
-            Some(code)
-                if self.source_error.is_some() || matches!(code, ErrorCode::CpuExceeded { .. }) =>
-            {
-                Err(code)
-            }
+            Some(code @ ErrorCode::CpuExceeded { .. }) => Err(code),
             // The producer has no choice of bill, so nothing but the stop needs to be recorded.
             Some(ErrorCode::TimeExceeded { .. }) => {
                 Ok((self.band.compute_ceiling_us(receipt.fuel))

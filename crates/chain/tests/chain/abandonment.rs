@@ -31,7 +31,11 @@ impl CpuClock for WaitingClock {
 }
 
 fn create_chain(step_us: u64) -> TestChain {
-    let mut chain = TestChain::with_rules(Rules::V1);
+    create_chain_with_rules(Rules::V1, step_us)
+}
+
+fn create_chain_with_rules(rules: &'static Rules, step_us: u64) -> TestChain {
+    let mut chain = TestChain::with_rules(rules);
     chain.clocks.cpu = Arc::new(WaitingClock {
         time_ns: 0.into(),
         step_ns: step_us * 1_000,
@@ -156,5 +160,51 @@ fn cancelled_replay_gives_no_verdict_and_can_be_repeated() {
         }
         let result = validator.apply_block_until(&chain.head, &block, &|| false);
         assert_eq!(result.unwrap().unwrap().header.id(), head.header.id());
+    }
+}
+
+#[test]
+fn callee_after_a_draw_cannot_make_the_leader_abandon_the_run() {
+    let trial = TrialLimit {
+        fuel: 5_000_000,
+        elapsed_us: 2_500,
+    };
+    let callees: [&[Step]; 3] = [
+        &[Reserve(6_000_000)],
+        &[Reserve(1_000), Loop(u64::MAX)],
+        &[GetRow(1); 20],
+    ];
+    for callee in callees {
+        let call = [Reserve(2_000_000), Draw(1), CallNested(callee.len() as u8)];
+        let chain = create_chain_with_rules(Rules::V2, 1_000);
+        let runs = run_batch(&chain, trial, &[&[&call, callee].concat()]);
+        assert_eq!(list_statuses(&runs), [Included], "{callee:?}");
+    }
+}
+
+/// The engine goes on after a failed deferred call, so a cancellation must outlast it.
+#[test]
+fn replay_that_is_cancelled_at_any_poll_gives_no_verdict() {
+    let chain = create_chain_with_rules(Rules::V2, 0);
+    let callee = [CallNested(3), GetRow(1), Loop(200_000), ReadCpu];
+    let draw = [Reserve(20_000_000), Draw(1)];
+    for script in [
+        [&callee[..], &draw].concat(),
+        [&draw[..], &callee].concat(),
+        [&draw[..], &callee, &callee].concat(),
+    ] {
+        let slow_producer = create_slow_producer(&chain);
+        let (block, _) = slow_producer.build_block(&[sign_script(&chain, &script, 20_000)]);
+        let receipt = &block.entries[0].receipt;
+        assert_eq!((receipt.error_code, receipt.failed_calls.len()), (None, 0));
+        for max_poll_count in 0.. {
+            let poll_count = Cell::new(0);
+            let is_cancelled = || poll_count.replace(poll_count.get() + 1) >= max_poll_count;
+            let result = (chain.chain).apply_block_until(&chain.head, &block, &is_cancelled);
+            if result.unwrap().is_some() {
+                assert!(max_poll_count > 10);
+                break;
+            }
+        }
     }
 }
