@@ -73,7 +73,10 @@ export interface Proof {
   /** Hex; null in a proof of absence. */
   value: string | null;
   steps: { bit_index: number; sibling: string }[];
-  leaf: { key_hash: string; value_hash: string } | null;
+  /** The leaf under protocol version 2, in hex. */
+  entries?: { key: string; value: string }[];
+  /** The leaf under protocol version 1. */
+  leaf?: { key_hash: string; value_hash: string } | null;
 }
 
 /** `T` as the node sends it, with a decimal string for each `bigint`. */

@@ -16,8 +16,10 @@ import { BYTES_32 } from "./transaction.js";
 
 const ACCOUNT_PREFIX = Uint8Array.of(1);
 const ROW_PREFIX = Uint8Array.of(4);
-const LEAF_TAG = 0;
-const INNER_TAG = 1;
+const HASHED_LEAF_TAG = 0;
+const HASHED_INNER_TAG = 1;
+const ORDERED_LEAF_TAG = 2;
+const ORDERED_INNER_TAG = 3;
 const EMPTY_ROOT = new Uint8Array(32);
 
 /** Returns the state root after the block at `height`, from a source that the caller trusts. */
@@ -51,7 +53,10 @@ function verifyProof(stateRoot: string, stateKey: Uint8Array, proof: Proof): Uin
   let cause: unknown;
   try {
     const value = proof.value === null ? null : hex.decode(proof.value);
-    if (isProven(root, sha256(stateKey), value, proof)) return value;
+    const isProven = proof.entries
+      ? verifyOrderedPath(root, stateKey, value, proof.entries, proof.steps)
+      : verifyHashedPath(root, sha256(stateKey), value, proof);
+    if (isProven) return value;
   } catch (error) {
     cause = error;
   }
@@ -59,7 +64,51 @@ function verifyProof(stateRoot: string, stateKey: Uint8Array, proof: Proof): Uin
   throw new MeterchainError("invalid_proof", message, { cause });
 }
 
-function isProven(
+/** Hashes from a leaf up to the root. `readStep` gives an inner node's prefix and the key's bit there. */
+function computeRoot(
+  leafHash: Uint8Array,
+  steps: Proof["steps"],
+  readStep: (bitIndex: number) => { prefix: Uint8Array; isRightChild: boolean },
+): Uint8Array {
+  return steps.reduceRight((hash, step) => {
+    const { prefix, isRightChild } = readStep(parseValue("u16", step.bit_index, "bit_index"));
+    const sibling = parseValue(BYTES_32, step.sibling, "sibling");
+    return sha256(concatBytes(prefix, ...(isRightChild ? [sibling, hash] : [hash, sibling])));
+  }, leafHash);
+}
+
+/** Checks a proof of protocol version 2, whose tree is ordered by the key itself. */
+function verifyOrderedPath(
+  root: Uint8Array,
+  stateKey: Uint8Array,
+  value: Uint8Array | null,
+  hexEntries: NonNullable<Proof["entries"]>,
+  steps: Proof["steps"],
+): boolean {
+  if (hexEntries.length === 0) return value === null && steps.length === 0 && equalBytes(root, EMPTY_ROOT);
+  const entries = hexEntries.map((entry) => ({ key: hex.decode(entry.key), value: hex.decode(entry.value) }));
+  const records = entries.flatMap((entry) => [
+    encodeValue("u16", entry.key.length, "key length"),
+    encodeValue("u32", entry.value.length, "value length"),
+    entry.key,
+    entry.value,
+  ]);
+  const leafHash = sha256(concatBytes(Uint8Array.of(ORDERED_LEAF_TAG), ...records));
+  const computedRoot = computeRoot(leafHash, steps, (bitIndex) => {
+    // Each byte of the key has nine bits, of which the first is 1.
+    const byte = stateKey[Math.floor(bitIndex / 9)];
+    return {
+      prefix: concatBytes(Uint8Array.of(ORDERED_INNER_TAG), encodeValue("u16", bitIndex, "bit_index")),
+      isRightChild: byte !== undefined && ((0x100 | byte) & (0x100 >> (bitIndex % 9))) !== 0,
+    };
+  });
+  const stored = entries.find((entry) => equalBytes(entry.key, stateKey))?.value;
+  const matchesLeaf = stored ? value !== null && equalBytes(stored, value) : value === null;
+  return matchesLeaf && equalBytes(computedRoot, root);
+}
+
+/** Checks a proof of protocol version 1, whose tree is ordered by the key's hash. */
+function verifyHashedPath(
   root: Uint8Array,
   keyHash: Uint8Array,
   value: Uint8Array | null,
@@ -69,21 +118,11 @@ function isProven(
   const leafKeyHash = parseValue(BYTES_32, leaf.key_hash, "key_hash");
   const leafValueHash = parseValue(BYTES_32, leaf.value_hash, "value_hash");
   const keyHashView = new DataView(keyHash.buffer, keyHash.byteOffset, keyHash.length);
-
-  const computedRoot = steps.reduceRight(
-    (hash, step) => {
-      const bitIndex = parseValue("u8", step.bit_index, "bit_index");
-      const sibling = parseValue(BYTES_32, step.sibling, "sibling");
-      const isRightChild = keyHashView.getUint8(bitIndex >> 3) & (0x80 >> (bitIndex & 7));
-      return sha256(
-        concatBytes(
-          Uint8Array.of(INNER_TAG, bitIndex),
-          ...(isRightChild ? [sibling, hash] : [hash, sibling]),
-        ),
-      );
-    },
-    sha256(concatBytes(Uint8Array.of(LEAF_TAG), leafKeyHash, leafValueHash)),
-  );
+  const leafHash = sha256(concatBytes(Uint8Array.of(HASHED_LEAF_TAG), leafKeyHash, leafValueHash));
+  const computedRoot = computeRoot(leafHash, steps, (bitIndex) => ({
+    prefix: Uint8Array.of(HASHED_INNER_TAG, bitIndex),
+    isRightChild: (keyHashView.getUint8(bitIndex >> 3) & (0x80 >> (bitIndex & 7))) !== 0,
+  }));
 
   // A path that ends at another key's leaf proves absence.
   const matchesLeaf = equalBytes(leafKeyHash, keyHash)

@@ -280,32 +280,46 @@ describe("proofs", () => {
     expect(keys.map((key) => `04046563686f${hex.encode(key)}`)).toEqual([error.details.proof.key]);
   });
 
-  test("fail if any part is changed", async () => {
-    const response = await fetch(`${devnet.getUrl()}/v1/accounts/player7?proof=true`);
-    const { height, proof } = (await response.json()) as { height: number; proof: Proof & { value: string } };
-    const root = await getStateRoot(height);
-    expect(verifyAccountProof(root, "player7", proof)?.threshold).toBe(1);
-    expect(() => verifyAccountProof(root, "player8", proof)).toThrow("does not connect");
-    const changes: Partial<Proof>[] = [
-      { value: null },
-      { value: `01ff${proof.value.slice(4)}` },
-      { value: null, leaf: null, steps: [] },
-      { steps: proof.steps.slice(1) },
-      ...proof.steps.flatMap((step, index) =>
-        [
-          { bit_index: step.bit_index + 1 },
-          { bit_index: step.bit_index + 256 },
-          { sibling: root },
-          { sibling: "" },
-        ].map((change) => ({ steps: proof.steps.with(index, { ...step, ...change }) })),
-      ),
-    ];
-    for (const change of changes) {
-      expect(() => verifyAccountProof(root, "player7", { ...proof, ...change })).toThrow("does not connect");
-    }
-    // Another key's leaf proves absence only if the path of the absent key leads to it.
-    expect(() => verifyAccountProof(root, "player8", { ...proof, value: null })).toThrow("does not connect");
-  });
+  test.for([1, 2])(
+    "of protocol version %i fail if any part is changed",
+    async (version, { onTestFinished }) => {
+      const network = await Devnet.start(`--producers 1 --accounts 200 --protocol-version ${version}`);
+      onTestFinished(() => network.stop());
+      const response = await fetch(`${network.getUrl()}/v1/accounts/player7?proof=true`);
+      const { height, proof } = (await response.json()) as {
+        height: number;
+        proof: Proof & { value: string };
+      };
+      const root = (await new Client(network.urls).getBlockSummary(height)).state_root;
+      expect(verifyAccountProof(root, "player7", proof)?.threshold).toBe(1);
+      expect(() => verifyAccountProof(root, "player8", proof)).toThrow("does not connect");
+      const changes: Partial<Proof>[] = [
+        { value: null },
+        { value: `01ff${proof.value.slice(4)}` },
+        { value: null, leaf: null, entries: undefined, steps: [] },
+        { value: null, entries: [], steps: [] },
+        { value: null, entries: (proof.entries ?? []).filter((entry) => entry.value !== proof.value) },
+        { steps: proof.steps.slice(1) },
+        ...proof.steps.flatMap((step, index) =>
+          [
+            { bit_index: step.bit_index + 1 },
+            { bit_index: step.bit_index + 256 },
+            { sibling: root },
+            { sibling: "" },
+          ].map((change) => ({ steps: proof.steps.with(index, { ...step, ...change }) })),
+        ),
+      ];
+      for (const change of changes) {
+        expect(() => verifyAccountProof(root, "player7", { ...proof, ...change })).toThrow(
+          "does not connect",
+        );
+      }
+      // Another key's leaf proves absence only if the path of the absent key leads to it.
+      expect(() => verifyAccountProof(root, "player8", { ...proof, value: null })).toThrow(
+        "does not connect",
+      );
+    },
+  );
 });
 
 test("a sponsor pays for a player without an allowance", async () => {
