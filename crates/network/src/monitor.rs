@@ -38,8 +38,8 @@ const PRODUCER_PROBE_RATIO: u32 = 8;
 /// A block is late if it arrives this long after a peer has shown its certificate, for each hop.
 const LATE_BLOCK_TIMEOUT: Duration = Duration::from_millis(80);
 const MAX_LATE_BLOCK_TIMEOUT: Duration = Duration::from_millis(250);
-/// A block is withheld if it has not arrived after this additional time.
-const WITHHELD_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
+/// A late block is withheld if it has not arrived after this many further timeouts.
+const WITHHELD_TIMEOUT_COUNT: u32 = 3;
 /// A late block adds this to the parent's score, and a timely one subtracts 1.
 const LATE_BLOCK_PENALTY: u32 = 8;
 /// The score at which the parent is replaced.
@@ -104,6 +104,7 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
             false => SEARCH_PROBE_COUNT,
         };
         let is_due = lateness_score > 0
+            || (status.depth == Some(1) && (1..LONG_STALL_TICKS).contains(&stalled_ticks))
             || (is_far && remaining_search_probes > 0)
             || (status.depth == Some(0) && stalled_ticks >= LONG_STALL_TICKS)
             || (status.depth == Some(0) && tick < ANNOUNCEMENT_TICKS)
@@ -120,7 +121,10 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
             continue;
         };
         // A node that is overloaded or catching up receives blocks late whichever parent it has.
-        let can_judge_parent = depth > 0 && shared.get_sync_status() < SyncStatus::FarBehind;
+        let can_judge_parent = depth > 0
+            && shared.get_sync_status() < SyncStatus::FarBehind
+            && SyncStatus::from_heights(shared.get_applied_height(), shared.get_queued_height())
+                < SyncStatus::Behind;
         let Ok((offered_route, peer_status)) = Peer::connect(&context, &shared, &address)
             .await
             .map(|peer| (peer.get_route(), peer.status))
@@ -202,9 +206,13 @@ async fn update_lateness_score(
         .is_ok()
     {
         score.saturating_sub(1)
-    } else if run_with_timeout(context, WITHHELD_BLOCK_TIMEOUT, arrival)
-        .await
-        .is_ok()
+    } else if run_with_timeout(
+        context,
+        timeout.saturating_mul(WITHHELD_TIMEOUT_COUNT),
+        arrival,
+    )
+    .await
+    .is_ok()
     {
         score.saturating_add(LATE_BLOCK_PENALTY)
     } else {

@@ -214,6 +214,9 @@ impl Cluster {
             self.chain.lock().append_segment();
         }
         for producer in self.get_live_nodes().filter(|node| node.is_producer()) {
+            if producer.host.state.lock().is_stalled {
+                continue;
+            }
             let blocks = self
                 .chain
                 .lock()

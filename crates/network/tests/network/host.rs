@@ -25,6 +25,8 @@ pub fn create_snapshot_part(height: u64, index: u32) -> Bytes {
 pub struct HostState {
     /// The time that each `deliver_final` call takes.
     pub replay_time: Duration,
+    /// Whether this producer has stopped finalizing blocks, although it answers its peers.
+    pub is_stalled: bool,
     /// The time that each `deliver_transactions` call takes.
     pub admission_time: Duration,
     /// The number of transactions that have passed through this follower.

@@ -195,3 +195,13 @@ fn follower_that_rejects_the_only_producer_moves_below_a_sibling() {
         cluster.assert_stays_converged(4).await;
     });
 }
+
+#[test]
+fn parent_that_answers_pings_but_finalizes_nothing_is_left_within_two_seconds() {
+    run_simulation(async |mut cluster| {
+        let parent_index = attach_follower(&mut cluster).await;
+        cluster.nodes[parent_index].host.state.lock().is_stalled = true;
+        cluster.run_slots(4).await;
+        assert!(get_parent_index(&cluster, 4).is_some_and(|index| index != parent_index));
+    });
+}
