@@ -436,6 +436,10 @@ class ReconfigurationTest(CheckerTest):
     def add_system_action(self, height: int, action: str, args: bytes) -> None:
         self.fixture.add_entry(height, create_submission(action, args, contract="system"))
 
+    def add_session_key(self, height: int, expiry_slot: int) -> None:
+        session = b"\x01" + encode_name("arcade") + encode_integer(expiry_slot)
+        self.add_system_action(height, "add_key", encode_full_key(self.other_key)[:-1] + session)
+
     def test_revoked_key_signs(self) -> None:
         keys = encode_integer(1, 4) + encode_full_key(self.other_key)
         self.add_system_action(4, "set_keys", encode_name("alice") + keys + b"\x01")
@@ -445,8 +449,7 @@ class ReconfigurationTest(CheckerTest):
         self.assert_violation("unauthorized")
 
     def test_session_key_is_limited_to_its_contract_and_expiry(self) -> None:
-        session = b"\x01" + encode_name("arcade") + encode_integer(GENESIS_SLOT + 4)
-        self.add_system_action(4, "add_key", encode_full_key(self.other_key)[:-1] + session)
+        self.add_session_key(4, expiry_slot=GENESIS_SLOT + 4)
         play = create_submission("raid", public_key=self.other_key)
         self.fixture.add_entry(4, play)
         self.assert_promise_is_kept()
@@ -463,6 +466,15 @@ class ReconfigurationTest(CheckerTest):
         self.fixture.add_submission("p0", submission, "refused", error=error)
         self.assert_passes()
         self.fixture.add_submission("p0", create_submission("raid"), "refused", error=error)
+        self.assert_violation("its key is valid")
+
+    def test_session_key_is_refused_only_if_no_later_slot_accepts_it(self) -> None:
+        self.fixture.add_status("p0", 4)
+        play = create_submission("raid", public_key=self.other_key)
+        self.fixture.add_submission("p0", play, "refused", error={"code": "invalid_signature"})
+        self.add_session_key(4, expiry_slot=GENESIS_SLOT + 4)
+        self.assert_promise_is_kept()
+        self.add_session_key(4, expiry_slot=GENESIS_SLOT + 5)
         self.assert_violation("its key is valid")
 
     def test_state_holds_other_keys(self) -> None:

@@ -54,12 +54,15 @@ class KeyModel:
         history = self.histories[name]
         return history[max(0, bisect_right(history, height, key=lambda entry: entry[0]) - 1)][1]
 
-    def is_authorized(self, header: Header, transaction: Transaction) -> bool:
+    def is_authorized_after(self, header: Header, transaction: Transaction) -> bool:
+        """Returns whether a block in the slot after `header` could start with `transaction`."""
         authority = self.get_authority(transaction.sender, header.height)
-        return authority.is_authorized(header.slot, transaction)
+        return authority.is_authorized(header.slot + 1, transaction)
 
     def check_authorization(self, header: Header, transaction: Transaction) -> None:
-        is_authorized = self.is_authorized(header, transaction)
+        is_authorized = self.get_authority(transaction.sender).is_authorized(
+            header.slot, transaction
+        )
         template = "block {} has an unauthorized transaction: {}"
         self.report.require(
             Promise.RECONFIGURATION, is_authorized, template, header.height, transaction

@@ -32,7 +32,11 @@ def check_staleness(report: Report, exchanges: list[Exchange]) -> None:
         head_height = get_head_height(exchange)
         if is_old(exchange.height, exchange) or exchange.age_ms > MAX_AGE_MS:
             report.coverage["answers from old blocks"] += 1
-            report.require(Promise.STALENESS, exchange.is_stale, "not marked stale: {}", exchange)
+            template = (
+                "{0.node} at time {0.sent_at:.3f}: {0.kind} from height {0.height}"
+                " is not marked stale"
+            )
+            report.require(Promise.STALENESS, exchange.is_stale, template, exchange)
         if get_error_code(exchange) in STATE_ERROR_CODES:
             is_fresh = not is_old(head_height or exchange.height, exchange)
             report.require(Promise.STALENESS, is_fresh, "refusal from stale state: {}", exchange)

@@ -117,7 +117,7 @@ class TransactionChecker:
         stop_height = None if exchange.height is None else exchange.height + 1
         headers = self.model.headers[first_height:stop_height]
         is_justified = not all(
-            self.model.keys.is_authorized(header, transaction) for header in headers
+            self.model.keys.is_authorized_after(header, transaction) for header in headers
         )
         template = "{}, but its key is valid from height {} to {}"
         values = (subject, first_height, exchange.height)
