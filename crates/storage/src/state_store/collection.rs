@@ -3,6 +3,7 @@
 //! Each stream is collected from its oldest segment on. Most pages of the young stream are replaced
 //! before that, and the rest move to the old stream, which gains garbage much more slowly.
 
+use meterchain_platform::report_progress;
 use meterchain_state::{SegmentIds, StoredBytes, Stream};
 
 use super::page_log::Segments;
@@ -57,7 +58,8 @@ impl Collector<'_> {
             if excess_bytes == 0 || segment_id == self.head_segments.get(stream) {
                 break;
             }
-            self.segments.preload_segment(stream, segment_id);
+            self.segments
+                .preload_segment(stream, segment_id, report_progress);
             excess_bytes = excess_bytes.saturating_sub(length);
             min_segment_id = segment_id + 1;
         }

@@ -5,6 +5,7 @@ mod import;
 mod migration;
 mod page_log;
 mod past_heights;
+mod preload;
 mod record;
 mod sorter;
 
@@ -30,9 +31,6 @@ use self::{
     record::{CheckpointRecord, StateRecord},
 };
 use crate::{DiskFileSystem, FileSystem};
-
-/// A starting node reads this much of its newest segments into the operating system's page cache.
-const MAX_PRELOADED_BYTES: u64 = 2 << 30;
 
 /// The limits of a [`StateStore`].
 #[derive(Clone, Copy, Debug)]
@@ -160,11 +158,7 @@ impl StateStore {
         let files = DiskFileSystem::open(&directory).map_err(convert_error)?;
         let store = Self::open_with_config(Arc::new(files), config)?;
         migration::migrate_directory(directory.as_ref(), &store)?;
-        let segments = store.0.segments.clone();
-        std::thread::Builder::new()
-            .name("state-preload".to_owned())
-            .spawn(move || preload_newest_segments(&segments))
-            .map_err(convert_error)?;
+        preload::start_preload(store.0.segments.clone()).map_err(convert_error)?;
         Ok(store)
     }
 
@@ -347,18 +341,4 @@ fn open_active_state(
         past_heights: past_heights.unwrap_or_default(),
     };
     Ok((checkpoint, latest))
-}
-
-/// The newest segments hold the pages that change often, and with them what replay needs first.
-fn preload_newest_segments(segments: &Segments) {
-    let mut remaining_bytes = MAX_PRELOADED_BYTES;
-    for stream in Stream::ALL {
-        for (segment_id, length) in segments.list_lengths(stream).into_iter().rev() {
-            let Some(rest) = remaining_bytes.checked_sub(length) else {
-                return;
-            };
-            remaining_bytes = rest;
-            segments.preload_segment(stream, segment_id);
-        }
-    }
 }

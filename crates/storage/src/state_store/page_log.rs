@@ -2,7 +2,14 @@
 //!
 //! A stored page is the CRC-32 of the rest, its decompressed length and an LZ4 block.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterchain_platform::report_progress;
@@ -74,22 +81,25 @@ struct Segment {
 
 /// The segments of both streams, for any number of readers.
 #[derive(Clone, Default)]
-pub(super) struct Segments(Arc<RwLock<BTreeMap<(Stream, u32), Segment>>>);
+pub(super) struct Segments {
+    files: Arc<RwLock<BTreeMap<(Stream, u32), Segment>>>,
+    miss_count: Arc<AtomicU64>,
+}
 
 impl Segments {
     /// Returns the ids and lengths of the segments of `stream`, oldest first.
     pub fn list_lengths(&self, stream: Stream) -> Vec<(u32, u64)> {
-        let segments = self.0.read();
+        let segments = self.files.read();
         let range = segments.range((stream, 0)..=(stream, u32::MAX));
         range
             .map(|((_, id), segment)| (*id, segment.length))
             .collect()
     }
 
-    /// Reads a segment into the operating system's page cache, with few disk operations. Errors are
-    /// left to the reads of its pages.
-    pub fn preload_segment(&self, stream: Stream, segment_id: u32) {
-        let Some(Segment { file, length }) = self.0.read().get(&(stream, segment_id)).cloned()
+    /// Reads a segment into the operating system's page cache, with few disk operations, and calls
+    /// `pause` after each. Errors are left to the reads of its pages.
+    pub fn preload_segment(&self, stream: Stream, segment_id: u32, mut pause: impl FnMut()) {
+        let Some(Segment { file, length }) = self.files.read().get(&(stream, segment_id)).cloned()
         else {
             return;
         };
@@ -97,12 +107,17 @@ impl Segments {
         for offset in (0..length).step_by(PRELOAD_READ_BYTES as usize) {
             let read_length = PRELOAD_READ_BYTES.min(length - offset) as usize;
             file.read_at(offset, &mut buffer[..read_length]).ok();
-            report_progress();
+            pause();
         }
     }
 
+    /// Returns how many page reads have needed the disk.
+    pub fn get_miss_count(&self) -> u64 {
+        self.miss_count.load(Relaxed)
+    }
+
     fn get_file(&self, location: &Location) -> Result<Arc<dyn File>, LocalFault> {
-        let segments = self.0.read();
+        let segments = self.files.read();
         let segment = segments.get(&(location.stream, location.segment_id));
         Ok(segment
             .ok_or_else(|| create_page_fault(location, "is missing"))?
@@ -141,6 +156,7 @@ impl PageReader for Segments {
         let (file, mut stored) = (self.get_file(location)?, vec![0; location.length as usize]);
         let is_read =
             (file.try_read_at(location.offset.into(), &mut stored)).map_err(convert_error)?;
+        self.miss_count.fetch_add((!is_read).into(), Relaxed);
         is_read
             .then(|| decode_stored_page(location, &stored))
             .transpose()
@@ -207,7 +223,10 @@ impl PageLog {
             }
         }
         Ok(Self {
-            segments: Segments(Arc::new(segments.into())),
+            segments: Segments {
+                files: Arc::new(segments.into()),
+                miss_count: Arc::default(),
+            },
             files,
             segment_bytes,
             ends,
@@ -237,7 +256,7 @@ impl PageLog {
         let is_unused =
             |(stream, id): &(Stream, u32), _: &mut _| *id < oldest_segments.get(*stream);
         // Closing a deleted file blocks, so it happens after the lock is released.
-        let unused = Vec::from_iter(self.segments.0.write().extract_if(.., is_unused));
+        let unused = Vec::from_iter(self.segments.files.write().extract_if(.., is_unused));
         for ((stream, segment_id), _) in unused {
             let name = format_segment_name(stream, segment_id);
             self.files.remove_file(&name).map_err(convert_error)?;
@@ -255,7 +274,7 @@ impl PageLog {
     fn write_buffer(&mut self, stream: Stream) -> io::Result<()> {
         let end = &mut self.ends[stream as usize];
         let key = (stream, end.segment_id);
-        let segment = self.segments.0.read().get(&key).cloned();
+        let segment = self.segments.files.read().get(&key).cloned();
         let file = match segment {
             Some(segment) => segment.file,
             None => {
@@ -275,7 +294,7 @@ impl PageLog {
         end.length += buffer.len() as u32;
         let length = end.length.into();
         self.segments
-            .0
+            .files
             .write()
             .insert(key, Segment { file, length });
         if length >= self.segment_bytes {
