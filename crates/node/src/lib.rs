@@ -20,6 +20,7 @@ mod evidence;
 mod fault_controls;
 mod files;
 mod forwarding;
+mod genesis_summary;
 mod import;
 mod ledger;
 mod mailbox;

@@ -7,7 +7,7 @@ use meterchain_consensus::{ConsensusConfig, RuntimeContext};
 use meterchain_mempool::{Admission, Mempool};
 use meterchain_network::{AccessPolicy, NetworkConfig, NetworkLimits};
 use meterchain_storage::snapshot::TrustAnchor;
-use meterchain_types::Genesis;
+use meterchain_types::{Genesis, Hash};
 
 use crate::config::NodeConfig;
 use crate::ledger::LedgerInputs;
@@ -48,7 +48,23 @@ impl Node {
         genesis: &Genesis,
         resources: NodeResources,
     ) -> anyhow::Result<Self> {
-        let chain_id = genesis.compute_chain_id();
+        Self::open_chain(
+            context,
+            config,
+            genesis.compute_chain_id(),
+            genesis,
+            resources,
+        )
+    }
+
+    /// Like [`Self::open`]. If `resources` hold a state, `genesis` may lack its accounts and contracts.
+    pub(crate) fn open_chain(
+        context: &impl RuntimeContext,
+        config: NodeConfig,
+        chain_id: Hash,
+        genesis: &Genesis,
+        resources: NodeResources,
+    ) -> anyhow::Result<Self> {
         let chain = Chain::new(chain_id, resources.workers.clone());
         let mut metrics = NodeMetrics::default();
         metrics.activities.compilation = chain.get_compilation_activity();

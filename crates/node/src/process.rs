@@ -10,7 +10,7 @@ use meterchain_chain::ChainState;
 use meterchain_consensus::SteadyContext;
 use meterchain_crypto::ProducerKeys;
 use meterchain_platform::{AllowAllPeers, Clocks, PeerFilter, WorkerPool};
-use meterchain_types::{FinalBlock, Genesis};
+use meterchain_types::FinalBlock;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
@@ -20,7 +20,8 @@ use crate::config::NodeConfig;
 use crate::data_directory::DataDirectory;
 use crate::disk_full::{diagnose_full_disk, install_panic_hook};
 use crate::fault_controls::FaultInjector;
-use crate::files::{load_genesis, read_key_file};
+use crate::files::read_key_file;
+use crate::genesis_summary::GenesisSummary;
 use crate::node::Node;
 use crate::preflight::check_config;
 use crate::resources::{NodeListener, NodeResources};
@@ -60,14 +61,14 @@ fn run_runtime(config: NodeConfig) -> anyhow::Result<()> {
     {
         warn!("cannot disable transparent huge pages: {error}");
     }
-    let genesis = load_genesis(&config.genesis_file)?;
-    check_config(&config, &genesis)?;
+    let summary = GenesisSummary::load(&config)?;
+    check_config(&config, &summary.genesis)?;
     if config.relay.network_key_file.is_none() || config.relay.allow_plaintext {
         warn!(
             "anyone who reaches the relay port can join and download the state; set relay.network_key_file, and remove relay.allow_plaintext"
         );
     }
-    let directory = DataDirectory::open(&config.data_directory, &genesis.compute_chain_id())?;
+    let directory = DataDirectory::open(&config.data_directory, &summary.chain_id)?;
     if config.producer.is_some() {
         directory.guard_against_copies()?;
     }
@@ -76,7 +77,7 @@ fn run_runtime(config: NodeConfig) -> anyhow::Result<()> {
             .get()
             .min(MAX_DEFAULT_WORKER_THREADS),
     );
-    archive::catch_up_at_startup(&config, &genesis, &directory, thread_count);
+    archive::catch_up_at_startup(&config, &directory, thread_count);
     let runtime_config = runtime::Config::new()
         .with_worker_threads(thread_count.div_ceil(2).max(2))
         .with_thread_stack_size(WorkerPool::STACK_BYTES)
@@ -86,7 +87,7 @@ fn run_runtime(config: NodeConfig) -> anyhow::Result<()> {
         serve_node(
             SteadyContext::new(context),
             config,
-            genesis,
+            summary,
             &directory,
             thread_count,
         )
@@ -96,16 +97,20 @@ fn run_runtime(config: NodeConfig) -> anyhow::Result<()> {
 async fn serve_node(
     context: SteadyContext<runtime::Context>,
     config: NodeConfig,
-    genesis: Genesis,
+    mut summary: GenesisSummary,
     directory: &DataDirectory,
     thread_count: usize,
 ) -> anyhow::Result<()> {
     let resources = open_resources(&config, directory, thread_count)?;
     let (history, clocks) = (resources.history.clone(), resources.clocks.clone());
     let (state_store, producer_key) = (resources.state_store.clone(), resources.get_producer_key());
-    let node = Node::open(&context, config.clone(), &genesis, resources)?;
+    if state_store.load_checkpoint()?.is_none() {
+        summary = summary.load_contents(&config)?;
+    }
+    let (chain_id, genesis) = (summary.chain_id, &summary.genesis);
+    let node = Node::open_chain(&context, config.clone(), chain_id, genesis, resources)?;
     let is_devnet = genesis.is_devnet;
-    drop(genesis);
+    summary.store(&config);
     archive::start_threads(&config, &history, &node.snapshots)?;
 
     let (metrics, refusal_metrics) = (node.metrics.clone(), node.metrics.clone());

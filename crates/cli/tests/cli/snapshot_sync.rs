@@ -107,3 +107,16 @@ fn corrupt_state_is_rebuilt_from_the_block_log() {
             .contains("rebuilding the state")
     );
 }
+
+#[test]
+fn restart_notices_a_replaced_genesis_despite_its_summary() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 20");
+    devnet.run_verb("kill p0");
+    let config = devnet.load_config("p0");
+    assert!(config.data_directory.join("genesis.summary").exists());
+    let genesis = std::fs::read_to_string(&config.genesis_file).unwrap();
+    std::fs::write(&config.genesis_file, genesis.replace("player7", "player_")).unwrap();
+    devnet
+        .run_command("node --config net/nodes/p0/config.toml")
+        .expect_failure("but the genesis file describes chain");
+}

@@ -9,6 +9,7 @@ use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{Genesis, SignedHeader, decode, get_slot};
 use tracing::{info, warn};
 
+use crate::files::load_genesis;
 use crate::import::{BlockImporter, run_on_worker_stack};
 use crate::{DataDirectory, NodeConfig};
 
@@ -21,7 +22,6 @@ const MAX_SNAPSHOT_ATTEMPTS: usize = 3;
 /// with what it has, and asks its peers.
 pub(crate) fn catch_up_at_startup(
     config: &NodeConfig,
-    genesis: &Genesis,
     directory: &DataDirectory,
     thread_count: usize,
 ) {
@@ -36,6 +36,7 @@ pub(crate) fn catch_up_at_startup(
             .is_some_and(|header| height > 0 && current_slot < header.slot + MIN_LAG_SLOTS);
         drop(history);
         if !is_recent {
+            let genesis = &load_genesis(&config.genesis_file)?;
             let chain = Chain::new(genesis.compute_chain_id(), WorkerPool::new(thread_count)?);
             let (_, header) = import_from_archive(config, genesis, directory, chain)?;
             info!(height = header.height, "caught up with the archive");
