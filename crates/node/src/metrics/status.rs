@@ -6,7 +6,7 @@ use commonware_runtime::Clock;
 use meterchain_consensus::{ConsensusStatus, GateState};
 use meterchain_mempool::Mempool;
 use meterchain_network::{LocalStatus, NetworkStatus};
-use meterchain_storage::HistoryStore;
+use meterchain_storage::{HistoryStore, StateStore};
 use tokio::sync::watch;
 
 use super::NodeMetrics;
@@ -17,7 +17,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A gauge's name, its help text and the function that samples it.
 type GaugeDefinition<Source> = (&'static str, &'static str, fn(&Source) -> f64);
 
-const NODE_GAUGES: [GaugeDefinition<StatusSampler>; 10] = [
+const NODE_GAUGES: [GaugeDefinition<StatusSampler>; 12] = [
     ("ready", "1 once the node has caught up", |node| {
         node.local_status.borrow().is_ready.into()
     }),
@@ -68,6 +68,14 @@ const NODE_GAUGES: [GaugeDefinition<StatusSampler>; 10] = [
         "Failed archive operations and damaged objects since the start",
         |node| (node.history.get_archive()).map_or(0.0, |archive| archive.get_error_count() as f64),
     ),
+    ("state_bytes", "Size of the state's files", |node| {
+        node.state_store.get_statistics().disk_bytes as f64
+    }),
+    (
+        "state_cached_bytes",
+        "Memory of the cached state pages",
+        |node| node.state_store.get_statistics().cached_bytes as f64,
+    ),
     (
         "disk_available_bytes",
         "Free space on the data directory's disk",
@@ -109,6 +117,7 @@ const PRODUCER_GAUGES: [GaugeDefinition<ConsensusStatus>; 4] = [
 pub(crate) struct StatusSampler {
     pub mempool: Mempool,
     pub history: HistoryStore,
+    pub state_store: StateStore,
     pub consensus: Option<ConsensusStatus>,
     pub local_status: watch::Receiver<LocalStatus>,
     pub network_status: watch::Receiver<NetworkStatus>,
