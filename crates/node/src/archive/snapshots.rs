@@ -15,8 +15,8 @@ const DEFAULT_INTERVAL_BLOCKS: u64 = 7_200;
 /// About the size of a packed block at 4,000 transactions a second. Snapshots of a large state are
 /// spaced out so that they take no more of the archive than such blocks.
 const STATE_BYTES_PER_BLOCK: u64 = 256 << 10;
-/// The wait of a node that has installed a snapshot too recently to take a complete one.
-const INCOMPLETE_RETRY_BLOCKS: u64 = 128;
+/// The wait after a failed attempt. A node can take a complete snapshot this long after installing one.
+const RETRY_BLOCKS: u64 = 600;
 
 pub(super) struct SnapshotArchiver {
     archive: Archive,
@@ -57,12 +57,12 @@ impl SnapshotArchiver {
         if final_height < self.next_height {
             return Ok(());
         }
+        self.next_height = final_height + RETRY_BLOCKS.min(self.min_interval_blocks);
         let min_height = Some(final_height);
         let encoded_manifest = self.query_server(SnapshotQuery::Manifest { min_height })?;
         let manifest: Manifest = decode(&encoded_manifest)?;
         let height = manifest.header().height;
         if manifest.history.is_none() {
-            self.next_height = height + INCOMPLETE_RETRY_BLOCKS.min(self.min_interval_blocks);
             return Ok(());
         }
         for index in 0..manifest.count_parts() as u32 {

@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use meterchain_types::{
-    BlockEntry, BlockHeader, Certificate, FinalBlock, Hash, LocalFault, MAX_LIFETIME_SLOTS,
+    Block, BlockEntry, BlockHeader, Certificate, FinalBlock, Hash, LocalFault, MAX_LIFETIME_SLOTS,
     SEED_HISTORY_LENGTH, SignedHeader, TransactionId, encode,
 };
 
@@ -65,10 +65,7 @@ impl HistoryStore {
         &self,
         height: u64,
     ) -> Result<Option<Vec<TransactionId>>, LocalFault> {
-        Ok(self.read_block(height)?.map(|stored| {
-            let entries = stored.block.entries.iter();
-            entries.map(|entry| entry.transaction.id()).collect()
-        }))
+        Ok(self.read_ids(height, 0)?.map(|(_, ids)| ids))
     }
 
     /// Returns the seeds of `heights`, or fails if one is unknown. The store knows the seeds of its
@@ -117,13 +114,10 @@ impl HistoryStore {
         let seeds = self.read_seeds((height + 1).saturating_sub(SEED_HISTORY_LENGTH)..=height)?;
         let mut ids = catalog.base.transaction_ids.clone().unwrap_or_default();
         for height in (heights.start..=height).rev() {
-            let stored = self.read_block(height)?;
-            let block = stored
-                .ok_or(HistoryError::HeightUnavailable { height })?
-                .block;
-            let block_ids = block.entries.iter().map(|entry| entry.transaction.id());
-            ids.extend(block_ids.filter(|id| id.expiry_slot() >= header.slot));
-            if block.header.slot <= lifetime_start {
+            let block = self.read_ids(height, header.slot)?;
+            let (slot, block_ids) = block.ok_or(HistoryError::HeightUnavailable { height })?;
+            ids.extend(block_ids);
+            if slot <= lifetime_start {
                 break;
             }
         }
@@ -198,6 +192,26 @@ impl HistoryStore {
         self.read_from_log(height, |log, row| {
             log.decode_value(row.block.offset, &read_final_bytes(log, row)?)
         })
+    }
+
+    /// Returns the block's slot, and its ids unless all of them expire before `min_expiry_slot`.
+    fn read_ids(
+        &self,
+        height: u64,
+        min_expiry_slot: u64,
+    ) -> error::Result<Option<(u64, Vec<TransactionId>)>> {
+        let logged = self.read_from_log(height, |log, row| {
+            if row.max_expiry_slot < min_expiry_slot {
+                return Ok((row.slot, Vec::new()));
+            }
+            let block: Block = log.read_value(row.block, 0..row.block.payload_length)?;
+            let ids = block.entries.iter().map(|entry| entry.transaction.id());
+            Ok((row.slot, ids.collect()))
+        })?;
+        match logged {
+            None => self.read_pack(height, |pack| pack.read_ids(height, min_expiry_slot)),
+            logged => Ok(logged),
+        }
     }
 
     /// Searches the packs of `heights` up to the transaction's expiry.

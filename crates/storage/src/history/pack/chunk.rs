@@ -83,13 +83,23 @@ impl MaskedEntry {
         }
     }
 
+    pub fn compute_id(&self, predictor: Predictor) -> TransactionId {
+        self.restore_body(predictor).compute_id()
+    }
+
+    fn restore_body(&self, predictor: Predictor) -> Transaction {
+        Transaction {
+            expiry_slot: self.body.expiry_slot.wrapping_add(predictor.slot),
+            ..self.body.clone()
+        }
+    }
+
     pub fn restore_entry<E>(
         &self,
         predictor: Predictor,
         get_key: impl Fn(u32) -> Result<PublicKey, E>,
     ) -> Result<BlockEntry, E> {
-        let (mut body, mut receipt) = (self.body.clone(), self.receipt.clone());
-        body.expiry_slot = body.expiry_slot.wrapping_add(predictor.slot);
+        let (body, mut receipt) = (self.restore_body(predictor), self.receipt.clone());
         let authorizations = self.authorizations.iter().map(|(key_index, signature)| {
             Ok(Authorization {
                 scheme: Version,

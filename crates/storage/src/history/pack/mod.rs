@@ -10,7 +10,9 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meterchain_types::{Block, BlockEntry, Certificate, FinalBlock, Hash, PublicKey, SignedHeader};
+use meterchain_types::{
+    Block, BlockEntry, Certificate, FinalBlock, Hash, PublicKey, SignedHeader, TransactionId,
+};
 use parking_lot::Mutex;
 
 use self::chunk::{MaskedEntry, Predictor, decode_chunk};
@@ -53,6 +55,7 @@ struct Directory {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct PackedBlock {
     predictor: Predictor,
+    max_expiry_slot: u64,
     ordinals: Range<u32>,
     /// The block's bytes within [`PackHeader::headers`].
     header: Range<u32>,
@@ -114,6 +117,17 @@ impl Pack {
             block: Block::new(header, entries),
             certificate,
         })
+    }
+
+    /// Returns the block's slot, and its ids unless all of them expire before `min_expiry_slot`.
+    pub fn read_ids(&self, height: u64, min_expiry_slot: u64) -> Result<(u64, Vec<TransactionId>)> {
+        let block = self.locate_block(height)?;
+        let ids = (block.ordinals.clone())
+            .take_while(|_| block.max_expiry_slot >= min_expiry_slot)
+            .map(|ordinal| {
+                self.visit_entry(ordinal, |masked| Ok(masked.compute_id(block.predictor)))
+            });
+        Ok((block.predictor.slot, ids.collect::<Result<_>>()?))
     }
 
     /// Returns the ascending ordinals of the entries whose id or sender may be `value`.
@@ -234,11 +248,21 @@ impl Pack {
     }
 
     fn read_entry(&self, block: &PackedBlock, ordinal: u32) -> Result<(u32, BlockEntry)> {
-        let chunk = self.load_chunk(ordinal)?;
-        let masked = (chunk.get_entry(ordinal))
-            .ok_or_else(|| self.report_corruption(format!("the pack lacks entry {ordinal}")))?;
-        let entry = masked.restore_entry(block.predictor, |index| self.read_key(index))?;
-        Ok((masked.offset, entry))
+        self.visit_entry(ordinal, |masked| {
+            let entry = masked.restore_entry(block.predictor, |index| self.read_key(index))?;
+            Ok((masked.offset, entry))
+        })
+    }
+
+    fn visit_entry<T>(
+        &self,
+        ordinal: u32,
+        visit: impl FnOnce(&MaskedEntry) -> Result<T>,
+    ) -> Result<T> {
+        match self.load_chunk(ordinal)?.get_entry(ordinal) {
+            Some(masked) => visit(masked),
+            None => Err(self.report_corruption(format!("the pack lacks entry {ordinal}"))),
+        }
     }
 
     fn load_chunk(&self, ordinal: u32) -> Result<Arc<Chunk>> {

@@ -89,9 +89,14 @@ impl PackWriter<'_> {
         }
         let header_start = self.headers.len() as u32;
         encode_into(&(&block.header, certificate), &mut self.headers);
+        let expiry_slots = block
+            .entries
+            .iter()
+            .map(|entry| entry.transaction.expiry_slot);
         let end_ordinal = self.by_id.len() as u32;
         self.directory.blocks.push(PackedBlock {
             predictor,
+            max_expiry_slot: expiry_slots.max().unwrap_or(0),
             ordinals: end_ordinal - block.entries.len() as u32..end_ordinal,
             header: header_start..self.headers.len() as u32,
         });
