@@ -17,9 +17,14 @@ one producer. It has 235 bytes of log and 32 of index per transaction, which is 
 | LZ4 over whole segments (`lz4`) | 145 + 32 = 177 | Megabytes |
 | Zstandard over whole segments (`zstd -3`; `--long=26` gained nothing) | 114 + 32 = 146 | A whole segment |
 | Zstandard over frames of 64 KiB, keeping the index | 123 + 32 = 155 | One frame |
-| **Columns in chunks of 256 entries, a key table, masked draws, 8-byte postings** | **108.6** | One chunk |
-@@ROWS@@
-The bench's salts ascend, and real clients' are random, which adds about 6 bytes to every row of this table. Plain frames would then miss the
+| **Columns in chunks of 128 entries, a key table, masked draws, 8-byte postings** | **111.7** | One chunk |
+| The same with chunks of 64 / 256 / 1,024 entries | 117.5 / 108.6 / 105.8 | |
+| Chunks of 256 without masking the draws | 117.4, so the mask gains 8.8 | |
+
+I started with 256 entries. Finding one transaction then took 290 to 390 µs of CPU, against 156 with 128, 135 with 64 and 33 in the log
+(`pack_history`, development profile, on a busy machine, so only the ratios count). Three bytes were worth halving that.
+
+The bench's salts ascend, and real clients' are random, which adds about 6 bytes to every compressed row of the table. Plain frames would then miss the
 target, and more so with less skewed senders. `a_roll_takes_at_most_160_bytes_even_with_uniform_senders` covers that worst case for packs.
 
 The codec names only the integer fields that it moves into columns, and stores the rest of each entry as Borsh with zeros in their place. A

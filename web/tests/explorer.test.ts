@@ -90,7 +90,7 @@ test("an account shows its refill, when it can play again, and its paged history
   await page.getByLabel("Action", { exact: true }).fill(" Add_Key");
   await expect.poll(() => getRows(page, "History").count()).toBe(1);
   await page.getByLabel("Action", { exact: true }).fill("roll");
-  await page.getByLabel("From").fill("2020-01-01 09:00");
+  await page.getByLabel("From", { exact: true }).fill("2020-01-01 09:00");
   await clickButton(page, "Add up the matching transactions");
   await page.reload();
   await expectText(getRows(page, "Totals")).toMatch(/^arcade\.roll\s*26/);

@@ -12,7 +12,7 @@ use crate::history::error::{HistoryError, Result};
 use crate::history::record::{RecordFile, RecordKind, RecordLocation};
 
 /// A chunk ends at either limit. Reading one transaction decodes one chunk.
-const CHUNK_ENTRY_COUNT: usize = 256;
+const CHUNK_ENTRY_COUNT: usize = 128;
 const CHUNK_BYTES: usize = 128 << 10;
 /// Syncing in steps keeps the block log's syncs from waiting behind a whole pack.
 const SYNC_INTERVAL_BYTES: u64 = 1 << 20;
