@@ -32,6 +32,8 @@ pub enum NodeEvent {
     BoundaryRepeated,
     /// The leader dropped a draft for another parent or slot.
     DraftDiscarded,
+    /// The leader sent a chunk again to a voter that missed it.
+    ChunkRepaired,
     /// The leader declined because it had not replayed the parent.
     ParentMissing,
     /// The node asked a producer for a block whose stream was incomplete.

@@ -94,6 +94,7 @@ fn check_event(checker: &SharedChecker, event: NodeEvent) {
         NodeEvent::VotingRecordRepaired => "gate.repaired_records",
         NodeEvent::BoundaryRepeated => "consensus.repeated_boundaries",
         NodeEvent::DraftDiscarded => "node.discarded_drafts",
+        NodeEvent::ChunkRepaired => "node.repaired_chunks",
         NodeEvent::ParentMissing => "node.declined_turns",
         NodeEvent::BlockRequested => "node.block_requests",
     };

@@ -11,6 +11,9 @@ use crate::{
 pub const MAX_BLOCK_BYTES: u64 = 64 << 20;
 /// The lower bound of [`Parameters::max_block_bytes`]. The largest entry fits in it.
 const MIN_BLOCK_BYTES: u64 = 1 << 20;
+/// Above this size a block gets no slack beyond one slot of `arcade` transactions, because a faulty
+/// leader can make every node hold a block of the maximum size.
+const LARGE_BLOCK_BYTES: u64 = 20 << 20;
 /// The maximum number of producers in an epoch.
 pub const MAX_PRODUCERS: usize = 128;
 /// The maximum ratio of `max_fuel_per_us` to `min_fuel_per_us`.
@@ -119,6 +122,7 @@ impl Parameters {
             fuel_per_slot,
             max_block_bytes: arcade_per_second
                 .saturating_mul(512)
+                .min(LARGE_BLOCK_BYTES.max(arcade_per_second.saturating_mul(128)))
                 .clamp(4 * MIN_BLOCK_BYTES, MAX_BLOCK_BYTES),
             deployment_delay_slots: 10,
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meterchain_consensus::Channel;
+use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::Name;
 use parking_lot::Mutex;
 use tracing::debug;
@@ -85,6 +86,7 @@ impl StreamFeedback {
                         && *repair_count < MAX_REPAIR_COUNT
                     {
                         debug!(view = round.view, index, %peer, "repaired a chunk");
+                        emit_event(NodeEvent::ChunkRepaired);
                         *repair_count += 1;
                         mesh.sender.send(Channel::Blocks, &[peer], message.clone());
                     }

@@ -27,6 +27,19 @@ fn fork_switches_with_50000_pending_lose_nothing_and_charge_once() {
 }
 
 #[test]
+fn lost_chunks_are_repaired_without_fetching_their_blocks() {
+    let mut scenario = Scenario {
+        transfers_per_second: 200,
+        ..Scenario::new(1, 4, 20_000)
+    };
+    scenario.add_fault(2_500, 17_000, [0], Fault::MessageLoss { percent: 5 });
+    let report = run_checked(&scenario);
+    // A lost seal still needs the whole block.
+    let request_count = report.get_count("node.block_requests");
+    assert_reached(&report, "node.repaired_chunks", 8.max(2 * request_count));
+}
+
+#[test]
 fn healthy_producers_with_150_ms_of_clock_skew_fill_every_slot() {
     (1..9_u64).into_par_iter().for_each(|seed| {
         let report = run_checked(&Scenario {
