@@ -1,5 +1,8 @@
 //! Fills a data directory from the archive, trusting only the genesis file.
 
+use std::sync::mpsc;
+use std::time::Duration;
+
 use anyhow::Context;
 use meterchain_chain::Chain;
 use meterchain_platform::{Clocks, WorkerPool};
@@ -15,6 +18,7 @@ use crate::{DataDirectory, NodeConfig};
 
 /// A node that is less than an hour behind starts without asking the archive.
 const MIN_LAG_SLOTS: u64 = 7_200;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many snapshots are tried, from the latest on, before replaying from genesis.
 const MAX_SNAPSHOT_ATTEMPTS: usize = 3;
 
@@ -25,9 +29,9 @@ pub(crate) fn catch_up_at_startup(
     directory: &DataDirectory,
     thread_count: usize,
 ) {
-    if config.archive.is_none() {
+    let Some(archive_config) = &config.archive else {
         return;
-    }
+    };
     let catch_up = || {
         let history = directory.open_history(config)?;
         let height = history.get_final_height()?.unwrap_or(0);
@@ -37,6 +41,7 @@ pub(crate) fn catch_up_at_startup(
         drop(history);
         if !is_recent {
             let genesis = &load_genesis(&config.genesis_file)?;
+            check_availability(archive_config.open_archive(genesis.compute_chain_id())?)?;
             let chain = Chain::new(genesis.compute_chain_id(), WorkerPool::new(thread_count)?);
             let (_, header) = import_from_archive(config, genesis, directory, chain)?;
             info!(height = header.height, "caught up with the archive");
@@ -46,6 +51,15 @@ pub(crate) fn catch_up_at_startup(
     if let Err(error) = run_on_worker_stack(catch_up) {
         warn!("cannot catch up from the archive: {error:#}");
     }
+}
+
+/// A network file system can block forever, so the request runs on a thread that may never end.
+fn check_availability(archive: Archive) -> anyhow::Result<()> {
+    let (sender, receiver) = mpsc::channel();
+    std::thread::Builder::new().spawn(move || drop(sender.send(archive.find_snapshot(0))))?;
+    let answer = receiver.recv_timeout(PROBE_TIMEOUT);
+    answer.with_context(|| format!("it does not answer within {PROBE_TIMEOUT:?}"))??;
+    Ok(())
 }
 
 /// Imports all later blocks of the archive. An empty node that prunes starts from the latest
