@@ -1,4 +1,4 @@
-//! Cost estimates, from the receipts of final blocks.
+//! Cost estimates, from the receipts of final blocks and from this node's own runs as leader.
 
 use ahash::HashMap;
 use meterchain_types::{Block, BlockEntry, Name, SignedTransaction, get_encoded_length};
@@ -45,6 +45,8 @@ pub(crate) struct CostHistory {
     classes: HashMap<CostClass, ClassCost>,
     /// The decayed cost of each sender's transactions above the light lane's limit.
     heavy_usage_ns: HashMap<Name, u64>,
+    /// The decayed time that each class has taken from the heavy lane beyond its receipts.
+    unbilled_ns: HashMap<CostClass, u64>,
     /// The fuel of the other transactions in each of the last two blocks.
     light_fuel: [u64; 2],
 }
@@ -59,6 +61,19 @@ pub(crate) struct BlockCosts {
     light_fuel: u64,
 }
 
+/// Returns the cost that every node learns from `entry`.
+pub(crate) fn compute_entry_cost_ns(entry: &BlockEntry) -> u64 {
+    let bill_ns = entry.receipt.cpu_us.saturating_mul(1_000);
+    compute_cost_ns(entry.receipt.fuel, bill_ns, get_encoded_length(entry))
+}
+
+fn decay_usage<K>(usage_ns: &mut HashMap<K, u64>) {
+    usage_ns.retain(|_, used_ns| {
+        *used_ns -= *used_ns / DECAY_DIVISOR;
+        *used_ns >= MAX_LIGHT_COST_NS / 2
+    });
+}
+
 impl BlockCosts {
     pub fn of_block(block: &Block) -> Self {
         let mut costs = Self {
@@ -70,8 +85,7 @@ impl BlockCosts {
             receipt,
         } in block.entries.iter()
         {
-            let bill_ns = receipt.cpu_us.saturating_mul(1_000);
-            let cost_ns = compute_cost_ns(receipt.fuel, bill_ns, get_encoded_length(entry));
+            let cost_ns = compute_entry_cost_ns(entry);
             if cost_ns > MAX_LIGHT_COST_NS {
                 costs.heavy_costs_ns.push((transaction.sender, cost_ns));
             } else {
@@ -90,10 +104,8 @@ impl CostHistory {
     pub fn apply_final(&mut self, costs: BlockCosts) {
         let slot = costs.slot;
         self.light_fuel = [costs.light_fuel, self.light_fuel[0]];
-        self.heavy_usage_ns.retain(|_, used_ns| {
-            *used_ns -= *used_ns / DECAY_DIVISOR;
-            *used_ns >= MAX_LIGHT_COST_NS / 2
-        });
+        decay_usage(&mut self.heavy_usage_ns);
+        decay_usage(&mut self.unbilled_ns);
         for (sender, cost_ns) in costs.heavy_costs_ns {
             let used_ns = self.heavy_usage_ns.entry(sender).or_default();
             *used_ns = used_ns.saturating_add(cost_ns);
@@ -113,6 +125,18 @@ impl CostHistory {
         }
     }
 
+    /// Counts time that no receipt shows against the sender of `transaction`, and against its class,
+    /// because such time is free and a new account has no history.
+    pub fn record_unbilled_time(&mut self, transaction: &SignedTransaction, unbilled_ns: u64) {
+        let class = CostClass::of_transaction(transaction);
+        for used_ns in [
+            self.heavy_usage_ns.entry(transaction.sender).or_default(),
+            self.unbilled_ns.entry(class).or_default(),
+        ] {
+            *used_ns = used_ns.saturating_add(unbilled_ns);
+        }
+    }
+
     pub fn get_recent_light_fuel(&self) -> u64 {
         self.light_fuel[0].max(self.light_fuel[1])
     }
@@ -122,9 +146,10 @@ impl CostHistory {
     pub fn estimate_cost(&self, transaction: &SignedTransaction, lane: Lane) -> Estimate {
         if lane != Lane::Light {
             let used_ns = self.heavy_usage_ns.get(&transaction.sender);
+            let unbilled_ns = (self.unbilled_ns).get(&CostClass::of_transaction(transaction));
             return Estimate {
                 initial_ns: used_ns.copied().unwrap_or(0),
-                cost_ns: MAX_LIGHT_COST_NS,
+                cost_ns: MAX_LIGHT_COST_NS.saturating_add(unbilled_ns.copied().unwrap_or(0)),
             };
         }
         let class = self.classes.get(&CostClass::of_transaction(transaction));

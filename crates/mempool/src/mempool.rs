@@ -180,6 +180,14 @@ impl Mempool {
         pool.throttle.record_rejection(transaction, fuel, slot);
     }
 
+    /// Counts time of a run as leader that no receipt shows. The other leaders lose as much, and
+    /// billed time is counted from all their blocks, so it is multiplied by their number.
+    pub(crate) fn record_unbilled_time(&self, transaction: &SignedTransaction, unbilled_ns: u64) {
+        let mut pool = self.pool.write();
+        let producer_count = pool.final_state.epoch.producers.len() as u64;
+        (pool.costs).record_unbilled_time(transaction, unbilled_ns.saturating_mul(producer_count));
+    }
+
     /// Calls `read` with the cost estimates and a function that returns a transaction's lane.
     pub(crate) fn read_costs<T>(
         &self,

@@ -12,6 +12,7 @@ use meterchain_types::{
 
 use crate::Mempool;
 use crate::cost::{Lane, MAX_LIGHT_COST_NS, compute_byte_cost_ns, compute_cost_ns, compute_fuel};
+use crate::cost_history::compute_entry_cost_ns;
 use crate::fair_queue::FairQueue;
 use crate::misfits::Misfits;
 
@@ -41,6 +42,11 @@ const SEAL_MARGIN: Duration = Duration::from_millis(30);
 /// A block's first heavy transaction has no time limit if the seal is at least this far away.
 /// Otherwise the longest valid transactions would never run.
 const UNLIMITED_TIME_UNTIL_SEAL: Duration = Duration::from_millis(300);
+/// A class whose unbilled time exceeds [`MAX_HEAVY_NS`] starts no earlier than this before the seal,
+/// so that it cannot use up the lane before the other producers' transactions have arrived.
+const UNBILLED_TIME_UNTIL_SEAL: Duration = Duration::from_millis(350);
+/// A run's time is unbilled beyond this multiple of its receipt's cost, which leaves room for preemption.
+const BILLED_TIME_FACTOR: u64 = 4;
 const MIN_HEAVY_WINDOW: Duration = Duration::from_millis(5);
 
 /// A transaction that is offered to the block.
@@ -239,11 +245,13 @@ impl Scheduler {
             0 if room.time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL => u64::MAX,
             _ => window.as_nanos() as u64,
         };
-        let item = self.pop_fitting(lane, |transaction| {
-            let byte_count = transaction.as_bytes().len();
+        let item = self.pop_fitting(lane, |item| {
+            let byte_count = item.candidate.transaction.as_bytes().len();
             // A transaction that does not fit would close the block for the light lane too.
             compute_byte_cost_ns(byte_count) <= window_ns
                 && byte_count as u64 <= room.remaining_bytes / 3 * 2
+                && (item.estimate_ns <= MAX_HEAVY_NS
+                    || room.time_until_seal <= UNBILLED_TIME_UNTIL_SEAL)
         })?;
         let budget_fuel = (room.remaining_fuel.saturating_sub(self.reserved_light_fuel))
             .max(room.remaining_fuel / MIN_HEAVY_DIVISOR * u64::from(other_ns == 0));
@@ -266,11 +274,11 @@ impl Scheduler {
     fn pop_fitting(
         &mut self,
         lane: Lane,
-        fits: impl Fn(&SignedTransaction) -> bool,
+        fits: impl Fn(&Queued) -> bool,
     ) -> Option<Queued> {
         loop {
             let item =
-                self.queues[lane as usize].pop_if(|item| fits(&item.candidate.transaction))?;
+                self.queues[lane as usize].pop_if(&fits)?;
             match self.misfits.predict_lane(&item.candidate.transaction) {
                 Some(other) if other as usize > lane as usize => {
                     self.push_to_lane(other, [item.candidate]);
@@ -309,8 +317,17 @@ impl Scheduler {
         let cost_ns = compute_cost_ns(run.cost.fuel, run.cost.elapsed_ns.max(bill_ns), byte_count);
         self.used_ns[lane as usize] = self.used_ns[lane as usize].saturating_add(cost_ns);
         self.queues[lane as usize].correct_cost(&transaction.sender, *estimate_ns, cost_ns);
+        // Such a transaction must keep its position until the bucket holds its fuel.
+        let is_blocked = run.status == RunStatus::Abandoned(AbandonReason::TrialFuel)
+            && batch.is_limited_by_budget;
         if lane == Lane::Light {
             self.reserved_light_fuel = self.reserved_light_fuel.saturating_sub(run.cost.fuel);
+        } else if !is_blocked {
+            let billed_ns = entry.map_or(0, compute_entry_cost_ns);
+            let unbilled_ns = cost_ns.saturating_sub(billed_ns.saturating_mul(BILLED_TIME_FACTOR));
+            if unbilled_ns > MAX_LIGHT_COST_NS {
+                self.mempool.record_unbilled_time(transaction, unbilled_ns);
+            }
         }
         let is_rejected = run.status == RunStatus::RejectionShareExhausted
             || entry.is_some_and(|entry| entry.receipt.outcome() == Outcome::Rejected);
@@ -332,9 +349,7 @@ impl Scheduler {
             RunStatus::Abandoned(_) if lane == Lane::Light => {
                 self.push_to_lane(Lane::Heavy, [candidate.clone()]);
             }
-            RunStatus::Abandoned(AbandonReason::TrialFuel) => {
-                self.is_heavy_blocked = batch.is_limited_by_budget;
-            }
+            RunStatus::Abandoned(_) => self.is_heavy_blocked = is_blocked,
             RunStatus::RejectionShareExhausted => {
                 (self.mempool).record_excess_rejection(transaction, run.cost.fuel);
                 // The sender's other transactions in this block go last.

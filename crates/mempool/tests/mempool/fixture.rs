@@ -8,7 +8,7 @@ use meterchain_crypto::{ProducerKeys, SecretKey, derive_devnet_key, sign_transac
 use meterchain_mempool::{
     AdmissionResult, BlockRoom, Candidate, Cursor, Lane, Mempool, MempoolConfig, Origin, Scheduler,
 };
-use meterchain_platform::WorkerPool;
+use meterchain_platform::{Clocks, WorkerPool};
 use meterchain_state::State;
 use meterchain_testkit::{create_genesis, create_steady_clocks, derive_producer_keys};
 use meterchain_types::*;
@@ -39,6 +39,9 @@ pub struct TestNode {
     pub chain: Chain,
     pub final_state: ChainState,
     pub mempool: Mempool,
+    pub clocks: Clocks,
+    /// How long before the seal [`Self::produce_block_with`] submits its transactions.
+    pub arrival_ms: u64,
     producer_keys: ProducerKeys,
     player_keys: Vec<SecretKey>,
     next_salt: Cell<u64>,
@@ -69,6 +72,8 @@ impl TestNode {
             mempool: Mempool::new(config, final_state.clone()),
             chain,
             final_state,
+            clocks: create_steady_clocks(0, 0),
+            arrival_ms: 0,
             producer_keys: derive_producer_keys("p0"),
             player_keys: (0..PLAYER_COUNT)
                 .map(|player| derive_devnet_key(get_player_name(player).as_str()))
@@ -166,7 +171,7 @@ impl TestNode {
             parent,
             context,
             &self.producer_keys,
-            create_steady_clocks(0, 0),
+            self.clocks.clone(),
         )
         .unwrap()
     }
@@ -193,8 +198,8 @@ impl TestNode {
         self.produce_block_with(&[]).0
     }
 
-    /// Builds the next block in steps as a leader does, and submits `late_arrivals` before the last
-    /// one. Returns the final block and the fuel of all runs, abandoned ones included.
+    /// Builds the next block in steps as a leader does, and submits `late_arrivals` before one of
+    /// them. Returns the final block and the fuel of all runs, abandoned ones included.
     pub fn produce_block_with(&mut self, late_arrivals: &[SignedTransaction]) -> (Block, u64) {
         let mut builder = self.start_block(&self.final_state, 1);
         let initial = builder.get_usage();
@@ -208,7 +213,7 @@ impl TestNode {
         );
         let mut run_fuel = 0;
         for milliseconds_until_seal in [450, 360, 270, 180, 90, 0] {
-            if milliseconds_until_seal == 0 {
+            if milliseconds_until_seal == self.arrival_ms {
                 assert!(
                     self.submit_batch(late_arrivals)
                         .iter()

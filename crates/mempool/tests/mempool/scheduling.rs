@@ -1,6 +1,9 @@
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use meterchain_mempool::MempoolConfig;
+use meterchain_platform::CpuClock;
 use meterchain_types::{Block, Name, SignedTransaction};
 
 use crate::fixture::*;
@@ -144,4 +147,37 @@ fn abandoned_trials_and_heavy_rejections_take_a_bounded_part_of_a_block() {
     let (block, run_fuel) = node.produce_block_with(&[]);
     assert!(!block.entries.is_empty());
     assert!(run_fuel < 400_000_000, "{run_fuel}");
+}
+
+/// A machine on which each checkpoint waits for a millisecond that the CPU meter does not see.
+#[derive(Default)]
+struct WaitingClock(AtomicU64);
+
+impl CpuClock for WaitingClock {
+    fn thread_cpu_ns(&self) -> u64 {
+        0
+    }
+
+    fn monotonic_ns(&self) -> u64 {
+        self.0.fetch_add(1_000_000, Ordering::Relaxed)
+    }
+}
+
+#[test]
+fn runs_without_a_receipt_do_not_starve_paying_heavy_senders() {
+    for sender_count in [1, 40] {
+        let mut node = TestNode::new(MempoolConfig::default(), 6_000);
+        node.clocks.cpu = Arc::new(WaitingClock::default());
+        node.arrival_ms = 360;
+        let senders = (0..40).map(|index| 40 + index % sender_count);
+        node.submit_batch(&node.sign_unlimited(senders, "huge"));
+        assert!(node.produce_block().entries.is_empty());
+        for _ in 0..4 {
+            let large = [node.sign_modified(0, |body| {
+                (body.args, body.max_cpu_us) = (vec![0; 20_000], 200_000);
+            })];
+            node.produce_block_with(&large);
+            assert_eq!(node.submit_batch(&large), ["final"]);
+        }
+    }
 }
