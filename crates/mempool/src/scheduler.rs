@@ -271,14 +271,9 @@ impl Scheduler {
 
     /// Removes the next item of `lane` if it `fits`. Items that are expected to be misfits move to
     /// their lane without a run.
-    fn pop_fitting(
-        &mut self,
-        lane: Lane,
-        fits: impl Fn(&Queued) -> bool,
-    ) -> Option<Queued> {
+    fn pop_fitting(&mut self, lane: Lane, fits: impl Fn(&Queued) -> bool) -> Option<Queued> {
         loop {
-            let item =
-                self.queues[lane as usize].pop_if(&fits)?;
+            let item = self.queues[lane as usize].pop_if(&fits)?;
             match self.misfits.predict_lane(&item.candidate.transaction) {
                 Some(other) if other as usize > lane as usize => {
                     self.push_to_lane(other, [item.candidate]);

@@ -23,7 +23,7 @@ use crate::support::*;
 
 const MAX_FUEL: u64 = 5_000_000;
 
-fn get_seed_count() -> u64 {
+pub fn get_seed_count() -> u64 {
     std::env::var("METERCHAIN_FUZZ_SEEDS").map_or(400, |count| count.parse().unwrap())
 }
 

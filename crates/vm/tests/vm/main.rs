@@ -7,6 +7,7 @@ mod loop_checkpoints;
 mod metering;
 mod reference;
 mod stack;
+mod stack_programs;
 mod support;
 mod validation;
 mod version_1;
