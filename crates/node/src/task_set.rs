@@ -37,7 +37,10 @@ impl<'a, E: Spawner> TaskSet<'a, E> {
         label: &'static str,
         task: impl Future<Output = anyhow::Result<()>> + Send + 'static,
     ) {
-        self.spawn_on(self.context.child(label).dedicated(), task);
+        self.spawn_on(self.context.child(label).dedicated(), async move {
+            name_thread(label);
+            task.await
+        });
     }
 
     /// Like [`Self::spawn_dedicated`]. `activity` is busy whenever the task is not waiting.
@@ -59,5 +62,15 @@ impl<'a, E: Spawner> TaskSet<'a, E> {
     ) {
         self.tasks
             .push(context.spawn(|_| task).map(|result| result?).boxed());
+    }
+}
+
+/// Lets `top` and profilers tell the dedicated threads apart. A simulation's thread keeps its name.
+fn name_thread(label: &str) {
+    #[cfg(target_os = "linux")]
+    if std::thread::current().name().is_none()
+        && let Ok(name) = std::ffi::CString::new(label)
+    {
+        let _ = rustix::thread::set_name(&name);
     }
 }
