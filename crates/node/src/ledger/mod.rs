@@ -338,7 +338,7 @@ impl Ledger {
                     let time = build.execute_step(seal_time)?;
                     let now = self.services.timers.get_uptime();
                     self.proposer.schedule_step(time);
-                    if self.proposer.can_postpone_seal(now) && build.count_backlog() > 0 {
+                    if self.proposer.can_postpone_seal(now) && build.is_behind() {
                         self.proposer.postpone_seal(now);
                     }
                     break;

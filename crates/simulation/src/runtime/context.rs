@@ -170,8 +170,12 @@ impl Metrics for ProcessContext {
 
 /// Monotonic, like the production node's. Clock faults affect only the machine's wall clock.
 impl Clock for ProcessContext {
+    /// A task that is executing transactions sees the time that they take.
     fn current(&self) -> SystemTime {
-        self.inner.current()
+        match EXECUTED_COUNT.get() {
+            0 => self.inner.current(),
+            count => self.inner.current() + self.machine.conditions.lock().transaction_time * count,
+        }
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {

@@ -112,9 +112,6 @@ impl Build {
         }
         let entries = &self.builder.get_entries()[first_index..];
         let entry_count = entries.len();
-        emit_event(NodeEvent::TransactionsExecuted {
-            count: entries.len(),
-        });
         self.stream.send_entries(entries);
         self.source.answer_holders();
         self.stream
@@ -136,8 +133,14 @@ impl Build {
         !self.is_full() && self.source.has_waiting_arrivals()
     }
 
+    /// Returns whether more is waiting than the arrivals of the last few milliseconds.
+    pub fn is_behind(&mut self) -> bool {
+        const MIN_BACKLOG_COUNT: usize = 32;
+        self.has_backlog && !self.is_full() || self.count_backlog() >= MIN_BACKLOG_COUNT
+    }
+
     /// Returns the number of waiting transactions for which the block has room.
-    pub fn count_backlog(&mut self) -> usize {
+    fn count_backlog(&mut self) -> usize {
         if self.is_full() {
             return 0;
         }
@@ -171,6 +174,7 @@ impl Build {
         };
         let transactions = batch.order_transactions(&self.builder);
         let report = (self.builder).execute_batch(&transactions, batch.trial, |usage| {
+            emit_event(NodeEvent::TransactionsExecuted { count: 1 });
             self.policy.is_block_full(usage) || limit.is_reached(self.timers.get_uptime(), usage)
         })?;
         let used_share = self.policy.compute_used_share(report.usage);

@@ -295,7 +295,8 @@ impl Schedule {
     }
 
     fn poll_step(&self, now: Now) -> Option<ProposerAction> {
-        let seal_time = self.seal_time;
+        // Steps shorten toward the seal, which would slow a backlog that may postpone it.
+        let seal_time = self.latest_seal_time;
         (self.next_step_time..self.end_time)
             .contains(&now.uptime)
             .then_some(ProposerAction::Step { seal_time })
