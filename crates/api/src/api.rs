@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use meterchain_chain::ChainState;
-use meterchain_types::FinalBlock;
+use meterchain_types::{Block, FinalBlock};
 use tokio::net::TcpListener;
 
 use crate::config::ApiConfig;
@@ -24,6 +24,12 @@ impl Api {
     /// Makes `block` and the state after it visible. The block must already be in the history.
     pub fn publish_final(&self, block: &FinalBlock, chain_state: &ChainState) {
         self.0.publish_final(block, chain_state);
+    }
+
+    /// Takes a block that is proven final and may not be replayed yet. If the replay is late, requests
+    /// get its receipts first.
+    pub fn publish_certified(&self, block: &Block) {
+        self.0.certified_blocks.queue_block(block.clone());
     }
 
     /// Sets whether the node has caught up and may answer from its state.

@@ -51,6 +51,10 @@ impl BlockCache {
         drop(evicted);
     }
 
+    pub fn remove_through(&self, height: u64) {
+        self.blocks.write().retain(|cached| cached.height > height);
+    }
+
     pub fn get_block(&self, height: u64) -> Option<Arc<IndexedBlock>> {
         let blocks = self.blocks.read();
         let cached = blocks.iter().find(|cached| cached.height == height)?;

@@ -11,6 +11,7 @@ use tokio::sync::watch;
 
 use crate::abi_cache::AbiCache;
 use crate::block_cache::BlockCache;
+use crate::certified_blocks::CertifiedBlocks;
 use crate::config::ApiConfig;
 use crate::final_head::FinalHead;
 use crate::freshness::ArrivalEstimator;
@@ -39,6 +40,7 @@ pub(crate) struct Context {
     pub recent_blocks: BlockCache,
     /// Blocks that were read from the history.
     pub stored_blocks: BlockCache,
+    pub certified_blocks: CertifiedBlocks,
     pub abis: AbiCache,
     pub waiters: Waiters,
     pub subscribers: Subscribers,
@@ -67,6 +69,7 @@ impl Context {
             arrivals: Mutex::new(ArrivalEstimator::new(Instant::now())),
             recent_blocks: BlockCache::new(MAX_RECENT_BLOCK_BYTES),
             stored_blocks: BlockCache::new(MAX_STORED_BLOCK_BYTES),
+            certified_blocks: CertifiedBlocks::default(),
             abis: AbiCache::default(),
             waiters: Waiters::default(),
             subscribers: Subscribers::default(),
@@ -98,6 +101,7 @@ impl Context {
             head.chain_state = chain_state.clone();
             head.block = Some(block);
         });
+        (self.certified_blocks).remove_through(chain_state.header.height);
     }
 
     pub fn update_head(&self, update: impl FnOnce(&mut FinalHead)) {

@@ -10,6 +10,7 @@ use hyper::body::Incoming;
 use meterchain_models::Freshness;
 use tower::ServiceExt;
 
+use crate::certified_blocks::wait_for_receipt_state;
 use crate::consistency::{check_requirements, wait_for_head, write_headers};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
@@ -60,7 +61,14 @@ impl Dispatcher {
         } else {
             Box::pin(self.route_request(request, min_height, lease)).await
         };
-        let freshness = freshness.unwrap_or_else(|| self.context.get_head().get_freshness());
+        let freshness = freshness.unwrap_or_else(|| {
+            // A receipt can be above the head. The order of these reads cannot miss its height.
+            let receipt_height =
+                (self.context.certified_blocks).get_receipt_height(self.connection.client);
+            let mut freshness = self.context.get_head().get_freshness();
+            freshness.height = freshness.height.max(receipt_height);
+            freshness
+        });
         write_headers(&self.context, freshness, response.headers_mut());
         response
     }
@@ -80,7 +88,12 @@ impl Dispatcher {
             .path_and_query()
             .map_or(0, |text| text.as_str().len());
         lease.add_amount(header_bytes + uri_bytes);
-        let (response, freshness) = match self.get_required_head(request.body(), min_height).await {
+        let path = request.uri().path();
+        let reads_state = path.starts_with("/v1/") && !path.starts_with(TRANSACTIONS_PATH);
+        let (response, freshness) = match self
+            .get_required_head(request.body(), min_height, reads_state)
+            .await
+        {
             Ok(head) => {
                 // A transaction's status is read when its wait ends.
                 let is_wait = request.uri().path().starts_with(TRANSACTIONS_PATH);
@@ -106,8 +119,16 @@ impl Dispatcher {
         &self,
         body: &Incoming,
         min_height: ApiResult<u64>,
+        reads_state: bool,
     ) -> ApiResult<Arc<FinalHead>> {
-        let (head, min_height) = (self.context.get_head(), min_height?);
+        let (min_height, client) = (min_height?, self.connection.client);
+        let receipt_height = match reads_state {
+            true => self.context.certified_blocks.get_receipt_height(client),
+            false => 0,
+        };
+        // A client that names a height can move to another node, so it gets the shorter timeout.
+        let needs_receipt_state = min_height == 0 && receipt_height > 0;
+        let (head, min_height) = (self.context.get_head(), min_height.max(receipt_height));
         if head.chain_state.header.height >= min_height {
             return Ok(head);
         }
@@ -120,6 +141,9 @@ impl Dispatcher {
         let _lease = self
             .connection
             .acquire_lease(Resource::Bytes, unread_bytes as usize);
+        if needs_receipt_state {
+            wait_for_receipt_state(&self.context, client).await;
+        }
         wait_for_head(&self.context, min_height).await
     }
 }

@@ -8,6 +8,7 @@ mod abi_cache;
 mod admin;
 mod api;
 mod block_cache;
+mod certified_blocks;
 mod config;
 mod connection_task;
 mod consistency;

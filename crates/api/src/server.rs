@@ -22,6 +22,7 @@ use tower::{Layer, ServiceExt};
 use tower_http::cors::CorsLayer;
 
 use crate::admin;
+use crate::certified_blocks::release_certified_blocks;
 use crate::connection_task::{CoalescingSocket, RequestExecutor};
 use crate::consistency::write_headers;
 use crate::context::Context;
@@ -71,6 +72,7 @@ pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> 
     };
     let (mut tasks, handle) = (JoinSet::new(), &handle);
     tasks.spawn_on(wake_waiters(context.clone()), handle);
+    tasks.spawn_on(release_certified_blocks(context.clone()), handle);
     tasks.spawn_on(wake_subscribers(context.clone()), handle);
     tasks.spawn_on(remove_idle_clients(context.clone()), handle);
     tasks.spawn_on(

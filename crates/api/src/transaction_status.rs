@@ -64,6 +64,8 @@ impl StatusTracker<'_> {
         let head = self.context.get_head();
         let state = &head.chain_state;
         let blocks = LazyCell::new(|| self.context.recent_blocks.list_blocks());
+        let certified_blocks = LazyCell::new(|| self.context.certified_blocks.cache.list_blocks());
+        let mut receipt_height = None;
         let mut decoder = ReceiptDecoder::new(&self.context.abis, state);
         let mut lookups = Vec::new();
         for (index, result) in self.results.iter_mut().enumerate() {
@@ -71,11 +73,12 @@ impl StatusTracker<'_> {
                 continue;
             };
             let mut entry = head.block.as_ref().and_then(|block| block.find_entry(&id));
-            if entry.is_none() {
-                if !state.history.contains(&id) && state.header.slot <= id.expiry_slot() {
-                    continue;
-                }
-                // A client that has seen a receipt must find its effects in the state.
+            let is_unreplayed = entry.is_none()
+                && !state.history.contains(&id)
+                && state.header.slot <= id.expiry_slot();
+            if is_unreplayed {
+                entry = (certified_blocks.iter()).find_map(|block| block.find_entry(&id));
+            } else if entry.is_none() {
                 entry = (blocks.iter().find_map(|block| block.find_entry(&id)))
                     .filter(|entry| entry.height <= state.header.height);
             }
@@ -86,9 +89,16 @@ impl StatusTracker<'_> {
                         && !self.context.connections.is_overdrawn(Resource::Bytes))
             };
             match entry.filter(is_cheap) {
-                Some(entry) => *result = create_final_result(entry, self.detail, &mut decoder),
+                Some(entry) => {
+                    receipt_height = receipt_height.max(is_unreplayed.then_some(entry.height));
+                    *result = create_final_result(entry, self.detail, &mut decoder);
+                }
+                None if is_unreplayed => {}
                 None => lookups.push((index, id)),
             }
+        }
+        if let Some(height) = receipt_height {
+            (self.context.certified_blocks).record_receipt(self.connection.client, height);
         }
         self.lease.add_amount(decoder.decoded_bytes);
         lookups

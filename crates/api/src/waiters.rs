@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use ahash::HashMap;
-use meterchain_types::TransactionId;
+use meterchain_types::{Block, TransactionId};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::sync::Notify;
@@ -33,6 +33,19 @@ pub struct Registration<'a> {
 impl Waiters {
     pub fn get_request_count(&self) -> usize {
         self.request_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns the signals of the requests that wait for a transaction of `block`.
+    pub fn list_signals(&self, block: &Block) -> Vec<Arc<Notify>> {
+        let waiters = self.by_id.lock();
+        if waiters.is_empty() {
+            return Vec::new();
+        }
+        let ids = block.entries.iter().map(|entry| entry.transaction.id());
+        let signals = ids.filter_map(|id| waiters.get(&id)).flatten();
+        let mut signals: Vec<_> = signals.cloned().collect();
+        signals.dedup_by(|left, right| Arc::ptr_eq(left, right));
+        signals
     }
 
     pub fn register_ids(&self, ids: impl Iterator<Item = TransactionId>) -> Registration<'_> {
@@ -84,19 +97,11 @@ pub async fn wake_waiters(context: Arc<Context>) {
             .map(|height| context.recent_blocks.get_block(height))
             .collect();
         height = header.height;
-        let mut signals = Vec::new();
+        let mut signals: Vec<_> = (blocks.iter().flatten())
+            .flat_map(|block| context.waiters.list_signals(&block.block))
+            .collect();
         {
             let waiters = context.waiters.by_id.lock();
-            if !waiters.is_empty() {
-                for block in blocks.iter().flatten() {
-                    let ids = block
-                        .block
-                        .entries
-                        .iter()
-                        .map(|entry| entry.transaction.id());
-                    signals.extend(ids.filter_map(|id| waiters.get(&id)).flatten().cloned());
-                }
-            }
             // After a gap in the blocks, any transaction may be final.
             let others = (waiters.iter())
                 .filter(|(id, _)| blocks.is_none() || id.expiry_slot() < header.slot);

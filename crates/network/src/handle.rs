@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meterchain_storage::HistoryStore;
-use meterchain_types::{Certificate, FinalBlock, SignedTransaction, get_encoded_length};
+use meterchain_types::{Block, Certificate, FinalBlock, SignedTransaction, get_encoded_length};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::watch;
@@ -136,6 +136,12 @@ impl Network {
     /// highest certificate.
     pub async fn survey_peers(&self, context: &impl Runtime, window: Duration) {
         survey_peers(context, &self.shared, window).await;
+    }
+
+    /// Passes each new final block that a follower relays to `observer`, before the node replays it.
+    /// `observer` must not wait, or call the network layer.
+    pub fn observe_blocks(&self, observer: impl Fn(&Block) + Send + 'static) {
+        self.shared.tree.lock().block_observer = Box::new(observer);
     }
 
     /// Returns a receiver of verified headers at whose heights the block log has other blocks.

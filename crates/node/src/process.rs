@@ -10,7 +10,7 @@ use meterchain_chain::ChainState;
 use meterchain_consensus::SteadyContext;
 use meterchain_crypto::ProducerKeys;
 use meterchain_platform::{AllowAllPeers, Clocks, PeerFilter, WorkerPool};
-use meterchain_types::FinalBlock;
+use meterchain_types::{Block, FinalBlock};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
@@ -32,6 +32,10 @@ const FAULT_CONTROLS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 impl NodeListener for Api {
     fn publish_final(&self, block: &FinalBlock, state: &ChainState) {
         Api::publish_final(self, block, state);
+    }
+
+    fn publish_certified(&self, block: &Block) {
+        Api::publish_certified(self, block);
     }
 
     fn set_ready(&self, is_ready: bool) {

@@ -9,7 +9,7 @@ use meterchain_types::EpochConfig;
 use crate::wire::{Round, StreamPosition};
 
 /// Streams are kept for this many views on either side of the current one.
-const VIEW_WINDOW: u64 = 16;
+pub(crate) const VIEW_WINDOW: u64 = 16;
 /// A node that is more blocks behind a stream ignores it and fetches final blocks instead.
 const HEIGHT_WINDOW: u64 = 8;
 

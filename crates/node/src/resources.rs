@@ -7,12 +7,15 @@ use meterchain_chain::ChainState;
 use meterchain_crypto::ProducerKeys;
 use meterchain_platform::{Clocks, PeerFilter, WorkerPool};
 use meterchain_storage::{FileSystem, HistoryStore, StateStore};
-use meterchain_types::{FinalBlock, PublicKey};
+use meterchain_types::{Block, FinalBlock, PublicKey};
 
 /// Receives what a node may tell its clients.
 pub trait NodeListener: Send + Sync {
     /// Takes each final block, in order, once it and a certificate that covers it are on disk.
     fn publish_final(&self, block: &FinalBlock, state: &ChainState);
+
+    /// Takes a follower's newest final blocks as soon as they are verified, before their replay.
+    fn publish_certified(&self, _block: &Block) {}
 
     /// Takes `true` once the node has caught up, and `false` if it stops applying blocks.
     fn set_ready(&self, is_ready: bool);

@@ -146,6 +146,8 @@ impl<E: RuntimeContext> Wiring<'_, E> {
         .await?;
         let task = self.metrics.relay.clone().track_status(network.subscribe());
         self.tasks.spawn_shared("relay_metrics", task.map(Ok));
+        let listener = self.listener.clone();
+        network.observe_blocks(move |block| listener.publish_certified(block));
         let task = forward_conflicts(network.clone(), self.mailbox.clone());
         self.tasks.spawn_shared("conflicts", task.map(Ok));
         Ok((network, RelayInputs { messages, ranges }))

@@ -19,6 +19,7 @@ use serde::Deserialize;
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
+use crate::certified_blocks::wait_for_receipt_state;
 use crate::config::MAX_BATCH_SIZE;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
@@ -195,15 +196,31 @@ async fn admit_transactions(
     results: &mut [TransactionResult],
     transactions: Vec<SignedTransaction>,
 ) {
-    let origin = match context.get_head().may_be_outdated() {
-        true => Origin::StaleClient,
-        false => Origin::Client,
+    let submit = async |transactions| {
+        let is_behind_receipt = context
+            .certified_blocks
+            .get_receipt_height(connection.client)
+            > 0;
+        let origin = match is_behind_receipt || context.get_head().may_be_outdated() {
+            true => Origin::StaleClient,
+            false => Origin::Client,
+        };
+        (context.services.admission)
+            .submit(transactions, origin)
+            .await
     };
-    let admissions = context
-        .services
-        .admission
-        .submit(transactions, origin)
-        .await;
+    let receipt_height = context
+        .certified_blocks
+        .get_receipt_height(connection.client);
+    let copies = (receipt_height > 0).then(|| transactions.clone());
+    let mut admissions = submit(transactions).await;
+    // A transaction may need the effects of one whose receipt its client has, such as a new key.
+    if let Some(transactions) = copies
+        && admissions.contains(&AdmissionResult::Refused(Refusal::NotReady {}))
+    {
+        Box::pin(wait_for_receipt_state(context, connection.client)).await;
+        admissions = Box::pin(submit(transactions)).await;
+    }
     let head = context.get_head();
     let state = &head.chain_state;
     // In a pool with room, the cause of `pending_limit` is the sender's allowance.

@@ -141,3 +141,68 @@ fn stale_node_blames_no_producer() {
         assert!(producers["producers"][0]["last_height"].is_u64());
     });
 }
+
+#[test]
+fn lagging_node_reports_certified_receipts_and_holds_that_clients_reads_until_the_replay() {
+    run_test(async |mut server| {
+        let transactions = ["player0", "player1"].map(|name| server.chain.sign_roll(name));
+        let waiting = server.submit_batch("wait=final", &transactions[1..]);
+        server.wait_until_pending(&transactions[1]).await;
+        let blocks = transactions.each_ref().map(|transaction| {
+            let block = server
+                .chain
+                .append_final_block(std::slice::from_ref(transaction));
+            server.api.publish_certified(&block.block);
+            (block, server.chain.head.clone())
+        });
+        let early_results = waiting.await.unwrap();
+        assert_eq!(early_results[0]["receipt"]["height"], 2);
+        let path = format!("/v1/transactions/{}", transactions[1].id());
+        assert_eq!(
+            describe_response(server.build_get(&path)).await,
+            "200 2 false"
+        );
+        let request = server.build_get("/v1/accounts/player1");
+        let request = request.header("meterchain-min-height", 2);
+        assert_eq!(get_error(request).await, "503 not_ready");
+
+        let reading = tokio::spawn(describe_response(server.build_get("/v1/accounts/player1")));
+        for (block, state) in &blocks {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            assert!(!reading.is_finished());
+            server
+                .history
+                .append_final(std::slice::from_ref(block))
+                .unwrap();
+            server.api.publish_final(block, state);
+        }
+        assert_eq!(reading.await.unwrap(), "200 2 false");
+        assert_eq!(server.get_json(&path).await, early_results[0]);
+    });
+}
+
+#[test]
+fn no_receipt_is_reported_early_beyond_a_deployment_or_a_missing_block() {
+    for is_missing in [false, true] {
+        run_test(async |mut server| {
+            let chain = &server.chain;
+            let deployment = chain.create_transaction("arcade", "system", "deploy", Vec::new());
+            let first = match is_missing {
+                true => chain.sign_roll("player0"),
+                false => chain.sign_transaction(deployment),
+            };
+            let second = chain.sign_roll("player1");
+            let first_block = server.chain.append_final_block(&[first]).block;
+            assert_eq!(first_block.entries.len(), 1);
+            if !is_missing {
+                server.api.publish_certified(&first_block);
+            }
+            let second_block = server
+                .chain
+                .append_final_block(std::slice::from_ref(&second));
+            server.api.publish_certified(&second_block.block);
+            let results = server.submit_batch("wait=final&timeout_ms=400", &[second]);
+            assert_eq!(results.await.unwrap()[0]["status"], "pending");
+        });
+    }
+}

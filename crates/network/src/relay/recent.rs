@@ -15,7 +15,7 @@ const STREAM_TICK_COUNT: u64 = 3;
 
 /// Verified consecutive blocks, the last of which has a certificate.
 pub(crate) struct Segment {
-    blocks: Vec<FinalBlock>,
+    pub(super) blocks: Vec<FinalBlock>,
     frame: OnceLock<Bytes>,
     byte_count: usize,
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meterchain_types::FinalBlock;
+use meterchain_types::{Block, FinalBlock};
 use tokio::sync::{mpsc, watch};
 
 use super::queue::{FrameQueue, FrameQueueReceiver};
@@ -52,6 +52,7 @@ struct Child {
 
 /// The parent, the children and the recent blocks. No method waits for a peer.
 pub(crate) struct Tree {
+    pub block_observer: Box<dyn Fn(&Block) + Send>,
     node_id: NodeId,
     limits: NetworkLimits,
     status: watch::Sender<NetworkStatus>,
@@ -83,6 +84,7 @@ impl Tree {
         status: watch::Sender<NetworkStatus>,
     ) -> Self {
         Self {
+            block_observer: Box::new(|_| {}),
             node_id,
             limits,
             status,
@@ -207,6 +209,9 @@ impl Tree {
         let segment = Arc::new(segment);
         if !self.is_producer && self.recent.insert_segment(segment.clone()) {
             self.send_to_children(|| segment.get_frame());
+            for final_block in &segment.blocks {
+                (self.block_observer)(&final_block.block);
+            }
         }
     }
 

@@ -175,6 +175,8 @@ impl Forwarder {
             self.resends = None;
             self.unsent.clear();
         } else if matches!(target, Target::Parent { .. })
+            // On a node that is behind, most pending transactions are in blocks that it has not replayed.
+            && !progress.is_far_behind
             && previous_height / RESEND_BLOCK_COUNT != self.head_height / RESEND_BLOCK_COUNT
         {
             self.end_resend_period(progress, admitted_count);

@@ -38,6 +38,10 @@ impl Assembly {
         }
     }
 
+    pub fn get_position(&self) -> &StreamPosition {
+        &self.position
+    }
+
     /// Returns the joined block. Its body has not been compared with its header.
     pub fn block(&self) -> Option<&Block> {
         self.block.as_ref()

@@ -19,7 +19,7 @@ use super::StreamFeedback;
 use super::assembly::Assembly;
 use crate::mailbox::{LedgerMailbox, LedgerMessage};
 use crate::peers::Mesh;
-use crate::progress::Progress;
+use crate::progress::{Progress, VIEW_WINDOW};
 use crate::timer::Timer;
 use crate::wire::{BlockMessage, Chunk, FlowMessage, Round, StreamPosition, decode_message};
 
@@ -47,6 +47,9 @@ pub(crate) struct StreamReceiver {
     ledger: LedgerMailbox,
     events: mpsc::Sender<StreamEvent<Arc<Vec<BlockEntry>>>>,
     assemblies: BTreeMap<Round, Assembly>,
+    /// The round of the last certificate from the relay parent. The streams after it are assembled
+    /// however far replay lags, so that their blocks are relayed and their receipts reported.
+    certified_round: Option<Round>,
     feedback: StreamFeedback,
     /// The chunks that were missing when `repair_timer` was started.
     gaps: Vec<(Round, u32)>,
@@ -72,6 +75,7 @@ impl StreamReceiver {
             events,
             assemblies: BTreeMap::new(),
             feedback,
+            certified_round: None,
             gaps: Vec::new(),
             repair_timer: Timer::default(),
         }
@@ -144,9 +148,12 @@ impl StreamReceiver {
         if peer.is_some() {
             self.network.publish_stream(bytes);
         }
+        let is_replayable = (self.progress.borrow()).is_position_relevant(assembly.get_position());
         while let Some(event) = assembly.poll_event() {
-            // If the queue is full, the ledger replays the sealed block whole, or fetches it.
-            let _ = self.events.try_send(event);
+            // Without the events, the ledger replays the sealed block whole, or fetches it.
+            if is_replayable {
+                let _ = self.events.try_send(event);
+            }
         }
         if peer.is_some() && !self.repair_timer.is_running() {
             self.watch_gaps();
@@ -251,10 +258,17 @@ impl StreamReceiver {
         signature: &Signature,
     ) -> Option<&mut Assembly> {
         let progress = self.progress.borrow().clone();
+        let follows_certificate = |round: Round| {
+            (self.certified_round).is_some_and(|certified| {
+                certified >= progress.final_round
+                    && certified < round
+                    && round <= certified.add_views(VIEW_WINDOW)
+            })
+        };
         self.assemblies
-            .retain(|round, _| progress.is_round_relevant(*round));
+            .retain(|round, _| progress.is_round_relevant(*round) || follows_certificate(*round));
         let leader = progress.epoch.get_leader(position.context.view)?;
-        (progress.is_position_relevant(&position)
+        ((progress.is_position_relevant(&position) || follows_certificate(position.round()))
             && verify_signature(&leader.public_key, message, signature))
         .then(|| {
             self.assemblies.entry(position.round()).or_insert_with(|| {
@@ -270,18 +284,23 @@ impl StreamReceiver {
         }
         self.ledger
             .try_send(LedgerMessage::CertificateRelayed(certificate.clone()));
-        let block = self
-            .assemblies
-            .values()
-            .filter_map(Assembly::block)
-            .find(|block| block.id() == certificate.block_id);
-        if let Some(block) = block
-            && block.has_matching_body()
-        {
-            self.network.publish_final(&[FinalBlock {
-                block: block.clone(),
-                certificate: Some(certificate),
-            }]);
+        let (epoch, view) = (certificate.epoch, certificate.view);
+        let previous_round = self.certified_round;
+        self.certified_round = self.certified_round.max(Some(Round { epoch, view }));
+        // The certificate also covers the ancestors that had none of their own.
+        let (mut blocks, mut block_id) = (Vec::new(), certificate.block_id);
+        let mut certificate = Some(certificate);
+        for (round, assembly) in self.assemblies.iter().rev() {
+            if let Some(block) = assembly.block()
+                && block.id() == block_id
+                && (blocks.is_empty() || Some(*round) > previous_round)
+                && block.has_matching_body()
+            {
+                block_id = block.header.parent_id;
+                let (block, certificate) = (block.clone(), certificate.take());
+                blocks.insert(0, FinalBlock { block, certificate });
+            }
         }
+        self.network.publish_final(&blocks);
     }
 }
