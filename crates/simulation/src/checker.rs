@@ -108,6 +108,16 @@ impl Checker {
         );
     }
 
+    /// Compares a block that `node_name` reports before its replay with the chain, if that has reached it.
+    pub fn check_certified_block(&self, node_name: &str, block: &Block) {
+        let height = block.header.height;
+        let state = self.states.get(height as usize);
+        assert!(
+            block.has_matching_body() && state.is_none_or(|state| state.header.id() == block.id()),
+            "{node_name} reported a wrong block at height {height}"
+        );
+    }
+
     /// Replays and checks `block` if it is the first report of its height.
     pub fn extend_chain(
         &mut self,

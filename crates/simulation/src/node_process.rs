@@ -14,7 +14,7 @@ use meterchain_node::{
 use meterchain_platform::WorkerPool;
 use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem, StateStore};
 use meterchain_testkit::derive_producer_keys;
-use meterchain_types::{FinalBlock, Genesis};
+use meterchain_types::{Block, FinalBlock, Genesis};
 use parking_lot::Mutex;
 
 use crate::checker::SharedChecker;
@@ -24,6 +24,8 @@ use crate::scenario::Scenario;
 
 /// Small enough that a short run seals several segments.
 const SEGMENT_BYTES: u64 = 32 << 10;
+/// More than the ledger accepts streams ahead of its replay.
+const FAR_AHEAD_BLOCK_COUNT: u64 = 16;
 const MAX_COUNTED_FORK_DEPTH: usize = 16;
 
 /// What a process has told its clients.
@@ -60,6 +62,18 @@ impl NodeListener for CheckingListener {
         );
         checker.extend_chain(block, self.machine.get_true_time_us());
         checker.check_state(&self.machine.name, state);
+    }
+
+    fn publish_certified(&self, block: &Block) {
+        let lag = block
+            .header
+            .height
+            .saturating_sub(self.status.lock().final_height);
+        let mut checker = self.checker.lock();
+        checker.check_certified_block(&self.machine.name, block);
+        if lag > FAR_AHEAD_BLOCK_COUNT {
+            checker.add_count("node.blocks_certified_far_ahead", 1);
+        }
     }
 
     fn set_ready(&self, is_ready: bool) {

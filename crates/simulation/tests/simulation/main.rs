@@ -4,6 +4,7 @@
 mod byzantine_producers;
 mod degraded_producers;
 mod faults;
+mod followers;
 mod generated;
 mod lost_disks;
 mod protocol_upgrade;
