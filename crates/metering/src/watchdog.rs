@@ -41,6 +41,9 @@ pub enum AbandonReason {
     TrialTime,
     /// The run took longer than any bill can be. A higher trial limit would not help it.
     RealTimeStop,
+    /// It reached that stop while its meter was paused for code that this node has not compiled yet.
+    /// A later run can be fast enough.
+    UncompiledCode,
 }
 
 /// The resources of one run, whether it finished or not.
@@ -75,6 +78,7 @@ pub struct Watchdog<'a> {
     timer: Option<Timer<'a>>,
     cost: RunCost,
     has_drawn: bool,
+    is_meter_paused: bool,
 }
 
 impl<'a> Watchdog<'a> {
@@ -85,6 +89,7 @@ impl<'a> Watchdog<'a> {
             timer: None,
             cost: RunCost::default(),
             has_drawn: false,
+            is_meter_paused: false,
         }
     }
 
@@ -155,7 +160,10 @@ impl<'a> Watchdog<'a> {
             }
         }
         if elapsed_us > timer.stop_us {
-            return Err(AbandonReason::RealTimeStop);
+            return Err(match self.is_meter_paused {
+                true => AbandonReason::UncompiledCode,
+                false => AbandonReason::RealTimeStop,
+            });
         }
         Ok(())
     }
@@ -180,6 +188,7 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
     type Error = Interruption<S::Error>;
 
     fn set_meter_running(&mut self, is_running: bool) {
+        self.watchdog.is_meter_paused = !is_running;
         self.source.set_meter_running(is_running);
     }
 

@@ -7,10 +7,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use meterchain_chain::AbandonReason::*;
 use meterchain_chain::RunStatus::*;
 use meterchain_chain::{Chain, RunReport, RunStatus, TrialLimit};
+use meterchain_metering::{
+    InputSource, Interruption, Recorder, RecorderConfig, TimeRange, Watchdog,
+};
 use meterchain_platform::{CpuClock, WorkerPool};
 use meterchain_testkit::Step::{self, *};
 use meterchain_testkit::TestChain;
-use meterchain_types::Rules;
+use meterchain_types::{Hash, Rules};
 
 use crate::support::*;
 
@@ -206,5 +209,22 @@ fn replay_that_is_cancelled_at_any_poll_gives_no_verdict() {
                 break;
             }
         }
+    }
+}
+
+#[test]
+fn stop_in_uncompiled_code_is_not_a_reason_to_omit_the_transaction() {
+    let chain = create_chain(300_000);
+    let (parameters, clocks) = (&chain.head.epoch.parameters, &chain.clocks);
+    let time_range = TimeRange::from_slot(chain.head.header.slot).unwrap();
+    let config = RecorderConfig::new(clocks.clone(), parameters, time_range, Hash::ZERO);
+    let id = sign_script(&chain, &[], 20_000).id();
+    let mut watchdog = Watchdog::new(&|| false);
+    watchdog.start_timer(&*clocks.cpu, Rules::V1, parameters, TrialLimit::NONE);
+    let mut source = watchdog.supervise_source(Recorder::new(&config, id, 20_000));
+    for (is_running, expected) in [(false, UncompiledCode), (true, RealTimeStop)] {
+        source.set_meter_running(is_running);
+        let result = source.check_interruption();
+        assert!(matches!(result, Err(Interruption::Abandoned(reason)) if reason == expected));
     }
 }
