@@ -17,7 +17,7 @@ const SDK_ONLY_FLAG: &str = "--cfg=meterchain_sdk_only";
 
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");
-    println!("cargo::rustc-check-cfg=cfg(meterchain_sdk_only)");
+    println!("cargo::rustc-check-cfg=cfg(meterchain_sdk_only, meterchain_protocol_1)");
     if env::var("CARGO_CFG_TARGET_ARCH").as_deref() != Ok("wasm32") {
         return;
     }

@@ -2,6 +2,8 @@
 
 #![no_std]
 
+pub mod debugging;
+pub mod storage;
 mod tickets;
 
 use meterchain_sdk::prelude::*;

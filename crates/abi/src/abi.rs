@@ -119,7 +119,7 @@ impl Abi {
         for table in self.tables() {
             if let Some(part) = table.key.iter().find(|part| !part.is_key_part()) {
                 return Err(AbiError::InvalidAbi(format!(
-                    "table `{}`: expected an integer, bool, name or byte array as a key part, got {part:?}",
+                    "table `{}`: expected an integer, bool, name, string or byte array as a key part, got {part:?}",
                     table.name
                 )));
             }
@@ -155,6 +155,12 @@ impl Abi {
     /// Returns the action called `name`.
     pub fn get_action(&self, name: &str) -> Result<&Action, AbiError> {
         find_item("action", self.actions(), name, |action| &action.name)
+    }
+
+    /// Returns the action called `name`, which must be a view.
+    pub fn get_view(&self, name: &str) -> Result<&Action, AbiError> {
+        let views = Vec::from_iter(self.actions().iter().filter(|action| action.is_view));
+        find_item("view", &views, name, |view| &view.name).copied()
     }
 
     /// Returns the table called `name`.

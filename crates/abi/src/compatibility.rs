@@ -7,7 +7,7 @@ use std::fmt;
 
 use meterchain_types::Hash;
 
-use crate::{Action, Field, Table, Type};
+use crate::{Action, Field, Table, Type, Variant};
 
 const FINGERPRINT_DOMAIN: &[u8] = b"meterchain/arguments/v1";
 
@@ -94,8 +94,16 @@ fn compare_fields(path: &str, previous: &[Field], next: &[Field]) -> Vec<Incompa
     previous.iter().zip(next).flat_map(compare_pair).collect()
 }
 
+/// Returns whether `next` starts with the names of `previous`, with data in the same variants.
+fn extends_variants(previous: &[Variant], next: &[Variant]) -> bool {
+    previous.len() <= next.len()
+        && previous.iter().zip(next).all(|(previous, next)| {
+            previous.name == next.name && previous.data_type.is_some() == next.data_type.is_some()
+        })
+}
+
 fn compare_types(path: &str, previous: &Type, next: &Type) -> Vec<Incompatibility> {
-    use Type::{Array, Enum, List, Option, Struct};
+    use Type::{Array, Enum, List, Option, Struct, Tuple};
     match (previous, next) {
         (Option(previous), Option(next)) | (List(previous), List(next)) => {
             compare_types(path, previous, next)
@@ -108,8 +116,34 @@ fn compare_types(path: &str, previous: &Type, next: &Type) -> Vec<Incompatibilit
             },
         ) if length == next_length => compare_types(path, element, next_element),
         (Struct { fields, .. }, Struct { fields: next, .. }) => compare_fields(path, fields, next),
-        (Enum { variants, .. }, Enum { variants: next, .. }) if next.starts_with(variants) => {
-            Vec::new()
+        (Enum { variants, .. }, Enum { variants: next, .. })
+            if extends_variants(variants, next) =>
+        {
+            let compare_pair = |(previous, next): (&Variant, &Variant)| {
+                let path = format!("{path}.{}", previous.name);
+                Some(compare_types(
+                    &path,
+                    previous.data_type.as_ref()?,
+                    next.data_type.as_ref()?,
+                ))
+            };
+            variants
+                .iter()
+                .zip(next)
+                .filter_map(compare_pair)
+                .flatten()
+                .collect()
+        }
+        (Tuple(elements), Tuple(next)) if elements.len() == next.len() => {
+            let compare_pair = |(index, (previous, next))| {
+                compare_types(&format!("{path}.{index}"), previous, next)
+            };
+            elements
+                .iter()
+                .zip(next)
+                .enumerate()
+                .flat_map(compare_pair)
+                .collect()
         }
         _ if previous == next => Vec::new(),
         _ => report_change(path, previous, next),
@@ -129,6 +163,28 @@ impl fmt::Display for Fields<'_> {
     }
 }
 
+fn write_list(
+    formatter: &mut fmt::Formatter<'_>,
+    kind: &str,
+    items: &[impl fmt::Display],
+) -> fmt::Result {
+    write!(formatter, "{kind}(")?;
+    for (index, item) in items.iter().enumerate() {
+        let separator = if index == 0 { "" } else { "," };
+        write!(formatter, "{separator}{item}")?;
+    }
+    formatter.write_str(")")
+}
+
+impl fmt::Display for Variant {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.data_type {
+            None => formatter.write_str(&self.name),
+            Some(data_type) => write!(formatter, "{}:{data_type}", self.name),
+        }
+    }
+}
+
 /// The canonical signature. Fingerprints cover it, so it never changes for an existing type.
 impl fmt::Display for Type {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -139,9 +195,8 @@ impl fmt::Display for Type {
                 return write!(formatter, "array({element},{length})");
             }
             Self::Struct { fields, .. } => return Fields(fields).fmt(formatter),
-            Self::Enum { variants, .. } => {
-                return write!(formatter, "enum({})", variants.join(","));
-            }
+            Self::Enum { variants, .. } => return write_list(formatter, "enum", variants),
+            Self::Tuple(elements) => return write_list(formatter, "tuple", elements),
             Self::Unit => "unit",
             Self::Bool => "bool",
             Self::U8 => "u8",

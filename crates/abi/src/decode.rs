@@ -3,7 +3,7 @@
 use serde_json::Value;
 
 use crate::schema::IntegerLayout;
-use crate::{AbiError, Field, Type};
+use crate::{AbiError, Field, Type, Variant};
 
 /// Field names repeat for each list element, so the output is bounded relative to the input.
 const MAX_OUTPUT_BYTES_PER_INPUT_BYTE: usize = 128;
@@ -71,9 +71,14 @@ impl<'a> Decoder<'a> {
             Type::Array { element, length } => self.decode_sequence(element, *length)?,
             Type::Struct { fields, .. } => self.decode_fields(fields)?,
             Type::Enum { variants, .. } => {
-                let index = self.read_tag(variants.len())?;
-                self.write_unescaped(&variants[index]);
+                let Variant { name, data_type } = &variants[self.read_tag(variants.len())?];
+                if let Some(data_type) = data_type {
+                    self.decode_object([(name, data_type)])?;
+                } else {
+                    self.write_unescaped(name);
+                }
             }
+            Type::Tuple(elements) => self.decode_array(elements)?,
             // A unit, or an option without a value.
             _ => self.output.extend_from_slice(b"null"),
         }
@@ -81,14 +86,21 @@ impl<'a> Decoder<'a> {
     }
 
     pub fn decode_fields(&mut self, fields: &[Field]) -> Result<(), AbiError> {
+        self.decode_object(fields.iter().map(|field| (&field.name, &field.value_type)))
+    }
+
+    fn decode_object<'t>(
+        &mut self,
+        fields: impl IntoIterator<Item = (&'t String, &'t Type)>,
+    ) -> Result<(), AbiError> {
         self.output.push(b'{');
-        for (index, field) in fields.iter().enumerate() {
+        for (index, (name, value_type)) in fields.into_iter().enumerate() {
             if index > 0 {
                 self.output.push(b',');
             }
-            self.write_unescaped(&field.name);
+            self.write_unescaped(name);
             self.output.push(b':');
-            self.decode_value(&field.value_type)?;
+            self.decode_value(value_type)?;
         }
         self.output.push(b'}');
         Ok(())
@@ -100,8 +112,15 @@ impl<'a> Decoder<'a> {
             self.write_unescaped(&text);
             return Ok(());
         }
+        self.decode_array(std::iter::repeat_n(element, length))
+    }
+
+    fn decode_array<'t>(
+        &mut self,
+        elements: impl IntoIterator<Item = &'t Type>,
+    ) -> Result<(), AbiError> {
         self.output.push(b'[');
-        for index in 0..length {
+        for (index, element) in elements.into_iter().enumerate() {
             if index > 0 {
                 self.output.push(b',');
             }

@@ -4,7 +4,7 @@ use meterchain_types::Name;
 use serde_json::Value;
 
 use crate::schema::IntegerLayout;
-use crate::{AbiError, Field, Type};
+use crate::{AbiError, Field, Type, Variant};
 
 pub(crate) fn encode_value(
     value_type: &Type,
@@ -46,10 +46,14 @@ pub(crate) fn encode_value(
         Type::List(element) => encode_sequence(element, None, value, output)?,
         Type::Array { element, length } => encode_sequence(element, Some(*length), value, output)?,
         Type::Struct { fields, .. } => encode_fields(fields, value, output)?,
-        Type::Enum { variants, .. } => {
-            let index = variants.iter().position(|variant| value == variant);
-            let tag = index.and_then(|index| u8::try_from(index).ok());
-            output.push(tag.ok_or_else(|| mismatch(&format!("one of {}", variants.join(", "))))?);
+        Type::Enum { variants, .. } => encode_variant(variants, value, output)?,
+        Type::Tuple(elements) => {
+            let items = value
+                .as_array()
+                .filter(|items| items.len() == elements.len());
+            let items = items
+                .ok_or_else(|| mismatch(&format!("an array of {} elements", elements.len())))?;
+            encode_items(elements.iter().zip(items), output)?;
         }
         _ => value.as_null().ok_or_else(|| mismatch("null"))?,
     }
@@ -85,6 +89,38 @@ pub(crate) fn encode_fields(
         encode_value(&field.value_type, &value[&field.name], output)
             .map_err(|error| error.prepend_path(&format!(".{}", field.name)))
     })
+}
+
+fn encode_variant(
+    variants: &[Variant],
+    value: &Value,
+    output: &mut Vec<u8>,
+) -> Result<(), AbiError> {
+    let object = value.as_object().filter(|object| object.len() == 1);
+    for (tag, Variant { name, data_type }) in (0..=u8::MAX).zip(variants) {
+        match (data_type, object.and_then(|object| object.get(name))) {
+            (None, _) if value == name => {
+                output.push(tag);
+                return Ok(());
+            }
+            (Some(data_type), Some(data)) => {
+                output.push(tag);
+                return encode_value(data_type, data, output)
+                    .map_err(|error| error.prepend_path(&format!(".{name}")));
+            }
+            _ => {}
+        }
+    }
+    let forms = Vec::from_iter(variants.iter().map(
+        |Variant { name, data_type }| match data_type {
+            None => name.clone(),
+            Some(_) => format!("{{{name}: ...}}"),
+        },
+    ));
+    Err(AbiError::from_mismatch(
+        format!("one of {}", forms.join(", ")),
+        value,
+    ))
 }
 
 fn encode_integer(
@@ -143,7 +179,14 @@ fn encode_sequence(
         .as_array()
         .ok_or_else(|| AbiError::from_mismatch("an array", value))?;
     start_sequence(items.len(), output)?;
-    items.iter().enumerate().try_for_each(|(index, item)| {
+    encode_items(std::iter::repeat(element).zip(items), output)
+}
+
+fn encode_items<'a>(
+    items: impl Iterator<Item = (&'a Type, &'a Value)>,
+    output: &mut Vec<u8>,
+) -> Result<(), AbiError> {
+    items.enumerate().try_for_each(|(index, (element, item))| {
         encode_value(element, item, output)
             .map_err(|error| error.prepend_path(&format!("[{index}]")))
     })

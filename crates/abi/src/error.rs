@@ -12,7 +12,7 @@ pub enum AbiError {
     /// The ABI does not declare the requested action, table or event.
     #[error("unknown {kind} `{name}`; the ABI declares: {declared}")]
     UnknownItem {
-        /// `action`, `table` or `event`.
+        /// `action`, `view`, `table` or `event`.
         kind: &'static str,
         /// The requested name.
         name: String,

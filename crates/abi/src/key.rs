@@ -1,6 +1,6 @@
 //! The order-preserving encoding of row keys: the table name, a zero byte, then each part.
 //!
-//! Integers are big-endian with the sign bit inverted, and a name ends with a zero byte. So byte
+//! Integers are big-endian with the sign bit inverted, and text ends with a zero byte. So byte
 //! order equals value order, and a prefix of the parts is a prefix of the bytes.
 
 use serde_json::Value;
@@ -10,6 +10,8 @@ use crate::encode::encode_value;
 use crate::{AbiError, Table, Type};
 
 const SIGN_BIT: u8 = 0x80;
+/// In a string, the bytes 0 and 1 become this byte and their value plus 1.
+const ESCAPE: u8 = 1;
 
 impl Table {
     /// Encodes a whole key: an array of its parts, or the part itself if there is only one.
@@ -38,26 +40,36 @@ impl Table {
                 if layout.is_signed {
                     output[start] ^= SIGN_BIT;
                 }
-            } else if *part_type == Type::Name {
+            } else if let (Type::Name | Type::String, Some(text)) = (part_type, part.as_str()) {
                 // The terminator replaces the length prefix.
-                output.remove(start);
+                output.truncate(start);
+                for byte in text.bytes() {
+                    match byte {
+                        0..=ESCAPE => output.extend([ESCAPE, byte + 1]),
+                        _ => output.push(byte),
+                    }
+                }
                 output.push(0);
             }
         }
         Ok(output)
     }
 
-    /// Splits comma-separated key parts. No type of part can contain a comma.
+    /// Parses key parts: a JSON array, which a string with a comma needs, or comma-separated text.
     pub fn parse_key_parts(&self, text: &str) -> Vec<Value> {
-        let parse_part = |(index, part): (usize, &str)| match (self.key.get(index), part.parse()) {
-            (Some(Type::Bool), Ok(flag)) => Value::Bool(flag),
-            _ => part.into(),
-        };
-        text.split_terminator(',')
-            .map(str::trim)
-            .enumerate()
-            .map(parse_part)
-            .collect()
+        serde_json::from_str(text)
+            .unwrap_or_else(|_| self.convert_key_parts(text.split_terminator(',')))
+    }
+
+    /// Converts the text of each key part to its JSON value.
+    pub fn convert_key_parts<'a>(&self, parts: impl IntoIterator<Item = &'a str>) -> Vec<Value> {
+        let convert_part =
+            |(index, part): (usize, &str)| match (self.key.get(index), part.trim().parse()) {
+                (Some(Type::String), _) => part.into(),
+                (Some(Type::Bool), Ok(flag)) => Value::Bool(flag),
+                _ => part.trim().into(),
+            };
+        parts.into_iter().enumerate().map(convert_part).collect()
     }
 
     /// Decodes a whole key to an array of its parts, or to the part itself if there is only one.
@@ -104,9 +116,26 @@ fn decode_part(part_type: &Type, key: &mut &[u8]) -> Result<Value, AbiError> {
     }
     match part_type {
         Type::Name => Ok(take_terminated_text(key)?.into()),
+        Type::String => Ok(unescape_text(take_terminated_text(key)?)?.into()),
         Type::Array { length, .. } => decode_to_json(part_type, take_bytes(key, *length)?),
         _ => decode_to_json(part_type, take_bytes(key, 1)?),
     }
+}
+
+fn unescape_text(text: &str) -> Result<String, AbiError> {
+    let mut characters = text.chars();
+    let mut output = String::new();
+    while let Some(character) = characters.next() {
+        output.push(match character == char::from(ESCAPE) {
+            false => character,
+            true => match characters.next() {
+                Some('\x01') => '\0',
+                Some('\x02') => '\x01',
+                _ => return Err(convert_error("a string key has an invalid escape")),
+            },
+        });
+    }
+    Ok(output)
 }
 
 fn take_terminated_text<'a>(key: &mut &'a [u8]) -> Result<&'a str, AbiError> {

@@ -11,8 +11,10 @@ mod encode;
 mod error;
 mod key;
 mod schema;
+mod variant;
 
 pub use abi::{ABI_SECTION_NAME, ABI_VERSION, Abi};
 pub use compatibility::Incompatibility;
 pub use error::AbiError;
 pub use schema::{Action, ErrorName, Event, Field, Table, Type};
+pub use variant::Variant;

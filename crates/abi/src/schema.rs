@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::AbiError;
+use crate::{AbiError, Variant};
 
 const MAX_TYPE_DEPTH: usize = 16;
 const MAX_IDENTIFIER_BYTES: usize = 64;
@@ -50,11 +50,13 @@ pub enum Type {
         name: String,
         fields: Vec<Field>,
     },
-    /// One of several variants without data; the variant's name in JSON.
+    /// One of several variants; in JSON its name, or `{name: data}` if it has data.
     Enum {
         name: String,
-        variants: Vec<String>,
+        variants: Vec<Variant>,
     },
+    /// Unnamed elements; an array in JSON.
+    Tuple(Vec<Type>),
 }
 
 /// The binary layout of an integer type.
@@ -86,7 +88,7 @@ impl Type {
 
     pub(crate) fn is_key_part(&self) -> bool {
         match self {
-            Self::Bool | Self::Name => true,
+            Self::Bool | Self::Name | Self::String => true,
             Self::Array { element, .. } => **element == Self::U8,
             _ => self.get_integer_layout().is_some(),
         }
@@ -122,8 +124,16 @@ impl Type {
             )),
             Self::Enum { name, variants } => {
                 validate_identifiers("enum", [name])?;
-                validate_identifiers("variant", variants)
+                validate_identifiers("variant", variants.iter().map(|variant| &variant.name))?;
+                (variants.iter().flat_map(|variant| &variant.data_type))
+                    .try_for_each(|data_type| data_type.validate(depth + 1))
             }
+            Self::Tuple(elements) if elements.is_empty() => {
+                refuse("a tuple has no elements".into())
+            }
+            Self::Tuple(elements) => elements
+                .iter()
+                .try_for_each(|element| element.validate(depth + 1)),
             _ => Ok(()),
         }
     }
@@ -185,6 +195,9 @@ pub struct Action {
     /// The type of the return value.
     #[serde(default)]
     pub returns: Type,
+    /// Whether it only reads, so that clients can call it without a sender.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_view: bool,
 }
 
 /// A set of rows that share a key prefix.

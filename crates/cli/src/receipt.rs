@@ -80,16 +80,18 @@ pub fn describe_receipt(receipt: &Value) -> anyhow::Result<String> {
     Ok(lines.join("\n"))
 }
 
-/// Returns a receipt's error code, with the contract's own error if it aborted.
+/// Returns a receipt's error code, with the contract's own error if it aborted, and with the last
+/// debug message if the receipt is from a simulation.
 pub fn describe_error(receipt: &Value) -> Option<String> {
     let code = receipt["error_code"].as_str()?;
-    if code == "memory_out_of_bounds" {
-        return Some(format!("{code} ({STACK_OVERFLOW_HINT})"));
+    let mut text = match &receipt["error_details"] {
+        _ if code == "memory_out_of_bounds" => format!("{code} ({STACK_OVERFLOW_HINT})"),
+        Value::Null => code.to_owned(),
+        details => format!("{code} {details}"),
+    };
+    if let Some(entry) = receipt["logs"].as_array().and_then(|logs| logs.last()) {
+        // The JSON form escapes control characters.
+        text += &format!(" after the message {}", entry["message"]);
     }
-    Some(
-        receipt
-            .get("error_details")
-            .filter(|details| !details.is_null())
-            .map_or(code.to_owned(), |details| format!("{code} {details}")),
-    )
+    Some(text)
 }

@@ -20,6 +20,10 @@ pub enum Type {
     Struct(&'static str, Fields),
     /// An enum's name and variant names.
     Enum(&'static str, &'static [&'static str]),
+    /// An enum's name, and the name and the data of each variant.
+    DataEnum(&'static str, &'static [(&'static str, Option<Type>)]),
+    /// The elements of a tuple.
+    Tuple(&'static [Type]),
 }
 
 /// Field names and types, in encoding order.
@@ -28,8 +32,10 @@ pub type Fields = &'static [(&'static str, Type)];
 #[doc(hidden)]
 #[derive(Clone, Copy)]
 pub enum Declaration {
-    Action(&'static str, Fields, Type),
-    Table(&'static str, &'static [Type], Type),
+    /// The name, the arguments, the return type and whether it is a view.
+    Action(&'static str, Fields, Type, bool),
+    /// The name, the key's parts in two slices, and the type of the value.
+    Table(&'static str, [&'static [Type]; 2], Type),
     Event(Type),
     Error(&'static str, u32),
 }
@@ -50,7 +56,7 @@ impl Declaration {
         };
         writer.write_text(r#"{"version":1,"#);
         match self {
-            Self::Action(name, arguments, return_type) => {
+            Self::Action(name, arguments, return_type, is_view) => {
                 assert!(
                     Name::parse(name.as_bytes()).is_some(),
                     "an action name has at most 32 lowercase ASCII characters"
@@ -58,16 +64,21 @@ impl Declaration {
                 writer.write_text(r#""actions":["#).open_named_object(name);
                 writer.write_text(r#","args":"#).write_fields(arguments);
                 writer.write_text(r#","returns":"#).write_type(return_type);
+                if is_view {
+                    writer.write_text(r#","is_view":true"#);
+                }
             }
-            Self::Table(name, mut key_parts, value_type) => {
+            Self::Table(name, [leading_parts, trailing_parts], value_type) => {
                 writer
                     .write_text(r#""tables":["#)
                     .open_named_object(name)
                     .write_text(r#","key":["#);
-                while let [part, rest @ ..] = key_parts {
-                    writer.write_type(*part).write_separator(rest);
-                    key_parts = rest;
+                if !leading_parts.is_empty() {
+                    writer
+                        .write_types(leading_parts)
+                        .write_separator(trailing_parts);
                 }
+                writer.write_types(trailing_parts);
                 writer.write_text(r#"],"value":"#).write_type(value_type);
             }
             Self::Event(Type::Struct(name, fields)) => {
@@ -182,6 +193,14 @@ impl<const CAPACITY: usize> JsonWriter<CAPACITY> {
         self.write_text("]")
     }
 
+    const fn write_types(&mut self, mut types: &[Type]) -> &mut Self {
+        while let [first, rest @ ..] = types {
+            self.write_type(*first).write_separator(rest);
+            types = rest;
+        }
+        self
+    }
+
     const fn write_type(&mut self, value_type: Type) -> &mut Self {
         match value_type {
             Type::Primitive(name) => self.write_identifier(name),
@@ -216,6 +235,29 @@ impl<const CAPACITY: usize> JsonWriter<CAPACITY> {
                 }
                 self.write_text("]}}")
             }
+            Type::DataEnum(name, mut variants) => {
+                self.write_text(r#"{"enum":"#)
+                    .open_named_object(name)
+                    .write_text(r#","variants":["#);
+                while let [(variant, data), rest @ ..] = variants {
+                    match data {
+                        None => self.write_snake_case_string(variant),
+                        Some(data) => self
+                            .write_text(r#"{"name":"#)
+                            .write_snake_case_string(variant)
+                            .write_text(r#","type":"#)
+                            .write_type(*data)
+                            .write_text("}"),
+                    }
+                    .write_separator(rest);
+                    variants = rest;
+                }
+                self.write_text("]}}")
+            }
+            Type::Tuple(elements) => self
+                .write_text(r#"{"tuple":["#)
+                .write_types(elements)
+                .write_text("]}"),
         }
     }
 }

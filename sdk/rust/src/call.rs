@@ -3,6 +3,7 @@
 use alloc::vec::Vec;
 use core::marker::PhantomData;
 
+use crate::view_guard::refuse_in_view;
 use crate::{ContractError, Data, Name, SdkError, abort, host};
 
 /// An action with its encoded arguments. `R` is the type of its return value.
@@ -16,6 +17,7 @@ use crate::{ContractError, Data, Name, SdkError, abort, host};
 pub struct Call<R> {
     pub(crate) action: &'static str,
     pub(crate) arguments: Vec<u8>,
+    pub(crate) is_view: bool,
     return_type: PhantomData<fn() -> R>,
 }
 
@@ -25,6 +27,7 @@ impl<R: Data> Call<R> {
         Self {
             action,
             arguments: Vec::new(),
+            is_view: false,
             return_type: PhantomData,
         }
     }
@@ -35,14 +38,24 @@ impl<R: Data> Call<R> {
         self
     }
 
-    /// Runs the action on `contract`. If it fails, the whole transaction fails.
+    /// Marks the called function as a view, which another view may call.
+    pub fn set_view(mut self, is_view: bool) -> Self {
+        self.is_view = is_view;
+        self
+    }
+
+    /// Runs the action on `contract` and discards its return value.
     ///
-    /// A call after a draw fails too, and so does a draw in the called contract.
-    pub fn invoke(&self, contract: &Name) -> R {
+    /// Before a draw, it runs at once, and its failure fails the transaction. After a draw, it runs
+    /// when this action has returned, within the reserved fuel, and its failure drops only its own
+    /// effects. That needs protocol version 2.
+    pub fn send_to(&self, contract: &Name) {
+        if !self.is_view {
+            refuse_in_view("call an action");
+        }
         let contract = contract.as_str();
-        // SAFETY: the three ranges are live slices, and `read_call_result` follows the
-        // `output, capacity` convention.
-        let return_value = unsafe {
+        // SAFETY: the three ranges are live slices.
+        unsafe {
             host::call_contract(
                 contract.as_ptr(),
                 contract.len(),
@@ -51,6 +64,16 @@ impl<R: Data> Call<R> {
                 self.arguments.as_ptr(),
                 self.arguments.len(),
             );
+        }
+    }
+
+    /// Runs the action on `contract`. If it fails or draws, the whole transaction fails.
+    ///
+    /// After a draw there is no return value, so use [`send_to`](Self::send_to) there.
+    pub fn invoke(&self, contract: &Name) -> R {
+        self.send_to(contract);
+        // SAFETY: `read_call_result` follows the `output, capacity` convention.
+        let return_value = unsafe {
             host::read_result(
                 |output, capacity| host::read_call_result(output, capacity),
                 R::from_bytes,

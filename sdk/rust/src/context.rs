@@ -1,5 +1,6 @@
 //! What a contract can learn about its transaction, and the events that it adds to the receipt.
 
+use crate::view_guard::refuse_in_view;
 use crate::{Data, Name, SdkError, abort, host};
 
 /// Returns the account that signed the transaction, also inside a nested call.
@@ -7,6 +8,7 @@ use crate::{Data, Name, SdkError, abort, host};
 /// An action that spends the sender's assets uses [`get_direct_sender`] instead.
 #[inline]
 pub fn get_sender() -> Name {
+    refuse_in_view("ask for the sender");
     // SAFETY: `output` has room for `capacity` bytes.
     Name::read_from_host(|output, capacity| unsafe { host::get_sender(output, capacity) })
         .unwrap_or_else(|| unreachable!())
@@ -76,6 +78,7 @@ pub trait Event: Data {
 
     /// Adds the event to the receipt.
     fn emit(&self) {
+        refuse_in_view("emit an event");
         let (name, data) = (Self::NAME.as_str(), self.to_bytes());
         // SAFETY: both ranges are live slices.
         unsafe { host::emit_event(name.as_ptr(), name.len(), data.as_ptr(), data.len()) }

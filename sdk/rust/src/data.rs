@@ -1,5 +1,6 @@
 //! The Borsh encoding of arguments, return values, events and rows.
 
+use alloc::collections::BTreeMap;
 use alloc::string::String;
 use alloc::vec::Vec;
 
@@ -143,5 +144,50 @@ impl<T: Data, const LENGTH: usize> Data for [T; LENGTH] {
     fn decode(input: &mut &[u8]) -> Option<Self> {
         let elements: Option<Vec<T>> = (0..LENGTH).map(|_| T::decode(input)).collect();
         elements?.try_into().ok()
+    }
+}
+
+macro_rules! implement_tuple {
+    ($($element:ident $index:tt),*) => {
+        impl<$($element: Data),*> Data for ($($element,)*) {
+            const TYPE: Type = Type::Tuple(&[$($element::TYPE),*]);
+
+            fn encode(&self, output: &mut Vec<u8>) {
+                $(self.$index.encode(output);)*
+            }
+
+            fn decode(input: &mut &[u8]) -> Option<Self> {
+                Some(($($element::decode(input)?,)*))
+            }
+        }
+    };
+}
+
+implement_tuple!(A 0, B 1);
+implement_tuple!(A 0, B 1, C 2);
+implement_tuple!(A 0, B 1, C 2, D 3);
+implement_tuple!(A 0, B 1, C 2, D 3, E 4);
+implement_tuple!(A 0, B 1, C 2, D 3, E 4, F 5);
+
+/// A list of pairs. Decoding accepts any order and refuses a repeated key.
+impl<K: Data + Ord, V: Data> Data for BTreeMap<K, V> {
+    const TYPE: Type = <Vec<(K, V)>>::TYPE;
+
+    fn encode(&self, output: &mut Vec<u8>) {
+        encode_length(self.len(), output);
+        for (key, value) in self {
+            key.encode(output);
+            value.encode(output);
+        }
+    }
+
+    fn decode(input: &mut &[u8]) -> Option<Self> {
+        let mut map = Self::new();
+        for _ in 0..u32::decode(input)? {
+            if map.insert(K::decode(input)?, V::decode(input)?).is_some() {
+                return None;
+            }
+        }
+        Some(map)
     }
 }

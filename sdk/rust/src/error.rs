@@ -47,12 +47,18 @@ pub trait OrOverflow<T> {
 }
 
 impl<T> OrOverflow<T> for Option<T> {
+    #[cfg_attr(not(meterchain_protocol_1), track_caller)]
     fn or_overflow(self) -> T {
+        #[cfg(not(meterchain_protocol_1))]
+        if self.is_none() {
+            crate::log!("overflow at {}", core::panic::Location::caller());
+        }
         self.unwrap_or_else(|| abort_overflow())
     }
 }
 
 impl<T> OrOverflow<T> for Result<T, core::num::TryFromIntError> {
+    #[cfg_attr(not(meterchain_protocol_1), track_caller)]
     fn or_overflow(self) -> T {
         self.ok().or_overflow()
     }

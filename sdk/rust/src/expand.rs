@@ -16,10 +16,26 @@ macro_rules! __declare_in_abi {
 #[doc(hidden)]
 #[macro_export]
 macro_rules! __expand_action {
-    ($(#[$attribute:meta])* $visibility:vis fn $name:ident($($parameters:tt)*) $body:block) => {
-        $crate::__expand_action!($visibility fn $name($($parameters)*) -> () {});
+    ($($item:tt)*) => { $crate::__expand_function!(false $($item)*); };
+}
+
+#[doc(hidden)]
+#[macro_export]
+macro_rules! __expand_view {
+    ($($item:tt)*) => { $crate::__expand_function!(true $($item)*); };
+}
+
+#[doc(hidden)]
+#[macro_export]
+macro_rules! __expand_function {
+    (
+        $is_view:literal
+        $(#[$attribute:meta])* $visibility:vis fn $name:ident($($parameters:tt)*) $body:block
+    ) => {
+        $crate::__expand_function!($is_view $visibility fn $name($($parameters)*) -> () {});
     };
     (
+        $is_view:literal
         $(#[$attribute:meta])*
         $visibility:vis fn $name:ident($($parameter:ident: $parameter_type:ty),* $(,)?)
             -> $output:ty $body:block
@@ -35,11 +51,14 @@ macro_rules! __expand_action {
             $visibility fn call(
                 $($parameter: $parameter_type),*
             ) -> $crate::Call<<$output as $crate::ActionOutput>::Value> {
-                $crate::Call::new(stringify!($name))$(.with_argument(&$parameter))*
+                $crate::Call::new(stringify!($name)).set_view($is_view)$(.with_argument(&$parameter))*
             }
 
             #[$crate::__export(export_name = stringify!($name))]
             extern "C" fn run_export() {
+                if $is_view {
+                    $crate::enter_view();
+                }
                 $crate::read_arguments(|mut input| {
                     let input = &mut input;
                     $(let $parameter = $crate::decode_argument::<$parameter_type>(input);)*
@@ -56,10 +75,11 @@ macro_rules! __expand_action {
             stringify!($name),
             &[$((stringify!($parameter), <$parameter_type as $crate::Data>::TYPE)),*],
             <<$output as $crate::ActionOutput>::Value as $crate::Data>::TYPE,
+            $is_view,
         ));
     };
     ($($item:tt)*) => {
-        compile_error!("#[action] needs a non-generic function with `name: Type` parameters");
+        compile_error!("#[action] and #[view] need a non-generic function with `name: Type` parameters");
     };
 }
 
@@ -121,11 +141,85 @@ macro_rules! __expand_data {
 
         const _: () = assert!([$($name::$variant),+].len() <= 256, "more than 256 variants");
     };
+    (
+        $(#[$attribute:meta])* $visibility:vis enum $name:ident {
+            $(
+                $(#[$variant_attribute:meta])* $variant:ident
+                $(($($(#[$element_attribute:meta])* $element_type:ty),+ $(,)?))?
+                $({ $($(#[$field_attribute:meta])* $field:ident: $field_type:ty),+ $(,)? })?
+            ),+ $(,)?
+        }
+    ) => {
+        const _: () = {
+            // The representation limits the variants to 256.
+            #[repr(u8)]
+            enum __Tag { $($variant),+ }
+
+            #[allow(irrefutable_let_patterns)]
+            impl $crate::Data for $name {
+                const TYPE: $crate::abi::Type = $crate::abi::Type::DataEnum(
+                    stringify!($name),
+                    &[$((
+                        stringify!($variant),
+                        $crate::__expand_variant!(
+                            @type $variant $(($($element_type),+))? $({ $($field: $field_type),+ })?
+                        ),
+                    )),+],
+                );
+
+                fn encode(&self, output: &mut $crate::prelude::Vec<u8>) {
+                    output.push(match self { $(Self::$variant { .. } => __Tag::$variant as u8),+ });
+                    $(
+                        $($crate::__expand_variant!(@encode self output $variant [] $($element_type,)+);)?
+                        $(if let Self::$variant { $($field),+ } = self {
+                            $($crate::Data::encode($field, output);)+
+                        })?
+                    )+
+                }
+
+                fn decode(input: &mut &[u8]) -> ::core::option::Option<Self> {
+                    let tag = <u8 as $crate::Data>::decode(input)?;
+                    $(if tag == __Tag::$variant as u8 {
+                        return Some(Self::$variant
+                            $(($(<$element_type as $crate::Data>::decode(input)?),+))?
+                            $({ $($field: $crate::Data::decode(input)?),+ })?
+                        );
+                    })+
+                    None
+                }
+            }
+        };
+    };
     ($($item:tt)*) => {
         compile_error!(
             "this derive needs a non-generic struct with at least one named field, \
-             or an enum whose variants have neither data nor explicit values"
+             or a non-generic enum without explicit values"
         );
+    };
+}
+
+#[doc(hidden)]
+#[macro_export]
+macro_rules! __expand_variant {
+    (@type $variant:ident) => { None };
+    (@type $variant:ident ($element_type:ty)) => { Some(<$element_type as $crate::Data>::TYPE) };
+    (@type $variant:ident ($($element_type:ty),+)) => {
+        Some($crate::abi::Type::Tuple(&[$(<$element_type as $crate::Data>::TYPE),+]))
+    };
+    (@type $variant:ident { $($field:ident: $field_type:ty),+ }) => {
+        Some($crate::abi::Type::Struct(
+            stringify!($variant),
+            &[$((stringify!($field), <$field_type as $crate::Data>::TYPE)),+],
+        ))
+    };
+    // Hygiene makes the `element` of each step a distinct variable.
+    (@encode $value:tt $output:tt $variant:ident [$($bound:ident)*] $first:ty, $($rest:ty,)*) => {
+        $crate::__expand_variant!(@encode $value $output $variant [$($bound)* element] $($rest,)*)
+    };
+    (@encode $value:tt $output:tt $variant:ident [$($bound:ident)*]) => {
+        if let Self::$variant($($bound),*) = $value {
+            $($crate::Data::encode($bound, $output);)*
+        }
     };
 }
 

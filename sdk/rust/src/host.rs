@@ -20,7 +20,7 @@ macro_rules! declare_imports {
         )*
     };
     (@native safe $($function:tt)*) => { pub $($function)* };
-    (@native unsafe $($function:tt)*) => { pub unsafe $($function)* };
+    (@native unsafe $($function:tt)*) => { #[allow(dead_code)] pub unsafe $($function)* };
 }
 
 declare_imports! {
@@ -52,6 +52,17 @@ declare_imports! {
         args: *const u8, args_len: usize
     ) -> isize;
     unsafe fn read_call_result(output: *mut u8, capacity: usize) -> isize;
+    // Protocol version 2. A module imports only the functions that it calls.
+    unsafe fn compute_sha256(input: *const u8, input_len: usize, output: *mut u8);
+    unsafe fn verify_ed25519(
+        public_key: *const u8, signature: *const u8, message: *const u8, message_len: usize
+    ) -> u32;
+    unsafe fn debug_log(message: *const u8, message_len: usize);
+    unsafe fn abort_panic(message: *const u8, message_len: usize);
+    unsafe fn get_previous_key(
+        prefix: *const u8, prefix_len: usize, before: *const u8, before_len: isize,
+        output: *mut u8, capacity: usize
+    ) -> isize;
 }
 
 /// Results up to this length are read on the stack, with one host call.

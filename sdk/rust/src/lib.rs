@@ -36,10 +36,13 @@ extern crate std;
 pub mod abi;
 mod call;
 mod context;
+mod crypto;
 mod data;
+mod debug_log;
 mod error;
 mod expand;
 mod host;
+mod index;
 mod name;
 #[cfg(target_arch = "wasm32")]
 mod panic;
@@ -49,15 +52,18 @@ mod runtime;
 mod table;
 #[cfg(not(target_arch = "wasm32"))]
 pub mod testing;
+mod view_guard;
 
 pub use call::Call;
 pub use context::{
     Event, get_caller, get_contract, get_cpu_us, get_direct_sender, get_height, get_sender,
     get_slot, get_time_us, has_account,
 };
+pub use crypto::{compute_sha256, verify_ed25519};
 pub use data::Data;
 pub use error::{ContractError, OrOverflow, SdkError, abort, abort_overflow};
-pub use meterchain_sdk_macros::{ContractError, Data, Event, action, table};
+pub use index::{AnyIndex, Index, IndexedTable};
+pub use meterchain_sdk_macros::{ContractError, Data, Event, action, table, view};
 pub use name::Name;
 pub use random::{
     Generator, Random, RevealStatus, RevealTicket, SeededGenerator, get_block_seed, reserve_fuel,
@@ -68,17 +74,20 @@ pub use table::{Key, KeyPart, KeyPrefix, Rows, Table};
 pub use call::{ActionOutput, decode_argument, finish_arguments, read_arguments, return_output};
 #[doc(hidden)]
 pub use meterchain_sdk_macros::__export;
+#[doc(hidden)]
+pub use {debug_log::write_log, view_guard::enter_view};
 
 /// Everything that a typical contract uses.
 pub mod prelude {
+    pub use alloc::collections::BTreeMap;
     pub use alloc::string::{String, ToString};
     pub use alloc::vec::Vec;
     pub use alloc::{format, vec};
 
     pub use crate::{
-        Call, ContractError, Data, Event, Generator, Name, OrOverflow, Random, RevealStatus,
-        RevealTicket, SeededGenerator, Table, abort, action, get_caller, get_contract, get_cpu_us,
-        get_direct_sender, get_height, get_sender, get_slot, get_time_us, has_account,
-        reserve_fuel, table,
+        Call, ContractError, Data, Event, Generator, Index, IndexedTable, Name, OrOverflow, Random,
+        RevealStatus, RevealTicket, SeededGenerator, Table, abort, action, compute_sha256,
+        get_caller, get_contract, get_cpu_us, get_direct_sender, get_height, get_sender, get_slot,
+        get_time_us, has_account, log, reserve_fuel, table, verify_ed25519, view,
     };
 }

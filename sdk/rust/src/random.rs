@@ -1,5 +1,6 @@
 //! Randomness: immediate draws, and pay-then-reveal tickets for valuable prizes.
 
+use crate::view_guard::refuse_in_view;
 use crate::{Data, SdkError, abort, get_height, host};
 
 /// The most bytes that one `draw_random` call returns.
@@ -36,6 +37,7 @@ pub trait Random {
 /// Otherwise a player can choose a limit at which only the losing paths fail.
 #[inline]
 pub fn reserve_fuel(fuel: u64) -> Generator {
+    refuse_in_view("draw");
     host::reserve_fuel(fuel);
     Generator(())
 }

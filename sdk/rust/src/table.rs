@@ -1,13 +1,15 @@
 //! Typed tables over the contract's rows.
 
+use alloc::string::String;
 use alloc::vec::Vec;
 use core::marker::PhantomData;
 
 use crate::abi::{Declaration, Type};
 use crate::data::INITIAL_BUFFER_BYTES;
+use crate::view_guard::refuse_in_view;
 use crate::{Data, Name, SdkError, abort, host};
 
-/// One part of a key: an integer, a `bool`, a [`Name`] or a byte array.
+/// One part of a key: an integer, a `bool`, a [`Name`], a `String` or a byte array.
 ///
 /// The byte order of the encodings equals the order of the values.
 pub trait KeyPart: Data {
@@ -55,6 +57,30 @@ impl KeyPart for Name {
     fn decode_part(input: &mut &[u8]) -> Option<Self> {
         let length = input.iter().position(|byte| *byte == 0)?;
         Self::parse(&input.split_off(..=length)?[..length])
+    }
+}
+
+/// The bytes 0 and 1 become `1, 1` and `1, 2`, so that a zero byte can end the part.
+impl KeyPart for String {
+    fn encode_part(&self, output: &mut Vec<u8>) {
+        for byte in self.bytes() {
+            match byte {
+                0 | 1 => output.extend_from_slice(&[1, byte + 1]),
+                _ => output.push(byte),
+            }
+        }
+        output.push(0);
+    }
+
+    fn decode_part(input: &mut &[u8]) -> Option<Self> {
+        let mut bytes = Vec::new();
+        loop {
+            bytes.push(match u8::decode(input)? {
+                0 => return Self::from_utf8(bytes).ok(),
+                1 => u8::decode(input).filter(|byte| matches!(byte, 1 | 2))? - 1,
+                byte => byte,
+            });
+        }
     }
 }
 
@@ -119,9 +145,9 @@ impl<A: KeyPart, B: KeyPart, C: KeyPart, D> KeyPrefix<(A, B, C, D)> for (A, B, C
 /// A persistent map, ordered by key. Declare it as a constant with the `#[table]` attribute.
 ///
 /// Reading a row that does not decode as `V` aborts with [`SdkError::InvalidRow`], so an upgrade
-/// that changes `V` needs a new table.
+/// that changes `V` needs a new table, unless it appends a variant to an enum.
 pub struct Table<K, V> {
-    name: &'static str,
+    pub(crate) name: &'static str,
     row_type: PhantomData<fn() -> (K, V)>,
 }
 
@@ -136,7 +162,7 @@ impl<K: Key, V: Data> Table<K, V> {
 
     #[doc(hidden)]
     pub const fn get_declaration(&self) -> Declaration {
-        Declaration::Table(self.name, K::PART_TYPES, V::TYPE)
+        Declaration::Table(self.name, [K::PART_TYPES, &[]], V::TYPE)
     }
 
     /// Returns the value stored at `key`.
@@ -178,26 +204,25 @@ impl<K: Key, V: Data> Table<K, V> {
     /// Removes the row at `key`, if there is one.
     #[inline]
     pub fn remove(&self, key: &K) {
-        let row_key = self.encode_row_key(key);
-        // SAFETY: the range is a live slice.
-        unsafe { host::remove_row(row_key.as_ptr(), row_key.len()) }
+        remove_value(&self.encode_row_key(key));
     }
 
     /// Iterates over all rows in key order. Each row costs fuel, so bound the iteration.
     pub fn iter(&self) -> Rows<K, V> {
-        self.iter_from(&())
+        self.scan_rows(self.encode_row_key(&()))
     }
 
     /// Iterates in key order over the rows whose leading key parts equal `prefix`.
     pub fn iter_prefix(&self, prefix: &impl KeyPrefix<K>) -> Rows<K, V> {
-        self.iter_from(prefix)
+        self.scan_rows(self.encode_row_key(prefix))
     }
 
-    fn iter_from(&self, prefix: &impl Key) -> Rows<K, V> {
+    pub(crate) fn scan_rows(&self, prefix: Vec<u8>) -> Rows<K, V> {
         Rows {
             table: Self::new(self.name),
-            prefix: self.encode_row_key(prefix),
-            previous_key: None,
+            prefix,
+            lower_bound: None,
+            upper_bound: None,
         }
     }
 
@@ -222,25 +247,87 @@ fn read_value<V: Data>(row_key: &[u8]) -> Option<V> {
     Some(value.unwrap_or_else(|| abort(SdkError::InvalidRow)))
 }
 
-fn write_value(row_key: &[u8], value: &impl Data) {
+pub(crate) fn write_value(row_key: &[u8], value: &impl Data) {
+    refuse_in_view("write a row");
     let bytes = value.to_bytes();
     // SAFETY: both ranges are live slices.
     unsafe { host::set_row(row_key.as_ptr(), row_key.len(), bytes.as_ptr(), bytes.len()) }
 }
 
+#[inline]
+pub(crate) fn remove_value(row_key: &[u8]) {
+    refuse_in_view("remove a row");
+    // SAFETY: the range is a live slice.
+    unsafe { host::remove_row(row_key.as_ptr(), row_key.len()) }
+}
+
 /// An iterator over rows. The table may be changed during the iteration.
+///
+/// `rev` iterates from the last row, which needs protocol version 2.
 pub struct Rows<K, V> {
     table: Table<K, V>,
     prefix: Vec<u8>,
-    previous_key: Option<Vec<u8>>,
+    /// The remaining rows lie strictly between these keys.
+    lower_bound: Option<Vec<u8>>,
+    upper_bound: Option<Vec<u8>>,
 }
 
 impl<K: Key, V: Data> Rows<K, V> {
     /// Skips the rows up to and including `key` without reading them.
     #[must_use]
     pub fn start_after(mut self, key: &K) -> Self {
-        self.previous_key = Some(self.table.encode_row_key(key));
+        self.lower_bound = Some(self.table.encode_row_key(key));
         self
+    }
+
+    /// Skips the rows from `key` on without reading them.
+    #[must_use]
+    pub fn end_before(mut self, key: &K) -> Self {
+        self.upper_bound = Some(self.table.encode_row_key(key));
+        self
+    }
+
+    /// Returns the first remaining key, or with `IS_REVERSE` the last.
+    fn find_key<const IS_REVERSE: bool>(&self) -> Option<Vec<u8>> {
+        let bound = if IS_REVERSE {
+            &self.upper_bound
+        } else {
+            &self.lower_bound
+        };
+        let (cursor, cursor_len) = match bound {
+            Some(key) => (key.as_ptr(), key.len().cast_signed()),
+            None => (core::ptr::null(), -1),
+        };
+        let (prefix, prefix_len) = (self.prefix.as_ptr(), self.prefix.len());
+        // SAFETY: the ranges are live slices, and both functions follow the `output, capacity`
+        // convention.
+        let row_key = unsafe {
+            host::read_result(
+                |output, capacity| {
+                    if IS_REVERSE {
+                        host::get_previous_key(
+                            prefix, prefix_len, cursor, cursor_len, output, capacity,
+                        )
+                    } else {
+                        host::get_next_key(prefix, prefix_len, cursor, cursor_len, output, capacity)
+                    }
+                },
+                <[u8]>::to_vec,
+            )
+        };
+        row_key.filter(|key| match IS_REVERSE {
+            true => self.lower_bound.as_ref().is_none_or(|bound| key > bound),
+            false => self.upper_bound.as_ref().is_none_or(|bound| key < bound),
+        })
+    }
+
+    fn read_row(&self, row_key: &[u8]) -> Option<(K, V)> {
+        let mut parts = &row_key[self.table.name.len() + 1..];
+        let key = K::decode_key(&mut parts).filter(|_| parts.is_empty());
+        Some((
+            key.unwrap_or_else(|| abort(SdkError::InvalidRow)),
+            read_value(row_key)?,
+        ))
     }
 }
 
@@ -248,34 +335,18 @@ impl<K: Key, V: Data> Iterator for Rows<K, V> {
     type Item = (K, V);
 
     fn next(&mut self) -> Option<(K, V)> {
-        let (after, after_len) = match &self.previous_key {
-            Some(key) => (key.as_ptr(), key.len().cast_signed()),
-            None => (core::ptr::null(), -1),
-        };
-        // SAFETY: the ranges are live slices, and `get_next_key` follows the `output, capacity`
-        // convention.
-        let row_key = unsafe {
-            host::read_result(
-                |output, capacity| {
-                    host::get_next_key(
-                        self.prefix.as_ptr(),
-                        self.prefix.len(),
-                        after,
-                        after_len,
-                        output,
-                        capacity,
-                    )
-                },
-                <[u8]>::to_vec,
-            )
-        }?;
-        let mut parts = &row_key[self.table.name.len() + 1..];
-        let key = K::decode_key(&mut parts).filter(|_| parts.is_empty());
-        let row = (
-            key.unwrap_or_else(|| abort(SdkError::InvalidRow)),
-            read_value(&row_key)?,
-        );
-        self.previous_key = Some(row_key);
-        Some(row)
+        let row_key = self.find_key::<false>()?;
+        let row = self.read_row(&row_key);
+        self.lower_bound = Some(row_key);
+        row
+    }
+}
+
+impl<K: Key, V: Data> DoubleEndedIterator for Rows<K, V> {
+    fn next_back(&mut self) -> Option<(K, V)> {
+        let row_key = self.find_key::<true>()?;
+        let row = self.read_row(&row_key);
+        self.upper_bound = Some(row_key);
+        row
     }
 }

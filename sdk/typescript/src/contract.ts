@@ -1,7 +1,7 @@
 import { hex } from "@scure/base";
 
 import { encodeRowKey, encodeValue, parseKeyParts } from "./abi/encode.js";
-import { parseValue } from "./abi/parse.js";
+import { formatJson, parseValue } from "./abi/parse.js";
 import {
   type Abi,
   type AbiRecord,
@@ -17,7 +17,7 @@ import {
 } from "./abi/schema.js";
 import type { Client, SendOptions } from "./client.js";
 import type { DeploymentCache } from "./deployments.js";
-import { AbiError, ApiError, UndecodableResultError } from "./errors.js";
+import { AbiError, ApiError, ExecutionError, UndecodableResultError } from "./errors.js";
 import type { Signer } from "./keys.js";
 import type { Action, Proof, Receipt } from "./models.js";
 import { type StateRootSource, verifyRowProof } from "./proof.js";
@@ -27,6 +27,9 @@ import type { Transport } from "./transport.js";
 const MAX_PAGE_SIZE = 1_000;
 
 type ActionName<A extends Abi> = DeclaredName<A, "actions">;
+type ViewName<A extends Abi> = Abi extends A
+  ? string
+  : Extract<A["actions"][number], { is_view: true }>["name"];
 type TableName<A extends Abi> = DeclaredName<A, "tables">;
 type EventName<A extends Abi> = DeclaredName<A, "events">;
 type KeyInput<A extends Abi, Name> = AbiTuple<Declaration<A, "tables", Name>["key"], bigint | number>;
@@ -104,6 +107,20 @@ export class Contract<A extends Abi = Abi> {
     return { value: this.getReturnValue(receipt, action), receipt };
   }
 
+  /** Runs a view on a node's final state. It needs no sender and costs nothing. */
+  async callView<Name extends ViewName<A>>(
+    view: Name,
+    args: ActionArgs<A, Name>,
+  ): Promise<ActionResult<A, Name>> {
+    if (!getDeclaration(this.abi, "actions", view).is_view)
+      throw new AbiError(`expected a view, got the action ${view}`);
+    const body = { contract: this.name, action: view, args: this.createAction(view, args).args };
+    const receipt = await this.#transport.requestAnyNode<Receipt>({ path: "v1/simulate", body });
+    if (receipt.outcome !== "executed") throw new ExecutionError(receipt, false);
+    const { returns } = getDeclaration(this.abi, "actions", view);
+    return parseField(returns, receipt.return_value, receipt.return_value_hex, view) as ActionResult<A, Name>;
+  }
+
   /** Decodes the return value in `receipt`, which is of an executed call of `action`. */
   getReturnValue<Name extends ActionName<A>>(receipt: Receipt, action: Name): ActionResult<A, Name> {
     const { returns } = getDeclaration(this.abi, "actions", action);
@@ -172,7 +189,7 @@ export class Contract<A extends Abi = Abi> {
     { prefix, after, limit = Infinity }: RowRange<A, Name> = {},
   ): AsyncGenerator<Row<A, Name>> {
     const table = getDeclaration(this.abi, "tables", tableName);
-    const prefixText = formatKeyParts(parseKeyParts(table, prefix ?? [], false));
+    const prefixText = formatKeyParts(table, parseKeyParts(table, prefix ?? [], false));
     let cursor: string | null | undefined = after && hex.encode(encodeRowKey(table, after));
     for (let remainingCount = limit; remainingCount > 0 && cursor !== null;) {
       const query = { prefix: prefixText, cursor, limit: Math.min(remainingCount, MAX_PAGE_SIZE) };
@@ -188,7 +205,7 @@ export class Contract<A extends Abi = Abi> {
 
   async #requestRow(table: AbiTable, key: unknown, proof: boolean) {
     type RowResponse = Partial<JsonRow> & { height: number; proof: Proof };
-    const path = `${this.#getRowsPath(table)}/${formatKeyParts(parseKeyParts(table, key, true))}`;
+    const path = `${this.#getRowsPath(table)}/${encodeURIComponent(formatKeyParts(table, parseKeyParts(table, key, true)))}`;
     try {
       return await this.#transport.requestAnyNode<RowResponse>({ path, query: { proof } });
     } catch (error) {
@@ -231,7 +248,8 @@ function parseField(type: AbiType, value: unknown, undecodedHex: string | undefi
   return parseValue(type, value, path);
 }
 
-/** Checked key parts need no escaping in a URL. */
-function formatKeyParts(parts: unknown[]): string {
+function formatKeyParts(table: AbiTable, parts: unknown[]): string {
+  // Only a string can contain a comma.
+  if (table.key.includes("string")) return formatJson(parts);
   return parts.map((part) => (part instanceof Uint8Array ? hex.encode(part) : String(part))).join(",");
 }

@@ -1,7 +1,7 @@
 export { decodeValue } from "./abi/decode.js";
 export { encodeRowKey, encodeValue } from "./abi/encode.js";
 export { formatJson, isName, parseValue } from "./abi/parse.js";
-export type { Abi, AbiField, AbiTable, AbiType, AbiValue } from "./abi/schema.js";
+export type { Abi, AbiField, AbiTable, AbiType, AbiValue, AbiVariant } from "./abi/schema.js";
 export { computeUsage, createAddKeyAction, createRemoveKeyAction, createSetKeysAction } from "./account.js";
 export { Client, type SendOptions } from "./client.js";
 export type { ActionArgs, ActionResult, Contract, EventData, Row, RowRange, RowValue } from "./contract.js";

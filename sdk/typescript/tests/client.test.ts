@@ -43,6 +43,21 @@ beforeAll(async () => {
 
 const getStateRoot = async (height: number) => (await client.getBlockSummary(height)).state_root;
 
+test("a view needs no sender", async () => {
+  expect(await echo.callView("view_value", { value: 7 })).toBe(7n);
+  await expect(echo.callView("post_note", { text: "" })).rejects.toThrow("expected a view");
+});
+
+test("a string key with separators and control characters is read, scanned and proven", async () => {
+  await echo.callAction(await client.getDevnetSigner("player0"), "post_note", { text: "found" });
+  const key = ["a, b/%\0\x01", 7];
+  expect(await echo.getProvenRow("string_keys", key, getStateRoot)).toBe("found");
+  expect(await collectItems(echo.scanRows("string_keys", { prefix: [key[0]] }))).toEqual([
+    { key, value: "found" },
+  ]);
+  expect(await collectItems(echo.scanRows("string_keys", { prefix: ["a"] }))).toEqual([]);
+});
+
 test.each([...VALUE_VECTORS.entries()])(
   "the Rust code agrees on vector %i",
   async (index, [, value, bytes]) => {

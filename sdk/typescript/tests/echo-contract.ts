@@ -8,6 +8,10 @@ import loadWabt from "wabt";
 
 import type { Devnet } from "./devnet.js";
 
+export const MOVE_TYPE = {
+  enum: { name: "Move", variants: ["flee", { name: "walk", type: { tuple: ["u8", "string"] } }] },
+} as const;
+
 /** A type, a value and its bytes. The tests check both the client and the node against them. */
 export const VALUE_VECTORS: [AbiType, unknown, string][] = [
   ["bool", true, "01"],
@@ -32,6 +36,9 @@ export const VALUE_VECTORS: [AbiType, unknown, string][] = [
   [{ array: { element: "u8", length: 2 } }, Uint8Array.of(1, 2), "0102"],
   [{ array: { element: { list: "u16" }, length: 2 } }, [[], [1]], "00000000010000000100"],
   [{ enum: { name: "Side", variants: ["heads", "tails"] } }, "tails", "01"],
+  [{ tuple: ["u8", "i64"] }, [1, -1n], `01${"ff".repeat(8)}`],
+  [MOVE_TYPE, "flee", "00"],
+  [MOVE_TYPE, { walk: [2, "a"] }, "01020100000061"],
   [
     {
       struct: {
@@ -51,6 +58,7 @@ const ABI: Abi = {
   version: 1,
   actions: [
     { name: "post_note", args: [{ name: "text", type: "string" }], returns: "string" },
+    { name: "view_value", args: [{ name: "value", type: "u64" }], returns: "u64", is_view: true },
     { name: "return_wrong_type", args: [{ name: "value", type: "u8" }], returns: { option: "u64" } },
     ...VALUE_VECTORS.map(([type], index) => ({
       name: `echo_${index}`,
@@ -60,6 +68,7 @@ const ABI: Abi = {
   ],
   tables: [
     { name: "notes", key: ["u8"], value: "string" },
+    { name: "string_keys", key: ["string", "u8"], value: "string" },
     {
       name: "mixed_keys",
       key: ["name", "i16", "i64", "u128", "bool", { array: { element: "u8", length: 2 } }],
@@ -78,13 +87,15 @@ const SOURCE = `(module
   (memory 1)
   (data (i32.const 0) "noted")
   (data (i32.const 8) "notes\\00\\00")
+  (data (i32.const 65000) "string_keys\\00a, b/%\\01\\01\\01\\02\\00\\07")
   (func $load_args (result i32) (call $read_args (i32.const 16) (i32.const 60000)))
-  (func $echo (export "return_wrong_type") ${VALUE_VECTORS.map((_, index) => `(export "echo_${index}")`).join(" ")}
+  (func $echo (export "return_wrong_type") (export "view_value") ${VALUE_VECTORS.map((_, index) => `(export "echo_${index}")`).join(" ")}
     (call $set_return_value (i32.const 16) (call $load_args)))
   (func (export "post_note")
     (call $echo)
     (call $emit_event (i32.const 0) (i32.const 5) (i32.const 16) (call $load_args))
-    (call $set_row (i32.const 8) (i32.const 7) (i32.const 16) (call $load_args)))
+    (call $set_row (i32.const 8) (i32.const 7) (i32.const 16) (call $load_args))
+    (call $set_row (i32.const 65000) (i32.const 24) (i32.const 16) (call $load_args)))
   (@custom "meterchain.abi" ${JSON.stringify(JSON.stringify(ABI))}))`;
 
 export async function deployEchoContract(devnet: Devnet): Promise<void> {

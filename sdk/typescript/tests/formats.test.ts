@@ -13,12 +13,12 @@ import {
   signTransaction,
 } from "@meterchain/client";
 import { base64, hex } from "@scure/base";
-import { describe, expect, test } from "vitest";
+import { describe, expect, expectTypeOf, test } from "vitest";
 
 import { decodeAccount } from "../src/account.js";
 import { deriveDevnetKey } from "../src/keys.js";
 import { REPOSITORY } from "./devnet.js";
-import { VALUE_VECTORS } from "./echo-contract.js";
+import { MOVE_TYPE, VALUE_VECTORS } from "./echo-contract.js";
 
 function readGolden(name: string): Uint8Array {
   return hex.decode(
@@ -100,6 +100,10 @@ test.each(VALUE_VECTORS)("%j encodes and decodes", (type, value, bytes) => {
   expect(() => decodeValue(type, hex.decode(`${bytes}00`))).toThrow(`expected ${bytes.length / 2} bytes`);
 });
 
+test("an enum with data has a union type", () => {
+  expectTypeOf(decodeValue(MOVE_TYPE, Uint8Array.of(0))).toEqualTypeOf<"flee" | { walk: [number, string] }>();
+});
+
 const LIMIT_TYPE: AbiType = {
   struct: { name: "Limit", fields: [{ name: "count", type: { option: "u8" } }] },
 };
@@ -117,6 +121,8 @@ test.each<[AbiType, unknown, string]>([
   [{ list: "u8" }, [1, 256], "value[1]"],
   [{ list: "u8" }, "abc", "hex string"],
   [{ array: { element: "u8", length: 2 } }, "00", "a length of 2, got 1"],
+  [MOVE_TYPE, "walk", "one of flee, {walk: ...}"],
+  [MOVE_TYPE, { walk: [1] }, "value.walk: expected an array of 2"],
   [LIMIT_TYPE, { cuont: 1 }, 'fields {count}, got "cuont"'],
   [{ list: LIMIT_TYPE }, [{}, { count: -1 }], "value[1].count"],
 ])("%j refuses %s", (type, value, message) => {

@@ -123,6 +123,11 @@ function RowList({ contract, table, prefix }: { contract: Contract; table: AbiTa
 
 /** Reads whole leading key parts, as typed or as copied from the Key column. */
 function parsePrefix(table: AbiTable, text: string): unknown[] {
+  if (table.key.includes("string")) {
+    // A string keeps its letter case and its spaces.
+    if (!/^["[]/.test(text)) return text ? text.split(",") : [];
+    return [JSON.parse(text) as unknown].flat();
+  }
   const parts = text.toLowerCase().match(/[^\s,"[\]]+/g) ?? [];
   return parts.map((part, index) =>
     table.key[index] === "bool" && ["true", "false"].includes(part) ? part === "true" : part,
@@ -139,5 +144,6 @@ function formatType(type: AbiType): string {
   if ("option" in type) return `option<${formatType(type.option)}>`;
   if ("list" in type) return `list<${formatType(type.list)}>`;
   if ("array" in type) return `[${formatType(type.array.element)}; ${type.array.length}]`;
+  if ("tuple" in type) return `(${type.tuple.map(formatType).join(", ")})`;
   return "struct" in type ? type.struct.name : type.enum.name;
 }

@@ -25,6 +25,20 @@ proptest! {
         prop_assert_eq!(left_bytes.cmp(&right_bytes), left.cmp(&right));
         prop_assert_eq!(table.decode_key(&left_bytes).unwrap(), json!(left));
     }
+
+    #[test]
+    fn string_parts_keep_their_order_and_are_prefix_free(
+        left in ("[\\x00-\\x02,é]{0,3}", any::<u8>()),
+        right in ("[\\x00-\\x02,é]{0,3}", any::<u8>()),
+    ) {
+        let table = Table { key: vec![Type::String, Type::U8], ..create_table() };
+        let left_bytes = table.encode_key(&table.parse_key_parts(&json!(left).to_string()).into()).unwrap();
+        let right_bytes = table.encode_key(&json!(right)).unwrap();
+        prop_assert_eq!(left_bytes.cmp(&right_bytes), left.cmp(&right));
+        prop_assert_eq!(table.decode_key(&left_bytes).unwrap(), json!(left));
+        let prefix = table.encode_key_prefix(&[json!(left.0)]).unwrap();
+        prop_assert_eq!(right_bytes.starts_with(&prefix), left.0 == right.0);
+    }
 }
 
 #[test]

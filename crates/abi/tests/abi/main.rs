@@ -1,6 +1,7 @@
 //! Tests of ABI parsing and of the conversions between JSON and bytes.
 
 mod compatibility;
+mod composite_types;
 mod keys;
 mod parsing;
 mod values;

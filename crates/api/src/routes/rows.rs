@@ -37,7 +37,7 @@ pub struct RowOptions {
     params(
         ("name" = schema::Name, Path, example = "arcade"),
         ("table" = String, Path, example = "balances"),
-        ("key" = String, Path, example = "player0", description = "The key parts, separated by commas."),
+        ("key" = String, Path, example = "player0", description = "The key parts, separated by commas or as a JSON array."),
         RowOptions
     ),
     responses((status = OK, body = RowInfo))
@@ -86,7 +86,7 @@ pub async fn get_row(
 pub struct RowRange {
     /// Read the state after this block, which must be one of the last ten minutes.
     height: Option<u64>,
-    /// The leading key parts, separated by commas.
+    /// The leading key parts, separated by commas or as a JSON array.
     prefix: Option<String>,
     /// The `next_cursor` of the previous page.
     #[param(value_type = Option<schema::Hex>)]

@@ -52,8 +52,9 @@ struct SignedRequest {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct UnsignedRequest {
-    #[schema(value_type = schema::Name)]
-    sender: Name,
+    /// Only a view can be called without it.
+    #[schema(value_type = Option<schema::Name>)]
+    sender: Option<Name>,
     #[schema(value_type = schema::Name)]
     contract: Name,
     #[schema(value_type = schema::Name)]
@@ -222,15 +223,25 @@ fn parse_unsigned_request(
         abi_fingerprint,
     } = body.parse_json()?;
     let slot = head.header.slot + 1;
+    let load_abi = || context.abis.load_active_abi(&head.state, contract, slot);
+    let sender = match sender {
+        Some(sender) => sender,
+        // A simulation needs an account, and every contract has one.
+        None if contract != Name::SYSTEM && load_abi()?.get_action(action.as_str())?.is_view => {
+            contract
+        }
+        None => {
+            return Err(ApiError::malformed(format!(
+                "missing field `sender`: {contract}.{action} is not a view"
+            )));
+        }
+    };
     let args = if contract == Name::SYSTEM {
         SystemAction::from_json(action.as_str(), &args.into())
             .map_err(ApiError::malformed)?
             .encode_args()
     } else {
-        context
-            .abis
-            .load_active_abi(&head.state, contract, slot)?
-            .encode_args(action.as_str(), &args.into())?
+        load_abi()?.encode_args(action.as_str(), &args.into())?
     };
     Ok(Transaction {
         sender,

@@ -300,5 +300,10 @@ fn simulation_stores_nothing_and_predicts_no_draw() {
         let body = json!({ "sender": "player7", "contract": "arcade", "action": "roll" });
         let (_, simulation) = send_request(server.build_post("/v1/simulate", body)).await;
         assert_eq!(simulation["warnings"][0]["code"], "insufficient_allowance");
+
+        let body = json!({ "contract": "arcade", "action": "roll" });
+        let (_, response) = send_request(server.build_post("/v1/simulate", body)).await;
+        let message = response["error"]["message"].to_string();
+        assert!(message.contains("arcade.roll is not a view"), "{response}");
     });
 }

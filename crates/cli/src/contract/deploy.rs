@@ -46,9 +46,11 @@ struct Permissions {
 impl DeployOptions {
     pub async fn run(self, output: Output) -> Result<()> {
         let network = self.submit.network.connect().await?;
-        let path = self
-            .module
-            .map_or_else(|| Project::find_current()?.build_module(), Ok)?;
+        let chain = network.client.get_chain().await?;
+        let path = self.module.map_or_else(
+            || Project::find_current()?.build_module(chain.protocol_version),
+            Ok,
+        )?;
         let file_name = path
             .file_stem()
             .and_then(|stem| stem.to_str()?.parse().ok());
@@ -59,11 +61,10 @@ impl DeployOptions {
         let code = read_module(&path)?;
         let code_hash = Hash::of_bytes(&code);
         let is_sent = self.submit.prepare.is_none();
-        let chain = network.client.get_chain().await?;
         if let Some(rules) = Rules::find(chain.protocol_version) {
             meterchain_vm::validate_module(rules, &code).with_context(|| {
                 format!(
-                    "the module is not valid under the chain's protocol version {}",
+                    "the module is not valid under the chain's protocol version {0}; for a Rust project, `contract build --protocol-version {0}` selects it",
                     rules.version
                 )
             })?;

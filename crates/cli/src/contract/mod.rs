@@ -9,10 +9,11 @@ mod query;
 mod scaffold;
 mod serve;
 mod toolchain;
+mod view;
 
 use std::path::PathBuf;
 
-use meterchain_types::{Hash, Name};
+use meterchain_types::{Hash, Name, PROTOCOL_VERSION};
 use serde_json::json;
 
 pub use self::module::check_overflow_protection;
@@ -29,7 +30,11 @@ pub enum ContractCommand {
         name: Name,
     },
     /// Builds the project in the working directory to NAME.wasm, with overflow checks on
-    Build,
+    Build {
+        /// The version of the chain; a build for version 1 has no panic or log messages
+        #[arg(long, value_name = "N", default_value_t = PROTOCOL_VERSION, value_parser = clap::value_parser!(u32).range(1..=i64::from(PROTOCOL_VERSION)))]
+        protocol_version: u32,
+    },
     /// Builds the project and runs its tests on the node's engine
     Test {
         /// Tests this module instead of building one
@@ -42,6 +47,8 @@ pub enum ContractCommand {
     Deploy(deploy::DeployOptions),
     /// Sends an action and waits until it is final
     Call(call::CallOptions),
+    /// Prints the result of a view, which needs no sender and costs nothing
+    View(view::ViewOptions),
     #[command(flatten)]
     Pause(PauseCommand),
     /// Prints a contract's ABI or its rows
@@ -61,8 +68,8 @@ impl ContractCommand {
                 let text = format!("created {name}; next: cd {name} && meterchain contract test");
                 output.print_result(&json!({ "directory": name }), text)
             }
-            Self::Build => {
-                let path = Project::find_current()?.build_module()?;
+            Self::Build { protocol_version } => {
+                let path = Project::find_current()?.build_module(protocol_version)?;
                 let code = std::fs::read(&path)?;
                 let result = json!({ "path": path, "size_bytes": code.len(), "code_hash": Hash::of_bytes(&code) });
                 output.print_result(
@@ -75,12 +82,13 @@ impl ContractCommand {
                 cargo_arguments,
             } => {
                 let project = Project::find_current()?;
-                let module = module.map_or_else(|| project.build_module(), Ok)?;
+                let module = module.map_or_else(|| project.build_module(PROTOCOL_VERSION), Ok)?;
                 project.run_tests(&module, &cargo_arguments, output)?;
                 output.print_result(&json!({ "passed": true }), "the tests passed")
             }
             Self::Deploy(options) => block_on(options.run(output)),
             Self::Call(options) => block_on(options.run(output)),
+            Self::View(options) => block_on(options.run(output)),
             Self::Pause(command) => block_on(command.run(output)),
             Self::Query(options) => block_on(options.run(output)),
             Self::Serve(options) => block_on(options.run(output)),

@@ -87,8 +87,8 @@ impl Project {
         })
     }
 
-    /// Builds and validates `NAME.wasm`, and returns its path.
-    pub fn build_module(&self) -> Result<PathBuf> {
+    /// Builds and validates `NAME.wasm` for a chain on `protocol_version`, and returns its path.
+    pub fn build_module(&self, protocol_version: u32) -> Result<PathBuf> {
         // Once the lock file is current, Cargo does not look for the SDK in a registry. If this
         // fails, a dependency needs the registry anyway.
         create_wasm_cargo_command()?
@@ -97,7 +97,7 @@ impl Project {
             .output()
             .context("cannot run cargo")?;
         let output = self
-            .create_build_command("rustc")?
+            .create_build_command("rustc", protocol_version)?
             .args([
                 "--crate-type=cdylib",
                 "--message-format=json-render-diagnostics",
@@ -106,7 +106,7 @@ impl Project {
             .output()
             .context("cannot run cargo")?;
         ensure!(output.status.success(), "the build of {} failed", self.name);
-        self.report_lossy_casts()?;
+        self.report_lossy_casts(protocol_version)?;
         let artifact = parse_messages(&output.stdout)
             .flat_map(|message| message.filenames)
             .rfind(|path| {
@@ -120,21 +120,21 @@ impl Project {
         Ok(path)
     }
 
-    fn create_build_command(&self, subcommand: &str) -> Result<Command> {
+    fn create_build_command(&self, subcommand: &str, protocol_version: u32) -> Result<Command> {
         let mut command = create_wasm_cargo_command()?;
         command
             .current_dir(&self.directory)
             .args([subcommand, "--lib", "--release", "--target", WASM_TARGET])
             .env(
                 "CARGO_ENCODED_RUSTFLAGS",
-                list_contract_flags(self.is_sdk_only).join("\x1f"),
+                list_contract_flags(self.is_sdk_only, protocol_version).join("\x1f"),
             );
         Ok(command)
     }
 
     /// Prints a warning for each `as` cast that can lose bits, which the compiler does not check.
-    fn report_lossy_casts(&self) -> Result<()> {
-        let output = (self.create_build_command("clippy")?)
+    fn report_lossy_casts(&self, protocol_version: u32) -> Result<()> {
+        let output = (self.create_build_command("clippy", protocol_version)?)
             .args(["--no-deps", "--message-format=json", "--"])
             .args(CAST_LINTS.map(|lint| format!("--warn={lint}")))
             .output()

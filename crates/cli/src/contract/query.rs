@@ -1,6 +1,7 @@
 //! `contract query`: prints a contract's ABI or its rows.
 
 use anyhow::Result;
+use meterchain_abi::Type;
 use meterchain_types::Name;
 use serde_json::{Value, json};
 
@@ -45,9 +46,19 @@ impl QueryOptions {
         let Some(table_name) = &self.table else {
             return print_json(&abi);
         };
-        let (table, key) = (abi.get_table(table_name)?, self.key_parts.join(","));
-        let key_parts = table.parse_key_parts(&key);
-        // Valid parts need no escaping in a URL.
+        let table = abi.get_table(table_name)?;
+        let (key_parts, key) = if table.key.contains(&Type::String) {
+            let parts = table.convert_key_parts(self.key_parts.iter().map(String::as_str));
+            let text = String::from_iter(form_urlencoded::byte_serialize(
+                json!(parts).to_string().as_bytes(),
+            ));
+            // In a path, a plus sign is not a space.
+            (parts, text.replace('+', "%20"))
+        } else {
+            // Valid parts of the other types need no escaping in a URL.
+            let text = self.key_parts.join(",");
+            (table.parse_key_parts(&text), text)
+        };
         table.encode_key_prefix(&key_parts)?;
         let path = format!("/v1/contracts/{}/tables/{table_name}/rows", self.contract);
         if !key_parts.is_empty() && key_parts.len() == table.key.len() {

@@ -20,10 +20,13 @@ const SDK_FILES: &[(&str, &str)] = embed_files!("sdk/rust":
     "src/abi.rs",
     "src/call.rs",
     "src/context.rs",
+    "src/crypto.rs",
     "src/data.rs",
+    "src/debug_log.rs",
     "src/error.rs",
     "src/expand.rs",
     "src/host.rs",
+    "src/index.rs",
     "src/lib.rs",
     "src/name.rs",
     "src/panic.rs",
@@ -34,6 +37,7 @@ const SDK_FILES: &[(&str, &str)] = embed_files!("sdk/rust":
     "src/testing/mod.rs",
     "src/testing/protocol.rs",
     "src/testing/receipt.rs",
+    "src/view_guard.rs",
 );
 
 /// The suffix `.template` hides a file from Cargo and Git in this repository.

@@ -18,6 +18,9 @@ const SDK_ONLY_FLAG: &str = "--cfg=meterchain_sdk_only";
 /// Some crates check for overflow only under debug assertions.
 const DEPENDENCY_FLAG: &str = "-Cdebug-assertions=on";
 
+/// Makes the SDK leave out debug messages, whose host functions version 1 lacks.
+const PROTOCOL_1_FLAG: &str = "--cfg=meterchain_protocol_1";
+
 /// The stack size in [`CONTRACT_FLAGS`].
 pub const STACK_BYTES: i32 = 32_768;
 
@@ -25,13 +28,14 @@ pub const STACK_BYTES: i32 = 32_768;
 const PINNED_RUST_VERSION: &str = "1.96.0";
 
 /// Returns the compiler flags. `is_sdk_only` means a `no_std` contract with no other dependency.
-pub fn list_contract_flags(is_sdk_only: bool) -> Vec<&'static str> {
+pub fn list_contract_flags(is_sdk_only: bool, protocol_version: u32) -> Vec<&'static str> {
     let mode_flag = if is_sdk_only {
         SDK_ONLY_FLAG
     } else {
         DEPENDENCY_FLAG
     };
-    [&CONTRACT_FLAGS[..], &[mode_flag]].concat()
+    let version_flag = (protocol_version == 1).then_some(PROTOCOL_1_FLAG);
+    [&CONTRACT_FLAGS[..], &[mode_flag], version_flag.as_slice()].concat()
 }
 
 /// Returns a `cargo` command of a toolchain that has [`WASM_TARGET`]: the one on `PATH`, or else
@@ -94,7 +98,7 @@ mod tests {
         assert!(script.contains(&format!("RUST_VERSION={PINNED_RUST_VERSION}\n")));
         assert!(script.contains(&format!(
             "CONTRACT_FLAGS='{}'",
-            list_contract_flags(true).join(" ")
+            list_contract_flags(true, 1).join(" ")
         )));
     }
 }

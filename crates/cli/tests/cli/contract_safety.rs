@@ -10,7 +10,7 @@ use crate::support::{Completion, TestDevnet, Workspace};
 const PRELUDE: &str = "#![no_std]\nuse meterchain_sdk::prelude::*;\n";
 const PLAIN_MODULE: &str = "target/wasm32-unknown-unknown/release/contract.wasm";
 
-fn write_source(workspace: &Workspace, project: &str, items: &str) {
+pub fn write_source(workspace: &Workspace, project: &str, items: &str) {
     workspace.write_file(
         &format!("{project}/src/lib.rs"),
         format!("{PRELUDE}{items}"),
@@ -92,6 +92,8 @@ fn no_build_wraps_and_dependencies_can_use_std() {
             };
             assert_eq!(simulate_with(5)["return_value"], "4");
             assert_eq!(simulate_with(0)["error_code"], "arithmetic_overflow");
+            let message = simulate_with(0)["logs"][0]["message"].to_string();
+            assert!(message.contains("src/lib.rs:"), "{message}");
         }
     }
 

@@ -6,6 +6,7 @@ mod backup;
 mod bench;
 mod compatibility;
 mod contract;
+mod contract_features;
 mod contract_safety;
 mod day_behind;
 mod delegation;

@@ -15,13 +15,21 @@ pub fn action(_attribute: TokenStream, item: TokenStream) -> TokenStream {
     TokenStream::from_iter([item.clone(), forward_item("__expand_action", item)])
 }
 
-/// Adds a `const NAME: Table<K, V>` to the ABI, which lets clients read its rows as JSON.
+/// Like [`macro@action`], for a function that only reads. Clients call it without a sender.
+///
+/// A view panics if it writes, emits an event, draws, asks for the sender or calls an action.
+#[proc_macro_attribute]
+pub fn view(_attribute: TokenStream, item: TokenStream) -> TokenStream {
+    TokenStream::from_iter([item.clone(), forward_item("__expand_view", item)])
+}
+
+/// Adds a constant `Table`, `IndexedTable` or `Index` to the ABI, which lets clients read its rows as JSON.
 #[proc_macro_attribute]
 pub fn table(_attribute: TokenStream, item: TokenStream) -> TokenStream {
     TokenStream::from_iter([item.clone(), forward_item("__expand_table", item)])
 }
 
-/// Implements `Data` for a struct with named fields, or for an enum whose variants have no data.
+/// Implements `Data` for a struct with named fields, or for an enum.
 #[proc_macro_derive(Data)]
 pub fn derive_data(item: TokenStream) -> TokenStream {
     forward_item("__expand_data", item)

@@ -106,6 +106,7 @@ impl TestChain {
     /// # Panics
     /// If the action fails after a draw or uses more fuel than it reserved, unless
     /// [`allow_warnings`](Self::allow_warnings) was called. Either lets a player cancel a loss.
+    /// Also if a call after a draw fails.
     #[track_caller]
     pub fn send_call<R: Data>(&mut self, sender: &str, call: Call<R>) -> Receipt<R> {
         let transaction = Transaction {
@@ -119,8 +120,12 @@ impl TestChain {
             seed: self.seed,
             script: mem::take(&mut self.script),
         };
-        let receipt =
-            Receipt::from_execution(self.send_request(RequestKind::Execute, &transaction));
+        let execution = self.send_request(RequestKind::Execute, &transaction);
+        let diagnostics = self.send_request(RequestKind::GetDiagnostics, &());
+        let receipt = Receipt::from_execution(execution, diagnostics);
+        for message in &receipt.logs {
+            std::println!("{}: {message}", call.action);
+        }
         assert!(
             self.allows_warnings || receipt.warnings.is_empty(),
             "action `{}`: {}",
@@ -128,6 +133,14 @@ impl TestChain {
             receipt.warnings.join("; ")
         );
         receipt
+    }
+
+    /// Runs a `#[view]` function of the selected contract.
+    #[track_caller]
+    pub fn call_view<R: Data>(&mut self, call: Call<R>) -> Receipt<R> {
+        assert!(call.is_view, "`{}` is not a view", call.action);
+        let contract = self.contract;
+        self.send_call(contract.as_str(), call)
     }
 
     /// Reports unfair draws in [`Receipt::warnings`] instead of panicking.

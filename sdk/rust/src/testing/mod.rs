@@ -9,4 +9,4 @@ pub mod protocol;
 mod receipt;
 
 pub use chain::TestChain;
-pub use receipt::{EmittedEvent, Outcome, Receipt, STACK_OVERFLOW_HINT};
+pub use receipt::{EmittedEvent, FailedCall, Outcome, Receipt, STACK_OVERFLOW_HINT};

@@ -13,7 +13,7 @@ use std::string::String;
 use std::vec;
 use std::vec::Vec;
 
-use super::{EmittedEvent, Outcome};
+use super::{EmittedEvent, FailedCall, Outcome};
 use crate::{Data, Name};
 
 /// Changes whenever a message does.
@@ -38,6 +38,8 @@ pub enum RequestKind {
     Execute,
     /// [`Name`]; the response is `()`.
     CreateAccount,
+    /// `()`; the response is the [`Diagnostics`] of the latest transaction.
+    GetDiagnostics,
 }
 
 #[derive(Data)]
@@ -84,6 +86,12 @@ pub struct Execution {
     pub return_value: Vec<u8>,
     pub events: Vec<EmittedEvent>,
     pub warnings: Vec<String>,
+}
+
+#[derive(Data, Default)]
+pub struct Diagnostics {
+    pub logs: Vec<String>,
+    pub failed_calls: Vec<FailedCall>,
 }
 
 pub fn write_frame(writer: &mut impl Write, value: &impl Data) -> io::Result<()> {

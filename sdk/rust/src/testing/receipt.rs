@@ -3,7 +3,7 @@
 use std::string::String;
 use std::vec::Vec;
 
-use super::protocol::Execution;
+use super::protocol::{Diagnostics, Execution};
 use crate::{ContractError, Data, Event, Name};
 
 /// Explains the error code `memory_out_of_bounds`.
@@ -31,6 +31,17 @@ pub struct EmittedEvent {
     pub data: Vec<u8>,
 }
 
+/// A call after a draw that failed. The action itself stands.
+#[derive(Data, Clone, Debug, PartialEq, Eq)]
+pub struct FailedCall {
+    /// Its zero-based index among the calls after the draw.
+    pub index: u8,
+    /// See [`Receipt::error_code`].
+    pub error_code: String,
+    /// See [`Receipt::abort_name`].
+    pub abort_name: Option<String>,
+}
+
 /// The result of an action that returns `R`.
 #[derive(Clone, Debug)]
 #[must_use = "the transaction may have failed; call `unwrap` or check `outcome`"]
@@ -51,11 +62,15 @@ pub struct Receipt<R> {
     pub events: Vec<EmittedEvent>,
     /// The ways in which this execution lets a player cancel a losing draw.
     pub warnings: Vec<String>,
+    /// The calls after a draw that failed.
+    pub failed_calls: Vec<FailedCall>,
+    /// The messages of [`log!`](crate::log) and of a panic, from all contracts.
+    pub logs: Vec<String>,
 }
 
 impl<R: Data> Receipt<R> {
     #[track_caller]
-    pub(super) fn from_execution(execution: Execution) -> Self {
+    pub(super) fn from_execution(execution: Execution, diagnostics: Diagnostics) -> Self {
         let Execution {
             outcome,
             error_code,
@@ -82,6 +97,8 @@ impl<R: Data> Receipt<R> {
             return_value,
             events,
             warnings,
+            failed_calls: diagnostics.failed_calls,
+            logs: diagnostics.logs,
         }
     }
 
@@ -95,6 +112,9 @@ impl<R: Data> Receipt<R> {
             let mut cause = self.abort_name.or(self.error_code).unwrap_or_default();
             if cause == "memory_out_of_bounds" {
                 cause += &std::format!(" ({STACK_OVERFLOW_HINT})");
+            }
+            if let Some(message) = self.logs.last() {
+                cause += &std::format!("; the last log message is: {message}");
             }
             panic!(
                 "expected the outcome Executed, got {:?}: {cause}",

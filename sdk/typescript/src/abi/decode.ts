@@ -36,7 +36,11 @@ class Decoder {
     if (type === "name") return parseValue("name", this.#readText("u8"));
     if (typeof type === "string") return this.#readInteger(type);
     if ("option" in type) return this.readValue("bool") ? this.readValue(type.option) : null;
-    if ("enum" in type) return this.#readVariant(type.enum.variants);
+    if ("enum" in type) {
+      const variant = this.#readVariant(type.enum.variants);
+      return typeof variant === "string" ? variant : { [variant.name]: this.readValue(variant.type) };
+    }
+    if ("tuple" in type) return type.tuple.map((element) => this.readValue(element));
     if ("struct" in type) {
       return Object.fromEntries(type.struct.fields.map((field) => [field.name, this.readValue(field.type)]));
     }

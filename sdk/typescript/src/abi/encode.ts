@@ -4,7 +4,14 @@ import { utf8ToBytes } from "@noble/hashes/utils.js";
 
 import { AbiError } from "../errors.js";
 import { parseValue } from "./parse.js";
-import { type AbiTable, type AbiType, getElementType, INTEGER_LAYOUTS, type IntegerType } from "./schema.js";
+import {
+  type AbiTable,
+  type AbiType,
+  findVariantIndex,
+  getElementType,
+  INTEGER_LAYOUTS,
+  type IntegerType,
+} from "./schema.js";
 
 /** Returns the Borsh encoding of `value`, or throws an {@link AbiError} that starts with `path`. */
 export function encodeValue(type: AbiType, value: unknown, path?: string): Uint8Array {
@@ -36,7 +43,10 @@ export function encodeRowKey(table: AbiTable, key: unknown): Uint8Array {
 }
 
 function encodeKeyPart(type: AbiType, part: unknown): Uint8Array {
-  if (type === "name") return utf8ToBytes(`${part as string}\0`);
+  if (type === "name" || type === "string") {
+    // Escaping the bytes 0 and 1 keeps the order and lets a zero byte end the part.
+    return utf8ToBytes(`${(part as string).replaceAll("\x01", "\x01\x02").replaceAll("\0", "\x01\x01")}\0`);
+  }
   const bytes = encodeValue(type, part);
   if (typeof type !== "string" || type === "bool") return bytes;
   const signMask = INTEGER_LAYOUTS[type as IntegerType].isSigned ? 0x80 : 0;
@@ -70,7 +80,14 @@ class Encoder {
       for (const field of type.struct.fields)
         this.writeValue(field.type, (value as Record<string, unknown>)[field.name]);
     } else if ("enum" in type) {
-      this.#writeInteger("u8", type.enum.variants.indexOf(value as string));
+      const tag = findVariantIndex(type.enum.variants, value);
+      const variant = type.enum.variants[tag];
+      this.#writeInteger("u8", tag);
+      if (typeof variant === "object")
+        this.writeValue(variant.type, (value as Record<string, unknown>)[variant.name]);
+    } else if ("tuple" in type) {
+      for (const [index, element] of type.tuple.entries())
+        this.writeValue(element, (value as unknown[])[index]);
     } else {
       const elements = value as unknown[] | Uint8Array;
       if ("list" in type) this.#writeInteger("u32", elements.length);

@@ -7,6 +7,8 @@ import {
   type AbiField,
   type AbiType,
   type AbiValue,
+  type AbiVariant,
+  findVariantIndex,
   getElementType,
   INTEGER_LAYOUTS,
   type IntegerType,
@@ -51,14 +53,22 @@ function parseUntyped(type: AbiType, value: unknown, path: string): unknown {
   if ("option" in type)
     return value === null || value === undefined ? null : parseUntyped(type.option, value, path);
   if ("struct" in type) return parseFields(type.struct.fields, value, path);
-  if ("enum" in type) {
-    const { variants } = type.enum;
-    return (
-      variants.find((variant) => variant === value) ??
-      throwMismatch(path, `one of ${variants.join(", ")}`, value)
-    );
+  if ("enum" in type) return parseVariant(type.enum.variants, value, path);
+  if ("tuple" in type) {
+    if (!Array.isArray(value) || value.length !== type.tuple.length)
+      throwMismatch(path, `an array of ${type.tuple.length} elements`, value);
+    return type.tuple.map((element, index) => parseUntyped(element, value[index], `${path}[${index}]`));
   }
   return parseSequence(type, value, path);
+}
+
+function parseVariant(variants: readonly AbiVariant[], value: unknown, path: string): unknown {
+  const variant = variants[findVariantIndex(variants, value)];
+  if (variant === undefined) {
+    const forms = variants.map((other) => (typeof other === "string" ? other : `{${other.name}: ...}`));
+    throwMismatch(path, `one of ${forms.join(", ")}`, value);
+  }
+  return typeof variant === "string" ? variant : parseFields([variant], value, path);
 }
 
 function parseInteger(type: IntegerType, value: unknown, path: string): number | bigint {

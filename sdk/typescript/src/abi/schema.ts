@@ -15,7 +15,11 @@ export type AbiType =
   | { readonly option: AbiType }
   | SequenceType
   | { readonly struct: { readonly name: string; readonly fields: readonly AbiField[] } }
-  | { readonly enum: { readonly name: string; readonly variants: readonly string[] } };
+  | { readonly enum: { readonly name: string; readonly variants: readonly AbiVariant[] } }
+  | { readonly tuple: readonly AbiType[] };
+
+/** The name of a variant without data, or the name and the type of the data. */
+export type AbiVariant = string | AbiField;
 
 export type SequenceType =
   { readonly list: AbiType } | { readonly array: { readonly element: AbiType; readonly length: number } };
@@ -37,6 +41,7 @@ export interface Abi {
     readonly name: string;
     readonly args: readonly AbiField[];
     readonly returns: AbiType;
+    readonly is_view?: boolean;
   }[];
   readonly tables: readonly AbiTable[];
   readonly events: readonly { readonly name: string; readonly fields: readonly AbiField[] }[];
@@ -55,8 +60,14 @@ export type AbiValue<T, WideInteger = bigint> = AbiType extends T
         : T extends { struct: { fields: infer Fields extends readonly AbiField[] } }
           ? AbiRecord<Fields, WideInteger>
           : T extends { enum: { variants: readonly (infer Variant)[] } }
-            ? Variant
-            : never;
+            ? VariantValue<Variant, WideInteger>
+            : T extends { tuple: infer Elements extends readonly AbiType[] }
+              ? AbiTuple<Elements, WideInteger>
+              : never;
+
+type VariantValue<Variant, WideInteger> = Variant extends AbiField
+  ? AbiRecord<[Variant], WideInteger>
+  : Variant;
 
 type PrimitiveValues<WideInteger> = Record<NumberType, number> &
   Record<BigIntType, WideInteger> & { unit: null; bool: boolean; string: string; name: string };
@@ -90,6 +101,14 @@ export function getDeclaration<S extends Section>(abi: Abi, section: S, name: st
 
 export function createStructType<const Fields extends readonly AbiField[]>(name: string, fields: Fields) {
   return { struct: { name, fields } };
+}
+
+/** Returns the tag of the variant that `value` has the form of, or -1. */
+export function findVariantIndex(variants: readonly AbiVariant[], value: unknown): number {
+  const keys = typeof value === "object" && value !== null ? Object.keys(value) : [];
+  return variants.findIndex((variant) =>
+    typeof variant === "string" ? variant === value : keys.length === 1 && keys[0] === variant.name,
+  );
 }
 
 export function getElementType(type: SequenceType): AbiType {

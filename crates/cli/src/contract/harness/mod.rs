@@ -27,6 +27,10 @@ pub fn serve_requests() -> anyhow::Result<()> {
             RequestKind::CreateAccount => {
                 write_frame(output, &sandbox.create_account(read_frame(input)?)?)
             }
+            RequestKind::GetDiagnostics => {
+                read_frame::<()>(input)?;
+                write_frame(output, &sandbox.diagnostics)
+            }
             RequestKind::Execute => {
                 write_frame(output, &sandbox.run_transaction(read_frame(input)?)?)
             }

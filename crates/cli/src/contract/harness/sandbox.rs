@@ -32,6 +32,8 @@ pub struct Sandbox {
     history_height: u64,
     history_seed: u64,
     transaction_count: u64,
+    /// Of the latest transaction.
+    pub diagnostics: protocol::Diagnostics,
 }
 
 impl Sandbox {
@@ -51,6 +53,7 @@ impl Sandbox {
             history_height: 0,
             history_seed: 0,
             transaction_count: 0,
+            diagnostics: protocol::Diagnostics::default(),
         }
     }
 
@@ -147,6 +150,7 @@ impl Sandbox {
         self.state = self
             .state
             .apply(std::mem::take(&mut output.writes), &WorkerPool::inline())?;
+        self.diagnostics = self.collect_diagnostics(&output);
         Ok(self.describe_execution(output))
     }
 
@@ -170,11 +174,34 @@ impl Sandbox {
         }
     }
 
+    fn find_abort_name(&self, error_code: ErrorCode) -> Option<String> {
+        let ErrorCode::Aborted { contract, code } = error_code else {
+            return None;
+        };
+        Some(self.abis.get(&contract)?.get_error_name(code)?.into())
+    }
+
+    fn collect_diagnostics(&self, output: &TransactionOutput) -> protocol::Diagnostics {
+        let failed_calls = output
+            .receipt
+            .failed_calls
+            .iter()
+            .map(|call| testing::FailedCall {
+                index: call.index,
+                error_code: call.error_code.as_str().into(),
+                abort_name: self.find_abort_name(call.error_code),
+            });
+        protocol::Diagnostics {
+            logs: Vec::from_iter(output.logs.iter().map(|entry| entry.message.clone())),
+            failed_calls: failed_calls.collect(),
+        }
+    }
+
     fn describe_execution(&self, output: TransactionOutput) -> protocol::Execution {
         let warnings = output.find_draw_warnings();
         let receipt = output.receipt;
-        let abort = match receipt.error_code {
-            Some(ErrorCode::Aborted { contract, code }) => Some((contract, code)),
+        let abort_code = match receipt.error_code {
+            Some(ErrorCode::Aborted { code, .. }) => Some(code),
             _ => None,
         };
         let convert_name = |name: Name| meterchain_sdk::Name::new(name.as_str());
@@ -185,10 +212,10 @@ impl Sandbox {
                 Outcome::Rejected => testing::Outcome::Rejected,
             },
             error_code: receipt.error_code.map(|code| code.as_str().into()),
-            abort_code: abort.map(|(_, code)| code),
-            abort_name: abort.and_then(|(contract, code)| {
-                Some(self.abis.get(&contract)?.get_error_name(code)?.into())
-            }),
+            abort_code,
+            abort_name: receipt
+                .error_code
+                .and_then(|code| self.find_abort_name(code)),
             fuel: receipt.fuel,
             return_value: receipt.return_value,
             events: receipt

@@ -17,7 +17,7 @@ use meterchain_state::StateReader;
 use meterchain_types::{Block, BlockEntry, TransactionId};
 use serde_json::Value;
 
-use self::report::{Report, StateWrite, Trace, TracedCall};
+use self::report::{LogMessage, Report, StateWrite, Trace, TracedCall};
 use self::state_format::EntryFormatter;
 use self::tracer::{HostCall, Tracer};
 use crate::options::NetworkOptions;
@@ -136,10 +136,16 @@ fn trace_entry(chain: &Chain, parent: &ChainState, block: &Block, index: usize) 
         let (key, after) = formatter.format_entry(state_key, value.as_deref());
         writes.push(StateWrite { key, before, after });
     }
+    let logs = output.logs.into_iter().map(|entry| LogMessage {
+        contract: entry.contract,
+        message: entry.message,
+        is_panic: entry.is_panic,
+    });
     Ok(Trace {
         floor_us: band.compute_floor_us(receipt.fuel),
         ceiling_us: band.compute_ceiling_us(receipt.fuel),
         host_calls,
+        logs: logs.collect(),
         writes,
     })
 }

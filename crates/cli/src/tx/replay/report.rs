@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use meterchain_types::Name;
 use serde::Serialize;
 use serde_json::Value;
 
@@ -21,7 +22,15 @@ pub struct Trace {
     pub floor_us: u64,
     pub ceiling_us: u64,
     pub host_calls: Vec<TracedCall>,
+    pub logs: Vec<LogMessage>,
     pub writes: Vec<StateWrite>,
+}
+
+#[derive(Serialize)]
+pub struct LogMessage {
+    pub contract: Name,
+    pub message: String,
+    pub is_panic: bool,
 }
 
 #[derive(Serialize)]
@@ -64,7 +73,14 @@ impl fmt::Display for Report {
         )?;
         writeln!(formatter, "\nHost calls ({})", trace.host_calls.len())?;
         for call in &trace.host_calls {
-            writeln!(formatter, "  {:<15}{}", call.function, call.detail)?;
+            writeln!(formatter, "  {:<14} {}", call.function, call.detail)?;
+        }
+        if !trace.logs.is_empty() {
+            writeln!(formatter, "\nLog ({})", trace.logs.len())?;
+        }
+        for entry in &trace.logs {
+            // The debug form escapes control characters.
+            writeln!(formatter, "  {}: {:?}", entry.contract, entry.message)?;
         }
         write!(formatter, "\nWrites ({})", trace.writes.len())?;
         trace
