@@ -791,7 +791,7 @@ export interface components {
       contract: components["schemas"]["Name"];
       expiry_slot?: components["schemas"]["Quantity"] | null;
       max_cpu_us?: components["schemas"]["Quantity"] | null;
-      sender: components["schemas"]["Name"];
+      sender?: components["schemas"]["Name"] | null;
       sponsor?: components["schemas"]["Name"] | null;
     };
     /**

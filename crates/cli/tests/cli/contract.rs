@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::support::{Completion, TestDevnet, Workspace, create_request};
 
-fn get_contract_path(name: &str) -> PathBuf {
+pub fn get_contract_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
         .join("../../contracts")
         .join(name)

@@ -1,8 +1,8 @@
-//! Debug messages, composite types and views on a running chain.
+//! Debug messages, composite types views and the marketplace example on a running chain.
 
 use serde_json::{Value, json};
 
-use crate::contract::run_offline;
+use crate::contract::{get_contract_path, run_offline};
 use crate::contract_safety::write_source;
 use crate::support::TestDevnet;
 
@@ -103,4 +103,91 @@ fn versioned_rows_survive_an_upgrade_and_views_need_no_sender() {
     devnet
         .run_command("contract view --devnet net quest save")
         .expect_failure("unknown view `save`; the ABI declares: list");
+}
+
+#[test]
+fn marketplace_example_trades_with_sponsored_players() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 3");
+    let run_json = |command: &str| devnet.run_json(&format!("{command} --devnet net"));
+    for name in ["token", "market"] {
+        let command = format!(
+            "contract deploy --devnet {}",
+            devnet.get_path("net").display()
+        );
+        run_offline(&devnet, get_contract_path(name), &command).expect_success();
+    }
+    run_json("account sponsor market --player-allowance-us 1000000");
+    let format_call = |sender: &str, action: &str, args: Value| {
+        let sponsor = if action.starts_with("market") {
+            "--sponsor market"
+        } else {
+            ""
+        };
+        format!("contract call --devnet net --sender {sender} {sponsor} {action} {args}")
+    };
+    let call_action = |sender, action, args| {
+        devnet.run_json(&format_call(sender, action, args))["receipt"].take()
+    };
+    let call_view =
+        |view: &str, args: Value| run_json(&format!("contract view {view} {args}"))["value"].take();
+    let get_balance = |account| call_view("token get_balance", json!({ "account": account }));
+
+    let amounts = json!({ "amounts": [["player0", 100], ["player1", 100], ["player2", 100]] });
+    devnet
+        .run_command(&format_call("player0", "token mint", amounts.clone()))
+        .expect_failure("not_issuer");
+    call_action("token", "token mint", amounts);
+    devnet
+        .run_command(&format_call("player0", "market open_chest", json!({})))
+        .expect_failure("insufficient_approval");
+    for player in ["player0", "player1", "player2"] {
+        call_action(
+            player,
+            "token approve",
+            json!({ "spender": "market", "amount": 100 }),
+        );
+    }
+
+    for (seller, price) in [("player0", 20), ("player1", 30)] {
+        let receipt = call_action(seller, "market open_chest", json!({}));
+        assert!(receipt["failed_calls"].is_null(), "{receipt}");
+        let (id, item) = (&receipt["return_value"][0], &receipt["return_value"][1]);
+        let (category, cost) = if item["potion"].is_null() {
+            ("sword", 10)
+        } else {
+            ("potion", 0)
+        };
+        call_action(
+            seller,
+            "market offer_item",
+            json!({ "id": id, "price": price }),
+        );
+        assert_eq!(
+            call_view("market list_offers", json!({ "category": category })),
+            json!([[id, { "seller": seller, "item": item, "price": price.to_string() }]])
+        );
+        call_action(
+            "player2",
+            "market buy_item",
+            json!({ "id": id, "price": price }),
+        );
+        assert_eq!(get_balance(seller), (100 - cost + price).to_string());
+    }
+    assert_eq!(get_balance("player2"), "50");
+    assert_eq!(
+        call_view("market list_leaders", json!({})),
+        json!([["player1", "30"], ["player0", "20"]])
+    );
+
+    // Each simulation has its own draw. All 40 miss the refund with a probability of 2^-40.
+    let simulate = format_call("player2", "market open_chest", json!({})) + " --simulate";
+    let refund = (0..40)
+        .map(|_| devnet.run_json(&simulate))
+        .find(|simulation| !simulation["return_value"][1]["potion"].is_null())
+        .unwrap();
+    assert_eq!(refund["warnings"], json!([]));
+    assert_eq!(
+        refund["events"][1]["data"],
+        json!({ "from": "market", "to": "player2", "amount": "10" })
+    );
 }
