@@ -40,3 +40,7 @@ costs one write per index, and makes rewriting a row the way to add it to a late
 A view is an action with a flag, run by the simulation route with the contract's own account as the sender. A separate route would have
 duplicated that route's queueing and limits. The SDK, not the engine, refuses effects, so a view needs no protocol rule; a simulation
 stores nothing in any case.
+
+## Cost of the messages
+
+For the project that `contract new` writes, messages take the module from 6,219 to 9,752 bytes. A winning `guess` uses 53,673 fuel in both builds.
