@@ -70,9 +70,38 @@ The script now uses `/proc/uptime`, and at `e216098` all five jumps were undone 
 stopped for the partition of 10 and resumed during the one-way partition, which supports the explanation of the 25 s
 stall above. All 957,123 transactions of `bench` became final, with a median of 452 ms, a p99 of 26.6 s and a maximum of 33.9 s.
 
+## Protocol 2, epochs, keys and deployments
+
+The audit had passed on b1a3053, which rewrites final blocks (FAULTS.md A1, A2), because no fault changed the producer set. The
+extension was again written from the docs by a model that wrote none of the node. Its decoders and the exact resource charge
+matched the node at the first run, so the specification of version 2 was enough to implement them.
+
+| Question | Chosen | Alternative, and why not |
+|---|---|---|
+| How to reach A1 on two cores | Replace `n − 2f` producers, then wipe the retired ones and `f` more: 2 standbys for 4 producers | Growing from 4 to 10 needs 11 processes. The run on separate machines grows from 7 to 21 instead |
+| Key changes and deployments | Recorded clients make them all the time, so they meet every fault | As faults of their own they would only run on a healthy chain |
+| Which code ran, without running WebAssembly | A 261-byte module that returns its own last 8 bytes | Equal state roots would also hold if every node activated it a slot late |
+| When an answer must be marked stale | 6 s after any client first saw its block confirmed | The node's `age_ms` is the thing under test, and it was wrong (below). Block time fails under clock jumps |
+| A2 without losing a block | Partition first, and wipe only once a follower has the highest block that any node reports | Killing a running chain can lose the last block legitimately, and the checker would need an exemption |
+| The upgrade | The default run starts on version 1 and switches after a quarter of the faults | Two runs would double the time |
+
+**The control.** `METERCHAIN=<b1a3053> scripts/audit run --rate 100 --faults change_producers_and_lose_disks` fails with 34 violations
+of P1, 861 of P2, 26 of G2 and 301 of G5: three wiped nodes finalized a second chain from height 1 and gave receipts from it. Every node
+was ready at the end and `verify` passed, so only the record shows the fork. That release also violates G10 with every answer, since it
+has no such headers.
+
+**A wrong check.** Seven `invalid_signature` refusals were reported as unjustified. Each was a session key that expired in the slot of the
+node's last final block, so no later block could have held the transaction. The check now judges the key at the next slot, and
+`test_session_key_is_refused_only_if_no_later_slot_accepts_it` pins both sides of that boundary.
+
+**A restarted producer called an old block fresh (G10).** With the chain halted, it answered `ready: true` and `stale: false` with an
+`age_ms` of 1,200 to 4,500 for a block that was up to 17 s old. The age estimator dates the first block after a start as "now", and a
+producer became ready on its stored block. So each restart hid a halt for up to 5 s. All three full runs on one machine found
+it (30, 178 and 154 answers), and nothing else.
+
 ## Not covered
 
-The audit changes no epoch and deploys no contract, and only one run on separate machines had followers. It sees a double
-vote only if a peer logs it. Byzantine producers exist only in the simulation.
+The audit sees a double vote only if a peer logs it. Byzantine producers exist only in the simulation. Sponsors, roles, bans,
+paused contracts and calls after a draw are not exercised, nor is a producer's key replaced or the binary changed during a run.
 It does not observe the order of votes and disk syncs: it passed at `ae5ec18`, which had the early finalize vote that
 the simulation found and `e216098` fixes.
