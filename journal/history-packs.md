@@ -31,6 +31,22 @@ The codec names only the integer fields that it moves into columns, and stores t
 field that a later protocol adds is kept without a change here. Draws are XORed with their derivation instead of being dropped, so even an invalid
 block survives. The writer decodes each chunk again before it is stored, since the log is deleted afterwards.
 
+## On separate machines
+
+Four producers and a follower ran on five 2-core machines with protocol version 2, each with a directory archive on its own disk and a budget of 100 MB.
+The load was `arcade` at 4,000 a second through the follower, one transaction per request, from 60,000 accounts.
+
+| | Result |
+|---|---|
+| The pack of heights 128 to 255 | 25,776,784 bytes for 236,002 transactions: **109.2** each, and the same size on all five nodes |
+| Submit to final, p50 / p99, two runs of 70 s | 326 / 668 and 330 / 667 ms. There was no control without packing, so its share is unknown |
+| Two further runs, beside another test's chain | All 960,000 executed, with equal roots. Their latencies (p99 1,169 and 927 ms) say nothing about packing |
+| A power loss on one producer in the last run | It was ready within 4 s, and later wrote packs of the same sizes as the others |
+| After 7 minutes | Every node had pruned two packs, and served the same block 50 from its archive |
+
+On the development machine, a release build's packer used 4 to 6 µs of CPU per transaction, which is 2% of a core at 4,000 a second. Four producers that
+shared one directory wrote one copy of the first pack and one first snapshot.
+
 ## What is archived
 
 | Option | Why not |
