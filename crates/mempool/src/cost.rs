@@ -29,7 +29,7 @@ impl Lane {
 
     /// Returns the lane that the size of `transaction` alone gives it.
     pub(crate) fn classify_size(transaction: &SignedTransaction) -> Self {
-        if transaction.as_bytes().is_empty() {
+        if compute_byte_cost_ns(transaction.as_bytes().len()) > MAX_LIGHT_COST_NS {
             Self::Heavy
         } else {
             Self::Light

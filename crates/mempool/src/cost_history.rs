@@ -93,7 +93,7 @@ impl BlockCosts {
             }
             let class = costs.classes.entry(CostClass::of_transaction(transaction));
             let (sum_ns, count) = class.or_default();
-            *sum_ns += cost_ns;
+            *sum_ns += cost_ns.min(MAX_LIGHT_COST_NS);
             *count += 1;
         }
         costs

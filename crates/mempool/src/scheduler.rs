@@ -11,13 +11,16 @@ use meterchain_types::{
 };
 
 use crate::Mempool;
-use crate::cost::{Lane, compute_byte_cost_ns, compute_cost_ns, compute_fuel};
+use crate::cost::{Lane, MAX_LIGHT_COST_NS, compute_byte_cost_ns, compute_cost_ns, compute_fuel};
 use crate::cost_history::compute_entry_cost_ns;
 use crate::fair_queue::FairQueue;
 use crate::misfits::Misfits;
 
-/// No run is abandoned, so senders are charged only after their runs.
-const LIGHT_TRIAL: TrialLimit = TrialLimit::NONE;
+/// The real time is generous, because it includes preemption and a few disk reads.
+const LIGHT_TRIAL: TrialLimit = TrialLimit {
+    fuel: compute_fuel(MAX_LIGHT_COST_NS),
+    elapsed_us: 5 * MAX_LIGHT_COST_NS / 1_000,
+};
 const MAX_BATCH_COUNT: usize = 1_024;
 /// The estimated cost of a block's first batch, whose use of the budget sizes the later ones.
 const FIRST_BATCH_NS: u64 = 2_000_000;
