@@ -94,6 +94,10 @@ has no such headers.
 node's last final block, so no later block could have held the transaction. The check now judges the key at the next slot, and
 `test_session_key_is_refused_only_if_no_later_slot_accepts_it` pins both sides of that boundary.
 
+**A promise that changed.** A lagging follower now reports a certified block's receipts before it stores the block. The check that a node
+restarts with all that it confirmed therefore no longer counts a follower's receipts, only the heights that it answered from. It is unchanged for
+producers, a ready follower must still be past its own receipts, and every receipt must still be in the final chain.
+
 **A restarted producer called an old block fresh (G10).** With the chain halted, it answered `ready: true` and `stale: false` with an
 `age_ms` of 1,200 to 4,500 for a block that was up to 17 s old. The age estimator dates the first block after a start as "now", and a
 producer became ready on its stored block. So each restart hid a halt for up to 5 s. All three full runs on one machine found

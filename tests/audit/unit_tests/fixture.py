@@ -154,7 +154,9 @@ class Fixture:
         times_us = [self.block_time_us - SLOT_US, self.block_time_us]
         draw = derive_draw(SEED, self.roll.transaction.id, 0, 8)
         self.roll_receipt = Receipt(None, 80_000, 20, SCALED_USAGE, times_us, [10, 20], [draw])
-        transfer = create_submission("transfer", encode_name("sink") + encode_integer(1))
+        self.transfer = transfer = create_submission(
+            "transfer", encode_name("sink") + encode_integer(1)
+        )
         self.overflow_receipt = Receipt("arithmetic_overflow", 50_000, 9, SCALED_USAGE, [], [], [])
         self.blocks = [
             create_block(0, []),

@@ -103,6 +103,19 @@ class DurabilityTest(CheckerTest):
         self.fixture.record.faults.append(damage)
         self.assert_passes()
 
+    def test_only_a_follower_may_lose_a_block_that_it_confirmed_by_a_receipt(self) -> None:
+        self.fixture.add_submission(
+            "f0", self.fixture.transfer, "final", receipt=self.fixture.client_receipt
+        )
+        self.fixture.add_status("f0", 1, is_ready=False)
+        self.assert_passes()
+        self.fixture.add_status("f0", 0, is_ready=False)
+        self.assert_violation("f0 is back at height 0")
+        self.fixture.record.exchanges.insert(
+            0, replace(self.fixture.record.exchanges[-2], node="p0", sent_at=4.6, received_at=4.7)
+        )
+        self.assert_violation("p0 is back at height 1")
+
     def test_repaired_disk_may_not_lose_a_confirmed_block(self) -> None:
         self.fixture.record.faults.append(FaultEvent(1, "wipe", ["p0"], damages_disk=True))
         self.fixture.add_status("p0", 2, is_ready=False)

@@ -49,7 +49,7 @@ def check_record(
     transaction_checker.check_statuses()
     check_freshness(report, bounds)
     check_staleness(report, record.exchanges)
-    check_local_durability(report, record, timelines, damaged_nodes)
+    check_local_durability(report, record, bounds, damaged_nodes)
     check_end_state(model, record.end_state)
 
     all_damaged_nodes = set(damaged_nodes).union(
