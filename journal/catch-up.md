@@ -42,3 +42,13 @@ samples, and decoding and checking the ranges under 8%. No tuning of the transfe
 
 The next step would be to compute one block's state root while the next block executes. It was not
 built. After it, one peer's serving limit of 48 MiB/s would soon be the bound.
+
+That bound was reached once replay had become cheaper. With 1,433,612 transfers on an 8-core machine with IFMA, alternating:
+
+| Serving limit | 2 cores, per second | 8 cores, per second |
+|---|---|---|
+| 48 MiB/s | 169,900, 108,400, 117,200 | 183,500, 171,900, 171,600 |
+| 80 MiB/s (chosen) | 110,100, 194,800, 132,600 | 206,700, 276,000, 226,100 |
+
+The machine's speed varied between runs, from 8 to 15 µs of CPU time per transfer on two cores. 80 MiB/s leaves a third of a gigabit link to
+a producer's own traffic. Encryption cost little: 168,800–171,500 a second on eight cores, against 171,200–173,100 without it on a longer chain.

@@ -44,3 +44,20 @@ We found the cause by reading. A node more than eight blocks behind ignores the 
 range starts after its last applied block, and so repeats up to eight blocks whose chunks it had just verified. Signatures then cost
 twice as much exactly while the node is near that distance. The signature stage now remembers verified streams.
 
+That change alone is not measured. In our burst runs the producer was saturated too, and the script ended the followers before the
+load had drained.
+
+## Through followers or directly
+
+One producer and two followers on 2 cores each, `transfer` at 35,000 a second in batches for 18 s. Every run finalized the offered rate.
+
+| Path | p50 / p99 ms, two alternating runs |
+|---|---|
+| Directly | 371 / 669, 359 / 586 |
+| Through followers, before these changes | 478 / 858, 503 / 1,562 |
+| Through followers, after | 523 / 1,065, 495 / 1,060 |
+
+The relay is not the limit: at 50,000 a second one of two followers could not even replay the chain. An earlier series finalized only
+26,000 through followers, because our own sampling script took a fifth of each follower's processor.
+
+A follower frozen for 97% of the time did not affect its sibling's players at 4,000 a second: p99 was 588 ms, against 604 without it (one run each).
