@@ -12,7 +12,7 @@ use ahash::HashMap;
 use meterchain_types::{Block, Name};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::block_cache::BlockCache;
 use crate::context::Context;
@@ -23,6 +23,7 @@ use crate::wake_pacing::wake_in_batches;
 const REPLAY_TIMEOUT: Duration = Duration::from_millis(100);
 /// The longest that a request waits for the state behind its client's receipts.
 const STATE_TIMEOUT: Duration = Duration::from_secs(30);
+const MEMPOOL_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_CACHED_BYTES: usize = 96 << 20;
 const QUEUE_LENGTH: usize = 16;
 /// A node that is further behind is catching up, and answers only from replayed blocks.
@@ -75,7 +76,14 @@ impl CertifiedBlocks {
 /// Waits until the state has the effects of every receipt that `client` has been sent, or times out.
 pub async fn wait_for_receipt_state(context: &Context, client: IpAddr) {
     let height = context.certified_blocks.get_receipt_height(client);
-    let _ = timeout(STATE_TIMEOUT, context.wait_for_height(height)).await;
+    let waiting = async {
+        context.wait_for_height(height).await;
+        // The mempool gets each block just after the head does.
+        while context.services.mempool.get_final_height() < height {
+            sleep(MEMPOOL_POLL_INTERVAL).await;
+        }
+    };
+    let _ = timeout(STATE_TIMEOUT, waiting).await;
 }
 
 /// Makes each queued block visible to the waiting requests, unless its replay comes first.

@@ -124,6 +124,11 @@ impl Mempool {
         removed_count
     }
 
+    /// Returns the height of the state that admission checks against.
+    pub fn get_final_height(&self) -> u64 {
+        self.pool.read().final_state.header.height
+    }
+
     /// Returns how many pending transactions final blocks have included so far.
     pub fn get_included_count(&self) -> u64 {
         self.pool.read().included_count

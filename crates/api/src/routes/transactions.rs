@@ -196,30 +196,25 @@ async fn admit_transactions(
     results: &mut [TransactionResult],
     transactions: Vec<SignedTransaction>,
 ) {
-    let submit = async |transactions| {
-        let is_behind_receipt = context
-            .certified_blocks
-            .get_receipt_height(connection.client)
-            > 0;
+    let is_behind_receipt = || {
+        let receipt_height = (context.certified_blocks).get_receipt_height(connection.client);
+        receipt_height > context.get_head().chain_state.header.height
+    };
+    let submit = |transactions, is_behind_receipt: bool| {
         let origin = match is_behind_receipt || context.get_head().may_be_outdated() {
             true => Origin::StaleClient,
             false => Origin::Client,
         };
-        (context.services.admission)
-            .submit(transactions, origin)
-            .await
+        context.services.admission.submit(transactions, origin)
     };
-    let receipt_height = context
-        .certified_blocks
-        .get_receipt_height(connection.client);
-    let copies = (receipt_height > 0).then(|| transactions.clone());
-    let mut admissions = submit(transactions).await;
+    let copies = is_behind_receipt().then(|| transactions.clone());
+    let mut admissions = submit(transactions, copies.is_some()).await;
     // A transaction may need the effects of one whose receipt its client has, such as a new key.
     if let Some(transactions) = copies
         && admissions.contains(&AdmissionResult::Refused(Refusal::NotReady {}))
     {
         Box::pin(wait_for_receipt_state(context, connection.client)).await;
-        admissions = Box::pin(submit(transactions)).await;
+        admissions = Box::pin(submit(transactions, is_behind_receipt())).await;
     }
     let head = context.get_head();
     let state = &head.chain_state;

@@ -167,17 +167,23 @@ fn lagging_node_reports_certified_receipts_and_holds_that_clients_reads_until_th
         assert_eq!(get_error(request).await, "503 not_ready");
 
         let reading = tokio::spawn(describe_response(server.build_get("/v1/accounts/player1")));
+        let refusal = server.submit_batch("", &[server.chain.sign_roll("nobody")]);
         for (block, state) in &blocks {
             tokio::time::sleep(Duration::from_millis(20)).await;
-            assert!(!reading.is_finished());
+            assert!(!reading.is_finished() && !refusal.is_finished());
             server
                 .history
                 .append_final(std::slice::from_ref(block))
                 .unwrap();
             server.api.publish_final(block, state);
+            server.mempool.apply_final(&block.block, state);
         }
         assert_eq!(reading.await.unwrap(), "200 2 false");
         assert_eq!(server.get_json(&path).await, early_results[0]);
+        assert_eq!(
+            refusal.await.unwrap()[0]["error"]["code"],
+            "unknown_account"
+        );
     });
 }
 
