@@ -9,7 +9,7 @@ use meterchain_state::State;
 use meterchain_storage::snapshot::resume_installation;
 use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{FinalBlock, Genesis, Hash, LocalFault, SignedHeader};
-use tracing::info;
+use tracing::{info, warn};
 
 use crate::maintenance::limit_unstored_bytes;
 
@@ -69,6 +69,9 @@ pub fn recover_final_state(
             state
         }
     };
+    if let Err(fault) = history.reclaim_disk_space(state.header.height) {
+        warn!(%fault, "cannot free disk space by pruning");
+    }
     chain.prepare_contracts(&state)?;
     let final_height = history.get_final_height()?.unwrap_or_default();
     info!(

@@ -80,6 +80,17 @@ impl HistoryStore {
         Ok(self.remove_unlisted_files(&previous)?)
     }
 
+    /// Prunes at once if the disk has less than `min_free_bytes` free. A starting node would
+    /// otherwise stop at its next block, before the first call of [`Self::maintain`]. It waits for a
+    /// writable archive.
+    pub fn reclaim_disk_space(&self, checkpoint_height: u64) -> Result<(), LocalFault> {
+        if self.get_available_bytes()? < self.0.config.min_free_bytes {
+            self.maintain(checkpoint_height)?;
+            while self.should_remove_pack()? && self.archive_pack()? {}
+        }
+        Ok(())
+    }
+
     /// Removes the segments that are packed, and then the oldest blocks until the history fits
     /// `retention_bytes` and the disk. With a writable archive, [`Self::archive_pack`] does the latter.
     pub(super) fn prune_history(&self) -> error::Result<()> {

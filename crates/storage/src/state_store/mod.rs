@@ -128,7 +128,11 @@ impl StateStore {
     ) -> Result<Self, LocalFault> {
         let record = CheckpointRecord::read(&*files)?;
         let (ends, oldest_segments) = (record.stream_ends, record.get_oldest_segments());
-        let log = PageLog::open(files.clone(), config.segment_bytes, ends, oldest_segments)?;
+        let mut log = PageLog::open(files.clone(), config.segment_bytes, ends, oldest_segments)?;
+        // Past heights and snapshots end with their process, and a full disk may allow no checkpoint
+        // until their segments are deleted. After SIGKILL, the record may not be durable yet.
+        files.sync_directory().map_err(convert_error)?;
+        log.delete_segments(oldest_segments)?;
         let pager = Pager::new(Box::new(log.segments.clone()), config.cache_bytes);
         let (checkpoint, latest) = open_active_state(&pager, &record, &log)?;
         Ok(Self(Arc::new(Shared {

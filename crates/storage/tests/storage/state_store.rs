@@ -147,6 +147,31 @@ fn past_heights_give_way_when_the_disk_is_nearly_full() {
 }
 
 #[test]
+fn opening_deletes_the_segments_that_only_past_heights_used() {
+    let files = MemoryFileSystem::default();
+    let config = StateConfig {
+        past_height_count: 1_000,
+        ..SMALL_CONFIG
+    };
+    let store = StateStore::open_with_config(Arc::new(files.clone()), config).unwrap();
+    for height in 0..100 {
+        finalize_block(&store, height);
+        store.checkpoint().unwrap();
+    }
+    let retained_bytes = store.get_statistics().disk_bytes;
+    files.set_available_bytes(Some(0));
+    let store = open_store(&files).unwrap();
+    assert!(store.get_statistics().disk_bytes < retained_bytes / 2);
+    files.crash(1);
+    let (_, state) = open_store(&files)
+        .unwrap()
+        .load_checkpoint()
+        .unwrap()
+        .unwrap();
+    assert_state_at(&state, 99);
+}
+
+#[test]
 fn unstored_bytes_count_the_changes_since_the_checkpoint() {
     let store = open_store(&MemoryFileSystem::default()).unwrap();
     let mut state = store
@@ -226,6 +251,8 @@ fn damaged_or_missing_file_gives_a_fault_or_the_right_state() {
         store.checkpoint().unwrap();
     }
     drop(store);
+    // Deletes the segments of the past heights before the files are listed.
+    open_store().unwrap();
     let (expected, mut fault_count) = (list_entries(&compute_expected_state(19)), 0);
     let read_entries = || {
         open_store()?

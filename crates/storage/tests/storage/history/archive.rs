@@ -182,6 +182,42 @@ fn a_faulty_archive_never_causes_pruning_and_is_repaired() {
 }
 
 #[test]
+fn a_node_that_a_full_disk_stopped_prunes_before_its_next_block() {
+    const MIN_FREE_BYTES: u64 = 20_000;
+    let chain = create_chain(61);
+    for is_writable in [true, false] {
+        let (objects, file_system) = (Arc::<MemoryStore>::default(), MemoryFileSystem::default());
+        let open_store = || {
+            let config = HistoryConfig {
+                retention_bytes: Some(u64::MAX),
+                min_free_bytes: MIN_FREE_BYTES,
+                ..create_config()
+            };
+            let archive = Archive::new(objects.clone(), Hash::ZERO, is_writable);
+            HistoryStore::open_with_archive(Arc::new(file_system.clone()), config, Some(archive))
+        };
+        extend_history(&open_store().unwrap(), &chain[..60]).unwrap();
+        file_system.set_available_bytes(Some(MIN_FREE_BYTES - 1));
+        let store = open_store().unwrap();
+        store.append_final(&chain[60..]).unwrap_err();
+        if is_writable {
+            *objects.fault.lock() = Some(Fault::Down);
+            store.reclaim_disk_space(59).unwrap_err();
+            assert_eq!(store.get_first_height(), Ok(Some(0)));
+            *objects.fault.lock() = None;
+        }
+        let stored_bytes = store.get_stored_bytes();
+        store.reclaim_disk_space(59).unwrap();
+        assert!(store.get_stored_bytes() + MIN_FREE_BYTES < stored_bytes);
+        let header = &chain[59].block.header;
+        store.read_recent_history(header).unwrap();
+        if is_writable {
+            expect_whole_chain(&store, &chain[..60]);
+        }
+    }
+}
+
+#[test]
 fn a_copy_that_is_damaged_after_its_upload_is_replaced_before_pruning() {
     let chain = create_chain(30);
     for offset in (0..9_000).step_by(499) {
