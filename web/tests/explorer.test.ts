@@ -17,6 +17,7 @@ import {
   saveScreenshot,
   submitSearch,
 } from "./browser.js";
+import { FaultProxy } from "./proxy.js";
 
 let devnet: Devnet;
 let client: Client;
@@ -122,6 +123,38 @@ test("markup in arguments, events, rows and searches stays text", async () => {
   await expectText(page.getByRole("alert")).toContain(text);
 });
 
+test("a sponsored bill above the fuel band is explained by its resource charge", async () => {
+  await devnet.runCommand("account sponsor echo --player-allowance-us 1000000");
+  const echo = await client.loadContract("echo");
+  const player = await client.getDevnetSigner("player4");
+  const { receipt } = await echo.callAction(
+    player,
+    "post_note",
+    { text: "a".repeat(900) },
+    { sponsor: "echo" },
+  );
+  expect(receipt.cpu_us).toBeGreaterThan(
+    Math.ceil(receipt.fuel / (await client.getChain()).parameters.min_fuel_per_us),
+  );
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  const page = await openPage(browser, `${proxy.url}/explorer#/transactions/${receipt.id}`);
+  await expectText(getField(page, "Resource charge")).toBe(`${receipt.cpu_us.toLocaleString("en-US")} µs`);
+  await expectText(getField(page, "Sponsor")).toBe("echo");
+  await expectText(page.getByRole("region", { name: "Billing" })).toContain(
+    "The bill is the resource charge for",
+  );
+
+  const failed_calls = [
+    { index: 1, error_code: "aborted", error_details: { contract: "token", code: 1, name: "no_funds" } },
+  ];
+  proxy.replacement = { path: /v1\/transactions/, fields: { receipt: { ...receipt, failed_calls } } };
+  await expectText(getRows(page, "Failed calls")).toMatch(/^1 aborted .*no_funds/);
+  await expectText(getField(page, "Outcome")).toBe("executed failed calls: 1");
+  await saveScreenshot(page, "transaction-sponsored");
+  await submitSearch(page, "player4");
+  await expectText(getRows(page, "History")).toContain("µs to echo");
+});
+
 test("a contract's rows are paged", async () => {
   const page = await openPage(browser, `${devnet.getUrl()}/explorer#/contracts/arcade`);
   const response = await fetch(`${devnet.getUrl()}/v1/contracts/arcade/tables/balances/rows`);
@@ -174,7 +207,13 @@ test("the overview follows the chain, counts a stopped producer's misses and sur
   const missedTurnCount = Number(await cells.nth(2).innerText());
   await devnet.controlNodes("kill p0");
   await expect.poll(async () => Number(await cells.nth(2).innerText())).toBeGreaterThan(missedTurnCount + 1);
+  await expectText(cells.first()).toBe("p0 skipped: unreachable from this node");
   await saveScreenshot(page, "overview");
+
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  proxy.replacement = { path: /v1\/status/, fields: { skipped_producers: null } };
+  const followerPanel = (await openPage(browser, proxy.url)).getByRole("region", { name: "Producers" });
+  await expectText(followerPanel).toMatch(/p0 no block in its last \d+ turns.*Only a voting producer knows/);
 
   await devnet.controlNodes("kill p3");
   await expectText(page.getByRole("alert").first()).toContain("The node has stopped answering");
@@ -191,6 +230,7 @@ test("the overview shows a halt as stale, and counts its slots as an outage", as
   await expectText(page.getByRole("alert")).toMatch(/^Stale since \d{4}-.* the chain has halted/);
   await expectText(getField(page, "Transactions per second")).toBe("–");
   await expect.poll(async () => (await client.getStatus()).age_ms).toBeGreaterThan(10_000);
+  await expectText(page.getByRole("region", { name: "Producers" })).not.toContain("skipped: ");
   await saveScreenshot(page, "overview-halted");
   const { final_height } = await client.getStatus();
 

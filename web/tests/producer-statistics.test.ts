@@ -1,6 +1,11 @@
 import { expect, test } from "vitest";
 
-import { computeProducerStatistics, type ProducedBlock } from "../src/explorer/producer-statistics.js";
+import {
+  computeProducerStatistics,
+  countMissedSlots,
+  describeFault,
+  type ProducedBlock,
+} from "../src/explorer/producer-statistics.js";
 
 const PRODUCERS = ["a", "b", "c"];
 
@@ -23,7 +28,7 @@ test.each([
       [1, 3, 11],
     ],
     turns: [0, 0, 0],
-    slots: [0, 0, 0],
+    slots: 0,
   },
   {
     name: "a late block",
@@ -32,7 +37,7 @@ test.each([
       [1, 3, 13],
     ],
     turns: [0, 0, 0],
-    slots: [0, 2, 0],
+    slots: 2,
   },
   {
     name: "a skipped leader",
@@ -41,7 +46,7 @@ test.each([
       [1, 4, 11],
     ],
     turns: [0, 1, 0],
-    slots: [0, 0, 0],
+    slots: 0,
   },
   {
     name: "two timeouts",
@@ -50,7 +55,7 @@ test.each([
       [1, 5, 14],
     ],
     turns: [0, 1, 1],
-    slots: [0, 2, 1],
+    slots: 3,
   },
   {
     name: "several rotations",
@@ -59,7 +64,7 @@ test.each([
       [1, 10, 18],
     ],
     turns: [2, 3, 2],
-    slots: [2, 3, 2],
+    slots: 7,
   },
   {
     name: "an outage in the view of a healthy leader",
@@ -68,7 +73,7 @@ test.each([
       [1, 3, 140],
     ],
     turns: [0, 0, 0],
-    slots: [0, 0, 0],
+    slots: 129,
   },
   {
     name: "an outage after which two views are nullified",
@@ -77,7 +82,7 @@ test.each([
       [1, 5, 140],
     ],
     turns: [0, 0, 0],
-    slots: [0, 0, 0],
+    slots: 129,
   },
   {
     name: "an epoch boundary",
@@ -86,12 +91,39 @@ test.each([
       [1, 2, 12],
     ],
     turns: [0, 0, 1],
-    slots: [0, 0, 1],
+    slots: 1,
   },
 ] as const)("misses are attributed for $name", ({ blocks, turns, slots }) => {
   const statistics = computeProducerStatistics(1, PRODUCERS, blocks.map(createBlock));
   expect(statistics.map((row) => row.missedTurnCount)).toEqual(turns);
-  expect(statistics.map((row) => row.missedSlotCount)).toEqual(slots);
+  expect(countMissedSlots(blocks.map(createBlock)).missedSlotCount).toBe(slots);
+});
+
+test.each([
+  { name: "one missed turn", views: [2, 4, 5], faults: [undefined, undefined, undefined] },
+  {
+    name: "consecutive missed turns",
+    views: [2, 4, 5, 7],
+    faults: ["no block in its last 2 turns", undefined, undefined],
+  },
+  { name: "a recovered producer", views: [2, 4, 5, 7, 8, 9], faults: [undefined, undefined, undefined] },
+])("faults are derived from final blocks for $name", ({ views, faults }) => {
+  const statistics = computeProducerStatistics(
+    0,
+    PRODUCERS,
+    views.map((view) => createBlock([0, view, view])),
+  );
+  expect(statistics.map((row) => describeFault(row, null))).toEqual(faults);
+});
+
+test("a producer's reasons are shown, including one from a later release", () => {
+  const skippedProducers = [
+    { name: "a", reason: "late_votes" },
+    { name: "c", reason: "new_reason" },
+  ];
+  expect(
+    computeProducerStatistics(0, PRODUCERS, []).map((row) => describeFault(row, skippedProducers)),
+  ).toEqual(["skipped: its votes are late", undefined, "skipped: new_reason"]);
 });
 
 test("bills are summed for the producer of each block", () => {

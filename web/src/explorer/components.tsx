@@ -179,8 +179,19 @@ export function JsonValue({ value, undecodedHex }: { value: unknown; undecodedHe
 
 export function OutcomeBadge({ receipt }: { receipt: Receipt }) {
   const cause = receipt.error_details?.name ?? receipt.error_code;
+  const failedCallCount = receipt.failed_calls?.length ?? 0;
   return (
-    <span class={`badge ${receipt.outcome}`}>{cause ? `${receipt.outcome}: ${cause}` : receipt.outcome}</span>
+    <>
+      <span class={`badge ${receipt.outcome}`}>
+        {cause ? `${receipt.outcome}: ${cause}` : receipt.outcome}
+      </span>
+      {failedCallCount > 0 && (
+        <>
+          {" "}
+          <span class="badge">failed calls: {failedCallCount}</span>
+        </>
+      )}
+    </>
   );
 }
 
@@ -196,6 +207,16 @@ export const RECEIPT_COLUMNS = {
   charge: {
     title: "Charged",
     isNumeric: true,
-    renderCell: (receipt) => formatMicroseconds(receipt.charged_us),
+    renderCell: ({ charged_us, sponsor }) => (
+      <>
+        {formatMicroseconds(charged_us)}
+        {sponsor && (
+          <>
+            {" "}
+            to <Link to="accounts" id={sponsor} />
+          </>
+        )}
+      </>
+    ),
   },
 } satisfies Record<string, Column<Receipt>>;

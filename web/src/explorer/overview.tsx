@@ -4,11 +4,7 @@ import { Panel, QueryResult, Statistics } from "../common/components.js";
 import { formatInteger, formatMicroseconds } from "../common/format.js";
 import { isLive } from "../common/status.js";
 import { type Column, Link, type PageProps, Table } from "./components.js";
-import {
-  computeProducerStatistics,
-  countOutageSlots,
-  type ProducerStatistics,
-} from "./producer-statistics.js";
+import { ProducerPanel } from "./producers.js";
 import { RECENT_BLOCK_COUNT, useRecentBlocks } from "./recent-blocks.js";
 
 const MIN_LISTED_BLOCK_COUNT = 12;
@@ -23,34 +19,16 @@ const BLOCK_COLUMNS: Column<BlockSummary>[] = [
   { title: "Charged", isNumeric: true, renderCell: (block) => formatMicroseconds(block.charged_us) },
 ];
 
-const PRODUCER_COLUMNS: Column<ProducerStatistics>[] = [
-  { title: "Producer", renderCell: (row) => row.name },
-  { title: "Blocks", isNumeric: true, renderCell: (row) => row.blockCount },
-  { title: "Missed turns", isNumeric: true, renderCell: (row) => <MissCount count={row.missedTurnCount} /> },
-  { title: "Missed slots", isNumeric: true, renderCell: (row) => <MissCount count={row.missedSlotCount} /> },
-  { title: "Charged", isNumeric: true, renderCell: (row) => formatMicroseconds(row.chargedUs) },
-  {
-    title: "Mean bill",
-    isNumeric: true,
-    renderCell: (row) =>
-      row.transactionCount > 0 ? `${(row.chargedUs / row.transactionCount).toFixed(1)} µs` : "–",
-  },
-];
-
 export function OverviewPage({ chain, status }: PageProps) {
   const recentBlocks = useRecentBlocks();
   const answer = status.error ? undefined : status.data;
-  const producers = chain.producers.map(({ name }) => name);
   return (
     <QueryResult query={recentBlocks}>
       {(blocks) => {
         const latest = blocks.at(-1);
-        const outageSlotCount = countOutageSlots(blocks);
         const silentSlotCount = answer?.stale
           ? Math.floor((answer.age_ms * 1_000) / chain.parameters.slot_duration_us)
           : 0;
-        const statistics = computeProducerStatistics(chain.epoch, producers, blocks);
-        statistics.sort((left, right) => left.name.localeCompare(right.name, "en", { numeric: true }));
         return (
           latest && (
             <>
@@ -72,18 +50,10 @@ export function OverviewPage({ chain, status }: PageProps) {
                 <Panel title="Final blocks">
                   <Table
                     columns={BLOCK_COLUMNS}
-                    rows={blocks.slice(-Math.max(MIN_LISTED_BLOCK_COUNT, producers.length)).reverse()}
+                    rows={blocks.slice(-Math.max(MIN_LISTED_BLOCK_COUNT, chain.producers.length)).reverse()}
                   />
                 </Panel>
-                <Panel title="Producers">
-                  <Table columns={PRODUCER_COLUMNS} rows={statistics} />
-                  <p class="note">
-                    Epoch {chain.epoch}, within the last {blocks.length} blocks. A leader that is known to be
-                    down misses its turn without costing a slot.
-                    {outageSlotCount > 0 &&
-                      ` ${formatInteger(outageSlotCount)} slots passed without a quorum, and count against nobody.`}
-                  </p>
-                </Panel>
+                <ProducerPanel chain={chain} status={status} blocks={blocks} />
               </div>
             </>
           )
@@ -100,10 +70,6 @@ function computeRate(blocks: BlockSummary[]): number {
   return (
     (others.reduce((sum, block) => sum + block.transaction_count, 0) * 1e6) / (last.time_us - first.time_us)
   );
-}
-
-function MissCount({ count }: { count: number }) {
-  return <span class={count > 0 ? "badge failed" : undefined}>{formatInteger(count)}</span>;
 }
 
 function SlotChart({ blocks, lastSlot }: { blocks: BlockSummary[]; lastSlot: number }) {

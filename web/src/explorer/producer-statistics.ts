@@ -1,8 +1,16 @@
-import type { BlockSummary } from "@meterchain/client";
+import type { BlockSummary, NodeStatus } from "@meterchain/client";
 
 /** With a quorum online, a view that fails lasts at most this long, and a proposal is at most this late. */
 const MAX_FAILED_VIEW_SLOTS = 3;
 const MAX_LATE_SLOTS = 2;
+/** Slow voters can cost a healthy leader one turn, so fewer consecutive misses are not reported. */
+const MIN_REPORTED_MISS_COUNT = 2;
+
+const SKIP_REASONS = new Map([
+  ["unreachable", "unreachable from this node"],
+  ["late_votes", "its votes are late"],
+  ["failed_turns", "its last turn failed"],
+]);
 
 export type ProducedBlock = Pick<
   BlockSummary,
@@ -16,7 +24,8 @@ export interface ProducerStatistics {
   chargedUs: number;
   /** Views that it led and that have no final block. */
   missedTurnCount: number;
-  missedSlotCount: number;
+  /** Those since its latest block. */
+  consecutiveMissCount: number;
 }
 
 /** Describes what lies between `block` and its `parent`. */
@@ -27,22 +36,41 @@ function measureGap(parent: ProducedBlock, block: ProducedBlock) {
   const emptySlotCount = block.slot - parent.slot - 1;
   // Timeouts end a view only while a quorum votes, and blocks do not record who was absent.
   const isOutage = emptySlotCount > skippedViewCount * MAX_FAILED_VIEW_SLOTS + MAX_LATE_SLOTS;
-  return { parentView, skippedViewCount, emptySlotCount, isOutage };
-}
-
-/** Returns the number of slots between the consecutive `blocks` that no leader's timeout explains. */
-export function countOutageSlots(blocks: readonly ProducedBlock[]): number {
-  return blocks.reduce((slotCount, block, index) => {
-    const parent = blocks[index - 1];
-    const gap = parent && measureGap(parent, block);
-    return slotCount + (gap?.isOutage ? gap.emptySlotCount : 0);
-  }, 0);
+  return { parentView, emptySlotCount, isOutage };
 }
 
 /**
- * Aggregates the consecutive `blocks` of `epoch` for `producers`, which are in leader order. The empty
- * slots before a block are shared by the leaders that were skipped, or else count against its producer.
- * An outage counts against nobody.
+ * Counts the slots without a block between the consecutive `blocks`, and those among them that no
+ * leader's timeout explains. They are attributed to no producer: a skipped leader usually costs no
+ * slot, and a block can be late because of its parent or its voters.
+ */
+export function countMissedSlots(blocks: readonly ProducedBlock[]) {
+  const counts = { missedSlotCount: 0, outageSlotCount: 0 };
+  for (const [index, block] of blocks.entries()) {
+    const parent = blocks[index - 1];
+    if (!parent) continue;
+    const { emptySlotCount, isOutage } = measureGap(parent, block);
+    counts.missedSlotCount += emptySlotCount;
+    if (isOutage) counts.outageSlotCount += emptySlotCount;
+  }
+  return counts;
+}
+
+/** Returns why the node skips the producer of `row`, or else what final blocks show, if either is a fault. */
+export function describeFault(
+  { name, consecutiveMissCount }: ProducerStatistics,
+  skippedProducers: NodeStatus["skipped_producers"] | undefined,
+): string | undefined {
+  const reason = skippedProducers?.find((producer) => producer.name === name)?.reason;
+  if (reason) return `skipped: ${SKIP_REASONS.get(reason) ?? reason}`;
+  return consecutiveMissCount >= MIN_REPORTED_MISS_COUNT
+    ? `no block in its last ${consecutiveMissCount} turns`
+    : undefined;
+}
+
+/**
+ * Aggregates the consecutive `blocks` of `epoch` for `producers`, which are in leader order.
+ * The turns of an outage count against nobody.
  */
 export function computeProducerStatistics(
   epoch: number,
@@ -56,32 +84,25 @@ export function computeProducerStatistics(
       transactionCount: 0,
       chargedUs: 0,
       missedTurnCount: 0,
-      missedSlotCount: 0,
+      consecutiveMissCount: 0,
     };
     for (const [index, block] of blocks.entries()) {
       if (block.epoch !== epoch) continue;
-      const isProducer = block.producer === name;
-      if (isProducer) {
+      const parent = blocks[index - 1];
+      const gap = parent && measureGap(parent, block);
+      if (gap && !gap.isOutage) {
+        // View v is led by producers[(epoch + v) % length].
+        const countRotations = (view: number) =>
+          Math.floor((epoch + view - producerIndex) / producers.length);
+        const missedTurnCount = countRotations(block.view - 1) - countRotations(gap.parentView);
+        row.missedTurnCount += missedTurnCount;
+        row.consecutiveMissCount += missedTurnCount;
+      }
+      if (block.producer === name) {
         row.blockCount++;
         row.transactionCount += block.transaction_count;
         row.chargedUs += block.charged_us;
-      }
-      const parent = blocks[index - 1];
-      if (!parent) continue;
-      const { parentView, skippedViewCount, emptySlotCount, isOutage } = measureGap(parent, block);
-      if (isOutage) continue;
-      // View v is led by producers[(epoch + v) % length].
-      const countTurns = (viewCount: number) =>
-        Math.floor((epoch + parentView + viewCount - producerIndex) / producers.length) -
-        Math.floor((epoch + parentView - producerIndex) / producers.length);
-      const missedTurnCount = countTurns(skippedViewCount);
-      row.missedTurnCount += missedTurnCount;
-      if (skippedViewCount > 0) {
-        row.missedSlotCount +=
-          missedTurnCount * Math.floor(emptySlotCount / skippedViewCount) +
-          countTurns(emptySlotCount % skippedViewCount);
-      } else if (isProducer) {
-        row.missedSlotCount += emptySlotCount;
+        row.consecutiveMissCount = 0;
       }
     }
     return row;

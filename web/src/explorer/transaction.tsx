@@ -5,6 +5,7 @@ import { client } from "../common/client.js";
 import { Panel, QueryResult } from "../common/components.js";
 import { formatInteger, formatMicroseconds, formatTime } from "../common/format.js";
 import { useQuery } from "../common/query.js";
+import { computeFuelBand, describeBill, hasResourceCharge } from "./bill.js";
 import {
   type Column,
   Details,
@@ -36,6 +37,12 @@ const EVENT_COLUMNS: Column<Receipt["events"][number]>[] = [
   { title: "Data", renderCell: (event) => <JsonValue value={event.data} undecodedHex={event.data_hex} /> },
 ];
 
+const FAILED_CALL_COLUMNS: Column<NonNullable<Receipt["failed_calls"]>[number]>[] = [
+  { title: "Index", renderCell: (call) => call.index },
+  { title: "Error", renderCell: (call) => call.error_code },
+  { title: "Details", renderCell: (call) => call.error_details && <JsonValue value={call.error_details} /> },
+];
+
 function formatInput(input: RecordedInput): string {
   if (input.kind === "random") return input.value;
   return input.kind === "cpu"
@@ -49,8 +56,8 @@ async function loadTransaction(id: string) {
   return client.getTransaction(id);
 }
 
-async function loadParameters(height: number): Promise<EpochInfo["parameters"]> {
-  return (await client.getEpoch((await client.getBlockSummary(height)).epoch)).parameters;
+async function loadEpoch(height: number): Promise<EpochInfo> {
+  return client.getEpoch((await client.getBlockSummary(height)).epoch);
 }
 
 export function TransactionPage({ id, chain }: { id: string; chain: ChainInfo }) {
@@ -77,14 +84,42 @@ export function TransactionPage({ id, chain }: { id: string; chain: ChainInfo })
   );
 }
 
-/** Shows the band under the parameters of the receipt's own epoch. */
-function FuelBand({ height, fuel }: Receipt) {
+/** Shows the bill under the parameters and the protocol version of the receipt's own epoch. */
+function BillingPanel({ receipt }: { receipt: Receipt }) {
+  const { height, sponsor, resource_us = 0, cold_key_count = 0 } = receipt;
+  const query = useQuery(useCallback(() => loadEpoch(height), [height]));
   return (
-    <QueryResult query={useQuery(useCallback(() => loadParameters(height), [height]))}>
-      {({ min_fuel_per_us, max_fuel_per_us }) =>
-        `${formatInteger(Math.max(1, Math.floor(fuel / max_fuel_per_us)))} to ${formatMicroseconds(Math.max(1, Math.ceil(fuel / min_fuel_per_us)))}`
-      }
-    </QueryResult>
+    <Panel title="Billing">
+      <QueryResult query={query}>
+        {({ parameters, protocol_version }) => {
+          const { floorUs, ceilingUs } = computeFuelBand(receipt.fuel, parameters);
+          return (
+            <>
+              <Details
+                values={{
+                  Bill: formatMicroseconds(receipt.cpu_us),
+                  Charged: formatMicroseconds(receipt.charged_us),
+                  ...(sponsor && { Sponsor: <Link to="accounts" id={sponsor} /> }),
+                  "Sender's limit": formatMicroseconds(receipt.max_cpu_us),
+                  Fuel: formatInteger(receipt.fuel),
+                  "Fuel band": `${formatInteger(floorUs)} to ${formatMicroseconds(ceilingUs)}`,
+                  ...(hasResourceCharge(protocol_version) && {
+                    "Resource charge": formatMicroseconds(resource_us),
+                    "Cold keys": formatInteger(cold_key_count),
+                  }),
+                }}
+              />
+              <p class="note">
+                {describeBill(receipt, ceilingUs, protocol_version)}
+                {sponsor &&
+                  receipt.charged_us > 0 &&
+                  " The sponsor paid it, and the sender's own allowance is unchanged."}
+              </p>
+            </>
+          );
+        }}
+      </QueryResult>
+    </Panel>
   );
 }
 
@@ -114,21 +149,7 @@ function ReceiptDetails({ receipt, slotDurationUs }: { receipt: Receipt; slotDur
         />
       </Panel>
       <div class="columns">
-        <Panel title="Billing">
-          <Details
-            values={{
-              Bill: formatMicroseconds(receipt.cpu_us),
-              Charged: formatMicroseconds(receipt.charged_us),
-              "Sender's limit": formatMicroseconds(receipt.max_cpu_us),
-              Fuel: formatInteger(receipt.fuel),
-              "Fuel band": <FuelBand {...receipt} />,
-            }}
-          />
-          <p class="note">
-            The bill is the CPU time that the producer measured, clamped to the fuel band and the sender's
-            limit. A rejection is not charged.
-          </p>
-        </Panel>
+        <BillingPanel receipt={receipt} />
         <Panel title="Recorded inputs">
           <Table columns={INPUT_COLUMNS} rows={[...receipt.inputs.entries()]} />
           <p class="note">
@@ -136,6 +157,15 @@ function ReceiptDetails({ receipt, slotDurationUs }: { receipt: Receipt; slotDur
           </p>
         </Panel>
       </div>
+      {receipt.failed_calls && (
+        <Panel title="Failed calls">
+          <Table columns={FAILED_CALL_COLUMNS} rows={receipt.failed_calls} />
+          <p class="note">
+            These calls followed a random draw and had no effect. The draw and the rest of the transaction
+            stand.
+          </p>
+        </Panel>
+      )}
       <Panel title="Events">
         <Table columns={EVENT_COLUMNS} rows={receipt.events} />
       </Panel>
