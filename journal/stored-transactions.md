@@ -54,4 +54,4 @@ both events at once and delivers the second after the result, so it needs no tim
 Comparing declarations would refuse a harmless appended variant. The client instead encodes the same named arguments with the deployed
 ABI and compares the bytes. It costs one `GET /v1/contracts/{name}` per call, in parallel with the simulation; the ABI is fetched once per
 version. The expiry is cut to before a scheduled activation. A deployment that becomes final after the signing still reaches a transaction
-that stays pending for over 5 s; only protocol 2's fingerprint closes that.
+that stays pending for over 5 s; only protocol 2's fingerprint closes that (`pages-on-protocol-2.md`).

@@ -1,5 +1,6 @@
+import { computeFingerprint } from "./abi/fingerprint.js";
 import { parseValue } from "./abi/parse.js";
-import type { Abi } from "./abi/schema.js";
+import { type Abi, getDeclaration } from "./abi/schema.js";
 import { createAddKeyAction } from "./account.js";
 import { checkCompatibility, Contract } from "./contract.js";
 import { checkEncoding, DeploymentCache, getContractPath } from "./deployments.js";
@@ -35,6 +36,7 @@ const DEFAULT_LIFETIME_SECONDS = 60;
 const DEFAULT_SESSION_SECONDS = 3_600;
 /** With fewer slots than this before an upgrade, a transaction is signed after the upgrade. */
 const MIN_SLOTS_BEFORE_UPGRADE = 4;
+const FIRST_FINGERPRINT_PROTOCOL_VERSION = 2;
 const IMMUTABLE = { isImmutable: () => true };
 /** What a transaction is built from must be current, even if the client allows stale reads. */
 const CURRENT = { allowStale: false };
@@ -55,7 +57,7 @@ export class Client {
   readonly #outbox: Outbox;
   /** The contract of each session key that `createSession` is adding. */
   readonly #requestedSessions = new Map<string, string>();
-  /** Only the fields that never change are read from this. */
+  /** Only the fields that never change are read from this, and `protocol_version`, which never falls. */
   #cachedChain: ChainInfo | undefined;
 
   /** Does not connect. Requests go to the first of `urls` until it fails. */
@@ -264,12 +266,17 @@ export class Client {
    * Signs `action` without sending it. The expiry is counted from a node's final slot, so the local
    * clock may be wrong, and it precedes any scheduled upgrade of the contract. Throws an
    * {@link ExecutionError} if the simulation fails, and an `AbiError` if an upgrade would misread the arguments.
+   * From protocol version 2 on, the chain also refuses the result after a later, incompatible upgrade.
    */
   async signAction(signer: Signer, action: Action, options: SendOptions = {}): Promise<SignedTransaction> {
     const cpuLimit = this.#chooseCpuLimit(signer.account, action, options);
     // A changed ABI explains a failed simulation, so its error takes precedence.
     cpuLimit.catch(() => undefined);
-    const [chain, lastSlot] = await Promise.all([this.#getCachedChain(), this.#checkDeployment(action)]);
+    const [chain, { lastSlot, fingerprint }, acceptsFingerprints] = await Promise.all([
+      this.#getCachedChain(),
+      this.#checkDeployment(action),
+      action.isEncodedFromAbi && this.#acceptsFingerprints(),
+    ]);
     const { max_cpu_us, finalSlot } = await cpuLimit;
     const expiry_slot =
       finalSlot + (await this.#countSlots(options.lifetimeSeconds ?? DEFAULT_LIFETIME_SECONDS));
@@ -286,6 +293,7 @@ export class Client {
       max_cpu_us,
       expiry_slot: Math.min(expiry_slot, lastSlot),
       sponsor: options.sponsor,
+      abi_fingerprint: acceptsFingerprints ? fingerprint : undefined,
     };
     return signTransaction(chain.chain_id, transaction, signer.keys);
   }
@@ -358,9 +366,17 @@ export class Client {
     yield* streamBlocks<B>(this.#transport, query, { ...options, fromHeight });
   }
 
-  /** Checks `action` against the deployed ABI, and returns the last slot in which that ABI is active. */
-  async #checkDeployment(action: Action): Promise<number> {
-    if (!action.isEncodedFromAbi) return Infinity;
+  /** A version 1 chain is asked again for each call, because it can change its protocol while a page is open. */
+  async #acceptsFingerprints(): Promise<boolean> {
+    const cachedVersion = this.#cachedChain?.protocol_version ?? 0;
+    if (cachedVersion >= FIRST_FINGERPRINT_PROTOCOL_VERSION) return true;
+    this.#cachedChain = await this.#transport.requestAnyNode<ChainInfo>({ path: "v1/chain" }, CURRENT);
+    return this.#cachedChain.protocol_version >= FIRST_FINGERPRINT_PROTOCOL_VERSION;
+  }
+
+  /** Checks `action` against the deployed ABI. Returns its fingerprint there, and the last slot in which that ABI is active. */
+  async #checkDeployment(action: Action): Promise<{ lastSlot: number; fingerprint?: Uint8Array }> {
+    if (!action.isEncodedFromAbi) return { lastSlot: Infinity };
     for (;;) {
       const { abi, height, slot, lastSlot } = await this.#deployments.loadDeployment(
         action.contract,
@@ -368,7 +384,10 @@ export class Client {
       );
       if (lastSlot - slot >= MIN_SLOTS_BEFORE_UPGRADE) {
         checkEncoding(abi, action);
-        return lastSlot;
+        return {
+          lastSlot,
+          fingerprint: computeFingerprint(getDeclaration(abi, "actions", action.action).args),
+        };
       }
       await this.getBlockSummary(height + 1);
     }

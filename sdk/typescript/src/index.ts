@@ -1,5 +1,6 @@
 export { decodeValue } from "./abi/decode.js";
 export { encodeRowKey, encodeValue } from "./abi/encode.js";
+export { computeFingerprint } from "./abi/fingerprint.js";
 export { formatJson, isName, parseValue } from "./abi/parse.js";
 export type { Abi, AbiField, AbiTable, AbiType, AbiValue, AbiVariant } from "./abi/schema.js";
 export { computeUsage, createAddKeyAction, createRemoveKeyAction, createSetKeysAction } from "./account.js";

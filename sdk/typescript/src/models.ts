@@ -89,6 +89,6 @@ export interface Action {
   args: unknown;
   /** The Borsh encoding of `args`. */
   encodedArgs: Uint8Array;
-  /** Makes signing check that the deployed ABI still gives `encodedArgs` for `args`. */
+  /** Makes signing check that the deployed ABI still gives `encodedArgs` for `args`, and name its fingerprint. */
   isEncodedFromAbi?: boolean;
 }

@@ -68,6 +68,9 @@ test.each([...VALUE_VECTORS.entries()])(
     const body = decodeTransaction(expected);
     expect(hex.encode(body.args)).toBe(bytes);
     expect(await signTransaction((await client.getChain()).chain_id, body, player.keys)).toEqual(expected);
+    const signed = await client.signAction(player, echo.createAction(action, { value }));
+    expect(body.abi_fingerprint).toHaveLength(8);
+    expect(decodeTransaction(signed).abi_fingerprint).toEqual(body.abi_fingerprint);
     const simulation = await client.simulateAction(player.account, echo.createAction(action, { value }));
     expect(simulation.return_value).toEqual(JSON.parse(formatJson(value)));
   },

@@ -37,6 +37,7 @@ export const VALUE_VECTORS: [AbiType, unknown, string][] = [
   [{ array: { element: { list: "u16" }, length: 2 } }, [[], [1]], "00000000010000000100"],
   [{ enum: { name: "Side", variants: ["heads", "tails"] } }, "tails", "01"],
   [{ tuple: ["u8", "i64"] }, [1, -1n], `01${"ff".repeat(8)}`],
+  [{ list: { tuple: ["name", MOVE_TYPE] } }, [["a", "flee"]], "01000000016100"],
   [MOVE_TYPE, "flee", "00"],
   [MOVE_TYPE, { walk: [2, "a"] }, "01020100000061"],
   [
@@ -98,8 +99,15 @@ const SOURCE = `(module
     (call $set_row (i32.const 65000) (i32.const 24) (i32.const 16) (call $load_args)))
   (@custom "meterchain.abi" ${JSON.stringify(JSON.stringify(ABI))}))`;
 
-export async function deployEchoContract(devnet: Devnet): Promise<void> {
-  const module = (await loadWabt()).parseWat("echo.wat", SOURCE, { annotations: true });
-  await writeFile(join(devnet.directory, "echo.wasm"), module.toBinary({}).buffer);
-  await devnet.runCommand(`contract deploy --module echo.wasm --account echo --url ${devnet.getUrl()}`);
+/** Deploys or upgrades `account` with the WebAssembly text `source`, and waits until the code is active. */
+export async function deploySource(devnet: Devnet, account: string, source: string): Promise<void> {
+  const module = (await loadWabt()).parseWat(`${account}.wat`, source, { annotations: true });
+  await writeFile(join(devnet.directory, `${account}.wasm`), module.toBinary({}).buffer);
+  await devnet.runCommand(
+    `contract deploy --force --module ${account}.wasm --account ${account} --url ${devnet.getUrl()}`,
+  );
+}
+
+export function deployEchoContract(devnet: Devnet): Promise<void> {
+  return deploySource(devnet, "echo", SOURCE);
 }
