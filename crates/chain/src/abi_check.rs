@@ -1,46 +1,91 @@
 //! Compares a transaction's ABI fingerprint with the contract that it calls.
 //!
 //! This makes the ABI parser, the fingerprint and the compatibility check part of the protocol.
+//!
+//! The check is not metered, and unsigned requests reach it. A process therefore parses a module once
+//! for its fingerprints, and once for each deployment that it is compared with, which `deploy` has
+//! paid for. Every other check is a few lookups.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meterchain_abi::{Abi, Action};
 use meterchain_state::StateReader;
-use meterchain_types::{AbiFingerprint, Hash, LocalFault, Transaction};
+use meterchain_types::{AbiFingerprint, Hash, LocalFault, Name, Transaction};
+use meterchain_vm::limits::MAX_EXPORTS;
 use parking_lot::RwLock;
 
-use crate::records::{read_active_deployment, read_code, read_contract};
+use crate::records::{read_active_deployment, read_code, read_latest_versions};
 
 /// A fingerprint can stem from this many of the latest deployments.
 const MAX_SEARCHED_VERSIONS: usize = 8;
-/// The cache is cleared once the modules whose ABIs it holds add up to this size.
-const MAX_CACHED_CODE_BYTES: usize = 64 << 20;
 
-/// A module's actions by name. It is empty if the module has no valid ABI.
-type Actions = BTreeMap<String, (AbiFingerprint, Action)>;
+/// An entry is a function of its key alone, so all chains of a process share a cache. Nothing is
+/// evicted, or requests could force a parse each. An entry has at most [`MAX_EXPORTS`] items.
+type Cache<K, T> = RwLock<BTreeMap<K, Arc<[T]>>>;
 
-/// An entry is a function of its key alone, so all chains of a process share the cache.
-static CACHE: RwLock<(BTreeMap<Hash, Arc<Actions>>, usize)> = RwLock::new((BTreeMap::new(), 0));
+/// A module's actions, sorted by name.
+static FINGERPRINTS: Cache<Hash, (Name, AbiFingerprint)> = RwLock::new(BTreeMap::new());
+/// For each action of the first module, in that order, whether the second reads its arguments.
+static COMPATIBILITY: Cache<(Hash, Hash), bool> = RwLock::new(BTreeMap::new());
 
-fn load_actions(state: &impl StateReader, code_hash: &Hash) -> Result<Arc<Actions>, LocalFault> {
-    if let Some(actions) = CACHE.read().0.get(code_hash) {
-        return Ok(actions.clone());
+fn load_cached<K: Ord, T>(
+    cache: &Cache<K, T>,
+    key: K,
+    compute: impl FnOnce() -> Result<Arc<[T]>, LocalFault>,
+) -> Result<Arc<[T]>, LocalFault> {
+    if let Some(entry) = cache.read().get(&key) {
+        return Ok(entry.clone());
     }
-    let code = read_code(state, code_hash)?;
-    let abi = Abi::from_wasm(&code);
-    let actions = abi.iter().flat_map(Abi::actions).map(|action| {
-        let fingerprint = AbiFingerprint(action.compute_fingerprint());
-        (action.name.clone(), (fingerprint, action.clone()))
-    });
-    let actions = Arc::new(Actions::from_iter(actions));
-    let (entries, code_bytes) = &mut *CACHE.write();
-    if *code_bytes > MAX_CACHED_CODE_BYTES {
-        (*entries, *code_bytes) = Default::default();
-    }
-    *code_bytes = code_bytes.saturating_add(code.len());
-    entries.insert(*code_hash, actions.clone());
-    Ok(actions)
+    let entry = compute()?;
+    cache.write().insert(key, entry.clone());
+    Ok(entry)
+}
+
+/// Returns no action unless the module has a valid ABI with no more actions than it could export.
+fn parse_actions(
+    state: &impl StateReader,
+    code_hash: &Hash,
+) -> Result<BTreeMap<Name, Action>, LocalFault> {
+    let abi = Abi::from_wasm(&read_code(state, code_hash)?);
+    let actions = (abi.iter().map(Abi::actions)).filter(|actions| actions.len() <= MAX_EXPORTS);
+    Ok((actions.flatten())
+        .filter_map(|action| Some((action.name.parse().ok()?, action.clone())))
+        .collect())
+}
+
+/// Returns the index and the fingerprint of the action `name` in the module `code_hash`.
+fn find_action(
+    state: &impl StateReader,
+    code_hash: Hash,
+    name: &Name,
+) -> Result<Option<(usize, AbiFingerprint)>, LocalFault> {
+    let actions = load_cached(&FINGERPRINTS, code_hash, || {
+        let actions = parse_actions(state, &code_hash)?.into_iter();
+        Ok(actions
+            .map(|(name, action)| (name, AbiFingerprint(action.compute_fingerprint())))
+            .collect())
+    })?;
+    let index = actions.binary_search_by(|(known, _)| known.cmp(name));
+    Ok(index.ok().map(|index| (index, actions[index].1)))
+}
+
+fn load_compatibility(
+    state: &impl StateReader,
+    code_hash: Hash,
+    active_hash: Hash,
+) -> Result<Arc<[bool]>, LocalFault> {
+    load_cached(&COMPATIBILITY, (code_hash, active_hash), || {
+        let active_actions = parse_actions(state, &active_hash)?;
+        let is_compatible = |(name, action): (&Name, &Action)| {
+            active_actions.get(name).is_some_and(|active| {
+                action.args.len() == active.args.len()
+                    && action.list_incompatibilities(active).is_empty()
+            })
+        };
+        let actions = parse_actions(state, &code_hash)?;
+        Ok(actions.iter().map(is_compatible).collect())
+    })
 }
 
 /// Returns whether the code that is active in `slot` reads the arguments as they were meant: it has
@@ -50,7 +95,7 @@ pub(crate) fn has_matching_abi(
     transaction: &Transaction,
     slot: u64,
 ) -> Result<bool, LocalFault> {
-    let (contract, action_name) = (&transaction.contract, transaction.action.as_str());
+    let (contract, action_name) = (&transaction.contract, &transaction.action);
     let Some(fingerprint) = transaction.options.abi_fingerprint else {
         return Ok(true);
     };
@@ -58,21 +103,133 @@ pub(crate) fn has_matching_abi(
     let Some(deployment) = read_active_deployment(state, contract, slot)? else {
         return Ok(true);
     };
-    let active_actions = load_actions(state, &deployment.code_hash)?;
-    let Some((active_fingerprint, active)) = active_actions.get(action_name) else {
+    let active_hash = deployment.code_hash;
+    let Some((_, active_fingerprint)) = find_action(state, active_hash, action_name)? else {
         return Ok(false);
     };
-    if *active_fingerprint == fingerprint {
+    if active_fingerprint == fingerprint {
         return Ok(true);
     }
-    let versions = read_contract(state, contract)?.unwrap_or_default().versions;
-    for version in versions.iter().rev().take(MAX_SEARCHED_VERSIONS) {
-        if let Some((known, action)) = load_actions(state, &version.code_hash)?.get(action_name)
-            && *known == fingerprint
+    for version in read_latest_versions(state, contract, MAX_SEARCHED_VERSIONS)? {
+        if let Some((index, known)) = find_action(state, version.code_hash, action_name)?
+            && known == fingerprint
         {
-            return Ok(action.args.len() == active.args.len()
-                && action.list_incompatibilities(active).is_empty());
+            return Ok(load_compatibility(state, version.code_hash, active_hash)?[index]);
         }
     }
     Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use bytes::Bytes;
+    use meterchain_state::ScanOrder;
+    use meterchain_testkit::TestChain;
+    use meterchain_types::{ContractRecord, ContractVersion, encode, state_key};
+    use serde_json::json;
+
+    use super::*;
+
+    /// A state that counts the bytes that are read from it.
+    struct CountingState {
+        values: BTreeMap<Vec<u8>, Bytes>,
+        read_bytes: Cell<usize>,
+    }
+
+    impl StateReader for CountingState {
+        fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
+            let value = self.values.get(key).cloned();
+            (self.read_bytes).update(|count| count + value.as_ref().map_or(0, Bytes::len));
+            Ok(value)
+        }
+
+        fn scan_in_order(
+            &self,
+            _: ScanOrder,
+            _: &[u8],
+            _: Option<&[u8]>,
+            _: usize,
+        ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
+            unreachable!("the check scans nothing")
+        }
+    }
+
+    /// Returns a module whose action `act` takes an enum of `variant_count` variants.
+    fn create_module(variant_count: u8, action_count: usize) -> (Vec<u8>, AbiFingerprint) {
+        let variants = Vec::from_iter((0..variant_count).map(|index| format!("v{index}")));
+        let choice = json!({ "enum": { "name": "Move", "variants": variants } });
+        let mut actions =
+            vec![json!({ "name": "act", "args": [{ "name": "choice", "type": choice }] })];
+        actions.extend((1..action_count).map(|index| json!({ "name": format!("other{index}") })));
+        let abi = json!({ "version": 1, "actions": actions }).to_string();
+        let code =
+            wat::parse_str(format!(r#"(module (@custom "meterchain.abi" {abi:?}))"#)).unwrap();
+        let abi = Abi::from_wasm(&code).unwrap();
+        let fingerprint = abi.get_action("act").unwrap().compute_fingerprint();
+        (code, AbiFingerprint(fingerprint))
+    }
+
+    /// Deploys `modules` in order as `probe`. `tag` keeps their hashes apart from those of other calls.
+    fn create_state(tag: u8, modules: &[(Bytes, AbiFingerprint)]) -> CountingState {
+        let (mut values, mut record) = (BTreeMap::new(), ContractRecord::default());
+        for (index, (code, _)) in (0..).zip(modules) {
+            let mut code_hash = Hash([tag; 32]);
+            code_hash.0[0] = index;
+            values.insert(state_key::code(&code_hash).to_vec(), code.clone());
+            record.versions.push(ContractVersion {
+                activation_slot: 0,
+                code_hash,
+            });
+        }
+        let key = state_key::contract(&"probe".parse().unwrap());
+        values.insert(key.to_vec(), encode(&record).into());
+        CountingState {
+            values,
+            read_bytes: Cell::new(0),
+        }
+    }
+
+    fn create_call(chain: &TestChain, fingerprint: AbiFingerprint) -> Transaction {
+        let mut transaction = chain.create_transaction("player0", "probe", "act", vec![0]);
+        transaction.options.abi_fingerprint = Some(fingerprint);
+        transaction
+    }
+
+    #[test]
+    fn repeated_checks_read_no_module_however_many_contracts_they_name() {
+        let modules = Vec::from_iter((1..=9).map(|variant_count| {
+            let (mut code, fingerprint) = create_module(variant_count, 1);
+            // A custom section with an empty name and 2^19 - 2^14 bytes.
+            code.extend([0, 0x80, 0x80, 0x1f]);
+            code.resize(code.len() + (0x1f << 14), 0);
+            (Bytes::from(code), fingerprint)
+        }));
+        let chain = TestChain::default();
+        let states = Vec::from_iter((1..=20).map(|tag| create_state(tag, &modules)));
+        for is_repeated in [false, true] {
+            for state in &states {
+                for (index, (_, fingerprint)) in modules.iter().enumerate() {
+                    state.read_bytes.set(0);
+                    let verdict = has_matching_abi(state, &create_call(&chain, *fingerprint), 1);
+                    assert_eq!(verdict.unwrap(), index > 0);
+                    assert!(!is_repeated || state.read_bytes.get() < 1_000);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn abi_with_more_actions_than_a_module_can_export_matches_nothing() {
+        let chain = TestChain::default();
+        for (tag, action_count, expected) in
+            [(101, MAX_EXPORTS, true), (102, MAX_EXPORTS + 1, false)]
+        {
+            let (code, fingerprint) = create_module(1, action_count);
+            let state = create_state(tag, &[(code.into(), fingerprint)]);
+            let verdict = has_matching_abi(&state, &create_call(&chain, fingerprint), 1);
+            assert_eq!(verdict.unwrap(), expected);
+        }
+    }
 }

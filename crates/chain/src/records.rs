@@ -61,18 +61,41 @@ pub(crate) fn read_active_deployment(
     })
 }
 
-fn find_active_deployment(
-    key: &[u8],
-    record: &[u8],
-    slot: u64,
-) -> Result<Option<ActiveDeployment>, LocalFault> {
+/// Returns the last `count` deployments of the contract `name`, newest first, and decodes no others.
+pub(crate) fn read_latest_versions(
+    state: &impl StateReader,
+    name: &Name,
+    count: usize,
+) -> Result<Vec<ContractVersion>, LocalFault> {
+    with_name_key(CONTRACT_PREFIX, name, |key| {
+        state.visit_value(key, |record| {
+            let (entries, _) = split_contract_record(record.unwrap_or_default());
+            (entries.take(count).map(|entry| decode_record(key, entry))).collect()
+        })?
+    })
+}
+
+/// Returns the encoded deployments of `record`, newest first, and whether the contract is paused.
+fn split_contract_record(record: &[u8]) -> (impl Iterator<Item = &[u8]>, bool) {
     // Only a paused contract has format 2, which appends the flag.
     let (fields, is_paused) = match record {
         [2, fields @ .., 1] => (fields, true),
         record => (record, false),
     };
     // The fields before `versions` are shorter than one entry.
-    for entry in fields.rchunks_exact(ContractVersion::ENCODED_BYTES) {
+    (
+        fields.rchunks_exact(ContractVersion::ENCODED_BYTES),
+        is_paused,
+    )
+}
+
+fn find_active_deployment(
+    key: &[u8],
+    record: &[u8],
+    slot: u64,
+) -> Result<Option<ActiveDeployment>, LocalFault> {
+    let (entries, is_paused) = split_contract_record(record);
+    for entry in entries {
         let version: ContractVersion = decode_record(key, entry)?;
         if version.activation_slot <= slot {
             return Ok(Some(ActiveDeployment {
