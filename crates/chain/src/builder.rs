@@ -69,7 +69,8 @@ impl Batch for RecordedBatch {
         is_cancelled: &dyn Fn() -> bool,
     ) -> Result<Attempt, BlockError> {
         let transaction = &self.transactions[index];
-        let source = Recorder::new(&self.config, transaction.id(), transaction.max_cpu_us);
+        let source = Recorder::new(&self.config, transaction.id(), transaction.max_cpu_us)
+            .with_slow_stop(self.trial.slow_stop_us);
         let mut watchdog = Watchdog::new(is_cancelled);
         let (rules, parameters) = (environment.rules, &environment.epoch.parameters);
         watchdog.start_timer(

@@ -20,6 +20,7 @@ use crate::misfits::Misfits;
 const LIGHT_TRIAL: TrialLimit = TrialLimit {
     fuel: compute_fuel(MAX_LIGHT_COST_NS),
     elapsed_us: 5 * MAX_LIGHT_COST_NS / 1_000,
+    ..TrialLimit::NONE
 };
 const MAX_BATCH_COUNT: usize = 1_024;
 /// The estimated cost of a block's first batch, whose use of the budget sizes the later ones.
@@ -39,14 +40,19 @@ const MAX_UNCHARGED_NS: u64 = 5_000_000;
 const MAX_UNCHARGED_SHARE: f64 = 0.01;
 /// Heavy transactions must have been replayed by the voters this long before the seal.
 const SEAL_MARGIN: Duration = Duration::from_millis(30);
-/// A block's first heavy transaction has no time limit if the seal is at least this far away.
-/// Otherwise the longest valid transactions would never run.
+/// A block's first heavy transaction is not abandoned for its time if the seal is at least this far
+/// away. Otherwise the longest valid transactions would never run, and slow ones would never pay.
 const UNLIMITED_TIME_UNTIL_SEAL: Duration = Duration::from_millis(300);
 /// A class whose unbilled time exceeds [`MAX_HEAVY_NS`] starts no earlier than this before the seal,
 /// so that it cannot use up the lane before the other producers' transactions have arrived.
 const UNBILLED_TIME_UNTIL_SEAL: Duration = Duration::from_millis(350);
 /// A run's time is unbilled beyond this multiple of its receipt's cost, which leaves room for preemption.
 const BILLED_TIME_FACTOR: u64 = 4;
+/// Unbilled time is spent on cache misses or disk reads, which can take a voter several times longer
+/// than the leader. In a run that voters replay, it counts this many times against [`MAX_HEAVY_NS`].
+const UNBILLED_REPLAY_FACTOR: u64 = 8;
+/// A shorter window abandons a slow run instead of failing it.
+const MIN_SLOW_STOP: Duration = Duration::from_millis(135);
 const MIN_HEAVY_WINDOW: Duration = Duration::from_millis(5);
 
 /// A transaction that is offered to the block.
@@ -122,6 +128,8 @@ pub struct Scheduler {
     holder_counts: HashMap<Name, u64>,
     used_ns: [u64; Lane::ALL.len()],
     used_shares: [f64; Lane::ALL.len()],
+    /// The unbilled time of the runs outside the light lane that are in the block.
+    replayed_unbilled_ns: u64,
     light_estimate_ns: u64,
     /// The fuel that the light lane is expected to use in the rest of this block.
     reserved_light_fuel: u64,
@@ -142,6 +150,7 @@ impl Scheduler {
             holder_counts: HashMap::default(),
             used_ns: Default::default(),
             used_shares: Default::default(),
+            replayed_unbilled_ns: 0,
             light_estimate_ns: 0,
             reserved_light_fuel: light_fuel.saturating_add(light_fuel / 4),
             is_heavy_blocked: false,
@@ -232,8 +241,10 @@ impl Scheduler {
         let other_ns = heavy_ns.saturating_add(uncharged_ns);
         // A voter starts a transaction when the leader has finished it.
         let window = room.time_until_seal.saturating_sub(SEAL_MARGIN) / 2;
+        let replay_margin_ns =
+            (self.replayed_unbilled_ns).saturating_mul(UNBILLED_REPLAY_FACTOR - 1);
         if self.is_heavy_blocked
-            || other_ns >= MAX_HEAVY_NS
+            || other_ns.saturating_add(replay_margin_ns) >= MAX_HEAVY_NS
             || heavy_share + uncharged_share >= MAX_HEAVY_SHARE
             || window < MIN_HEAVY_WINDOW
             || (lane == Lane::Uncharged
@@ -261,6 +272,7 @@ impl Scheduler {
             trial: TrialLimit {
                 fuel: budget_fuel.min(window_fuel),
                 elapsed_us: window_ns / 1_000,
+                slow_stop_us: window.max(MIN_SLOW_STOP).as_micros() as u64,
             },
             lane,
             start_share: room.used_share,
@@ -322,6 +334,7 @@ impl Scheduler {
             let unbilled_ns = cost_ns.saturating_sub(billed_ns.saturating_mul(BILLED_TIME_FACTOR));
             if unbilled_ns > MAX_LIGHT_COST_NS {
                 self.mempool.record_unbilled_time(transaction, unbilled_ns);
+                self.replayed_unbilled_ns += entry.map_or(0, |_| unbilled_ns);
             }
         }
         let is_rejected = run.status == RunStatus::RejectionShareExhausted
@@ -337,10 +350,13 @@ impl Scheduler {
             (proper_lane != lane).then_some(proper_lane),
             cost_ns,
         );
+        // An overdue run is in the block. If it costs every leader its view, it must not be offered for ever.
+        let is_stopped = run.status == RunStatus::Abandoned(AbandonReason::RealTimeStop);
+        if is_stopped || run.cost.is_overdue {
+            self.omissions.push((candidate.holder, transaction.id()));
+        }
         match run.status {
-            RunStatus::Abandoned(AbandonReason::RealTimeStop) => {
-                self.omissions.push((candidate.holder, transaction.id()));
-            }
+            _ if is_stopped => {}
             RunStatus::Abandoned(_) if lane == Lane::Light => {
                 self.push_to_lane(Lane::Heavy, [candidate.clone()]);
             }

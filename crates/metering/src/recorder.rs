@@ -68,6 +68,7 @@ pub struct Recorder<'a> {
     previous_sample_ns: Option<u64>,
     /// The real time of the first checkpoint with [`TimeStop::ManyColdKeys`].
     many_keys_start_ns: Option<u64>,
+    slow_stop_us: u64,
 }
 
 impl<'a> Recorder<'a> {
@@ -83,6 +84,16 @@ impl<'a> Recorder<'a> {
             measured_ns: 0,
             previous_sample_ns: None,
             many_keys_start_ns: None,
+            slow_stop_us: u64::MAX,
+        }
+    }
+
+    /// Also ends an unprotected run once its CPU time passes both `slow_stop_us` and the band's
+    /// ceiling. A run within the band pays for all of its time, so `max_cpu_us` bounds it.
+    pub fn with_slow_stop(self, slow_stop_us: u64) -> Self {
+        Self {
+            slow_stop_us,
+            ..self
         }
     }
 
@@ -101,7 +112,8 @@ impl<'a> Recorder<'a> {
                 (checkpoint.ceiling_us.saturating_mul(SLOW_CEILING_FACTOR)).max(MIN_SLOW_CPU_US)
             }
         };
-        self.measured_ns / 1_000 > slow_us.min(self.config.max_run_us)
+        let stop_us = (self.slow_stop_us.max(checkpoint.ceiling_us)).min(self.config.max_run_us);
+        self.measured_ns / 1_000 > slow_us.min(stop_us)
     }
 
     /// Saturation only affects a faulty clock, whose measurement is clamped into the band anyway.

@@ -6,9 +6,14 @@
 use meterchain_platform::CpuClock;
 use meterchain_types::{Input, Parameters, Rules};
 
-use crate::{Checkpoint, CheckpointKind, FuelBand, InputSource, MeterValue, compute_max_run_us};
+use crate::{
+    Checkpoint, CheckpointKind, FuelBand, InputSource, MeterValue, TimeStop, compute_max_run_us,
+};
 
 const LAST_RESORT_DELAY_US: u64 = 150_000;
+/// A protected run that has drawn goes on until this multiple of the real-time stop. Its view has
+/// timed out by then, so abandoning it cancels no draw that could have become final.
+const PROTECTED_DRAW_FACTOR: u64 = 8;
 
 /// What a run may use before the caller decides whether it is worth more.
 ///
@@ -20,6 +25,9 @@ pub struct TrialLimit {
     pub fuel: u64,
     /// The longest real time, which includes disk reads, compilation and preemption.
     pub elapsed_us: u64,
+    /// The CPU time after which a run that is slower than the fuel band ends as `time_exceeded`, where
+    /// the rules permit that. See [`Recorder::with_slow_stop`](crate::Recorder::with_slow_stop).
+    pub slow_stop_us: u64,
 }
 
 impl TrialLimit {
@@ -27,6 +35,7 @@ impl TrialLimit {
     pub const NONE: Self = Self {
         fuel: u64::MAX,
         elapsed_us: u64::MAX,
+        slow_stop_us: u64::MAX,
     };
 }
 
@@ -55,6 +64,8 @@ pub struct RunCost {
     pub reserved_fuel: u64,
     /// The real time of the run.
     pub elapsed_ns: u64,
+    /// Whether the run passed the real-time stop, and went on because it had drawn.
+    pub is_overdue: bool,
 }
 
 /// The real-time limits of a producer's run.
@@ -79,6 +90,8 @@ pub struct Watchdog<'a> {
     cost: RunCost,
     has_drawn: bool,
     is_meter_paused: bool,
+    /// Whether the rules have protected the run at every checkpoint, which bounds its work.
+    is_protected: bool,
 }
 
 impl<'a> Watchdog<'a> {
@@ -90,6 +103,7 @@ impl<'a> Watchdog<'a> {
             cost: RunCost::default(),
             has_drawn: false,
             is_meter_paused: false,
+            is_protected: false,
         }
     }
 
@@ -107,6 +121,7 @@ impl<'a> Watchdog<'a> {
             .time
             .as_ref()
             .map_or(0, |_| LAST_RESORT_DELAY_US);
+        self.is_protected = rules.engine.time.is_some();
         self.timer = Some(Timer {
             clock,
             band: FuelBand::new(parameters),
@@ -132,7 +147,7 @@ impl<'a> Watchdog<'a> {
         }
     }
 
-    fn check_limits(&self) -> Result<(), AbandonReason> {
+    fn check_limits(&mut self) -> Result<(), AbandonReason> {
         if (self.is_cancelled)() {
             return Err(AbandonReason::Cancelled);
         }
@@ -148,10 +163,10 @@ impl<'a> Watchdog<'a> {
         if reserved_fuel > timer.trial.fuel {
             return Err(AbandonReason::TrialFuel);
         }
-        let is_protected = self.has_drawn
+        let is_draw_reserved = self.has_drawn
             && (fuel <= reserved_fuel
                 || elapsed_us <= timer.band.compute_ceiling_us(reserved_fuel));
-        if !is_protected {
+        if !is_draw_reserved {
             if fuel > timer.trial.fuel {
                 return Err(AbandonReason::TrialFuel);
             }
@@ -160,6 +175,14 @@ impl<'a> Watchdog<'a> {
             }
         }
         if elapsed_us > timer.stop_us {
+            // A player can choose a callee that is slow only after a loss.
+            if self.has_drawn
+                && self.is_protected
+                && elapsed_us <= timer.stop_us.saturating_mul(PROTECTED_DRAW_FACTOR)
+            {
+                self.cost.is_overdue |= !self.is_meter_paused;
+                return Ok(());
+            }
             return Err(match self.is_meter_paused {
                 true => AbandonReason::UncompiledCode,
                 false => AbandonReason::RealTimeStop,
@@ -194,6 +217,7 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
 
     fn run_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<MeterValue, Self::Error> {
         self.watchdog.cost.fuel = checkpoint.fuel;
+        self.watchdog.is_protected &= checkpoint.time_stop == TimeStop::Forbidden;
         let value = (self.source.run_checkpoint(checkpoint)).map_err(Interruption::Input)?;
         // A run that ends here has a receipt, and keeping it costs nothing more.
         if checkpoint.kind != CheckpointKind::Exit && matches!(value, MeterValue::Within(_)) {

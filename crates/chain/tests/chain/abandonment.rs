@@ -119,6 +119,7 @@ fn trial_limit_cancels_no_draw_within_its_reservation() {
     let trial = TrialLimit {
         fuel: 5_000_000,
         elapsed_us: 2_500,
+        ..TrialLimit::NONE
     };
     let scripts: [&[Step]; 3] = [
         &[Reserve(4_500_000), Draw(1), Loop(300_000), SetRow(1)],
@@ -171,6 +172,7 @@ fn callee_after_a_draw_cannot_make_the_leader_abandon_the_run() {
     let trial = TrialLimit {
         fuel: 5_000_000,
         elapsed_us: 2_500,
+        ..TrialLimit::NONE
     };
     let callees: [&[Step]; 3] = [
         &[Reserve(6_000_000)],
@@ -183,6 +185,33 @@ fn callee_after_a_draw_cannot_make_the_leader_abandon_the_run() {
         let runs = run_batch(&chain, trial, &[&[&call, callee].concat()]);
         assert_eq!(list_statuses(&runs), [Included], "{callee:?}");
     }
+}
+
+#[test]
+fn real_time_stop_cancels_no_protected_draw() {
+    // 5 ms per checkpoint takes each script past the stop at 400 ms.
+    let scripts: [&[Step]; 4] = [
+        &[Reserve(30_000_000), Draw(1), CallNested(1), Loop(u64::MAX)],
+        &[
+            Reserve(30_000_000),
+            CallNested(1),
+            Loop(700_000),
+            Draw(1),
+            Loop(300_000),
+        ],
+        &[Reserve(30_000_000), CallNested(1), Loop(1_000_000), Draw(1)],
+        &[Reserve(1_000), Draw(1), Loop(1_000_000)],
+    ];
+    let chain = create_chain_with_rules(Rules::V2, 5_000);
+    let runs = run_batch(&chain, TrialLimit::NONE, &scripts);
+    let stopped = Abandoned(RealTimeStop);
+    assert_eq!(list_statuses(&runs), [Included, Included, stopped, stopped]);
+    assert!(runs[0].cost.is_overdue && runs[1].cost.is_overdue);
+
+    let chain = create_chain_with_rules(Rules::V2, 50_000);
+    let runs = run_batch(&chain, TrialLimit::NONE, &scripts[..1]);
+    assert_eq!(list_statuses(&runs), [stopped]);
+    assert!(runs[0].cost.elapsed_ns > 3_200_000_000);
 }
 
 /// The engine goes on after a failed deferred call, so a cancellation must outlast it.

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use meterchain_mempool::MempoolConfig;
 use meterchain_platform::CpuClock;
-use meterchain_types::{Block, Name, SignedTransaction};
+use meterchain_types::{Block, ErrorCode, Name, SignedTransaction};
 
 use crate::fixture::*;
 
@@ -179,5 +179,35 @@ fn runs_without_a_receipt_do_not_starve_paying_heavy_senders() {
             node.produce_block_with(&large);
             assert_eq!(node.submit_batch(&large), ["final"]);
         }
+    }
+}
+
+/// A machine on which each reading of either clock takes 1 ms of CPU time.
+#[derive(Default)]
+struct SlowClock(AtomicU64);
+
+impl CpuClock for SlowClock {
+    fn thread_cpu_ns(&self) -> u64 {
+        self.0.fetch_add(1_000_000, Ordering::Relaxed)
+    }
+
+    fn monotonic_ns(&self) -> u64 {
+        self.thread_cpu_ns()
+    }
+}
+
+#[test]
+fn block_holds_one_call_that_is_far_slower_than_its_fuel() {
+    let mut node = TestNode::new(MempoolConfig::default(), 6_000);
+    node.clocks.cpu = Arc::new(SlowClock::default());
+    node.submit_batch(&node.sign_unlimited(40..60, "huge"));
+    for _ in 0..4 {
+        let block = node.produce_block();
+        let receipts = block.entries.iter().map(|entry| &entry.receipt);
+        let codes = Vec::from_iter(receipts.map(|receipt| receipt.error_code));
+        assert!(
+            matches!(codes[..], [Some(ErrorCode::TimeExceeded { .. })]),
+            "{codes:?}"
+        );
     }
 }
