@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meterchain_chain::{ChainState, RecentHistory};
-use meterchain_types::EpochConfig;
+use meterchain_types::{EpochConfig, TransactionId};
 
 use crate::wire::{Round, StreamPosition};
 
@@ -24,6 +24,7 @@ pub(crate) struct Progress {
     pub head_height: u64,
     /// The transaction ids on that block's branch.
     pub head_history: RecentHistory,
+    pub head_slot: u64,
     /// Whether the head left a refill in the fuel bucket.
     pub has_spare_fuel: bool,
     /// Increases whenever the head moves to a block that does not extend the previous head.
@@ -47,11 +48,17 @@ impl Progress {
             open_round: Round::of_header(&head.header).max(epoch_start).add_views(1),
             head_height: head.header.height,
             head_history: head.history.clone(),
+            head_slot: head.header.slot,
             has_spare_fuel: head.header.fuel_bucket >= head.epoch.parameters.fuel_per_slot,
             branch_generation: 0,
             is_far_behind: false,
             skipped_rounds: BTreeSet::new(),
         }
+    }
+
+    /// Returns whether the next block cannot hold the transaction `id`: it is on the branch or expired.
+    pub fn excludes_transaction(&self, id: &TransactionId) -> bool {
+        id.expiry_slot() <= self.head_slot || self.head_history.contains(id)
     }
 
     pub fn is_round_relevant(&self, round: Round) -> bool {

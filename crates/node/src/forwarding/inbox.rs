@@ -58,7 +58,8 @@ impl Inbox {
             queues: Arc::default(),
             changed: Arc::default(),
             mesh,
-            verifier,
+            // On two cores a batch then runs on the calling thread, and waits for no worker.
+            verifier: verifier.with_half_of_threads(),
         }
     }
 
@@ -133,7 +134,7 @@ impl Inbox {
     /// Verifies some batches on the calling thread, while the builder executes earlier ones.
     pub fn prefetch_transactions(&self, progress: &Progress) {
         self.verify_ahead(progress.open_round, |transaction| {
-            progress.head_history.contains(&transaction.id())
+            progress.excludes_transaction(&transaction.id())
         });
     }
 

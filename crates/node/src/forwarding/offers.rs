@@ -49,6 +49,11 @@ impl Offers {
         }
     }
 
+    /// Returns how many transactions of the light lane have been returned.
+    pub fn get_light_count(&self) -> u64 {
+        self.light_count
+    }
+
     /// Returns the next batch, or `None` if nothing may be offered now. The light lane comes first,
     /// until `light_limit` of its transactions have been returned.
     pub fn select_batch(

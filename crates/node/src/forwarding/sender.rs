@@ -20,6 +20,11 @@ use crate::wire::{ForwardMessage, Round, decode_message};
 
 /// The minimum time between two sends, which lets transactions share a message.
 const SEND_INTERVAL: Duration = Duration::from_millis(3);
+/// Each message costs the leader a packet, a decryption and several wake-ups, and all producers send
+/// to it. They use this longer interval while it delays nothing: early in a view, or under a backlog.
+const BULK_SEND_INTERVAL: Duration = Duration::from_millis(25);
+/// The part of a view in which the seal is far away.
+const EARLY_VIEW_TIME: Duration = Duration::from_millis(250);
 /// A follower sends again what has been pending for a whole period of this many blocks, in case its
 /// parent dropped it.
 const RESEND_BLOCK_COUNT: u64 = 4;
@@ -87,25 +92,53 @@ impl Forwarder {
         let mut admissions = self.mempool.subscribe();
         let mut network_status = self.network.subscribe();
         let mut pause = Timer::default();
+        let mut target_time = timers.get_uptime();
         loop {
+            let uplink_generation = network_status.borrow().uplink_generation;
+            if self.select_target(&progress.borrow(), uplink_generation) != self.target {
+                (pause, target_time) = (Timer::default(), timers.get_uptime());
+            }
             if !pause.is_running() {
                 let admitted_count = *admissions.borrow_and_update();
                 let progress = progress.borrow_and_update().clone();
                 let uplink_generation = network_status.borrow_and_update().uplink_generation;
                 if self.send_pending(&progress, uplink_generation, admitted_count) {
-                    pause = timers.start(SEND_INTERVAL);
+                    let view_time = timers.get_uptime() - target_time;
+                    pause = timers.start(self.select_interval(view_time, admitted_count));
                 }
             }
             tokio::select! {
                 biased;
                 () = pause.wait(), if pause.is_running() => {}
-                Some((peer, bytes)) = async { mesh_messages.as_mut()?.recv().await } => self.handle_message(peer, &bytes),
+                Some((peer, bytes)) = async { mesh_messages.as_mut()?.recv().await } => {
+                    let previous_limit = self.credit_limit;
+                    self.handle_message(peer, &bytes);
+                    if self.credit_limit > previous_limit {
+                        pause = Timer::default();
+                    }
+                }
                 Ok(()) = admissions.changed(), if !pause.is_running() => {}
                 Ok(()) = progress.changed() => {}
                 Ok(()) = network_status.changed() => {}
                 else => return,
             }
         }
+    }
+
+    /// Returns the pause after a send, `view_time` after the target changed.
+    fn select_interval(&self, view_time: Duration, admitted_count: u64) -> Duration {
+        let has_backlog = self.offers.get_light_count() >= self.get_light_limit(admitted_count);
+        match self.target {
+            Target::Leader { .. } if has_backlog || view_time < EARLY_VIEW_TIME => {
+                BULK_SEND_INTERVAL
+            }
+            _ => SEND_INTERVAL,
+        }
+    }
+
+    /// Admission bounds the rate of new transactions, so they need no round trip for credit.
+    fn get_light_limit(&self, admitted_count: u64) -> u64 {
+        (self.credit_limit).saturating_add(admitted_count - self.earlier_admitted_count)
     }
 
     fn handle_message(&mut self, peer: Name, bytes: &[u8]) {
@@ -193,14 +226,7 @@ impl Forwarder {
         self.follow_progress(progress, uplink_generation, admitted_count);
         match self.target {
             Target::Leader { name, round, .. } => {
-                // Admission bounds the rate of new transactions, so they need no round trip for credit.
-                let new_count = admitted_count - self.earlier_admitted_count;
-                self.send_to_leader(
-                    progress,
-                    name,
-                    round,
-                    self.credit_limit.saturating_add(new_count),
-                )
+                self.send_to_leader(progress, name, round, self.get_light_limit(admitted_count))
             }
             Target::Parent { .. } => self.send_to_parent(progress),
             Target::Local => false,
@@ -218,7 +244,7 @@ impl Forwarder {
         while let Some(mesh) = &self.mesh
             && let Some(batch) =
                 (self.offers).select_batch(&self.mempool, limit, &mut self.heavy_quota, |id| {
-                    progress.head_history.contains(id)
+                    progress.excludes_transaction(id)
                 })
         {
             let transactions = encode(&batch);
@@ -245,7 +271,7 @@ impl Forwarder {
             }
             let mut select = |offers: &mut Offers| {
                 offers.select_batch(&self.mempool, u64::MAX, &mut self.heavy_quota, |id| {
-                    progress.head_history.contains(id)
+                    progress.excludes_transaction(id)
                 })
             };
             if let Some(batch) = select(&mut self.offers) {
