@@ -37,7 +37,7 @@ setting to tune.
 
 The first row looks like a cost of flow control, but both designs were at the leader's limit there (`leader-pipeline.md`), where the
 same binary gave 1,213 and 6,707 ms in two runs. Under overload the logged windows were 140 to 195 ms and the quorum was 10 to 40 ms
-behind, so the window did not bind.
+behind, so the window seldom bound. It did cost a leader up to 80 ms of its first turn.
 
 Slots are still missed with a slow quorum. The slow producers lead a third of the views, and their own turns were not examined.
 
