@@ -18,6 +18,7 @@ mod genesis;
 mod key;
 mod lag;
 mod logging;
+mod node_proxy;
 mod options;
 mod output;
 mod parameters;

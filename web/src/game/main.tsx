@@ -6,9 +6,11 @@ import { ErrorAlert, Header, QueryResult } from "../common/components.js";
 import { useQuery } from "../common/query.js";
 import { isLive, StaleNotice, useNodeStatus } from "../common/status.js";
 import { abi } from "./abi.js";
+import { getFullSigner, hasFullKey } from "./guest.js";
 import { PlayerView } from "./player.js";
 import { CONTRACT_NAME, type GameContext, type Session, useSession } from "./session.js";
 import { SignInForm } from "./sign-in.js";
+import { SignUpPanel } from "./sign-up.js";
 import { useTask } from "./task.js";
 
 const loadGame = () => Promise.all([client.getChain(), client.loadContract(CONTRACT_NAME, abi)]);
@@ -19,11 +21,11 @@ function Game({ chain, arcade }: Omit<GameContext, "session">) {
   const { error, runTask } = useTask();
   function endSession({ account, keys: [key] }: Session) {
     storeSession(undefined);
-    // Removing a key takes a full key. On other chains the discarded key just expires.
-    if (!chain.is_devnet) return;
+    // Removing a key takes a full key. Without one, the discarded key just expires.
+    if (!hasFullKey(chain, account)) return;
     runTask(async () => {
       if ((await client.getAccount(account)).keys.some(({ public_key }) => public_key === key.publicKey))
-        await client.sendAction(await client.getDevnetSigner(account), createRemoveKeyAction(key.publicKey));
+        await client.sendAction(await getFullSigner(chain, account), createRemoveKeyAction(key.publicKey));
     });
   }
   return (
@@ -49,6 +51,7 @@ function Game({ chain, arcade }: Omit<GameContext, "session">) {
               error && "You are signed out. The session key could not be removed, and expires within an hour."
             }
           />
+          <SignUpPanel chain={chain} onSignIn={storeSession} />
           <SignInForm chain={chain} onSignIn={storeSession} />
         </>
       )}

@@ -1,4 +1,4 @@
-/** The page's session key, shared by its tabs. It can call only the game's contract, and the page stores no other key. */
+/** The page's session key, shared by its tabs. It can call only the game's contract. */
 
 import { type Account, type ChainInfo, type Contract, SecretKey } from "@meterchain/client";
 import { useEffect, useMemo, useState } from "preact/hooks";

@@ -4,12 +4,13 @@ import { useState } from "preact/hooks";
 import { client } from "../common/client.js";
 import { ErrorAlert } from "../common/components.js";
 import { Artwork, CHEST_PATH } from "./artwork.js";
+import { getFullSigner, hasFullKey, readGuest } from "./guest.js";
 import { describeError } from "./messages.js";
 import { CONTRACT_NAME, type KeyStatus, type Session } from "./session.js";
 import { useTask } from "./task.js";
 
-async function approveWithDevnetKey({ account, keys: [key] }: Session) {
-  await client.createSession(await client.getDevnetSigner(account), CONTRACT_NAME, { key });
+async function approveSession(chain: ChainInfo, { account, keys: [key] }: Session) {
+  await client.createSession(await getFullSigner(chain, account), CONTRACT_NAME, { key });
 }
 
 async function findAccount(chain: ChainInfo, text: string): Promise<string> {
@@ -34,7 +35,7 @@ export function SignInForm({ chain, onSignIn }: { chain: ChainInfo; onSignIn: (s
     event.preventDefault();
     runTask(async () => {
       const session: Session = { account: await findAccount(chain, text), keys: [SecretKey.generate()] };
-      if (chain.is_devnet) await approveWithDevnetKey(session);
+      if (hasFullKey(chain, session.account)) await approveSession(chain, session);
       onSignIn(session);
     });
   }
@@ -91,18 +92,23 @@ export function ApprovalRequest({ chain, session, keyStatus }: ApprovalProps) {
       </section>
     );
   }
+  const isGuest = readGuest(chain)?.account === session.account;
   return (
     <section class="panel offer sign-in rare">
       <h1>{keyStatus === "new" ? "Approve the session key" : "Your session has expired"}</h1>
-      <p class="note">Run this where your key file is, and the game starts by itself.</p>
-      <pre>{command.join(" \\\n    ")}</pre>
-      {chain.is_devnet && (
+      {!isGuest && (
+        <>
+          <p class="note">Run this where your key file is, and the game starts by itself.</p>
+          <pre>{command.join(" \\\n    ")}</pre>
+        </>
+      )}
+      {hasFullKey(chain, session.account) && (
         <button
           class="primary"
           disabled={isRunning}
-          onClick={() => runTask(() => approveWithDevnetKey(session))}
+          onClick={() => runTask(() => approveSession(chain, session))}
         >
-          Approve with the devnet key
+          {isGuest ? "Renew the session" : "Approve with the devnet key"}
         </button>
       )}
       <ErrorAlert error={describeError(error, chain)} />

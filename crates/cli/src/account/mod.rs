@@ -4,6 +4,7 @@ mod changes;
 mod history;
 mod import;
 mod queries;
+mod sign_up;
 
 use meterchain_types::Name;
 
@@ -31,6 +32,8 @@ pub enum AccountCommand {
     Rights(Box<AccountRightsCommand>),
     /// Creates the accounts of a CSV file on a running chain; run it again to resume. The operator signs
     Import(import::ImportOptions),
+    /// Serves the game with one-click sign-up; an account with only the right to create accounts signs
+    ServeSignUp(sign_up::SignUpOptions),
 }
 
 impl AccountCommand {
@@ -45,6 +48,7 @@ impl AccountCommand {
             Self::Change(command) => command.run(output).await,
             Self::Rights(command) => command.run(output).await,
             Self::Import(options) => options.run(output).await,
+            Self::ServeSignUp(options) => options.run(output).await,
         }
     }
 }

@@ -1,0 +1,128 @@
+/** `meterchain account serve-sign-up`, and the game's sign-up through it. */
+
+import { Client, SecretKey } from "@meterchain/client";
+import type { Browser } from "playwright-core";
+import { beforeAll, expect, test } from "vitest";
+
+import { BINARY, Devnet, runProgram } from "../../sdk/typescript/tests/devnet.js";
+import {
+  clickButton,
+  expectText,
+  getButton,
+  getField,
+  launchBrowser,
+  openPage,
+  PHONE_VIEWPORT,
+  saveScreenshot,
+} from "./browser.js";
+import { startProgram } from "./process.js";
+import { FaultProxy } from "./proxy.js";
+
+const SIGN_UP_LABEL = "Create an account and play";
+
+let devnet: Devnet;
+let client: Client;
+let browser: Browser;
+
+beforeAll(async () => {
+  devnet = await Devnet.start();
+  client = new Client(devnet.urls);
+  return () => devnet.stop();
+});
+
+beforeAll(async () => {
+  browser = await launchBrowser();
+  return () => browser.close();
+});
+
+async function startService(sender: string, actionsPerDay: number, ...options: string[]): Promise<string> {
+  await devnet.runCommand(
+    `account set-role ${sender} --create-accounts 5000000 --actions-per-day ${actionsPerDay}`,
+  );
+  const args = `account serve-sign-up --devnet devnet --sender ${sender} --listen 127.0.0.1:0`.split(" ");
+  return startProgram(devnet.directory, BINARY, [...args, ...options]).waitForOutput(
+    /http:[/\d.]+:\d+(?=\/game)/,
+  );
+}
+
+async function requestAccount(url: string, public_key = SecretKey.generate().publicKey) {
+  const response = await fetch(`${url}/sign-up`, {
+    method: "POST",
+    headers: { "content-type": "application/json" },
+    body: JSON.stringify({ public_key }),
+  });
+  return { status: response.status, text: await response.text() };
+}
+
+test("a new player signs up in one click, plays, and returns to the same account", async () => {
+  const page = await openPage(browser, `${await startService("player1", 5)}/game`, PHONE_VIEWPORT);
+  await getButton(page, SIGN_UP_LABEL).dblclick();
+  await clickButton(page, "Open a pack");
+  await expectText(getField(page, "Items")).toBe("5");
+  const name = await getField(page, "Player").innerText();
+  expect((await client.getAccount(name)).cpu.allowance_us).toBe(5_000_000n);
+  expect((await client.getAccountHistory("player1")).transactions).toHaveLength(1);
+
+  await clickButton(page, "End session");
+  await expect.poll(async () => (await client.getAccount(name)).keys).toHaveLength(1);
+  await page.reload();
+  const keyUrl = await page.getByRole("link", { name: "Save the key" }).getAttribute("href");
+  expect((await client.getAccount(name)).keys).toMatchObject([
+    { public_key: SecretKey.fromHex(keyUrl?.split(",")[1] ?? "").publicKey },
+  ]);
+  await saveScreenshot(page, "game-sign-up");
+  await clickButton(page, `Continue as ${name}`);
+  await expectText(getField(page, "Items")).toBe("5");
+
+  await clickButton(page, "End session");
+  page.once("dialog", (dialog) => void dialog.accept());
+  await clickButton(page, "Remove the key");
+  await getButton(page, SIGN_UP_LABEL).waitFor();
+  expect(await page.evaluate(() => localStorage.length)).toBe(0);
+});
+
+test("a retry after a lost response and a reload creates no second account", async () => {
+  const proxy = await FaultProxy.start(await startService("player2", 5));
+  const page = await openPage(browser, `${proxy.url}/game`);
+  await getButton(page, SIGN_UP_LABEL).waitFor();
+  proxy.droppedResponses = /sign-up/;
+  await clickButton(page, SIGN_UP_LABEL);
+  await expectText(page.getByRole("alert")).toContain("The sign-up service is not answering");
+  proxy.droppedResponses = undefined;
+  await page.reload();
+  await clickButton(page, SIGN_UP_LABEL);
+  await expectText(getField(page, "Items")).toBe("0");
+  expect((await client.getAccountHistory("player2")).transactions).toHaveLength(1);
+});
+
+test("the limit of an address, the limit of the role and a revocation refuse new accounts", async () => {
+  const url = await startService("player3", 5, "--accounts-per-hour", "1");
+  const { publicKey } = SecretKey.generate();
+  expect((await requestAccount(url, "00".repeat(32))).status).toBe(400);
+  expect((await requestAccount(url, publicKey)).status).toBe(200);
+  expect((await requestAccount(url, publicKey)).status).toBe(200);
+  expect((await requestAccount(url)).text).toContain("This address has created too many accounts");
+
+  const otherUrl = await startService("player4", 1);
+  expect((await requestAccount(otherUrl)).status).toBe(200);
+  expect((await requestAccount(otherUrl)).text).toContain("The daily limit of new accounts");
+  await devnet.runCommand("account revoke-role player4");
+  expect((await requestAccount(otherUrl)).status).toBe(503);
+});
+
+test("the service does not start with other rights, too high an allowance or a wrong key", async () => {
+  await devnet.runCommand("account set-role player5 --create-accounts 1000 --ban --actions-per-day 5");
+  await devnet.runCommand("account set-role player6 --create-accounts 1000 --actions-per-day 5");
+  await runProgram(devnet.directory, BINARY, ["key", "generate", "other.key"]);
+  for (const [options, message] of [
+    ["operator", "and no other"],
+    ["player5", "and no other"],
+    ["player7", "and no other"],
+    ["player6 --allowance-us 1001", "exceeds the 1000"],
+    ["player6 --key-file other.key", "of the full keys of player6"],
+  ] as const) {
+    await expect(
+      devnet.runCommand(`account serve-sign-up --listen 127.0.0.1:0 --sender ${options}`),
+    ).rejects.toThrow(message);
+  }
+});
