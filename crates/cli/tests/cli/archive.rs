@@ -155,6 +155,19 @@ fn replay_and_sync_from_the_archive(devnet: &TestDevnet, expected: &[Value; 4]) 
     }
 }
 
+/// Imports the archive into `f1` after its first blocks, and returns whether that used a snapshot.
+fn import_into_stale_node(devnet: &TestDevnet, is_read_only: bool) -> bool {
+    devnet.wipe_node("f1");
+    devnet.edit_config("f1", |config| {
+        config.archive.as_mut().unwrap().read_only = is_read_only;
+    });
+    let import = "blocks import --config net/nodes/f1/config.toml";
+    devnet.run_json(&format!("{import} first.blocks"));
+    let output = devnet.run_command(&format!("{import} --from-archive"));
+    let stderr = output.expect_success().stderr;
+    stderr.contains("installing a snapshot") && !stderr.contains("cannot use")
+}
+
 #[test]
 fn a_directory_archive_keeps_history_available_and_syncs_empty_nodes() {
     let devnet = create_devnet(ArchiveConfig {
@@ -164,6 +177,16 @@ fn a_directory_archive_keeps_history_available_and_syncs_empty_nodes() {
     let create_directory = || std::fs::create_dir(devnet.get_path("archive")).unwrap();
     let expected = archive_after_an_outage(&devnet, create_directory);
     replay_and_sync_from_the_archive(&devnet, &expected);
+
+    let url = devnet.get_url("p0");
+    devnet.run_json(&format!(
+        "blocks export --url {url} --to-height 10 --output first.blocks"
+    ));
+    assert!(!import_into_stale_node(&devnet, false));
+    assert!(import_into_stale_node(&devnet, true));
+    devnet.run_verb("start f1");
+    devnet.wait_for_height("f1", PACKED_HEIGHT + 1);
+    assert_eq!(read_old_history(&devnet, "f1"), expected);
 }
 
 #[test]

@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use anyhow::Context;
 use meterchain_chain::Chain;
+use meterchain_network::SnapshotPolicy;
 use meterchain_platform::{Clocks, WorkerPool};
 use meterchain_storage::archive::Archive;
-use meterchain_storage::snapshot::{Manifest, SnapshotImport, SnapshotVerifier, TrustAnchor};
+use meterchain_storage::snapshot::{
+    Manifest, SnapshotImport, SnapshotVerifier, TrustAnchor, resume_installation,
+};
 use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{Genesis, SignedHeader, decode, get_slot};
 use tracing::{info, warn};
@@ -62,8 +65,10 @@ fn check_availability(archive: Archive) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Imports all later blocks of the archive. An empty node that prunes starts from the latest
-/// snapshot. Returns the final height before the import, and the last final block after it.
+/// Imports all later blocks of the archive. A node that may replace its history starts from the
+/// latest snapshot above its final height.
+///
+/// Returns the final height before the import, and the last final block after it.
 pub fn import_from_archive(
     config: &NodeConfig,
     genesis: &Genesis,
@@ -73,10 +78,13 @@ pub fn import_from_archive(
     let (history, state_store) = directory.open_stores(config)?;
     let archive = (history.get_archive()).context("the configuration has no [archive] section")?;
     let initial_height = history.get_final_height()?.unwrap_or(0);
-    if initial_height == 0 && config.get_retention_bytes().is_some() {
+    if config.get_snapshot_policy(initial_height) != SnapshotPolicy::Never {
+        // A new import discards the staged state, which an interrupted installation still needs.
+        resume_installation(&history, &state_store)?;
         let (mut max_height, mut attempt_count) = (u64::MAX, 0);
         while attempt_count < MAX_SNAPSHOT_ATTEMPTS
-            && let Some(height @ 1..) = archive.find_snapshot(max_height)?
+            && let Some(height) = archive.find_snapshot(max_height)?
+            && height > initial_height
         {
             max_height = height - 1;
             // A snapshot ahead of the archived blocks would leave a gap in the node's history.
