@@ -89,8 +89,6 @@ pub struct Consensus {
 pub enum ConsensusError {
     #[error("address {address:?} of producer {name} is invalid, expected host:port")]
     InvalidAddress { name: Name, address: String },
-    #[error("cannot listen on producer.listen_address {0}: it is in use or not a local address")]
-    CannotListen(std::net::SocketAddr),
     #[error("public key of producer {0} is not an Ed25519 point")]
     InvalidPublicKey(Name),
     #[error(

@@ -279,12 +279,7 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
     context
         .child("dial_schedule")
         .spawn(|clock| schedule_dials(clock, dial_oracle, local_key, peer_set_receiver));
-    let address = config.listen_address;
-    let task = context.spawn(move |context| async move {
-        // The network would panic on this error, without naming the address.
-        if context.bind(address).await.is_err() {
-            return ConsensusError::CannotListen(address);
-        }
+    let task = context.spawn(move |_| async move {
         let _ = network.start().await;
         ConsensusError::Stopped("mesh")
     });

@@ -73,6 +73,16 @@ fn run_runtime(config: NodeConfig) -> anyhow::Result<()> {
         );
     }
     let directory = DataDirectory::open(&config.data_directory, &summary.chain_id)?;
+    // The mesh would panic on this error without naming the address. A child process would hold
+    // this socket for a moment, so the check precedes the first compiler.
+    if let Some(address) = config
+        .producer
+        .as_ref()
+        .map(|producer| producer.listen_address)
+    {
+        std::net::TcpListener::bind(address)
+            .with_context(|| format!("cannot listen on producer.listen_address {address}"))?;
+    }
     if config.producer.is_some() {
         directory.guard_against_copies()?;
     }

@@ -14,6 +14,9 @@ use crate::progress::Progress;
 use crate::resources::NodeListener;
 use crate::wire::Round;
 
+/// Blocks for this many views above the highest certificate can have been proposed before a restart.
+const PROPOSED_VIEW_COUNT: u64 = 2;
+
 pub(crate) struct StatusPublisher {
     pub producer_key: Option<PublicKey>,
     pub history: HistoryStore,
@@ -29,7 +32,7 @@ pub(crate) struct StatusPublisher {
 
 impl StatusPublisher {
     pub async fn run(&mut self) -> Result<(), LocalFault> {
-        let (mut is_ready, mut is_lagging) = (false, false);
+        let (mut is_ready, mut is_serving, mut is_lagging) = (false, false, false);
         let start_height = self.history.get_final_height()?.unwrap_or_default();
         loop {
             tokio::select! {
@@ -49,6 +52,9 @@ impl StatusPublisher {
             let mut status = create_local_status(&state, self.producer_key);
             if !is_ready && self.has_caught_up(&status, start_height) {
                 is_ready = true;
+            }
+            if is_ready && !is_serving && self.is_block_new(&status) {
+                is_serving = true;
                 info!(height = state.header.height, "the node is ready");
                 self.listener.set_ready(true);
             }
@@ -78,6 +84,18 @@ impl StatusPublisher {
             .unwrap_or_default();
         self.progress.borrow().is_far_behind
             || SyncStatus::from_heights(status.header.height, peer_height) >= SyncStatus::Behind
+    }
+
+    /// Returns whether the final block has only just been made. The API measures the age of later
+    /// blocks from the first such one, so it must not answer earlier.
+    fn is_block_new(&self, status: &LocalStatus) -> bool {
+        let header = &status.header;
+        let peer_height = self.network_status.borrow().ready_height;
+        let is_after_start = !status.is_producer
+            || (self.network_round.borrow()).is_some_and(|round| {
+                Round::of_header(header) > round.add_views(PROPOSED_VIEW_COUNT)
+            });
+        is_after_start && !self.is_lagging(status) && Some(header.height) >= peer_height
     }
 
     /// Compares the final block with what peers reported after this node started. No clock is read.
