@@ -98,10 +98,33 @@ node's last final block, so no later block could have held the transaction. The 
 restarts with all that it confirmed therefore no longer counts a follower's receipts, only the heights that it answered from. It is unchanged for
 producers, a ready follower must still be past its own receipts, and every receipt must still be in the final chain.
 
-**A restarted producer called an old block fresh (G10).** With the chain halted, it answered `ready: true` and `stale: false` with an
-`age_ms` of 1,200 to 4,500 for a block that was up to 17 s old. The age estimator dates the first block after a start as "now", and a
-producer became ready on its stored block. So each restart hid a halt for up to 5 s. All three full runs on one machine found
-it (30, 178 and 154 answers), and nothing else.
+### Runs
+
+On separate machines, 21 two-core virtual machines ran 7 producers, 14 standbys and 3 followers, with 60,000 accounts and `arcade` at 4,000 a
+second. The chain started on version 1. The schedule was: grow to 21 producers in three epochs; kill all, wipe 6 of the first 7 and start them 8 s
+before the rest; upgrade with 4 nodes down; redeploy `arcade` with 7 paused; retire 3 producers; kill all and wipe those, 3 more and a follower,
+again started first; add the 3 again; kill 8; move 6 clocks by a day; restore 2 old disks.
+
+| Where | Build | Further faults | Result |
+|---|---|---|---|
+| One machine; seeds 0, 1 (debug build on two cores) and 2 (7 producers) | Before `ad1cbd0` | All 22 | G10 failed with 30, 178 and 154 answers. The other promises held |
+| One machine, seed 0 | The same, later | Ended at the 15th | G9 failed: a restarted node panicked |
+| Separate machines; 1,763,107 receipts, 57 deployments, 97 key changes | The same | Power loss on one machine and on all; partitions of 10 and of 5 machines | G10 failed with 440 answers. The other promises held. `bench` lost none; median 366 ms, p99 19.8 s, maximum 24.6 s |
+| Separate machines; 1,441,462 receipts | The same, later | Power loss on all, and again 8 s later | G10 failed with 396 answers. The other promises held. `bench` lost none; median 377 ms, p99 19.8 s, maximum 23.2 s |
+| One machine, debug build, seed 0 | With the fixes of `ad1cbd0` | All 22, in 4 min 13 s | Passed |
+| The same, seed 3 | The same | Six restart and disk-loss faults, twice each | Passed |
+
+### Findings
+
+**A node that had just started called an old block fresh (G10).** The age estimator has no reference until a block arrives on time, and dated
+the first one "now". With the chain halted, a restarted producer was ready on its stored block, reported an `age_ms` of under 5,000 for a block up to
+17 s old, and refused transactions as `allowance_exceeded` from it. Our first proposal, to wait for a block above the stored one, would have been too
+narrow. On separate machines, where a catch-up takes 25 s, wiped nodes became ready at the height that they had polled at their start, and reported
+an age of 30 ms while 18 blocks behind. Since `ad1cbd0` a node serves clients only from a block that was made after its start, and once no peer is ahead.
+
+**A restarted node panicked with `BindFailed` (G9),** once. The mesh tested its address by listening on it and then listened again. The
+probable cause is a compiler process that was forked in between and still held the first socket; that was not reproduced. `ad1cbd0` makes the test before
+any process is started.
 
 ## Not covered
 
