@@ -2,7 +2,7 @@
 
 ## The problem
 
-Three probes needed no key (FAULTS.md D5 to D7). 500 unread responses took a follower from 974 to 4,539 MiB. 64 incomplete bodies
+Three probes needed no key (faults D5 to D7). 500 unread responses took a follower from 974 to 4,539 MiB. 64 incomplete bodies
 held the one request buffer, and 3,408 of 4,000 submissions were refused. 92 simulations a second delayed everyone's by 5.5 s, and one
 client could take all 1,024 streams.
 

@@ -72,7 +72,7 @@ stall above. All 957,123 transactions of `bench` became final, with a median of 
 
 ## Protocol 2, epochs, keys and deployments
 
-The audit had passed on b1a3053, which rewrites final blocks (FAULTS.md A1, A2), because no fault changed the producer set. The
+The audit had passed on b1a3053, which rewrites final blocks (faults A1, A2), because no fault changed the producer set. The
 extension was again written from the docs by a model that wrote none of the node. Its decoders and the exact resource charge
 matched the node at the first run, so the specification of version 2 was enough to implement them.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A client read height 76 and then 7, and the explorer showed "100 transactions per second" on a halted chain (FAULTS.md C1, C6, C10, E6, E7).
+A client read height 76 and then 7, and the explorer showed "100 transactions per second" on a halted chain (faults C1, C6, C10, E6, E7).
 The client remembered the heights of receipts and streamed blocks but not of reads, and nothing tied it to a chain.
 
 ## Choices

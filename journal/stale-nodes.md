@@ -2,7 +2,7 @@
 
 ## The problem
 
-A follower that was partitioned for 70 s answered `/health/ready` with 200 at 140 blocks behind (FAULTS.md C1). Readiness was
+A follower that was partitioned for 70 s answered `/health/ready` with 200 at 140 blocks behind (fault C1). Readiness was
 set once, and lag was measured against peers, of which a partitioned node has none. The node refused a funded account and a valid
 session key from that old state. A lagging node answered `wait=final` with 503 after it had admitted the bytes, and clients
 took the 503 as safe to repeat (C2).

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A review of b1a3053 found players paying twice (FAULTS.md C2, E2). Reading `submission.ts` for the whole kind gave five ways in which
+A review of b1a3053 found players paying twice (faults C2, E2). Reading `submission.ts` for the whole kind gave five ways in which
 the client called an outcome safe to repeat when it was not, or lost it:
 
 1. A request-level `not_ready` or `overloaded` came after admission.
