@@ -231,7 +231,8 @@ impl Checker {
         self.candidates
             .retain(|candidate_height, _| candidate_height + rotation_length > height);
         let mut overlap_count = 0;
-        for (_, candidates) in self.candidates.range_mut(..=height) {
+        let mut competing_count = 0;
+        for (candidate_height, candidates) in self.candidates.range_mut(..=height) {
             candidates.remove(&block.id());
             let overlaps = |candidate: &Block| {
                 candidate
@@ -239,10 +240,18 @@ impl Checker {
                     .iter()
                     .any(|entry| ids.contains(&entry.transaction.id()))
             };
-            overlap_count += candidates
+            let count = candidates
                 .extract_if(.., |_, candidate| overlaps(candidate))
                 .count();
+            overlap_count += count;
+            if *candidate_height == height {
+                competing_count = count;
+            }
         }
+        self.add_count(
+            "fork_switch.overlapping_at_one_height",
+            competing_count as u64,
+        );
         self.add_count("fork_switch.overlapping_blocks", overlap_count as u64);
     }
 

@@ -3,6 +3,17 @@ use rayon::prelude::*;
 
 use crate::{assert_reached, run_checked};
 
+fn add_repeated_partitions(scenario: &mut Scenario) {
+    for index in 0..5 {
+        scenario.add_fault(
+            3_200 + index * 3_000,
+            2_000,
+            [0, 1 + index as usize % 3],
+            Fault::Partition,
+        );
+    }
+}
+
 /// F3. Each partition leaves a full block with half of the producers. It is abandoned, and its
 /// transactions become final in another block.
 #[test]
@@ -12,18 +23,25 @@ fn fork_switches_with_50000_pending_lose_nothing_and_charge_once() {
         capacity_per_second: 2_000,
         ..Scenario::new(1, 4, 20_000)
     };
-    for index in 0..5 {
-        scenario.add_fault(
-            3_200 + index * 3_000,
-            2_000,
-            [0, 1 + index as usize % 3],
-            Fault::Partition,
-        );
-    }
+    add_repeated_partitions(&mut scenario);
     let report = run_checked(&scenario);
     assert_reached(&report, "receipt.executed", 65_000);
     assert_reached(&report, "fork_switch.with_50000_pending", 8);
     assert_reached(&report, "fork_switch.overlapping_blocks", 3);
+}
+
+/// Leaders choose different parts of a large backlog. Without one, each takes all that is pending, so a
+/// final block repeats transactions of an abandoned sibling that is still in the tree.
+#[test]
+fn competing_blocks_of_one_height_share_transactions_that_are_charged_once() {
+    let mut scenario = Scenario {
+        transfers_per_second: 200,
+        ..Scenario::new(1, 4, 20_000)
+    };
+    add_repeated_partitions(&mut scenario);
+    let report = run_checked(&scenario);
+    println!("PROBE {:?}", report.counters);
+    assert_reached(&report, "fork_switch.overlapping_at_one_height", 3);
 }
 
 #[test]
@@ -180,12 +198,15 @@ fn slow_frozen_and_misdated_validators_reject_nothing() {
 /// Leaders rotate, so in one of the runs the frozen producer is the one whose turn begins.
 #[test]
 fn next_leader_frozen_at_the_handover_costs_no_slot() {
-    let count_missed_slots = |index: usize| {
+    let count_skipped_turns = |index: usize| {
         let mut scenario = Scenario::new(1, 4, 6_000);
         scenario.add_fault(2_999, 1_000, [index], Fault::Pause);
-        run_checked(&scenario).get_count("chain.missed_slots")
+        let report = run_checked(&scenario);
+        assert_eq!(report.get_count("chain.missed_slots"), 0, "machine {index}");
+        report.get_count("skipped_turn.silent")
     };
-    assert_eq!((0..4).map(count_missed_slots).max(), Some(0));
+    // Without a skipped turn, no pause has hit a leader.
+    assert!((0..4).map(count_skipped_turns).max() > Some(0));
 }
 
 /// The silent producer makes every vote necessary. Machine 3 leaves the set at the boundary, and
@@ -254,6 +275,14 @@ fn leader_without_its_parent_declines() {
     };
     let declined_count: u64 = (0..40_u64).into_par_iter().map(count_declined_turns).sum();
     assert!(declined_count >= 3, "{declined_count} declined turns");
+}
+
+/// The lost chunks leave machine 0 without its parent at the start of some turns.
+#[test]
+fn producer_that_loses_15_percent_of_its_messages_declines_turns() {
+    let mut scenario = Scenario::new(1, 4, 30_000);
+    scenario.add_fault(2_000, 28_000, [0], Fault::MessageLoss { percent: 15 });
+    assert_reached(&run_checked(&scenario), "node.declined_turns", 3);
 }
 
 /// The delay lets a leader replay its parent a slot or more before that view ends.
