@@ -9,7 +9,7 @@ use crate::{
     Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange, TimeStop, derive_draw,
 };
 
-/// Outside a reservation, a run is too slow once its CPU time is this many times the band's ceiling,
+/// A run is too slow once its CPU time is this many times the band's ceiling,
 const SLOW_CEILING_FACTOR: u64 = 4;
 /// ... and at least this long.
 const MIN_SLOW_CPU_US: u64 = 20_000;
@@ -68,6 +68,8 @@ pub struct Recorder<'a> {
     previous_sample_ns: Option<u64>,
     /// The real time of the first checkpoint with [`TimeStop::ManyColdKeys`].
     many_keys_start_ns: Option<u64>,
+    /// The CPU time at the first unprotected checkpoint after a draw.
+    unprotected_draw_start_us: Option<u64>,
     slow_stop_us: u64,
 }
 
@@ -84,6 +86,7 @@ impl<'a> Recorder<'a> {
             measured_ns: 0,
             previous_sample_ns: None,
             many_keys_start_ns: None,
+            unprotected_draw_start_us: None,
             slow_stop_us: u64::MAX,
         }
     }
@@ -106,14 +109,18 @@ impl<'a> Recorder<'a> {
                 return true;
             }
         }
-        let slow_us = match checkpoint.is_reserved {
-            true => u64::MAX,
-            false => {
-                (checkpoint.ceiling_us.saturating_mul(SLOW_CEILING_FACTOR)).max(MIN_SLOW_CPU_US)
-            }
+        let measured_us = self.measured_ns / 1_000;
+        // The time before a draw can be that of the player's callee, so it must not end the run.
+        let start_us = match checkpoint.is_reserved && self.draw_count > 0 {
+            true => *self.unprotected_draw_start_us.get_or_insert(measured_us),
+            false => 0,
         };
-        let stop_us = (self.slow_stop_us.max(checkpoint.ceiling_us)).min(self.config.max_run_us);
-        self.measured_ns / 1_000 > slow_us.min(stop_us)
+        let ceiling_us = checkpoint.ceiling_us;
+        let slow_us = (ceiling_us
+            .saturating_mul(SLOW_CEILING_FACTOR)
+            .max(MIN_SLOW_CPU_US))
+        .min(self.slow_stop_us.max(ceiling_us));
+        measured_us.saturating_sub(start_us) > slow_us || measured_us > self.config.max_run_us
     }
 
     /// Saturation only affects a faulty clock, whose measurement is clamped into the band anyway.

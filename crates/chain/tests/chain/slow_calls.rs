@@ -72,7 +72,7 @@ fn honest_producer_stops_nothing_near_the_band() {
         run_script(&create_chain(190), &[spend(100_000_000)]).error_code,
         None
     );
-    // Within a reservation, only a run that outlasts the highest bill is stopped.
+    // After a draw, the time of the protected part does not count.
     let game = [Reserve(200_000_000), Draw(1), spend(150_000_000)];
     assert_eq!(run_script(&create_chain(270), &game).error_code, None);
     assert!(has_timed_out(&run_script(&create_chain(2_000), &game)));
@@ -181,6 +181,23 @@ fn large_memory_shortens_the_protection_of_a_reservation() {
     let receipt = run_script(&chain, &[Reserve(300_000_000), Draw(1), CallNested(0)]);
     assert_eq!((receipt.error_code, receipt.failed_calls.len()), (None, 1));
     assert!(receipt.fuel < 2_200_000);
+}
+
+#[test]
+fn reservation_does_not_prolong_a_slow_callee_and_that_callee_cancels_no_draw() {
+    let mut chain = create_chain(0);
+    let text = r#"(module (memory 32) (func (export "run")))"#;
+    deploy_module(&mut chain, "callee", text);
+    chain.clocks = create_steady_clocks(0, 15_000_000);
+    let prefix = [Reserve(60_000_000), CallNested(0), ReadCpu, ReadCpu];
+    let receipt = run_script(&chain, &[&prefix[..], &[spend(50_000_000)]].concat());
+    assert!(has_timed_out(&receipt) && receipt.fuel < 5_200_000);
+    // The same 30 ms before a draw do not count against the rest of the run.
+    let receipt = run_script(
+        &chain,
+        &[&prefix[..], &[Draw(1), spend(50_000_000)]].concat(),
+    );
+    assert!(has_timed_out(&receipt) && (5_200_000..5_400_000).contains(&receipt.fuel));
 }
 
 /// A machine that waits, but uses no CPU time.
