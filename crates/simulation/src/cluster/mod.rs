@@ -290,10 +290,13 @@ impl<'a> Cluster<'a> {
             .sum();
         let previous_count = std::mem::replace(&mut self.fork_switch_count, fork_switch_count);
         self.pending_count = pending_count;
-        if pending_count >= 50_000 {
+        // In a scenario with a larger backlog, only forks with 50,000 pending transactions count.
+        if pending_count >= 50_000 || (1..50_000).contains(&self.scenario.backlog_count) {
             for (_, process) in self.list_processes() {
                 checker.record_candidates(process.history.load_candidates().unwrap());
             }
+        }
+        if pending_count >= 50_000 {
             checker.add_count(
                 "fork_switch.with_50000_pending",
                 fork_switch_count.saturating_sub(previous_count),

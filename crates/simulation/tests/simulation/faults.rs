@@ -30,17 +30,17 @@ fn fork_switches_with_50000_pending_lose_nothing_and_charge_once() {
     assert_reached(&report, "fork_switch.overlapping_blocks", 3);
 }
 
-/// Leaders choose different parts of a large backlog. Without one, each takes all that is pending, so a
+/// Leaders choose different parts of a large backlog. Each takes all of a small one, so a
 /// final block repeats transactions of an abandoned sibling that is still in the tree.
 #[test]
 fn competing_blocks_of_one_height_share_transactions_that_are_charged_once() {
     let mut scenario = Scenario {
-        transfers_per_second: 200,
+        backlog_count: 500,
+        capacity_per_second: 2_000,
         ..Scenario::new(1, 4, 20_000)
     };
     add_repeated_partitions(&mut scenario);
     let report = run_checked(&scenario);
-    println!("PROBE {:?}", report.counters);
     assert_reached(&report, "fork_switch.overlapping_at_one_height", 3);
 }
 
@@ -330,5 +330,17 @@ fn a_certified_block_gets_no_finalize_vote_before_it_is_on_disk() {
         &run_checked(&scenario),
         "node.certifications_awaiting_a_final_block",
         1,
+    );
+}
+
+/// The other three producers finalize each block before machine 0 has stored it as a candidate.
+#[test]
+fn a_producer_with_a_slow_block_log_certifies_no_block_before_it_is_on_disk() {
+    let mut scenario = Scenario::new(1, 4, 12_000);
+    scenario.add_fault(2_000, 10_000, [0], Fault::SlowBlockLog { sync_ms: 100 });
+    assert_reached(
+        &run_checked(&scenario),
+        "node.certifications_awaiting_a_final_block",
+        10,
     );
 }
