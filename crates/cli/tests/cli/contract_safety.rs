@@ -108,6 +108,31 @@ fn no_build_wraps_and_dependencies_can_use_std() {
 }
 
 #[test]
+fn invoke_after_a_draw_does_not_compile() {
+    let workspace = Workspace::new();
+    workspace.run_json("contract new game");
+    let build_action = |body: &str| {
+        let body = body
+            .replace("DRAW", "reserve_fuel(1_000_000).next_below(2)")
+            .replace(
+                "INVOKE",
+                r#"Call::<u32>::new("take").invoke(&get_sender())"#,
+            );
+        let source = format!("#[action] pub fn play(mode: u8) -> u32 {{ {body} }}");
+        write_source(&workspace, "game", &source);
+        run_offline(&workspace, "game", "contract build")
+    };
+    for body in [
+        "if DRAW == 0 { INVOKE } else { 0 }",
+        "match u32::min(DRAW, 1) { 0 => 0, _ => INVOKE }",
+    ] {
+        build_action(body).expect_failure("`invoke` after `reserve_fuel`");
+    }
+    build_action("if mode == 0 { return DRAW; } match mode { 1 => INVOKE + DRAW, _ => INVOKE }")
+        .expect_success();
+}
+
+#[test]
 fn project_calls_another_without_exporting_its_actions() {
     let devnet = TestDevnet::start("--producers 1 --accounts 1");
     for name in ["token", "shop"] {
