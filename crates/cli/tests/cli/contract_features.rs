@@ -107,7 +107,7 @@ fn versioned_rows_survive_an_upgrade_and_views_need_no_sender() {
 
 #[test]
 fn marketplace_example_trades_with_sponsored_players() {
-    let devnet = TestDevnet::start("--producers 1 --accounts 3");
+    let devnet = TestDevnet::start("--producers 1 --accounts 2");
     let run_json = |command: &str| devnet.run_json(&format!("{command} --devnet net"));
     for name in ["token", "market"] {
         let command = format!(
@@ -117,6 +117,12 @@ fn marketplace_example_trades_with_sponsored_players() {
         run_offline(&devnet, get_contract_path(name), &command).expect_success();
     }
     run_json("account sponsor market --player-allowance-us 1000000");
+    run_json("account set-role player0 --create-accounts 100000 --actions-per-day 1");
+    run_json("account set-role player1 --ban --pause --actions-per-day 50");
+    run_json("account create player2 --allowance-us 100000 --sender player0");
+    devnet
+        .run_command("account create player3 --allowance-us 100000 --sender player0 --devnet net")
+        .expect_failure("role_limit_exceeded");
     let format_call = |sender: &str, action: &str, args: Value| {
         let sponsor = if action.starts_with("market") {
             "--sponsor market"
@@ -190,4 +196,21 @@ fn marketplace_example_trades_with_sponsored_players() {
         refund["events"][1]["data"],
         json!({ "from": "market", "to": "player2", "amount": "10" })
     );
+
+    let open_chest = format_call("player2", "market open_chest", json!({})) + " --max-cpu-us 50000";
+    run_json("account ban player2 --sender player1");
+    devnet
+        .run_command(&open_chest)
+        .expect_failure("account_banned");
+    run_json("account unban player2 --sender player1");
+    run_json("contract pause market --sender player1");
+    devnet
+        .run_command(&open_chest)
+        .expect_failure("contract_paused");
+    assert_eq!(
+        run_json("contract query market revenues player1")["value"],
+        "30"
+    );
+    run_json("contract resume market --sender player1");
+    devnet.run_json(&open_chest);
 }
