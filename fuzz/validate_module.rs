@@ -6,5 +6,8 @@ use meterchain_types::Rules;
 use meterchain_vm::validate_module;
 
 libfuzzer_sys::fuzz_target!(|code: &[u8]| {
-    assert_eq!(validate_module(Rules::LATEST, code), validate_module(Rules::LATEST, code));
+    assert_eq!(
+        validate_module(Rules::LATEST, code),
+        validate_module(Rules::LATEST, code)
+    );
 });
