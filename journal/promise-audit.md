@@ -108,11 +108,13 @@ again started first; add the 3 again; kill 8; move 6 clocks by a day; restore 2 
 | Where | Build | Further faults | Result |
 |---|---|---|---|
 | One machine; seeds 0, 1 (debug build on two cores) and 2 (7 producers) | Before `ad1cbd0` | All 22 | G10 failed with 30, 178 and 154 answers. The other promises held |
-| One machine, seed 0 | The same, later | Ended at the 15th | G9 failed: a restarted node panicked |
+| One machine, seed 0 | The same, later | Ended at the 14th | G9 failed: a restarted node panicked |
 | Separate machines; 1,763,107 receipts, 57 deployments, 97 key changes | The same | Power loss on one machine and on all; partitions of 10 and of 5 machines | G10 failed with 440 answers. The other promises held. `bench` lost none; median 366 ms, p99 19.8 s, maximum 24.6 s |
 | Separate machines; 1,441,462 receipts | The same, later | Power loss on all, and again 8 s later | G10 failed with 396 answers. The other promises held. `bench` lost none; median 377 ms, p99 19.8 s, maximum 23.2 s |
 | One machine, debug build, seed 0 | With the fixes of `ad1cbd0` | All 22, in 4 min 13 s | Passed |
 | The same, seed 3 | The same | Six restart and disk-loss faults, twice each | Passed |
+| One machine, two cores, seed 1 | `ad1cbd0` | All 22, in 4 min 44 s | Passed |
+| Separate machines; 997,465 receipts, 31 deployments | `ad1cbd0` | None. The schedule ended after "kill 8", so this build has had no power loss, partition, clock jump or old disk there | Passed. `bench` lost none; median 386 ms, p99 20.6 s, maximum 23.2 s |
 
 ### Findings
 
