@@ -6,8 +6,12 @@ use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, any};
-use hyper_util::client::legacy::{Client, connect::HttpConnector};
+use hyper_rustls::HttpsConnectorBuilder;
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::{Connect, HttpConnector};
 use hyper_util::rt::TokioExecutor;
+use rustls::ClientConfig;
+use rustls_platform_verifier::ConfigVerifierExt;
 use tokio::net::TcpStream;
 
 use crate::options::Network;
@@ -20,12 +24,31 @@ pub async fn create_proxy(network: &Network) -> Result<MethodRouter> {
         .await?;
     let mut connector = HttpConnector::new();
     connector.set_nodelay(true);
+    // Plain HTTP must work on a machine that has no root certificates.
+    if !node_url.starts_with("https:") {
+        return Ok(create_router(connector, node_url));
+    }
+    connector.enforce_http(false);
+    let tls_config = ClientConfig::with_platform_verifier()
+        .context("cannot load the system's root certificates")?;
+    let connector = HttpsConnectorBuilder::new()
+        .with_tls_config(tls_config)
+        .https_only()
+        .enable_http1()
+        .wrap_connector(connector);
+    Ok(create_router(connector, node_url))
+}
+
+fn create_router(
+    connector: impl Connect + Clone + Send + Sync + 'static,
+    node_url: String,
+) -> MethodRouter {
     let client = Client::builder(TokioExecutor::new()).build(connector);
-    Ok(any(move |request: Request| async move {
+    any(move |request: Request| async move {
         forward_request(&client, &node_url, request)
             .await
             .map_err(|error| (StatusCode::BAD_GATEWAY, format!("{error:#}")))
-    }))
+    })
 }
 
 pub fn set_nodelay(stream: &mut TcpStream) {
@@ -35,7 +58,7 @@ pub fn set_nodelay(stream: &mut TcpStream) {
 }
 
 async fn forward_request(
-    client: &Client<HttpConnector, Body>,
+    client: &Client<impl Connect + Clone + Send + Sync + 'static, Body>,
     node_url: &str,
     mut request: Request,
 ) -> Result<Response> {

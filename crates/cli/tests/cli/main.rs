@@ -28,5 +28,6 @@ mod relay_port;
 mod s3_server;
 mod snapshot_sync;
 mod support;
+mod tls;
 mod tx;
 mod verify;
