@@ -128,7 +128,11 @@ impl FlowControl {
             peer.round_trips.truncate(PROBE_HISTORY_LENGTH - 1);
             peer.round_trips
                 .push_front(now.saturating_sub(publish_time));
+            let previous_delay = self.target_delay;
             self.update_target_delay();
+            // A first stream starts without knowing the time in transit, which needs a window of its own.
+            let added_delay = self.target_delay.saturating_sub(previous_delay);
+            self.window = Some(self.get_window() + added_delay / INITIAL_WINDOW_DIVISOR);
         }
     }
 
@@ -327,7 +331,7 @@ mod tests {
     fn distance_alone_does_not_shrink_blocks() {
         let mut network = Network::new(&[(20, 1)], 160);
         let costs = [(); 5].map(|()| network.run_turn().0);
-        assert!(costs[4] >= 440, "{costs:?}");
+        assert!(costs[0] >= 200 && costs[4] >= 440, "{costs:?}");
     }
 
     #[test]
