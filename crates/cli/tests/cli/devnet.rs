@@ -89,6 +89,17 @@ fn a_copied_devnet_gets_other_ports_while_the_original_has_a_killed_node() {
 }
 
 #[test]
+fn occupied_listen_address_is_named_in_the_error() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_verb("kill p0");
+    let address = devnet.load_config("p0").producer.unwrap().listen_address;
+    let _listener = TcpListener::bind(address).unwrap();
+    devnet
+        .run_command("node --config net/nodes/p0/config.toml")
+        .expect_failure(&format!("producer.listen_address {address}"));
+}
+
+#[test]
 fn a_foreground_devnet_ends_with_its_command() {
     let workspace = Workspace::new();
     for (signal, expected_exit_code) in [(Signal::KILL, None), (Signal::INT, Some(0))] {

@@ -137,21 +137,6 @@ fn mesh_delivers_a_message_of_the_maximum_size() {
     assert!(received == Some((create_name(0), message)));
 }
 
-#[test]
-fn occupied_listen_address_is_named_in_the_error() {
-    let mut cluster = Cluster::start(&[&[0]]);
-    cluster.processes.clear();
-    let listener = std::net::TcpListener::bind(cluster.addresses[0]).unwrap();
-    cluster.start_producer(0);
-    let error = wait_for_output(&mut cluster.get_consensus(0).failure).unwrap();
-    assert!(
-        error
-            .to_string()
-            .contains(&listener.local_addr().unwrap().to_string()),
-        "{error}"
-    );
-}
-
 fn wait_for_output<T>(future: impl Future<Output = T>) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_time()
