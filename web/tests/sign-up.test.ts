@@ -78,7 +78,8 @@ test("a new player signs up in one click, plays, and returns to the same account
   page.once("dialog", (dialog) => void dialog.accept());
   await clickButton(page, "Remove the key");
   await getButton(page, SIGN_UP_LABEL).waitFor();
-  expect(await page.evaluate(() => localStorage.length)).toBe(0);
+  // The transaction that removes the session key stays stored until it is final.
+  await expect.poll(() => page.evaluate(() => localStorage.length)).toBe(0);
 });
 
 test("a retry after a lost response and a reload creates no second account", async () => {
