@@ -128,6 +128,45 @@ an age of 30 ms while 18 blocks behind. Since `ad1cbd0` a node serves clients on
 probable cause is a compiler process that was forked in between and still held the first socket; that was not reproduced. `ad1cbd0` makes the test before
 any process is started.
 
+## Power loss at `87f2ba9`
+
+The run at `ad1cbd0` had no power loss, so a model that wrote neither the node nor the checker repeated it once at `87f2ba9`, with the same
+machines and load, and seed 11. The recording lasted 371 s. The schedule up to "kill 8" was the same, compressed to 223 s. Four steps followed, all on
+protocol version 2 with 21 producers, and each with a restart within about 4 s:
+
+1. Power loss on one producer's machine.
+2. Power loss on seven machines within 5 s, which removes the quorum.
+3. Power loss on all 21 machines at once.
+4. Power loss on all, and again about 3 s after the restart, during recovery.
+
+After each step, the producers that were polled 9 to 12 s after the restart (one in step 1, otherwise all) were ready and had new blocks.
+**All 16 promises held, with no violation** in 1,495,803 receipts, 707 blocks, 6 epoch changes and 51 deployments.
+All 1,488,672 transactions of `bench` became final, with a median of 393 ms, a p99 of 21.9 s and a maximum of 24.7 s.
+`verify` replayed 652 blocks to matching roots. No node logged a panic or corruption.
+
+| Promise | Checks | Promise | Checks | Promise | Checks | Promise | Checks |
+|---|---|---|---|---|---|---|---|
+| P1 | 16,256 | P5 | 1,516,260 | G4 | 24,687 | G8 | 1,879,941 |
+| P2 | 394,826 | G1 | 1,573,245 | G5 | 88,654 | G9 | 24 |
+| P3 | 2,991,606 | G2 | 1,690,738 | G6 | 3,051,637 | G10 | 125,508 |
+| P4 | 284,955 | G3 | 7,960 | G7 | 1,418,440 | G11 | 1,564,124 |
+
+`--damaged-disks` exempts a node from the check of its own disk for the whole run, which would have included the power losses of
+the seven nodes that were wiped earlier. We therefore also checked the record without that option, and with the times of the two wipes in `faults.jsonl`.
+That added 935 checks of P1, and passed too.
+
+**A power loss on a busy disk drops very little.** As a control, a loop on each machine appended to a file on the data disk every 100 ms and never synced it.
+The first power loss of step 4 dropped one of about 32 appends on 13 machines, and none on the other 8. The probable cause is that the node's frequent syncs commit the ext4
+journal, and other files' appends with it. So the run shows recovery from a real loss of the last writes, but it would probably miss an omitted sync.
+The evidence against that remains `power_loss_at_any_operation_loses_nothing_acknowledged` and `scripts/plant-faults`.
+
+This run had no partition, clock jump or old disk, and no power loss on protocol version 1.
+
+**Review of the session key check (`fd35e7e`).** The change agrees with the protocol. A session key is valid while `slot ≤ expiry_slot`, and rule R1 puts every
+later block at least one slot after the last final one. The check accepts one more refusal than before, that of a key which expires in the slot of the node's last block,
+and no block could hold that transaction. Transactions in blocks are still judged at the block's own slot. The unit test fails with an offset of 0 or 2
+slots in place of 1. As before the change, the checker does not report a node that answers `pending` for an expired key; it only requires that no block holds the transaction.
+
 ## Not covered
 
 The audit sees a double vote only if a peer logs it. Byzantine producers exist only in the simulation. Sponsors, roles, bans,
