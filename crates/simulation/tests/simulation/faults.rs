@@ -3,8 +3,8 @@ use rayon::prelude::*;
 
 use crate::{assert_reached, run_checked};
 
-fn add_repeated_partitions(scenario: &mut Scenario) {
-    for index in 0..5 {
+fn add_repeated_partitions(scenario: &mut Scenario, partition_count: u64) {
+    for index in 0..partition_count {
         scenario.add_fault(
             3_200 + index * 3_000,
             2_000,
@@ -14,7 +14,7 @@ fn add_repeated_partitions(scenario: &mut Scenario) {
     }
 }
 
-/// F3. Each partition leaves a full block with half of the producers. It is abandoned, and its
+/// Each partition leaves a full block with half of the producers. It is abandoned, and its
 /// transactions become final in another block.
 #[test]
 fn fork_switches_with_50000_pending_lose_nothing_and_charge_once() {
@@ -23,11 +23,25 @@ fn fork_switches_with_50000_pending_lose_nothing_and_charge_once() {
         capacity_per_second: 2_000,
         ..Scenario::new(1, 4, 20_000)
     };
-    add_repeated_partitions(&mut scenario);
+    add_repeated_partitions(&mut scenario, 5);
     let report = run_checked(&scenario);
     assert_reached(&report, "receipt.executed", 65_000);
     assert_reached(&report, "fork_switch.with_50000_pending", 8);
     assert_reached(&report, "fork_switch.overlapping_blocks", 3);
+}
+
+/// Leaders seldom choose the same transactions from a large backlog, so this needs many partitions.
+#[test]
+fn competing_blocks_of_one_height_share_transactions_with_50000_pending() {
+    let mut scenario = Scenario {
+        backlog_count: 65_000,
+        capacity_per_second: 2_000,
+        ..Scenario::new(1, 4, 65_000)
+    };
+    add_repeated_partitions(&mut scenario, 20);
+    let report = run_checked(&scenario);
+    assert_reached(&report, "fork_switch.with_50000_pending", 32);
+    assert_reached(&report, "fork_switch.overlapping_at_one_height", 3);
 }
 
 /// Leaders choose different parts of a large backlog. Each takes all of a small one, so a
@@ -39,7 +53,7 @@ fn competing_blocks_of_one_height_share_transactions_that_are_charged_once() {
         capacity_per_second: 2_000,
         ..Scenario::new(1, 4, 20_000)
     };
-    add_repeated_partitions(&mut scenario);
+    add_repeated_partitions(&mut scenario, 5);
     let report = run_checked(&scenario);
     assert_reached(&report, "fork_switch.overlapping_at_one_height", 3);
 }
