@@ -76,6 +76,8 @@ impl ResourceRules {
         large_rejection_period: 32,
     };
 
+    pub(super) const V3: Self = Self::V2;
+
     /// Returns the number of cold keys after which a block takes no further entry.
     pub fn compute_key_limit(&self, parameters: &Parameters) -> u64 {
         (parameters.fuel_per_slot).div_ceil(self.refill_fuel_per_cold_key)

@@ -219,4 +219,6 @@ impl EngineRules {
             ordinary_cold_key_count: 512,
         }),
     };
+
+    pub(super) const V3: Self = Self::V2;
 }

@@ -46,7 +46,7 @@ impl Rules {
         max_deferred_calls: 0,
     };
 
-    /// Protocol version 2.
+    /// Protocol version 2. It is released, so no value may change.
     pub const V2: &'static Self = &Self {
         version: 2,
         engine: EngineRules::V2,
@@ -57,11 +57,19 @@ impl Rules {
         max_deferred_calls: 128,
     };
 
+    /// Protocol version 3.
+    pub const V3: &'static Self = &Self {
+        version: 3,
+        engine: EngineRules::V3,
+        resources: Some(ResourceRules::V3),
+        ..*Self::V2
+    };
+
     /// The rules of [`PROTOCOL_VERSION`].
-    pub const LATEST: &'static Self = Self::V2;
+    pub const LATEST: &'static Self = Self::V3;
 
     /// Every version that this build implements, oldest first.
-    pub const ALL: [&'static Self; 2] = [Self::V1, Self::V2];
+    pub const ALL: [&'static Self; 3] = [Self::V1, Self::V2, Self::V3];
 
     /// Returns the rules of `version`, or `None` if this build does not implement it.
     pub fn find(version: u32) -> Option<&'static Self> {
