@@ -11,6 +11,7 @@ mod error;
 mod node;
 mod receipt;
 pub mod schema;
+mod socket;
 mod transaction;
 
 pub use account::*;
@@ -19,4 +20,5 @@ pub use contract::*;
 pub use error::*;
 pub use node::*;
 pub use receipt::*;
+pub use socket::*;
 pub use transaction::*;

@@ -1,6 +1,8 @@
 //! Completes the OpenAPI document that the routes' attributes and the models describe.
 
-use meterchain_models::{ErrorResponse, Freshness, ReceiptDetail, schema};
+use meterchain_models::{
+    ClientMessage, ErrorResponse, Freshness, ReceiptDetail, ServerMessage, schema,
+};
 use serde_json::{Value, json};
 use utoipa::openapi::header::HeaderBuilder;
 use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
@@ -16,7 +18,15 @@ use crate::payload::JSON;
         version = "1",
         description = "Every answer comes from final blocks. Quantities that can exceed 2^53 are decimal strings. Any request may carry `Meterchain-Chain-Id`, to fail with `wrong_chain` on another chain, and `Meterchain-Min-Height`, to fail with `not_ready` unless the node reaches that height within 1 s."
     ),
-    components(schemas(ErrorResponse, Freshness, ReceiptDetail, WaitCondition, schema::Hex))
+    components(schemas(
+        ClientMessage,
+        ServerMessage,
+        ErrorResponse,
+        Freshness,
+        ReceiptDetail,
+        WaitCondition,
+        schema::Hex
+    ))
 )]
 pub struct BaseDocument;
 

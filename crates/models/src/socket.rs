@@ -1,0 +1,148 @@
+//! The text messages of `GET /v1/socket`. `docs/websocket.md` describes the protocol.
+
+use meterchain_types::{Hash, Name, TransactionId};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Block, ErrorBody, ReceiptDetail, TransactionResult, schema};
+
+/// The path of the WebSocket endpoint.
+pub const SOCKET_PATH: &str = "/v1/socket";
+
+/// A text message from a client. A binary message is one signed transaction.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum ClientMessage {
+    /// Requests a `result` for each transaction, without submitting it.
+    #[schema(title = "WatchMessage")]
+    Watch {
+        /// At most 1,000 transaction ids.
+        #[schema(value_type = Vec<schema::Hash>)]
+        ids: Vec<TransactionId>,
+    },
+    /// Starts a subscription.
+    #[schema(title = "SubscribeMessage")]
+    Subscribe(Box<SubscribeRequest>),
+    /// Ends a subscription.
+    #[schema(title = "UnsubscribeMessage")]
+    Unsubscribe {
+        /// The subscription's number.
+        subscription: u32,
+    },
+    /// Requests a `status`.
+    #[schema(title = "GetStatusMessage")]
+    GetStatus {},
+    /// Later submissions are not admitted or refused by a state below `height`. It has no reply.
+    #[schema(title = "SetMinHeightMessage")]
+    SetMinHeight {
+        /// A final height that the client has seen elsewhere.
+        height: u64,
+    },
+}
+
+/// The number, range and filter of a subscription. A receipt must match every filter that is set.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SubscribeRequest {
+    /// A number that no other open subscription of the connection has.
+    pub subscription: u32,
+    /// The first block. The default is the next final one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from_height: Option<u64>,
+    /// The subscription ends after this block.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub to_height: Option<u64>,
+    /// The transaction's sender.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Name>)]
+    pub sender: Option<Name>,
+    /// The called contract, or one that emitted an event. With `event` or `topic`, the emitting one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Name>)]
+    pub contract: Option<Name>,
+    /// The called action.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Name>)]
+    pub action: Option<Name>,
+    /// The name of an emitted event.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Name>)]
+    pub event: Option<Name>,
+    /// The value of any topic field of that event.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub topic: Option<String>,
+    /// The form of the receipts. The default is `full`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub receipts: Option<ReceiptDetail>,
+    /// Omits the blocks that have no matching receipt. The default is false.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub skip_empty: Option<bool>,
+}
+
+/// A message from the node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum ServerMessage {
+    /// The first message, the reply to `get_status`, and the heartbeat.
+    #[schema(title = "StatusMessage")]
+    Status(SocketStatus),
+    /// A submitted or watched transaction is `final`, `expired` or `refused`.
+    #[schema(title = "ResultMessage")]
+    Result(TransactionResult),
+    /// The reply to `subscribe`.
+    #[schema(title = "SubscribedMessage")]
+    Subscribed(SubscriptionPosition),
+    /// One final block with the receipts that match a subscription.
+    #[schema(title = "BlockMessage")]
+    Block {
+        /// The subscription's number.
+        subscription: u32,
+        /// The block.
+        block: Box<Block>,
+    },
+    /// The last message of a subscription.
+    #[schema(title = "UnsubscribedMessage")]
+    Unsubscribed {
+        /// The subscription's number, which is free again.
+        subscription: u32,
+        /// Absent after `to_height` and after `unsubscribe`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[schema(nullable = false)]
+        error: Option<ErrorBody>,
+    },
+    /// The last message before the node closes the connection.
+    #[schema(title = "ClosingMessage")]
+    Closing {
+        /// The cause. If it is `retryable`, connect to another node.
+        error: ErrorBody,
+    },
+}
+
+/// The node's chain and its progress.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SocketStatus {
+    /// The id that signatures cover.
+    #[schema(value_type = schema::Hash)]
+    pub chain_id: Hash,
+    /// The version of the rules in force.
+    pub protocol_version: u32,
+    /// The height of the latest block that the node has applied.
+    pub height: u64,
+    /// The slot of that block.
+    pub slot: u64,
+    /// The age of that block, by the node's monotonic clock.
+    pub age_ms: u64,
+    /// Whether the node is stale or lags. It can be true only with `allow_stale=true`.
+    pub stale: bool,
+    /// The position of each open subscription.
+    pub subscriptions: Vec<SubscriptionPosition>,
+}
+
+/// Where a subscription resumes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SubscriptionPosition {
+    /// The subscription's number.
+    pub subscription: u32,
+    /// Every earlier block of the subscription has been sent or skipped.
+    pub next_height: u64,
+}
