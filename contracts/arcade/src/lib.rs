@@ -90,17 +90,20 @@ pub struct Item {
 
 #[derive(Event, Debug, PartialEq)]
 pub struct Jackpot {
+    #[topic]
     pub player: Name,
 }
 
 #[derive(Event, Debug, PartialEq)]
 pub struct BossDefeated {
     pub boss: u32,
+    #[topic]
     pub player: Name,
 }
 
 #[derive(Event, Debug, PartialEq)]
 pub struct LegendaryFound {
+    #[topic]
     pub player: Name,
     pub serial_number: u64,
 }

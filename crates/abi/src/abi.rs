@@ -9,6 +9,7 @@ use wasmparser::{Parser, Payload};
 use crate::decode::{Decoder, collect_json};
 use crate::encode::{encode_fields, encode_value};
 use crate::schema::{validate_fields, validate_identifiers};
+use crate::topics::{TOPICS_SECTION_NAME, Topics};
 use crate::{AbiError, Action, ErrorName, Event, Table};
 
 /// The WebAssembly custom section that holds the ABI.
@@ -36,7 +37,8 @@ struct Document {
 ///
 /// The `write_*` methods append JSON text to `output` and leave it unchanged on failure.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-pub struct Abi(Document);
+#[serde(transparent)]
+pub struct Abi(Document, #[serde(skip)] Result<Topics, AbiError>);
 
 impl<'de> Deserialize<'de> for Abi {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
@@ -55,23 +57,28 @@ impl Abi {
         Self::merge_fragments(fragments)
     }
 
-    /// Reads the ABI from the custom sections of a WebAssembly module.
+    /// Reads the ABI from the custom sections of a WebAssembly module. Invalid topics do not make
+    /// it invalid, because block validity depends on this result: see [`Self::check_topics`].
     pub fn from_wasm(code: &[u8]) -> Result<Self, AbiError> {
-        let mut json = Vec::new();
+        let (mut json, mut topics_json) = (Vec::new(), Vec::new());
         for payload in Parser::new(0).parse_all(code) {
             let payload = payload.map_err(|error| {
                 AbiError::InvalidAbi(format!("not a WebAssembly module: {error}"))
             })?;
-            if let Payload::CustomSection(section) = payload
-                && section.name() == ABI_SECTION_NAME
-            {
-                json.extend_from_slice(section.data());
+            if let Payload::CustomSection(section) = payload {
+                match section.name() {
+                    ABI_SECTION_NAME => json.extend_from_slice(section.data()),
+                    TOPICS_SECTION_NAME => topics_json.extend_from_slice(section.data()),
+                    _ => {}
+                }
             }
         }
         if json.is_empty() {
             return Err(AbiError::MissingSection);
         }
-        Self::from_json(json)
+        let mut abi = Self::from_json(json)?;
+        abi.1 = Topics::parse(&topics_json, abi.events());
+        Ok(abi)
     }
 
     fn merge_fragments(fragments: Vec<Document>) -> Result<Self, AbiError> {
@@ -102,7 +109,7 @@ impl Abi {
             .events
             .sort_by(|left, right| left.name.cmp(&right.name));
         merged.errors.sort_by_key(|error| error.code);
-        let abi = Self(merged);
+        let abi = Self(merged, Ok(Topics::default()));
         abi.validate()?;
         Ok(abi)
     }
@@ -233,6 +240,22 @@ impl Abi {
         Decoder::decode_exactly(data, output, |decoder| decoder.decode_fields(fields))
     }
 
+    /// Fails if the module's topic declarations are invalid, in which case no event has topics.
+    pub fn check_topics(&self) -> Result<(), AbiError> {
+        self.1.as_ref().map(drop).map_err(Clone::clone)
+    }
+
+    /// Returns whether any event has a topic field.
+    pub fn has_topics(&self) -> bool {
+        self.1.as_ref().is_ok_and(|topics| !topics.is_empty())
+    }
+
+    /// Returns the sorted, distinct topics of the event `name`, or none if `data` does not decode.
+    pub fn list_topics(&self, name: &str, data: &[u8]) -> Vec<String> {
+        let topics = self.1.as_ref().ok();
+        (topics.and_then(|topics| topics.list_values(name, data))).unwrap_or_default()
+    }
+
     /// Decodes the arguments of `action`.
     pub fn decode_args(&self, action: &str, args: &[u8]) -> Result<Value, AbiError> {
         collect_json(|output| self.write_args(action, args, output))
@@ -245,7 +268,7 @@ impl Abi {
 }
 
 /// Searches `items`, which are sorted by name.
-fn find_item<'a, T>(
+pub(crate) fn find_item<'a, T>(
     kind: &'static str,
     items: &'a [T],
     name: &str,

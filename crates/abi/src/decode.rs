@@ -115,7 +115,7 @@ impl<'a> Decoder<'a> {
         self.decode_array(std::iter::repeat_n(element, length))
     }
 
-    fn decode_array<'t>(
+    pub fn decode_array<'t>(
         &mut self,
         elements: impl IntoIterator<Item = &'t Type>,
     ) -> Result<(), AbiError> {

@@ -11,10 +11,12 @@ mod encode;
 mod error;
 mod key;
 mod schema;
+mod topics;
 mod variant;
 
 pub use abi::{ABI_SECTION_NAME, ABI_VERSION, Abi};
 pub use compatibility::Incompatibility;
 pub use error::AbiError;
 pub use schema::{Action, ErrorName, Event, Field, Table, Type};
+pub use topics::MAX_TOPIC_BYTES;
 pub use variant::Variant;

@@ -1,7 +1,7 @@
 //! Type descriptions, and their conversion to the ABI's JSON at compile time.
 //!
-//! Each declaration puts one JSON document in the `meterchain.abi` section, and the linker
-//! concatenates them. None of this code is part of a built contract.
+//! Each declaration puts one JSON document in the `meterchain.abi` or `meterchain.topics` section,
+//! and the linker concatenates them. None of this code is part of a built contract.
 
 use crate::Name;
 
@@ -37,6 +37,8 @@ pub enum Declaration {
     /// The name, the key's parts in two slices, and the type of the value.
     Table(&'static str, [&'static [Type]; 2], Type),
     Event(Type),
+    /// The names of an event's struct and of one of its fields.
+    Topic(&'static str, &'static str),
     Error(&'static str, u32),
 }
 
@@ -54,8 +56,16 @@ impl Declaration {
             bytes: [0; CAPACITY],
             length: 0,
         };
-        writer.write_text(r#"{"version":1,"#);
+        if !matches!(self, Self::Topic(..)) {
+            writer.write_text(r#"{"version":1,"#);
+        }
         match self {
+            Self::Topic(event, field) => {
+                writer.write_text("{").write_snake_case_string(event);
+                writer.write_text(":[").write_identifier(field);
+                writer.write_text("]}");
+                return writer;
+            }
             Self::Action(name, arguments, return_type, is_view) => {
                 assert!(
                     Name::parse(name.as_bytes()).is_some(),

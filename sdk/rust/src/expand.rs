@@ -4,9 +4,12 @@
 #[macro_export]
 macro_rules! __declare_in_abi {
     ($declaration:expr) => {
+        $crate::__declare_in_abi!("meterchain.abi", $declaration);
+    };
+    ($section:literal, $declaration:expr) => {
         const _: () = {
             const __DECLARATION: $crate::abi::Declaration = $declaration;
-            #[$crate::__export(link_section = "meterchain.abi")]
+            #[$crate::__export(link_section = $section)]
             #[allow(dead_code)]
             static __JSON: [u8; __DECLARATION.get_json_length()] = __DECLARATION.to_json();
         };
@@ -226,7 +229,21 @@ macro_rules! __expand_variant {
 #[doc(hidden)]
 #[macro_export]
 macro_rules! __expand_event {
-    ($(#[$attribute:meta])* $visibility:vis struct $name:ident { $($fields:tt)* }) => {
+    (@field $name:ident $field:ident topic) => {
+        $crate::__declare_in_abi!(
+            "meterchain.topics",
+            $crate::abi::Declaration::Topic(stringify!($name), stringify!($field))
+        );
+    };
+    (@field $name:ident $field:ident $($other_attribute:tt)*) => {};
+    (
+        $(#[$attribute:meta])* $visibility:vis struct $name:ident {
+            $($(#[$($field_attribute:tt)*])* $field_visibility:vis $field:ident: $field_type:ty),+
+            $(,)?
+        }
+    ) => {
+        $($($crate::__expand_event!(@field $name $field $($field_attribute)*);)*)+
+
         impl $crate::Event for $name {
             const NAME: $crate::Name = $crate::abi::get_event_name(stringify!($name));
         }

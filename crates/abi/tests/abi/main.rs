@@ -4,6 +4,7 @@ mod compatibility;
 mod composite_types;
 mod keys;
 mod parsing;
+mod topics;
 mod values;
 
 use meterchain_abi::{Abi, AbiError};

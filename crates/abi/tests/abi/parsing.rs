@@ -27,7 +27,8 @@ fn sdk_fragments_merge_into_one_document() {
         abi.decode_event("jackpot", b"\x03bob"),
         Ok(json!({ "player": "bob" }))
     );
-    assert_eq!(serde_json::from_value::<Abi>(json!(abi)).unwrap(), abi);
+    let parsed: Abi = serde_json::from_value(json!(abi)).unwrap();
+    assert_eq!(json!(parsed), json!(abi));
 }
 
 #[test]

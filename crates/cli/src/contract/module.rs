@@ -20,7 +20,7 @@ pub fn read_module(path: &Path) -> Result<Vec<u8>> {
     if !Rules::ALL.into_iter().any(is_valid) {
         meterchain_vm::validate_module(Rules::LATEST, &code).with_context(describe_failure)?;
     }
-    Abi::from_wasm(&code).with_context(describe_failure)?;
+    (Abi::from_wasm(&code).and_then(|abi| abi.check_topics())).with_context(describe_failure)?;
     check_overflow_protection(&code).with_context(describe_failure)?;
     Ok(code)
 }

@@ -43,7 +43,9 @@ pub fn derive_data(item: TokenStream) -> TokenStream {
 }
 
 /// Implements `Data` and `Event` for a struct with named fields, and adds the event to the ABI.
-#[proc_macro_derive(Event)]
+///
+/// `#[topic]` on a field lets streams, history and exports find the event by that field's value.
+#[proc_macro_derive(Event, attributes(topic))]
 pub fn derive_event(item: TokenStream) -> TokenStream {
     TokenStream::from_iter([
         derive_data(item.clone()),
