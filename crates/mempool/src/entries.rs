@@ -6,7 +6,7 @@ use ahash::HashMap;
 use meterchain_types::{Name, Refusal, SignedTransaction, TransactionId};
 use serde::{Deserialize, Serialize};
 
-use crate::cost::Lane;
+use crate::Lane;
 use crate::pending_bills::{Allowances, PendingBills};
 
 /// The pool is nearly full when less than this fraction of it is free.

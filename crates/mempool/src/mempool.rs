@@ -4,15 +4,13 @@ use std::sync::Arc;
 
 use meterchain_chain::ChainState;
 use meterchain_crypto::TransactionVerifier;
+use meterchain_leader::cost::{CostLedger, Lane};
 use meterchain_types::{Block, LocalFault, Name, Refusal, SignedTransaction, TransactionId};
 use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
-use crate::cost::Lane;
-use crate::cost_history::{BlockCosts, CostHistory};
 use crate::entries::Entries;
 use crate::pending_bills::Allowances;
-use crate::throttle::Throttle;
 use crate::{Cursor, MempoolConfig, MempoolStatus, SelectionLimit};
 
 /// Finalization releases the lock after this many removals, so that a leader can keep selecting.
@@ -55,8 +53,7 @@ struct Pool {
     config: MempoolConfig,
     final_state: ChainState,
     entries: Entries,
-    throttle: Throttle,
-    costs: CostHistory,
+    ledger: CostLedger,
     included_count: u64,
 }
 
@@ -66,13 +63,12 @@ type Check = Result<Option<Allowances>, AdmissionResult>;
 impl Mempool {
     /// Creates an empty pool on top of `final_state`.
     pub fn new(config: MempoolConfig, final_state: ChainState) -> Self {
-        let throttle = Throttle::new(&final_state.epoch);
+        let ledger = CostLedger::new(&final_state.epoch);
         let pool = Pool {
             config,
             final_state,
             entries: Entries::default(),
-            throttle,
-            costs: CostHistory::default(),
+            ledger,
             included_count: 0,
         };
         Self {
@@ -84,7 +80,6 @@ impl Mempool {
     /// Removes what the final `block` includes or has outlived; `state` is the state after it.
     /// Heights may be skipped, as after a snapshot. A block at or below the last height is ignored.
     pub fn apply_final(&self, block: &Block, state: &ChainState) {
-        let costs = BlockCosts::of_block(block);
         let mut pool = self.pool.write();
         let height_step = block
             .header
@@ -93,11 +88,10 @@ impl Mempool {
         if height_step == 0 {
             return;
         }
-        pool.costs.apply_final(costs);
         // The state is replaced first, so it refuses every id that leaves the pool below.
-        pool.throttle.apply_final(block, &state.epoch);
         let previous_state = std::mem::replace(&mut pool.final_state, state.clone());
         drop(pool);
+        self.get_cost_ledger().apply_final(block, &state.epoch);
         let outlived_ids = self.pool.read().entries.find_ids(|id| {
             id.expiry_slot() < block.header.slot || (height_step > 1 && state.history.contains(id))
         });
@@ -151,13 +145,13 @@ impl Mempool {
     /// Moves the entries that were admitted before their senders were throttled.
     fn demote_throttled_entries(&self) {
         let pool = self.pool.read();
-        if pool.throttle.is_empty() {
+        if !pool.ledger.read_costs().has_rejections() {
             return;
         }
         let ids: Vec<_> = [Lane::Light, Lane::Heavy]
             .into_iter()
             .flat_map(|lane| pool.entries.get_lane(lane).values())
-            .filter(|entry| pool.throttle.is_throttled(&entry.transaction))
+            .filter(|entry| pool.select_lane(&entry.transaction) == Lane::Uncharged)
             .map(|entry| entry.id)
             .collect();
         drop(pool);
@@ -178,28 +172,9 @@ impl Mempool {
         }
     }
 
-    /// Counts a rejection of `fuel` that this node ran as leader, and that its block had no room for.
-    pub(crate) fn record_excess_rejection(&self, transaction: &SignedTransaction, fuel: u64) {
-        let mut pool = self.pool.write();
-        let slot = pool.final_state.header.slot;
-        pool.throttle.record_rejection(transaction, fuel, slot);
-    }
-
-    /// Counts time of a run as leader that no receipt shows. The other leaders lose as much, and
-    /// billed time is counted from all their blocks, so it is multiplied by their number.
-    pub(crate) fn record_unbilled_time(&self, transaction: &SignedTransaction, unbilled_ns: u64) {
-        let mut pool = self.pool.write();
-        let producer_count = pool.final_state.epoch.producers.len() as u64;
-        (pool.costs).record_unbilled_time(transaction, unbilled_ns.saturating_mul(producer_count));
-    }
-
-    /// Calls `read` with the cost estimates and a function that returns a transaction's lane.
-    pub(crate) fn read_costs<T>(
-        &self,
-        read: impl FnOnce(&CostHistory, &dyn Fn(&SignedTransaction) -> Lane) -> T,
-    ) -> T {
-        let pool = self.pool.read();
-        read(&pool.costs, &|transaction| pool.select_lane(transaction))
+    /// Returns the ledger from which the pool takes its lanes and its order.
+    pub fn get_cost_ledger(&self) -> CostLedger {
+        self.pool.read().ledger.clone()
     }
 
     /// Returns whether a transaction with the id `id` is pending.
@@ -242,7 +217,7 @@ impl Mempool {
         skip: impl Fn(&TransactionId) -> bool,
     ) -> Vec<SignedTransaction> {
         let pool = self.pool.read();
-        cursor.select(&pool.entries, &pool.costs, limit.into(), skip)
+        cursor.select(&pool.entries, &pool.ledger.read_costs(), limit.into(), skip)
     }
 
     /// Admits `batch` on the calling thread, with no CPU budget, and returns the answers in order.
@@ -300,8 +275,13 @@ impl Mempool {
                 }
                 pool.check_limits(transaction, allowances)?;
                 let lane = pool.select_lane(transaction);
-                pool.throttle.consume_budget(transaction);
-                let estimate = pool.costs.estimate_cost(transaction, Lane::Light);
+                if lane == Lane::Uncharged {
+                    pool.ledger.record_admission(transaction);
+                }
+                let estimate = pool
+                    .ledger
+                    .read_costs()
+                    .estimate_cost(transaction, Lane::Light);
                 (pool.entries).insert(transaction.clone(), lane, estimate.cost_ns);
                 Ok(allowances)
             });
@@ -350,11 +330,7 @@ impl Pool {
     }
 
     fn select_lane(&self, transaction: &SignedTransaction) -> Lane {
-        if self.throttle.is_throttled(transaction) {
-            Lane::Uncharged
-        } else {
-            Lane::classify_size(transaction)
-        }
+        self.ledger.read_costs().select_lane(transaction)
     }
 
     fn check_limits(
@@ -363,8 +339,9 @@ impl Pool {
         allowances: Option<Allowances>,
     ) -> Check {
         let lane = self.select_lane(transaction);
-        self.throttle
-            .check_budget(transaction)
+        self.ledger
+            .read_costs()
+            .check_admission(transaction)
             .map_err(AdmissionResult::Refused)?;
         self.entries
             .check_limits(&self.config, transaction, lane, allowances)

@@ -1,11 +1,10 @@
 //! The order in which pending transactions are offered to a leader or to a relay parent.
 
+use meterchain_leader::cost::{Costs, Lane};
+use meterchain_leader::fair_queue::{Estimate, FairQueue};
 use meterchain_types::{SignedTransaction, TransactionId};
 
-use crate::cost::Lane;
-use crate::cost_history::CostHistory;
 use crate::entries::Entries;
-use crate::fair_queue::{Estimate, FairQueue};
 
 /// The most that one selection returns.
 #[derive(Clone, Copy, Debug)]
@@ -63,7 +62,7 @@ impl Cursor {
     pub(crate) fn select(
         &mut self,
         entries: &Entries,
-        costs: &CostHistory,
+        costs: &Costs,
         limit: SelectionLimit,
         skip: impl Fn(&TransactionId) -> bool,
     ) -> Vec<SignedTransaction> {

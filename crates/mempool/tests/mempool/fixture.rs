@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use meterchain_chain::{BlockBuilder, BlockUsage, Chain, ChainState};
 use meterchain_crypto::{ProducerKeys, SecretKey, derive_devnet_key, sign_transaction};
-use meterchain_mempool::{
-    AdmissionResult, BlockRoom, Candidate, Cursor, Lane, Mempool, MempoolConfig, Origin, Scheduler,
-};
+use meterchain_leader::scheduler::{BlockRoom, Candidate, Scheduler};
+use meterchain_mempool::{AdmissionResult, Cursor, Lane, Mempool, MempoolConfig, Origin};
 use meterchain_platform::{Clocks, WorkerPool};
 use meterchain_state::State;
 use meterchain_testkit::{create_genesis, create_steady_clocks, derive_producer_keys};
@@ -208,7 +207,7 @@ impl TestNode {
                 .min(usage.remaining_bytes as f64 / initial.remaining_bytes as f64)
         };
         let (mut scheduler, mut cursors) = (
-            Scheduler::new(self.mempool.clone()),
+            Scheduler::new(self.mempool.get_cost_ledger()),
             Lane::ALL.map(Cursor::new),
         );
         let mut run_fuel = 0;
@@ -230,25 +229,29 @@ impl TestNode {
             }
             while !builder.is_full()
                 && let usage = builder.get_usage()
-                && let Some(mut batch) = scheduler.take_batch(&BlockRoom {
+                && let Some(batch) = scheduler.take_batch(&BlockRoom {
                     time_until_seal: Duration::from_millis(milliseconds_until_seal),
                     used_share: compute_share(usage),
                     remaining_fuel: usage.remaining_fuel,
                     remaining_bytes: usage.remaining_bytes,
                 })
             {
-                let transactions = batch.order_transactions(&builder);
                 // A leader ends a step after 25 ms, which are about 30 abandoned trials.
                 let mut run_count = 0;
                 let should_stop = |_| {
                     run_count += 1;
                     run_count == 30
                 };
-                let report = builder
-                    .execute_batch(&transactions, batch.trial, should_stop)
+                let time_until_seal = Duration::from_millis(milliseconds_until_seal);
+                let executed = batch
+                    .execute(&mut builder, time_until_seal, should_stop)
                     .unwrap();
-                run_fuel += report.runs.iter().map(|run| run.cost.fuel).sum::<u64>();
-                scheduler.settle_batch(batch, &report, compute_share(report.usage));
+                run_fuel += executed
+                    .get_runs()
+                    .iter()
+                    .map(|run| run.cost.fuel)
+                    .sum::<u64>();
+                scheduler.settle_batch(executed, compute_share(builder.get_usage()));
             }
         }
         (self.finalize_block(builder.seal().unwrap()), run_fuel)

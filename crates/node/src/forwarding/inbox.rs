@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use meterchain_consensus::Channel;
 use meterchain_crypto::TransactionVerifier;
-use meterchain_mempool::Candidate;
+use meterchain_leader::scheduler::Candidate;
 use meterchain_types::{Name, SignedTransaction, decode};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};

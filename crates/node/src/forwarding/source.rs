@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use meterchain_chain::BatchReport;
-use meterchain_mempool::{Batch, BlockRoom, Candidate, Cursor, Lane, Mempool, Scheduler};
+use meterchain_leader::scheduler::{Batch, BlockRoom, Candidate, ExecutedBatch, Scheduler};
+use meterchain_mempool::{Cursor, Lane, Mempool};
 use meterchain_types::{Name, SignedTransaction, TransactionId};
 
 use super::{INITIAL_CREDIT, Inbox};
@@ -37,7 +37,7 @@ impl TransactionSource {
         Self {
             round,
             own_name,
-            scheduler: Scheduler::new(mempool.clone()),
+            scheduler: Scheduler::new(mempool.get_cost_ledger()),
             mempool,
             inbox,
             cursors: Lane::ALL.map(Cursor::new),
@@ -128,15 +128,14 @@ impl TransactionSource {
     }
 
     /// Takes the builder's report on `batch`, and the block's used share afterwards.
-    pub fn settle_batch(&mut self, batch: Batch, report: &BatchReport, used_share: f64) {
-        let reached_count = batch.iter_candidates().count() - report.remaining.len();
-        for candidate in batch.iter_candidates().take(reached_count) {
+    pub fn settle_batch(&mut self, batch: ExecutedBatch, used_share: f64) {
+        for candidate in batch.iter_reached() {
             self.credits
                 .entry(candidate.holder)
                 .or_default()
                 .taken_count += 1;
         }
-        self.scheduler.settle_batch(batch, report, used_share);
+        self.scheduler.settle_batch(batch, used_share);
     }
 
     /// Tells each producer which of its transactions were omitted, and grants it two more for each

@@ -1,7 +1,7 @@
 //! The block that a leader is building: executes transactions and streams the entries.
 
 use meterchain_chain::{BlockBuilder, ChainState};
-use meterchain_mempool::BlockRoom;
+use meterchain_leader::scheduler::BlockRoom;
 use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::{Block, BlockContext, LocalFault, Name};
 use tracing::debug;
@@ -166,19 +166,18 @@ impl Build {
             remaining_fuel: usage.remaining_fuel,
             remaining_bytes: usage.remaining_bytes,
         };
-        let Some(mut batch) = self
+        let Some(batch) = self
             .source
             .take_batch(&room, |id| self.builder.contains(id))
         else {
             return Ok(false);
         };
-        let transactions = batch.order_transactions(&self.builder);
-        let report = (self.builder).execute_batch(&transactions, batch.trial, |usage| {
+        let executed = batch.execute(&mut self.builder, room.time_until_seal, |usage| {
             emit_event(NodeEvent::TransactionsExecuted { count: 1 });
             self.policy.is_block_full(usage) || limit.is_reached(self.timers.get_uptime(), usage)
         })?;
-        let used_share = self.policy.compute_used_share(report.usage);
-        self.source.settle_batch(batch, &report, used_share);
+        let used_share = self.policy.compute_used_share(self.builder.get_usage());
+        self.source.settle_batch(executed, used_share);
         Ok(true)
     }
 

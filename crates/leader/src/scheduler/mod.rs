@@ -1,20 +1,23 @@
 //! Decides which transactions a leader runs next. `docs/mempool.md` explains the lanes.
 
+mod misfits;
+
 use std::time::Duration;
 
 use ahash::HashMap;
-use meterchain_chain::{BatchReport, BlockBuilder, RunReport, RunStatus};
+use meterchain_chain::{BlockBuilder, BlockUsage, RunReport, RunStatus};
 use meterchain_metering::{AbandonReason, TrialLimit};
 use meterchain_types::{
-    BlockEntry, Name, Outcome, SLOT_DURATION_US, SignedTransaction, TransactionId,
+    BlockEntry, LocalFault, Name, Outcome, SLOT_DURATION_US, SignedTransaction, TransactionId,
     get_encoded_length,
 };
 
-use crate::Mempool;
-use crate::cost::{Lane, MAX_LIGHT_COST_NS, compute_byte_cost_ns, compute_cost_ns, compute_fuel};
-use crate::cost_history::compute_entry_cost_ns;
+use self::misfits::Misfits;
+use crate::cost::{
+    CostLedger, Lane, MAX_LIGHT_COST_NS, compute_byte_cost_ns, compute_cost_ns,
+    compute_entry_cost_ns, compute_fuel,
+};
 use crate::fair_queue::FairQueue;
-use crate::misfits::Misfits;
 
 /// The real time is generous, because it includes preemption and a few disk reads.
 const LIGHT_TRIAL: TrialLimit = TrialLimit {
@@ -82,7 +85,7 @@ pub struct BlockRoom {
 /// Candidates of one lane, to be run in one call of the builder.
 pub struct Batch {
     /// The limit for each run.
-    pub trial: TrialLimit,
+    trial: TrialLimit,
     lane: Lane,
     start_share: f64,
     is_limited_by_budget: bool,
@@ -105,8 +108,26 @@ impl Batch {
         self.items.retain_mut(|item| predicate(&mut item.candidate));
     }
 
+    /// Runs the candidates, whose signatures must be valid, until `should_stop` returns true. It
+    /// needs no access to the scheduler, so it can be called on another thread.
+    pub fn execute(
+        mut self,
+        builder: &mut BlockBuilder,
+        _time_until_seal: Duration,
+        should_stop: impl FnMut(BlockUsage) -> bool,
+    ) -> Result<ExecutedBatch, LocalFault> {
+        let transactions = self.order_transactions(builder);
+        let report = builder.execute_batch(&transactions, self.trial, should_stop)?;
+        Ok(ExecutedBatch {
+            reached_count: transactions.len() - report.remaining.len(),
+            entries: report.entries.to_vec(),
+            runs: report.runs,
+            batch: self,
+        })
+    }
+
     /// Puts the candidates in the order that suits `builder`, and returns their transactions.
-    pub fn order_transactions(&mut self, builder: &BlockBuilder) -> Vec<SignedTransaction> {
+    fn order_transactions(&mut self, builder: &BlockBuilder) -> Vec<SignedTransaction> {
         let transactions = self.items.iter().map(|item| &item.candidate.transaction);
         if let Some(order) = builder.space_senders(transactions) {
             let mut items: Vec<_> = self.items.drain(..).map(Some).collect();
@@ -120,9 +141,29 @@ impl Batch {
     }
 }
 
+/// The measurements of [`Batch::execute`].
+pub struct ExecutedBatch {
+    batch: Batch,
+    reached_count: usize,
+    runs: Vec<RunReport>,
+    entries: Vec<BlockEntry>,
+}
+
+impl ExecutedBatch {
+    /// Returns every run, in order.
+    pub fn get_runs(&self) -> &[RunReport] {
+        &self.runs
+    }
+
+    /// Returns the candidates that the builder reached. The others go back into the queue.
+    pub fn iter_reached(&self) -> impl Iterator<Item = &Candidate> {
+        self.batch.iter_candidates().take(self.reached_count)
+    }
+}
+
 /// The candidates for one block, and what each sender and lane has used of it.
 pub struct Scheduler {
-    mempool: Mempool,
+    ledger: CostLedger,
     queues: [FairQueue<Queued>; Lane::ALL.len()],
     /// The candidates so far from each producer. Producers take turns among equal candidates.
     holder_counts: HashMap<Name, u64>,
@@ -141,11 +182,11 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    /// Starts a block. The estimates come from the final blocks that `mempool` has seen.
-    pub fn new(mempool: Mempool) -> Self {
-        let light_fuel = mempool.read_costs(|costs, _| costs.get_recent_light_fuel());
+    /// Starts a block. The estimates come from the final blocks that `ledger` has seen.
+    pub fn new(ledger: CostLedger) -> Self {
+        let light_fuel = ledger.read_costs().history.get_recent_light_fuel();
         Self {
-            mempool,
+            ledger,
             queues: Default::default(),
             holder_counts: HashMap::default(),
             used_ns: Default::default(),
@@ -161,7 +202,7 @@ impl Scheduler {
 
     /// Returns the number of waiting candidates in `lane`.
     pub fn get_queued_count(&self, lane: Lane) -> usize {
-        self.queues[lane as usize].len()
+        self.queues[lane as usize].get_item_count()
     }
 
     /// Queues each of `candidates` in its lane.
@@ -170,23 +211,22 @@ impl Scheduler {
     }
 
     fn push_to_lane(&mut self, lane: Lane, candidates: impl IntoIterator<Item = Candidate>) {
-        self.mempool.read_costs(|costs, select_lane| {
-            for candidate in candidates {
-                let lane = match lane {
-                    Lane::Light => select_lane(&candidate.transaction),
-                    lane => lane,
-                };
-                let estimate = costs.estimate_cost(&candidate.transaction, lane);
-                let sender = candidate.transaction.sender;
-                let rank = self.holder_counts.entry(candidate.holder).or_default();
-                *rank += 1;
-                let item = Queued {
-                    candidate,
-                    estimate_ns: estimate.cost_ns,
-                };
-                self.queues[lane as usize].push(sender, estimate, *rank, item);
-            }
-        });
+        let costs = self.ledger.read_costs();
+        for candidate in candidates {
+            let lane = match lane {
+                Lane::Light => costs.select_lane(&candidate.transaction),
+                lane => lane,
+            };
+            let estimate = costs.estimate_cost(&candidate.transaction, lane);
+            let sender = candidate.transaction.sender;
+            let rank = self.holder_counts.entry(candidate.holder).or_default();
+            *rank += 1;
+            let item = Queued {
+                candidate,
+                estimate_ns: estimate.cost_ns,
+            };
+            self.queues[lane as usize].push(sender, estimate, *rank, item);
+        }
     }
 
     /// Queues the waiting candidates of `other`, whose block was discarded.
@@ -295,15 +335,20 @@ impl Scheduler {
         }
     }
 
-    /// Accounts for the runs of `batch`. `used_share` is the block's afterwards.
-    pub fn settle_batch(&mut self, mut batch: Batch, report: &BatchReport, used_share: f64) {
-        let reached_count = batch.items.len() - report.remaining.len();
+    /// Accounts for the runs of `executed`. `used_share` is the block's afterwards.
+    pub fn settle_batch(&mut self, executed: ExecutedBatch, used_share: f64) {
+        let ExecutedBatch {
+            mut batch,
+            reached_count,
+            runs,
+            entries,
+        } = executed;
         for item in batch.items.drain(reached_count..).rev() {
             let sender = item.candidate.transaction.sender;
             self.queues[batch.lane as usize].restore_item(&sender, item.estimate_ns, item);
         }
-        let mut entries = report.entries.iter();
-        for run in &report.runs {
+        let mut entries = entries.iter();
+        for run in &runs {
             let entry = (run.status == RunStatus::Included).then(|| entries.next());
             self.settle_run(&batch, run, entry.flatten());
         }
@@ -333,7 +378,7 @@ impl Scheduler {
             let billed_ns = entry.map_or(0, compute_entry_cost_ns);
             let unbilled_ns = cost_ns.saturating_sub(billed_ns.saturating_mul(BILLED_TIME_FACTOR));
             if unbilled_ns > MAX_LIGHT_COST_NS {
-                self.mempool.record_unbilled_time(transaction, unbilled_ns);
+                self.ledger.record_unbilled_time(transaction, unbilled_ns);
                 self.replayed_unbilled_ns += entry.map_or(0, |_| unbilled_ns);
             }
         }
@@ -362,7 +407,7 @@ impl Scheduler {
             }
             RunStatus::Abandoned(_) => self.is_heavy_blocked = is_blocked,
             RunStatus::RejectionShareExhausted => {
-                (self.mempool).record_excess_rejection(transaction, run.cost.fuel);
+                (self.ledger).record_excess_rejection(transaction, run.cost.fuel);
                 // The sender's other transactions in this block go last.
                 self.queues[lane as usize].correct_cost(&transaction.sender, 0, MAX_HEAVY_NS);
             }

@@ -9,15 +9,16 @@ use slab::Slab;
 
 /// What decides an item's position.
 #[derive(Clone, Copy)]
-pub(crate) struct Estimate {
+pub struct Estimate {
     /// What the sender counts as having used before its first item.
     pub initial_ns: u64,
+    /// The expected cost of the item.
     pub cost_ns: u64,
 }
 
 /// Returns the item whose sender will have used the least once that item has run. Ties go to the
 /// lower rank, and each sender's items stay in order.
-pub(crate) struct FairQueue<T> {
+pub struct FairQueue<T> {
     flow_indexes: HashMap<Name, usize>,
     flows: Vec<Flow>,
     items: Slab<Item<T>>,
@@ -58,7 +59,8 @@ impl<T> Default for FairQueue<T> {
 }
 
 impl<T> FairQueue<T> {
-    pub fn len(&self) -> usize {
+    /// Returns the number of items.
+    pub fn get_item_count(&self) -> usize {
         self.items.len()
     }
 
@@ -130,6 +132,7 @@ impl<T> FairQueue<T> {
         Some(item.value)
     }
 
+    /// Removes the next item.
     pub fn pop(&mut self) -> Option<T> {
         self.pop_if(|_| true)
     }

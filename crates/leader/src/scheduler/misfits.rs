@@ -5,8 +5,7 @@
 use ahash::HashMap;
 use meterchain_types::SignedTransaction;
 
-use crate::cost::Lane;
-use crate::cost_history::CostClass;
+use crate::cost::{CostClass, Lane};
 
 /// Every transaction gets its trial until misfits have cost this much.
 const MAX_WASTED_NS: u64 = 20_000_000;
