@@ -7,16 +7,21 @@ use std::process::Command;
 
 use meterchain_crypto::derive_devnet_key;
 use meterchain_node::wire::{BlockMessage, ChunkSigner, StreamPosition, encode_message};
+use meterchain_storage::archive::ArchiveConfig;
 use meterchain_testkit::assert_golden;
 use meterchain_types::{BlockContext, Hash};
 use serde_json::Value;
 
 use crate::support::{TestDevnet, Workspace};
 
-fn extract_archive() -> Workspace {
+const FORMAT_VERSIONS: [u32; 2] = [1, 2];
+
+fn extract_archive(format_version: u32) -> Workspace {
     let workspace = Workspace::new();
     let status = Command::new("tar")
-        .args(["-xzf", "tests/data/format-v1.tar.gz", "-C"])
+        .arg("-xzf")
+        .arg(format!("tests/data/format-v{format_version}.tar.gz"))
+        .arg("-C")
         .arg(workspace.get_path(""))
         .status();
     assert!(status.unwrap().success());
@@ -41,29 +46,85 @@ fn resume_chain(workspace: Workspace) -> TestDevnet {
 
 #[test]
 fn archived_data_directory_opens_and_replays() {
-    let report = resume_chain(extract_archive()).run_json("verify --devnet net --timeout 180");
-    assert!(report["transaction_count"].as_u64() > Some(100), "{report}");
+    for format_version in FORMAT_VERSIONS {
+        let devnet = resume_chain(extract_archive(format_version));
+        let report = devnet.run_json("verify --devnet net --timeout 180");
+        assert!(report["transaction_count"].as_u64() > Some(100), "{report}");
+    }
 }
 
 #[test]
 fn archived_backups_import() {
-    let workspace = extract_archive();
-    for (kind, file) in [("snapshot", "chain.snapshot"), ("blocks", "chain.blocks")] {
-        let config = workspace.read_file("net/nodes/p0/config.toml");
-        let directory_line = config
-            .lines()
-            .find(|line| line.starts_with("data_directory"))
-            .unwrap();
-        workspace.write_file(
-            "net/nodes/p0/import.toml",
-            config.replace(directory_line, &format!("data_directory = '{kind}'")),
-        );
-        workspace
-            .run_command(&format!(
-                "{kind} import --config net/nodes/p0/import.toml {file}"
-            ))
-            .expect_success();
+    for format_version in FORMAT_VERSIONS {
+        let workspace = extract_archive(format_version);
+        let sources = [
+            ("snapshot", "chain.snapshot"),
+            ("blocks", "chain.blocks"),
+            ("blocks", "--from-archive"),
+        ];
+        // Format 1 has no archive.
+        let source_count = if format_version == 1 { 2 } else { 3 };
+        for (index, (kind, source)) in sources[..source_count].iter().enumerate() {
+            let config = workspace.read_file("net/nodes/p0/config.toml");
+            let directory_line = config
+                .lines()
+                .find(|line| line.starts_with("data_directory"))
+                .unwrap();
+            workspace.write_file(
+                "net/nodes/p0/import.toml",
+                config.replace(directory_line, &format!("data_directory = '{index}'")),
+            );
+            workspace
+                .run_command(&format!(
+                    "{kind} import --config net/nodes/p0/import.toml {source}"
+                ))
+                .expect_success();
+        }
     }
+}
+
+/// Asserts that each field of `expected` has the same value in `actual`, which can have more fields.
+fn assert_contains(actual: &Value, expected: &Value) {
+    match (actual, expected) {
+        (_, Value::Object(fields)) => {
+            (fields.iter()).for_each(|(name, value)| assert_contains(&actual[name], value));
+        }
+        (Value::Array(actual), Value::Array(expected)) if actual.len() == expected.len() => {
+            std::iter::zip(actual, expected).for_each(|pair| assert_contains(pair.0, pair.1));
+        }
+        _ => assert_eq!(actual, expected),
+    }
+}
+
+#[test]
+fn archived_packs_serve_the_receipts_that_the_release_returned() {
+    let devnet = TestDevnet::from_workspace(extract_archive(2));
+    // The follower installs the archive's snapshot, and reads the earlier blocks from its packs.
+    devnet.edit_config("f0", |config| {
+        config.archive = Some(ArchiveConfig {
+            directory: Some(devnet.get_path("archive")),
+            read_only: true,
+            ..ArchiveConfig::default()
+        });
+    });
+    devnet.run_verb("start p0 f0");
+    let results = Vec::from_iter(
+        devnet
+            .read_file("receipts.jsonl")
+            .lines()
+            .map(|line| serde_json::from_str::<Value>(line).unwrap()["results"][0].take()),
+    );
+    assert_eq!(results.len(), 21);
+    for name in ["p0", "f0"] {
+        devnet.wait_for_height(name, 300);
+        assert_eq!(devnet.get_json(name, "/v1/status")["first_height"], 0);
+        for expected in &results {
+            let path = format!("/v1/transactions/{}", expected["id"].as_str().unwrap());
+            assert_contains(&devnet.get_json(name, &path), expected);
+        }
+    }
+    let log = devnet.read_file("net/nodes/f0/node.log");
+    assert!(log.contains("a snapshot from the archive"), "{log}");
 }
 
 #[test]
