@@ -158,8 +158,7 @@ impl InitOptions {
         let default_key_file = self.genesis.with_file_name(NETWORK_KEY_FILE);
         let network_key_file = self.network_key_file.as_ref().unwrap_or(&default_key_file);
         let relay = RelayConfig {
-            network_key_file: Some(absolute(network_key_file)?),
-            allow_plaintext: false,
+            network_key_file: absolute(network_key_file)?,
             listen_address: self.address.get_listen_address(NodeAddress::RELAY_OFFSET),
             advertised_address: Some(self.address.format_address(NodeAddress::RELAY_OFFSET)),
             seeds: peers
@@ -208,9 +207,6 @@ fn list_notes(
     let mut notes = Vec::new();
     if genesis.is_devnet {
         notes.push("the genesis is a devnet's, whose keys anyone can derive".to_owned());
-    }
-    if config.relay.network_key_file.is_none() || config.relay.allow_plaintext {
-        notes.push("the relay port admits nodes that have no network key".to_owned());
     }
     if let Some((producer, public_key)) = config.producer.as_ref().zip(public_key) {
         let (own, others): (Vec<_>, Vec<_>) = genesis

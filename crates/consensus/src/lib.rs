@@ -14,13 +14,12 @@ mod elector;
 pub mod gate;
 mod journal_files;
 mod layered_context;
-mod limited_io;
+mod limited_blob;
 pub mod mesh;
 mod reporter;
 mod scheme;
 mod status;
 mod steady_context;
-mod tcp;
 mod turns;
 
 use std::sync::Arc;

@@ -8,11 +8,11 @@ use commonware_runtime::{
     Blob, BlobVersion, Clock, Error, Network, SinkOf, Spawner, Storage, StreamOf,
 };
 use futures::future::{BoxFuture, FutureExt};
+use meterchain_transport::{Limited, SocketListener, bind_listener, dial_socket, limit_connection};
 
 use crate::journal_files::JournalFiles;
 use crate::layered_context::{ContextLayer, LayeredContext};
-use crate::limited_io::{Limited, limit_connection};
-use crate::tcp::{SocketListener, bind_listener, dial_socket};
+use crate::limited_blob::LimitedBlob;
 
 /// Gives a production context a monotonic clock and sockets with a bounded segment size, creates
 /// journal files ahead of time, and applies a devnet's limits to the sockets and the journal.
@@ -40,7 +40,7 @@ impl<E: Clock> SteadyContext<E> {
 }
 
 impl ContextLayer for SteadyLayer {
-    type Blob<B: Blob> = Limited<B>;
+    type Blob<B: Blob> = LimitedBlob<B>;
 
     fn read_clock(&self, _inner: &impl Clock) -> SystemTime {
         self.origin.0 + self.origin.1.elapsed()
@@ -57,12 +57,12 @@ impl ContextLayer for SteadyLayer {
         partition: &str,
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(Limited<E::Blob>, u64, BlobVersion), Error> {
+    ) -> Result<(LimitedBlob<E::Blob>, u64, BlobVersion), Error> {
         let (blob, length, version) = self
             .journal_files
             .open_blob(inner, partition, name, versions)
             .await?;
-        Ok((Limited(blob), length, version))
+        Ok((LimitedBlob(blob), length, version))
     }
 }
 

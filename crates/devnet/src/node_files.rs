@@ -73,7 +73,6 @@ impl Devnet {
         config.api_address = self.get_listen_address(node.api_port);
         config.relay = RelayConfig {
             network_key_file: config.relay.network_key_file,
-            allow_plaintext: config.relay.allow_plaintext,
             ..self.create_relay_config(index)
         };
         if node.role != Role::Follower {
@@ -115,8 +114,7 @@ impl Devnet {
             listen_address: self.get_listen_address(node.relay_port()),
             advertised_address: Some(node.get_relay_address()),
             seeds,
-            network_key_file: Some(format!("../../{NETWORK_KEY_FILE}").into()),
-            allow_plaintext: false,
+            network_key_file: format!("../../{NETWORK_KEY_FILE}").into(),
         }
     }
 

@@ -4,9 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use meterchain_platform::PeerFilter;
+use meterchain_transport::NetworkKeys;
 use meterchain_types::Hash;
-
-use crate::AccessPolicy;
 
 /// The identity, addresses and limits of one node.
 #[derive(Clone)]
@@ -22,8 +21,8 @@ pub struct NetworkConfig {
     pub advertised_address: Option<String>,
     /// The `host:port` of a few other nodes. The node's own address is ignored.
     pub seed_addresses: Vec<String>,
-    /// Which peers may connect, and be connected to.
-    pub access_policy: AccessPolicy,
+    /// The node exchanges messages only with peers that have one of these keys.
+    pub network_keys: NetworkKeys,
     /// Closes connections to unreachable peers.
     pub peer_filter: Arc<dyn PeerFilter>,
     /// When to download a snapshot instead of blocks.

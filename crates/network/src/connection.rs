@@ -1,53 +1,27 @@
-//! Frames over a plaintext or encrypted socket, with size limits and inactivity timeouts.
+//! Frames over an encrypted socket, with size limits and inactivity timeouts.
 
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use commonware_cryptography::ChaCha20Poly1305;
-use commonware_runtime::{IoBufs, Sink, SinkOf, Stream, StreamOf};
-use commonware_stream::cups;
+use commonware_runtime::{Sink, SinkOf, StreamOf};
+use meterchain_transport::{MAX_RECORD_BYTES, SecureSink, SecureStream};
 
 use crate::error::PeerError;
 use crate::message::{LENGTH_BYTES, Message};
 use crate::runtime::{Runtime, run_with_timeout};
 
 /// Frames move in fragments of this size, so timeouts do not depend on a frame's size.
-pub(crate) const FRAGMENT_BYTES: usize = 128 << 10;
+pub(crate) const FRAGMENT_BYTES: usize = MAX_RECORD_BYTES;
 /// The most that a length prefix can make the reader allocate before the bytes arrive.
 const MAX_PREALLOCATED_BYTES: usize = 4 << 20;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
-enum Source<E: Runtime> {
-    Plaintext(StreamOf<E>),
-    Encrypted(cups::Receiver<ChaCha20Poly1305, StreamOf<E>>),
-}
+pub(crate) type Connection<E> = (FrameReader<E>, FrameWriter<E>);
 
 /// The receiving half of a connection. It is unusable after an error or a cancelled read.
-pub(crate) struct FrameReader<E: Runtime> {
-    source: Source<E>,
-    /// Bytes that were taken from `source` and are not part of a returned frame yet.
-    unread: IoBufs,
-}
+pub(crate) struct FrameReader<E: Runtime>(pub SecureStream<StreamOf<E>>);
 
 impl<E: Runtime> FrameReader<E> {
-    /// `unread` holds the first bytes of `stream`, if the caller has taken any.
-    pub(crate) fn from_plaintext(stream: StreamOf<E>, unread: IoBufs) -> Self {
-        let source = Source::Plaintext(stream);
-        Self { source, unread }
-    }
-
-    pub(crate) fn from_encrypted(receiver: cups::Receiver<ChaCha20Poly1305, StreamOf<E>>) -> Self {
-        Self {
-            source: Source::Encrypted(receiver),
-            unread: IoBufs::default(),
-        }
-    }
-
-    /// Returns whether the peer has proven that it has the network key.
-    pub(crate) fn is_authenticated(&self) -> bool {
-        matches!(self.source, Source::Encrypted(_))
-    }
-
     /// Returns the next frame with its length prefix. `timeout` applies to each fragment.
     pub(crate) async fn read_frame(
         &mut self,
@@ -114,31 +88,15 @@ impl<E: Runtime> FrameReader<E> {
         timeout: Duration,
     ) -> Result<(), PeerError> {
         while let missing_bytes @ 1.. = total_bytes.saturating_sub(buffer.len()) {
-            if !self.unread.has_remaining() {
-                let fragment = self.source.read_fragment(missing_bytes.min(FRAGMENT_BYTES));
-                self.unread = run_with_timeout(context, timeout, fragment).await??;
-            }
-            buffer.put((&mut self.unread).take(missing_bytes));
+            let fragment = self.0.recv_bytes(missing_bytes);
+            buffer.put(run_with_timeout(context, timeout, fragment).await??);
         }
         Ok(())
     }
 }
 
-impl<E: Runtime> Source<E> {
-    /// Returns `plaintext_bytes` from a plaintext socket, or one record from an encrypted one.
-    async fn read_fragment(&mut self, plaintext_bytes: usize) -> Result<IoBufs, PeerError> {
-        match self {
-            Self::Plaintext(stream) => Ok(stream.recv(plaintext_bytes).await?),
-            Self::Encrypted(receiver) => Ok(receiver.recv().await?),
-        }
-    }
-}
-
 /// The sending half of a connection. It is unusable after an error or a cancelled write.
-pub(crate) enum FrameWriter<E: Runtime> {
-    Plaintext(SinkOf<E>),
-    Encrypted(cups::Sender<ChaCha20Poly1305, SinkOf<E>>),
-}
+pub(crate) struct FrameWriter<E: Runtime>(pub SecureSink<SinkOf<E>>);
 
 impl<E: Runtime> FrameWriter<E> {
     /// Sends `frame`, which includes its length prefix.
@@ -149,15 +107,8 @@ impl<E: Runtime> FrameWriter<E> {
     ) -> Result<(), PeerError> {
         while !frame.is_empty() {
             let fragment = frame.split_to(frame.len().min(FRAGMENT_BYTES));
-            run_with_timeout(context, WRITE_TIMEOUT, self.write_fragment(fragment)).await??;
+            run_with_timeout(context, WRITE_TIMEOUT, self.0.send(fragment)).await??;
         }
         Ok(())
-    }
-
-    async fn write_fragment(&mut self, fragment: Bytes) -> Result<(), PeerError> {
-        match self {
-            Self::Plaintext(sink) => Ok(sink.send(fragment).await?),
-            Self::Encrypted(sender) => Ok(sender.send(fragment).await?),
-        }
     }
 }

@@ -23,10 +23,8 @@ pub enum StartError {
 pub(crate) enum PeerError {
     #[error(transparent)]
     Transport(#[from] commonware_runtime::Error),
-    #[error(transparent)]
-    Encryption(#[from] commonware_stream::cups::Error),
     #[error(
-        "the peer ended the authentication: it has another network key or none, or no free connection"
+        "the peer ended the authentication: it has none of this node's network keys, or no free connection"
     )]
     Unauthenticated,
     #[error("the connection was closed to make room for another peer")]

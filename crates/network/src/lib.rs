@@ -1,12 +1,11 @@
 //! Everything that nodes exchange outside the producers' mesh: the followers' relay tree,
 //! catch-up by block ranges, and snapshot transfer. `docs/network.md` describes the protocol.
 //!
-//! Peers prove that they have the network key, but are not trusted: every block and height is checked
+//! Peers prove that they have a network key, but are not trusted: every block and height is checked
 //! against a finality certificate. All timeouts use the runtime's monotonic clock.
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 mod address_book;
-mod authentication;
 mod config;
 mod connection;
 mod error;
@@ -25,7 +24,6 @@ mod survey;
 mod sync;
 mod verifier;
 
-pub use authentication::AccessPolicy;
 pub use config::{NetworkConfig, NetworkLimits, SnapshotPolicy};
 pub use error::StartError;
 pub use handle::{Network, start};

@@ -95,8 +95,7 @@ pub struct Position {
     pub root_address: Option<String>,
 }
 
-/// Every message of the protocol. Those from `Ping` on are sent only on encrypted connections,
-/// because a plaintext peer may be a release that does not know them.
+/// Every message of the protocol.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// Consecutive final blocks, the last with a certificate: a response, or pushed to a child.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use commonware_runtime::{SinkOf, StreamOf};
 
 use crate::address_book::Role;
-use crate::connection::{FrameReader, FrameWriter};
+use crate::connection::{Connection, FrameReader, FrameWriter};
 use crate::error::PeerError;
 use crate::message::{CertifiedHeader, Message, PeerStatus, Position};
 use crate::relay::Route;
@@ -29,7 +29,6 @@ pub(crate) struct Peer<E: Runtime> {
     pub address: String,
     pub name: String,
     pub status: Box<PeerStatus>,
-    /// The default on a plaintext connection.
     pub position: Position,
     /// The time that the peer took to answer `Hello`.
     pub round_trip: Duration,
@@ -95,9 +94,7 @@ impl<E: Runtime> Peer<E> {
         shared: &Shared,
         address: &str,
     ) -> Result<Self, PeerError> {
-        let (mut reader, mut writer) = (shared.config.access_policy)
-            .open_connection(context, || dial_address(context, address))
-            .await?;
+        let (mut reader, mut writer) = open_connection(context, shared, address).await?;
         let start_time = context.current();
         writer
             .write_frame(context, Message::Hello(shared.create_hello()).to_frame())
@@ -116,17 +113,10 @@ impl<E: Runtime> Peer<E> {
         else {
             return Err(PeerError::Unexpected("Status"));
         };
-        let mut position = Position::default();
-        if reader.is_authenticated() {
-            let pong = reader.read_message(context, MAX_STATUS_BYTES, HANDSHAKE_TIMEOUT);
-            let Message::Pong {
-                position: reported, ..
-            } = pong.await?
-            else {
-                return Err(PeerError::Unexpected("Pong"));
-            };
-            position = reported;
-        }
+        let pong = reader.read_message(context, MAX_STATUS_BYTES, HANDSHAKE_TIMEOUT);
+        let Message::Pong { position, .. } = pong.await? else {
+            return Err(PeerError::Unexpected("Pong"));
+        };
         shared
             .addresses
             .lock()
@@ -236,6 +226,23 @@ fn compare_tip(shared: &Shared, tip: &CertifiedHeader) -> TipRelation {
         return TipRelation::RetiredBranch;
     }
     relation
+}
+
+/// Dials `address` with each network key in turn, until the peer accepts one.
+async fn open_connection<E: Runtime>(
+    context: &E,
+    shared: &Shared,
+    address: &str,
+) -> Result<Connection<E>, PeerError> {
+    for key in shared.config.network_keys.list_keys() {
+        let socket = dial_address(context, address).await?;
+        let securing = key.secure_outbound(context.child("handshake"), socket);
+        if let Some((sink, stream)) = run_with_timeout(context, HANDSHAKE_TIMEOUT, securing).await?
+        {
+            return Ok((FrameReader(stream), FrameWriter(sink)));
+        }
+    }
+    Err(PeerError::Unauthenticated)
 }
 
 /// Dials an IP address with a port, or each address of a host name in turn.

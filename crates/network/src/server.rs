@@ -76,9 +76,12 @@ impl<H: Host> Server<H> {
         stream: StreamOf<E>,
     ) -> Result<(), PeerError> {
         let shared = &*self.shared;
-        let securing = (shared.config.access_policy).accept_connection(context, sink, stream);
-        let (mut reader, mut writer) =
-            run_with_timeout(context, HANDSHAKE_TIMEOUT, securing).await??;
+        let keys = &shared.config.network_keys;
+        let securing = keys.secure_inbound(context.child("handshake"), (sink, stream));
+        let (sink, stream) = run_with_timeout(context, HANDSHAKE_TIMEOUT, securing)
+            .await?
+            .ok_or(PeerError::Unauthenticated)?;
+        let (mut reader, mut writer) = (FrameReader(stream), FrameWriter(sink));
         let hello = self
             .accept_handshake(context, source, &mut reader, &mut writer)
             .await?;
@@ -133,13 +136,10 @@ impl<H: Host> Server<H> {
         {
             hello.address = SocketAddr::new(source.ip().to_canonical(), socket.port()).to_string();
         }
-        let mut frames = vec![
-            Message::Hello(shared.create_hello()).to_frame(),
-            Message::Status(Box::new(shared.create_peer_status())).to_frame(),
-        ];
-        if reader.is_authenticated() {
-            frames.push(shared.tree.lock().create_pong(0).to_frame());
-        }
+        let status = Message::Status(Box::new(shared.create_peer_status()));
+        let pong = shared.tree.lock().create_pong(0);
+        let frames =
+            [Message::Hello(shared.create_hello()), status, pong].map(|message| message.to_frame());
         if shared.check_hello(&hello).is_ok() {
             shared
                 .addresses

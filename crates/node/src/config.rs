@@ -77,12 +77,10 @@ pub struct RelayConfig {
     /// The relay `host:port` of a few other nodes. Producers and followers can share one list.
     #[serde(default)]
     pub seeds: Vec<String>,
-    /// The secret that all nodes of the network share, readable by its owner alone. Without it,
-    /// connections are not encrypted and anyone who reaches `listen_address` can join.
-    pub network_key_file: Option<PathBuf>,
-    /// Also connects with nodes that have no network key. Set it only while a network adopts one.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub allow_plaintext: bool,
+    /// The secrets that admit a node to the network, one on each line, readable by their owner alone.
+    /// The node follows changes to the file.
+    #[serde(default = "get_default_network_key_file")]
+    pub network_key_file: PathBuf,
 }
 
 /// The retention of final blocks.
@@ -115,16 +113,8 @@ fn get_default_api_address() -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], 8480))
 }
 
-impl RelayConfig {
-    pub(crate) fn read_network_key(&self) -> anyhow::Result<Option<[u8; 32]>> {
-        let key = self
-            .network_key_file
-            .as_deref()
-            .map(crate::files::read_key_file);
-        key.transpose().with_context(|| {
-            format!("relay.network_key_file: copy {NETWORK_KEY_FILE} from where `genesis create` wrote it")
-        })
-    }
+fn get_default_network_key_file() -> PathBuf {
+    NETWORK_KEY_FILE.into()
 }
 
 impl NodeConfig {
@@ -173,7 +163,7 @@ impl NodeConfig {
                     .iter_mut()
                     .flat_map(ArchiveConfig::list_paths),
             )
-            .chain(&mut config.relay.network_key_file)
+            .chain([&mut config.relay.network_key_file])
             .chain(&mut config.api.tls_certificate_file)
             .chain(&mut config.api.tls_key_file)
             .chain(&mut config.fault_controls_file)

@@ -5,7 +5,8 @@ use std::io::Write;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
+use hex::FromHex;
 use meterchain_types::Genesis;
 
 /// Reads UTF-8, or the Unicode encoding that a byte order mark names.
@@ -25,6 +26,17 @@ pub fn load_genesis(path: &Path) -> anyhow::Result<Genesis> {
 
 /// Reads a 32-byte secret seed, refusing a file that other users can access.
 pub fn read_key_file(path: &Path) -> anyhow::Result<[u8; 32]> {
+    match read_key_list(path)?[..] {
+        [seed] => Ok(seed),
+        _ => bail!(
+            "key file {} holds several keys, expected one",
+            path.display()
+        ),
+    }
+}
+
+/// Like [`read_key_file`], for a file with one or more seeds, each on its own line.
+pub(crate) fn read_key_list(path: &Path) -> anyhow::Result<Vec<[u8; 32]>> {
     let file_name = path.display();
     let text = read_text_file(path).with_context(|| format!("cannot read key file {file_name}"))?;
     let mode = path.metadata()?.permissions().mode() & 0o777;
@@ -32,12 +44,9 @@ pub fn read_key_file(path: &Path) -> anyhow::Result<[u8; 32]> {
         mode & 0o077 == 0,
         "key file {file_name} has mode {mode:o}, which other users can access; run `chmod 600` on it"
     );
-    let mut seed = [0; 32];
-    ensure!(
-        hex::decode_to_slice(text.trim(), &mut seed).is_ok(),
-        "key file {file_name} does not hold 64 hex digits"
-    );
-    Ok(seed)
+    let seeds: Result<Vec<_>, _> = text.split_whitespace().map(FromHex::from_hex).collect();
+    (seeds.ok().filter(|seeds| !seeds.is_empty()))
+        .with_context(|| format!("key file {file_name} does not hold 64 hex digits on each line"))
 }
 
 /// Writes a secret seed to a new file that only its owner can access.

@@ -26,6 +26,7 @@ mod ledger;
 mod mailbox;
 mod maintenance;
 mod metrics;
+mod network_keys;
 mod node;
 mod peers;
 mod preflight;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meterchain_chain::{Chain, ChainState};
 use meterchain_consensus::{ConsensusConfig, RuntimeContext};
 use meterchain_mempool::{Admission, Mempool};
-use meterchain_network::{AccessPolicy, NetworkConfig, NetworkLimits};
+use meterchain_network::{NetworkConfig, NetworkLimits};
 use meterchain_storage::snapshot::TrustAnchor;
 use meterchain_types::{Genesis, Hash};
 
@@ -179,7 +179,7 @@ impl Node {
             listen_address: relay.listen_address,
             advertised_address: relay.advertised_address.clone(),
             seed_addresses: relay.seeds.clone(),
-            access_policy: AccessPolicy::new(self.resources.network_key, relay.allow_plaintext),
+            network_keys: self.resources.network_keys.clone(),
             peer_filter: self.resources.peer_filter.clone(),
             snapshot_policy: self
                 .config

@@ -7,8 +7,9 @@ use anyhow::{Context, bail, ensure};
 use meterchain_crypto::{SecretKey, derive_devnet_key};
 use meterchain_types::{Genesis, Name, PublicKey};
 
-use crate::config::{DEVNET_NETWORK_KEY_NAME, NodeConfig};
+use crate::config::NodeConfig;
 use crate::files::read_key_file;
+use crate::network_keys::read_network_keys;
 
 /// The keys that someone is likely to copy from a devnet under another name.
 static COMMON_DEVNET_KEYS: LazyLock<BTreeMap<PublicKey, String>> = LazyLock::new(|| {
@@ -54,12 +55,8 @@ pub fn check_config(config: &NodeConfig, genesis: &Genesis) -> anyhow::Result<Op
         .map(|producer| read_key_file(&producer.key_file))
         .transpose()?;
     let public_key = seed.map(|seed| SecretKey::from_seed(seed).public_key());
-    let network_key = config.relay.read_network_key()?;
+    read_network_keys(&config.relay.network_key_file, genesis.is_devnet)?;
     if !genesis.is_devnet {
-        ensure!(
-            network_key != Some(derive_devnet_key(DEVNET_NETWORK_KEY_NAME).to_seed()),
-            "relay.network_key_file holds a devnet's key, which anyone can derive; create one with `meterchain key generate`"
-        );
         ensure!(
             config.fault_controls_file.is_none(),
             "fault_controls_file is allowed only with a devnet genesis"

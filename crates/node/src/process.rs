@@ -22,6 +22,7 @@ use crate::disk_full::{diagnose_full_disk, install_panic_hook};
 use crate::fault_controls::FaultInjector;
 use crate::files::read_key_file;
 use crate::genesis_summary::GenesisSummary;
+use crate::network_keys::watch_network_keys;
 use crate::node::Node;
 use crate::preflight::check_config;
 use crate::resources::{NodeListener, NodeResources};
@@ -67,11 +68,6 @@ fn run_runtime(config: NodeConfig) -> anyhow::Result<()> {
     }
     let summary = GenesisSummary::load(&config)?;
     check_config(&config, &summary.genesis)?;
-    if config.relay.network_key_file.is_none() || config.relay.allow_plaintext {
-        warn!(
-            "anyone who reaches the relay port can join and download the state; set relay.network_key_file, and remove relay.allow_plaintext"
-        );
-    }
     let directory = DataDirectory::open(&config.data_directory, &summary.chain_id)?;
     // The mesh would panic on this error without naming the address. A child process would hold
     // this socket for a moment, so the check precedes the first compiler.
@@ -115,7 +111,7 @@ async fn serve_node(
     directory: &DataDirectory,
     thread_count: usize,
 ) -> anyhow::Result<()> {
-    let resources = open_resources(&config, directory, thread_count)?;
+    let resources = open_resources(&config, directory, thread_count, summary.genesis.is_devnet)?;
     let (history, clocks) = (resources.history.clone(), resources.clocks.clone());
     let (state_store, producer_key) = (resources.state_store.clone(), resources.get_producer_key());
     if state_store.load_checkpoint()?.is_none() {
@@ -165,6 +161,7 @@ fn open_resources(
     config: &NodeConfig,
     directory: &DataDirectory,
     thread_count: usize,
+    is_devnet: bool,
 ) -> anyhow::Result<NodeResources> {
     let mut clocks = Clocks::system();
     let mut peer_filter: Arc<dyn PeerFilter> = Arc::new(AllowAllPeers);
@@ -176,7 +173,7 @@ fn open_resources(
     }
     let (history, state_store) = directory.open_stores(config)?;
     Ok(NodeResources {
-        network_key: config.relay.read_network_key()?,
+        network_keys: watch_network_keys(config.relay.network_key_file.clone(), is_devnet)?,
         producer_keys: config
             .producer
             .as_ref()

@@ -7,6 +7,7 @@ use meterchain_chain::ChainState;
 use meterchain_crypto::ProducerKeys;
 use meterchain_platform::{Clocks, PeerFilter, WorkerPool};
 use meterchain_storage::{FileSystem, HistoryStore, StateStore};
+use meterchain_transport::NetworkKeys;
 use meterchain_types::{Block, FinalBlock, PublicKey};
 
 /// Receives what a node may tell its clients.
@@ -28,8 +29,8 @@ pub trait NodeListener: Send + Sync {
 pub struct NodeResources {
     /// The keys that `NodeConfig::producer` refers to.
     pub producer_keys: Option<ProducerKeys>,
-    /// The key that `RelayConfig::network_key_file` refers to.
-    pub network_key: Option<[u8; 32]>,
+    /// The keys that `RelayConfig::network_key_file` refers to.
+    pub network_keys: NetworkKeys,
     /// The block log.
     pub history: HistoryStore,
     /// The state checkpoints.

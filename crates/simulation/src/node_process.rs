@@ -14,6 +14,7 @@ use meterchain_node::{
 use meterchain_platform::WorkerPool;
 use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem, StateStore};
 use meterchain_testkit::derive_producer_keys;
+use meterchain_transport::NetworkKeys;
 use meterchain_types::{Block, FinalBlock, Genesis};
 use parking_lot::Mutex;
 
@@ -122,7 +123,7 @@ impl NodeProcess {
                 .producer
                 .is_some()
                 .then(|| derive_producer_keys(&machine.name)),
-            network_key: Some([7; 32]),
+            network_keys: NetworkKeys::new(&[[7; 32]]),
             history: history.clone(),
             state_store: StateStore::open(Arc::new(disk.state))?,
             clocks: machine.get_clocks(),
@@ -220,8 +221,7 @@ fn create_config(machine: &Machine, scenario: &Scenario) -> NodeConfig {
     let relay = RelayConfig {
         listen_address: Machine::get_address(machine.index, RELAY_PORT),
         advertised_address: None,
-        network_key_file: None,
-        allow_plaintext: false,
+        network_key_file: PathBuf::new(),
         seeds: scenario
             .list_key_holders()
             .map(|index| Machine::get_address(index, RELAY_PORT).to_string())

@@ -1,14 +1,18 @@
 //! The relay port of a real process: who is admitted, and what one host can occupy.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::LazyLock;
 use std::time::Duration;
 
+use commonware_runtime::{Error, IoBufs, Runner, Sink, Stream, Supervisor, tokio as runtime};
 use meterchain_network::message::{Hello, Message};
-use meterchain_node::load_genesis;
+use meterchain_node::{load_genesis, read_key_file};
+use meterchain_transport::NetworkKeys;
 use meterchain_types::Version;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpSocket;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
 use crate::support::{RUNTIME, TestDevnet, is_ready, wait_until};
 
@@ -16,7 +20,24 @@ use crate::support::{RUNTIME, TestDevnet, is_ready, wait_until};
 const GREEDY_HOST: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 const MAX_MEMORY_GROWTH_BYTES: u64 = 256 << 20;
 
-/// Returns a plaintext handshake and many requests for the whole chain.
+/// Gives handshakes their timestamps and ephemeral keys. It stores nothing.
+static CONTEXT: LazyLock<runtime::Context> = LazyLock::new(|| {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let config = runtime::Config::new().with_storage_directory(format!(
+        "{}/relay-port-{}",
+        env!("CARGO_TARGET_TMPDIR"),
+        std::process::id()
+    ));
+    std::thread::spawn(|| {
+        runtime::Runner::new(config).start(async move |context| {
+            sender.send(context).unwrap();
+            std::future::pending::<()>().await
+        })
+    });
+    receiver.recv().unwrap()
+});
+
+/// Returns a `Hello` and many requests for the whole chain.
 fn create_requests(devnet: &TestDevnet) -> Vec<u8> {
     let genesis = load_genesis(&devnet.get_path("net/genesis.json")).unwrap();
     let hello = Message::Hello(Hello {
@@ -34,12 +55,47 @@ fn create_requests(devnet: &TestDevnet) -> Vec<u8> {
     [hello.to_frame().to_vec(), request.to_frame().repeat(200)].concat()
 }
 
-async fn send_requests(address: SocketAddr, requests: &[u8]) -> std::io::Result<TcpStream> {
-    let socket = TcpSocket::new_v4()?;
-    socket.bind((GREEDY_HOST, 0).into())?;
-    let mut stream = socket.connect(address).await?;
-    stream.write_all(requests).await?;
-    Ok(stream)
+/// One half of a TCP connection from [`GREEDY_HOST`].
+struct Half<T>(T);
+
+impl Sink for Half<OwnedWriteHalf> {
+    async fn send(&mut self, bytes: impl Into<IoBufs> + Send) -> Result<(), Error> {
+        (self.0.write_all_buf(&mut bytes.into()).await).map_err(|_| Error::SendFailed)
+    }
+}
+
+impl Stream for Half<OwnedReadHalf> {
+    async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
+        let mut bytes = vec![0; length];
+        (self.0.read_exact(&mut bytes).await).map_err(|_| Error::RecvFailed)?;
+        Ok(bytes.into())
+    }
+
+    fn peek(&self, _max_length: usize) -> &[u8] {
+        &[]
+    }
+}
+
+async fn connect_socket(
+    address: SocketAddr,
+) -> Option<(Half<OwnedWriteHalf>, Half<OwnedReadHalf>)> {
+    let socket = TcpSocket::new_v4().ok()?;
+    socket.bind((GREEDY_HOST, 0).into()).ok()?;
+    let (reader, writer) = socket.connect(address).await.ok()?.into_split();
+    Some((Half(writer), Half(reader)))
+}
+
+/// Returns an open connection on which `requests` were sent under the key of `seed`.
+async fn send_requests(
+    address: SocketAddr,
+    seed: [u8; 32],
+    requests: &[u8],
+) -> Option<impl Send + use<>> {
+    let context = CONTEXT.child("peer");
+    let key = NetworkKeys::new(&[seed]).list_keys().remove(0);
+    let (mut sink, stream) = (key.secure_outbound(context, connect_socket(address).await?)).await?;
+    sink.send(requests.to_vec()).await.ok()?;
+    Some((sink, stream))
 }
 
 /// Makes allocations fail once the process has grown by `MAX_MEMORY_GROWTH_BYTES`.
@@ -66,11 +122,42 @@ fn devnet_sends_nothing_to_a_peer_without_its_key() {
     let devnet = TestDevnet::start("--producers 1 --accounts 10");
     let address = devnet.load_config("p0").relay.listen_address;
     let requests = create_requests(&devnet);
-    let response_bytes = RUNTIME.block_on(async {
-        let mut stream = send_requests(address, &requests).await.unwrap();
-        stream.read(&mut [0]).await.unwrap_or(0)
+    RUNTIME.block_on(async {
+        let (mut sink, mut stream) = connect_socket(address).await.unwrap();
+        sink.send(requests).await.unwrap();
+        assert!(stream.recv(1).await.is_err());
     });
-    assert_eq!(response_bytes, 0);
+}
+
+#[test]
+fn running_nodes_follow_their_key_file_and_none_starts_without_one() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 10");
+    let address = devnet.load_config("p0").relay.listen_address;
+    let path = devnet.get_path("net/network.key");
+    let (old_key, new_key) = (read_key_file(&path).unwrap(), [5; 32]);
+    let is_admitted = |seed| {
+        RUNTIME
+            .block_on(send_requests(address, seed, &[]))
+            .is_some()
+    };
+    let write_keys = |seeds: &[[u8; 32]]| {
+        let lines = Vec::from_iter(seeds.iter().map(hex::encode));
+        std::fs::write(&path, lines.join("\r\n")).unwrap();
+    };
+    assert!(!is_admitted(new_key));
+    write_keys(&[old_key, new_key]);
+    wait_until("p0 admits the new key", || is_admitted(new_key));
+    assert!(is_admitted(old_key));
+    write_keys(&[new_key]);
+    wait_until("p0 refuses the old key", || !is_admitted(old_key));
+    devnet.wait_for_height("f0", devnet.get_height("p0") + 4);
+
+    std::fs::remove_file(&path).unwrap();
+    devnet.wait_for_height("f0", devnet.get_height("p0") + 4);
+    assert!(is_admitted(new_key) && !is_admitted(old_key));
+    devnet.run_verb("kill f0");
+    (devnet.run_command("node --config net/nodes/f0/config.toml"))
+        .expect_failure("relay.network_key_file");
 }
 
 #[test]
@@ -79,17 +166,17 @@ fn host_that_takes_every_connection_and_reads_nothing_keeps_no_follower_out() {
     devnet.run_json("bench --devnet net --rate 2000 --duration 2 --workload transfer");
     devnet.wipe_node("f0");
     devnet.run_verb("kill p0");
-    devnet.edit_config("p0", |config| config.relay.allow_plaintext = true);
     let nodes = devnet.run_verb("start p0");
     wait_until("p0 is ready", || is_ready(&devnet.get_url("p0")));
     limit_memory(nodes[0]["pid"].as_i64().unwrap() as i32);
 
     let address = devnet.load_config("p0").relay.listen_address;
     let requests = create_requests(&devnet);
+    let seed = read_key_file(&devnet.get_path("net/network.key")).unwrap();
     let open_connections = async move |count: usize| {
         let mut streams = Vec::new();
         for _ in 0..count {
-            streams.extend(send_requests(address, &requests).await);
+            streams.extend(send_requests(address, seed, &requests).await);
         }
         streams
     };

@@ -9,9 +9,9 @@ use commonware_cryptography::ed25519::PrivateKey;
 use commonware_p2p::authenticated::lookup;
 use commonware_p2p::{Address, Ingress};
 use commonware_runtime::Quota;
-use commonware_stream::cups::{self, Cups};
-use commonware_stream::sake::{self, Sake};
+use commonware_stream::SakeCups;
 use commonware_utils::{Hostname, NZU32, NZUsize};
+use meterchain_transport::create_handshake;
 use meterchain_types::Name;
 
 use crate::scheme::get_private_key;
@@ -27,18 +27,9 @@ pub(super) const UNKNOWN_SOCKET: SocketAddr =
 
 pub(super) fn create_network_config(
     config: &ConsensusConfig,
-) -> lookup::Config<Cups<Sake<PrivateKey>, ChaCha20Poly1305>> {
-    // A wrong clock must not prevent connections. Both sides contribute ephemeral keys, so a
-    // replayed handshake fails whatever its timestamp is.
-    let clock_tolerance = Duration::from_hours(100 * 365 * 24);
-    let sake = Sake {
-        signer: get_private_key(&config.keys),
-        synchrony_bound: clock_tolerance,
-        max_handshake_age: clock_tolerance,
-        version: sake::Version::V1,
-    };
+) -> lookup::Config<SakeCups<PrivateKey, ChaCha20Poly1305>> {
     lookup::Config {
-        handshake: Cups::<_, ChaCha20Poly1305>::new(sake, cups::Version::V1),
+        handshake: create_handshake(get_private_key(&config.keys)),
         namespace: [b"meterchain/mesh/v1".as_slice(), &config.chain_id.0].concat(),
         listen: config.listen_address,
         allow_private_ips: true,

@@ -9,7 +9,7 @@ use super::MAX_TRANSACTION_BATCH_BYTES;
 use super::queue::FrameQueueReceiver;
 use super::uplink::{WINDOW_BYTES, get_window_cost};
 use crate::Host;
-use crate::authentication::Connection;
+use crate::connection::Connection;
 use crate::error::PeerError;
 use crate::message::Message;
 use crate::runtime::{Runtime, run_computation};
@@ -33,10 +33,7 @@ pub(crate) async fn serve_child<E: Runtime>(
     (key, frames): (u64, FrameQueueReceiver),
     (mut reader, writer): Connection<E>,
 ) {
-    let (window, is_authenticated) = (
-        &Semaphore::new(MAX_ADMITTING_BYTES),
-        reader.is_authenticated(),
-    );
+    let window = &Semaphore::new(MAX_ADMITTING_BYTES);
     let (batch_sender, batches) = futures::channel::mpsc::unbounded();
     // A child sends a batch every few milliseconds, which is less than one admission can take.
     let admissions = batches.map(|(transactions, byte_count, permit)| async move {
@@ -49,7 +46,7 @@ pub(crate) async fn serve_child<E: Runtime>(
         let mut unacknowledged_bytes: u32 = 0;
         while let Some(admitted_bytes) = admissions.next().await {
             unacknowledged_bytes = unacknowledged_bytes.saturating_add(admitted_bytes);
-            if is_authenticated && unacknowledged_bytes >= MIN_ACKNOWLEDGED_BYTES {
+            if unacknowledged_bytes >= MIN_ACKNOWLEDGED_BYTES {
                 let byte_count = std::mem::take(&mut unacknowledged_bytes);
                 (shared.tree.lock()).send_to_child(key, &Message::Admitted { byte_count });
             }

@@ -17,7 +17,6 @@ use crate::message::{Message, NodeId};
 use crate::peer::Peer;
 use crate::runtime::{Runtime, run_computation};
 use crate::shared::{Shared, VIOLATION_SUSPENSION_TICKS};
-use crate::sync::SyncState;
 
 /// Three missed heartbeats.
 const PARENT_TIMEOUT: Duration = Duration::from_millis(1750);
@@ -70,11 +69,6 @@ async fn follow_parent<E: Runtime>(
     );
     let certified_height = shared.verifier.get_certified_height();
     shared.update_sync(|sync| sync.record_relayed(certified_height));
-    let is_authenticated = parent.reader.is_authenticated();
-    if parent.status.path.len() == 1 && !is_authenticated {
-        // This producer may be a release that does not repeat the end of its stream.
-        shared.update_sync(SyncState::request_catch_up);
-    }
     let (frames, commands) = shared.tree.lock().attach_parent(&parent);
     let (name, address, clock) = (&parent.name, &parent.address, PingClock::new(context));
     let send_ping = |ping: &Message| {
@@ -85,7 +79,7 @@ async fn follow_parent<E: Runtime>(
         result = frames.send_frames(context, shared, name, parent.writer) => result.map(|()| None),
         next = execute_commands(context, shared, address, commands) => Ok(next),
         next = receive_messages(context, shared, host, name, &clock, parent.reader) => next.map(Some),
-        never = clock.send_pings(send_ping), if is_authenticated => never,
+        never = clock.send_pings(send_ping) => never,
     };
     result.unwrap_or_else(|error| {
         tracing::info!(parent = name, %error, "lost the parent");

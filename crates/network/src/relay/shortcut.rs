@@ -47,9 +47,6 @@ async fn use_shortcut<E: Runtime>(
     if peer.status.path != [root_id] {
         return Ok(());
     }
-    if !peer.reader.is_authenticated() {
-        return Err(PeerError::Declined);
-    }
     let (request, max_bytes) = (Message::OpenShortcut, MAX_CONTROL_FRAME_BYTES);
     peer.send_request(context, shared, &request, max_bytes, HANDSHAKE_TIMEOUT)
         .await?;

@@ -191,7 +191,7 @@ impl Tree {
     }
 
     pub(super) fn get_parent_timeout(&self) -> Option<Duration> {
-        (self.parent.as_ref()?.uplink).get_silence_timeout(self.damper.get_scale())
+        Some((self.parent.as_ref()?.uplink).get_silence_timeout(self.damper.get_scale()))
     }
 
     pub(crate) fn get_parent_address(&self) -> Option<String> {
@@ -243,7 +243,7 @@ impl Tree {
         &mut self,
         peer: &Peer<impl Runtime>,
     ) -> (FrameQueueReceiver, mpsc::Receiver<ParentCommand>) {
-        let (uplink, frames) = Uplink::new(peer.reader.is_authenticated(), peer.round_trip);
+        let (uplink, frames) = Uplink::new(peer.round_trip);
         let (commands, command_receiver) = mpsc::channel(1);
         self.parent = Some(Parent {
             name: peer.name.clone(),
@@ -284,7 +284,7 @@ impl Tree {
         address: &str,
         round_trip: Duration,
     ) -> FrameQueueReceiver {
-        let (uplink, frames) = Uplink::new(true, round_trip);
+        let (uplink, frames) = Uplink::new(round_trip);
         let address = address.to_owned();
         self.shortcut = Some(Shortcut {
             root_id,
@@ -304,7 +304,7 @@ impl Tree {
 
     pub(super) fn get_shortcut_timeout(&self) -> Duration {
         (self.shortcut.as_ref())
-            .and_then(|shortcut| shortcut.uplink.get_silence_timeout(self.damper.get_scale()))
+            .map(|shortcut| shortcut.uplink.get_silence_timeout(self.damper.get_scale()))
             .unwrap_or_default()
     }
 

@@ -16,7 +16,7 @@ pub(super) const WINDOW_BYTES: usize = 512 << 10;
 /// What a smaller batch counts as.
 const MIN_BATCH_BYTES: usize = 1 << 10;
 const PING_INTERVAL: Duration = Duration::from_millis(100);
-/// A peer that answers pings is silent if it sends nothing for this long beyond its round-trip time.
+/// A peer is silent if it sends nothing for this long beyond its round-trip time.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// The weight of a new sample in the smoothed round-trip time.
 const SAMPLE_WEIGHT: f64 = 0.125;
@@ -28,17 +28,16 @@ pub(super) fn get_window_cost(frame: &Bytes) -> usize {
 
 pub(super) struct Uplink {
     queue: FrameQueue,
-    /// `None` on a plaintext connection, whose peer neither acknowledges batches nor answers pings.
-    unadmitted_bytes: Option<usize>,
+    unadmitted_bytes: usize,
     round_trip: Duration,
 }
 
 impl Uplink {
-    pub(super) fn new(is_authenticated: bool, round_trip: Duration) -> (Self, FrameQueueReceiver) {
+    pub(super) fn new(round_trip: Duration) -> (Self, FrameQueueReceiver) {
         let (queue, frames) = FrameQueue::new(WINDOW_BYTES);
         let uplink = Self {
             queue,
-            unadmitted_bytes: is_authenticated.then_some(0),
+            unadmitted_bytes: 0,
             round_trip,
         };
         (uplink, frames)
@@ -46,9 +45,10 @@ impl Uplink {
 
     /// Queues all of `frames`, or none if the window is full.
     pub(super) fn try_send_transactions(&mut self, frames: &[Bytes]) -> bool {
-        let is_sent = self.unadmitted_bytes < Some(WINDOW_BYTES) && self.queue.try_push(frames);
-        if is_sent && let Some(byte_count) = &mut self.unadmitted_bytes {
-            *byte_count = byte_count.saturating_add(frames.iter().map(get_window_cost).sum());
+        let is_sent = self.unadmitted_bytes < WINDOW_BYTES && self.queue.try_push(frames);
+        if is_sent {
+            let cost = frames.iter().map(get_window_cost).sum();
+            self.unadmitted_bytes = self.unadmitted_bytes.saturating_add(cost);
         }
         is_sent
     }
@@ -59,9 +59,7 @@ impl Uplink {
     }
 
     pub(super) fn record_admission(&mut self, admitted_bytes: u32) {
-        if let Some(byte_count) = &mut self.unadmitted_bytes {
-            *byte_count = byte_count.saturating_sub(admitted_bytes as usize);
-        }
+        self.unadmitted_bytes = (self.unadmitted_bytes).saturating_sub(admitted_bytes as usize);
     }
 
     pub(super) fn record_round_trip(&mut self, sample: Duration) {
@@ -73,10 +71,9 @@ impl Uplink {
         self.round_trip
     }
 
-    /// Returns the time without a frame after which the peer is silent, if it answers pings.
-    pub(super) fn get_silence_timeout(&self, scale: u32) -> Option<Duration> {
-        let timeout = SILENCE_TIMEOUT.saturating_mul(scale);
-        (self.unadmitted_bytes).map(|_| timeout.saturating_add(self.round_trip))
+    /// Returns the time without a frame after which the peer is silent.
+    pub(super) fn get_silence_timeout(&self, scale: u32) -> Duration {
+        (SILENCE_TIMEOUT.saturating_mul(scale)).saturating_add(self.round_trip)
     }
 }
 

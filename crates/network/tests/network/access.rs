@@ -1,27 +1,23 @@
 //! Who can connect, and what one peer can occupy.
 
 use commonware_runtime::{Network, Sink, Stream};
-use meterchain_network::AccessPolicy;
 use meterchain_network::message::Message;
 
 use crate::cluster::{Cluster, NETWORK_KEY, get_address, run_simulation};
-use crate::scripted_peer::create_hello;
+use crate::scripted_peer::{create_hello, read_message};
+
+const NEW_KEY: [u8; 32] = [8; 32];
 
 #[test]
 fn only_nodes_with_the_network_key_join_or_learn_anything() {
     run_simulation(async |mut cluster| {
-        cluster.access_policy = AccessPolicy::new(Some(NETWORK_KEY), false);
         cluster.add_producers(1).await;
         cluster.add_followers(1).await;
-        for key in [None, Some([8; 32])] {
-            cluster.access_policy = AccessPolicy::new(key, true);
-            cluster.add_followers(1).await;
-        }
+        cluster.network_keys = vec![NEW_KEY, [9; 32]];
+        cluster.add_followers(1).await;
         cluster.run_slots(20).await;
         assert_eq!(cluster.nodes[1].host.get_height(), cluster.get_height());
-        for outsider in &cluster.nodes[2..] {
-            assert_eq!(outsider.get_status(), Default::default());
-        }
+        assert_eq!(cluster.nodes[2].get_status(), Default::default());
         let (mut sink, mut stream) = cluster.context.dial(get_address(0)).await.unwrap();
         let hello = Message::Hello(create_hello(String::new()));
         sink.send(hello.to_frame()).await.unwrap();
@@ -30,36 +26,45 @@ fn only_nodes_with_the_network_key_join_or_learn_anything() {
 }
 
 #[test]
-fn node_with_a_key_takes_no_plaintext_parent() {
+fn keys_rotate_node_by_node_while_every_block_arrives_in_its_slot() {
     run_simulation(async |mut cluster| {
-        cluster.access_policy = AccessPolicy::new(None, false);
-        cluster.add_producers(1).await;
-        cluster.access_policy = AccessPolicy::new(Some(NETWORK_KEY), false);
-        cluster.add_followers(1).await;
-        cluster.run_slots(10).await;
-        assert_eq!(cluster.nodes[1].get_status(), Default::default());
+        cluster.limits.producer_fan_out = 1;
+        cluster.add_producers(2).await;
+        cluster.add_followers(4).await;
+        cluster.run_until(10, Cluster::is_converged).await;
+        for keys in [&[NETWORK_KEY, NEW_KEY][..], &[NEW_KEY]] {
+            for node in &cluster.nodes {
+                assert!(cluster.connect_with_key([9; 32]).await.is_none());
+                node.network_keys.replace_keys(keys);
+                cluster.assert_stays_converged(3).await;
+            }
+        }
+        assert!(cluster.connect_with_key(NETWORK_KEY).await.is_none());
     });
 }
 
 #[test]
-fn neighbouring_stages_of_adopting_a_key_relay_to_each_other() {
-    let (key, open) = (Some(NETWORK_KEY), (None, false));
-    for stages in [
-        [open, (key, true), (key, false)],
-        [(key, false), (key, true), open],
-    ] {
-        run_simulation(async |mut cluster| {
-            for (index, (key, allows_plaintext)) in stages.into_iter().enumerate() {
-                cluster.access_policy = AccessPolicy::new(key, allows_plaintext);
-                match index {
-                    0 => cluster.add_producers(1).await,
-                    _ => cluster.add_followers(1).await,
-                }
-                cluster.run_until(10, Cluster::is_converged).await;
-            }
-            cluster.assert_stays_converged(20).await;
-        });
-    }
+fn removing_a_key_closes_its_connections_and_no_others() {
+    run_simulation(async |mut cluster| {
+        cluster.network_keys = vec![NETWORK_KEY, NEW_KEY];
+        cluster.add_producers(1).await;
+        for key in [NETWORK_KEY, NEW_KEY] {
+            cluster.network_keys = vec![key];
+            cluster.add_followers(1).await;
+        }
+        cluster.run_until(10, Cluster::is_converged).await;
+        let (mut sink, mut stream) = cluster.connect_with_key(NETWORK_KEY).await.unwrap();
+        let removal_height = cluster.get_height();
+        cluster.nodes[0].network_keys.replace_keys(&[NEW_KEY]);
+
+        let hello = Message::Hello(create_hello(String::new()));
+        sink.send(hello.to_frame()).await.unwrap();
+        assert!(read_message(&mut stream).await.is_err());
+        cluster.run_slots(10).await;
+        assert_eq!(cluster.nodes[1].host.get_height(), removal_height);
+        assert_eq!(cluster.nodes[2].host.get_height(), cluster.get_height());
+        assert_eq!(cluster.nodes[2].get_status().parent_generation, 1);
+    });
 }
 
 #[test]
@@ -75,7 +80,7 @@ fn readers_that_stall_cannot_keep_a_follower_from_catching_up() {
         };
         let mut stalled_connections = Vec::new();
         for _ in 0..40 {
-            let (mut sink, stream) = cluster.context.dial(get_address(0)).await.unwrap();
+            let (mut sink, stream) = cluster.connect_with_key(NETWORK_KEY).await.unwrap();
             for message in [Message::Hello(create_hello(String::new())), request.clone()] {
                 sink.send(message.to_frame()).await.unwrap();
             }

@@ -6,12 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_runtime::deterministic::{Config, Context, Runner};
-use commonware_runtime::{Clock, Handle, Metrics, Runner as _, Spawner, Supervisor};
+use commonware_runtime::{
+    Clock, Handle, Metrics, Network, Runner as _, SinkOf, Spawner, StreamOf, Supervisor,
+};
 use meterchain_network::{
-    AccessPolicy, LocalStatus, NetworkConfig, NetworkLimits, NetworkStatus, SnapshotPolicy,
+    LocalStatus, NetworkConfig, NetworkLimits, NetworkStatus, SnapshotPolicy,
 };
 use meterchain_platform::PeerFilter;
 use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem};
+use meterchain_transport::{NetworkKeys, SecureSink, SecureStream};
 use meterchain_types::encode;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
@@ -23,6 +26,9 @@ use crate::link::{LinkConditions, start_proxy};
 pub const SLOT: Duration = Duration::from_millis(500);
 pub const NETWORK_KEY: [u8; 32] = [7; 32];
 const EPOCH_LENGTH: u64 = 25;
+
+pub type PeerSink = SecureSink<SinkOf<Context>>;
+pub type PeerStream = SecureStream<StreamOf<Context>>;
 
 /// Runs `test` on an empty cluster. `METERCHAIN_TEST_SEEDS` sets the number of seeds.
 pub fn run_simulation(test: impl AsyncFn(Cluster)) {
@@ -38,8 +44,7 @@ pub fn run_simulation(test: impl AsyncFn(Cluster)) {
                 chain: Arc::new(Mutex::new(TestChain::new(EPOCH_LENGTH))),
                 nodes: Vec::new(),
                 seed_addresses: vec![get_address(0).to_string(), get_address(1).to_string()],
-                // The scripted peers speak plaintext, like the first release.
-                access_policy: AccessPolicy::new(Some(NETWORK_KEY), true),
+                network_keys: vec![NETWORK_KEY],
                 link: None,
                 limits: NetworkLimits::default(),
                 snapshot_policy: SnapshotPolicy::WhenPruned,
@@ -71,6 +76,7 @@ pub struct TestNode {
     pub name: String,
     pub host: TestHost,
     pub link: Arc<Mutex<LinkConditions>>,
+    pub network_keys: NetworkKeys,
     task: Option<Handle<()>>,
 }
 
@@ -92,7 +98,7 @@ pub struct Cluster {
     pub seed_addresses: Vec<String>,
     /// If present, connections to the node pass through a proxy with these conditions.
     pub link: Option<LinkConditions>,
-    pub access_policy: AccessPolicy,
+    pub network_keys: Vec<[u8; 32]>,
     pub limits: NetworkLimits,
     pub snapshot_policy: SnapshotPolicy,
     pub history_config: HistoryConfig,
@@ -123,6 +129,7 @@ impl Cluster {
         if self.link.is_some() {
             listen_address = start_proxy(&self.context, listen_address, link.clone()).await;
         }
+        let network_keys = NetworkKeys::new(&self.network_keys);
         let config = NetworkConfig {
             node_name: name.clone(),
             chain_id: CHAIN_ID,
@@ -133,7 +140,7 @@ impl Cluster {
                 own_name: name.clone(),
                 isolated_names: self.isolated_names.clone(),
             }),
-            access_policy: self.access_policy.clone(),
+            network_keys: network_keys.clone(),
             snapshot_policy: self.snapshot_policy,
             limits: self.limits,
         };
@@ -159,6 +166,7 @@ impl Cluster {
             name,
             host,
             link,
+            network_keys,
             task: Some(task),
         });
     }
@@ -185,6 +193,14 @@ impl Cluster {
             host.apply_blocks(blocks);
         }
         host
+    }
+
+    /// Connects to node 0 with `key`. Returns `None` if the node closes the connection.
+    pub async fn connect_with_key(&self, key: [u8; 32]) -> Option<(PeerSink, PeerStream)> {
+        let socket = self.context.dial(get_address(0)).await.unwrap();
+        let key = NetworkKeys::new(&[key]).list_keys().remove(0);
+        key.secure_outbound(self.context.child("peer"), socket)
+            .await
     }
 
     /// Aborts the tasks of node `index`, which closes its connections.

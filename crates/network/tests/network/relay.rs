@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use commonware_runtime::{Clock, Network, Sink};
+use commonware_runtime::{Clock, Sink};
 use meterchain_network::message::Message;
 
 use crate::chain::create_transaction;
-use crate::cluster::{Cluster, SLOT, get_address, run_simulation};
+use crate::cluster::{Cluster, NETWORK_KEY, SLOT, get_address, run_simulation};
 use crate::scripted_peer::{BLOCK_FAULTS, Fault, SCRIPTED_NAME, create_hello, start_scripted_peer};
 
 /// Checks that every parent is one level above its child, which excludes cycles.
@@ -162,7 +162,7 @@ fn child_that_stops_reading_is_dropped_and_delays_no_sibling() {
         cluster.add_followers(1).await;
         cluster.run_until(6, Cluster::is_converged).await;
 
-        let (mut sink, _unread_stream) = cluster.context.dial(get_address(0)).await.unwrap();
+        let (mut sink, _unread_stream) = cluster.connect_with_key(NETWORK_KEY).await.unwrap();
         for message in [
             Message::Hello(create_hello(String::new())),
             Message::Subscribe { height: 0 },

@@ -3,20 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use commonware_runtime::deterministic::Context;
-use commonware_runtime::{
-    Clock, Error, Listener, Network, Sink, SinkOf, Spawner, Stream, StreamOf, Supervisor,
-};
-use meterchain_network::NetworkLimits;
+use commonware_runtime::{Clock, Error, Listener, Network, Sink, Spawner, Supervisor};
 use meterchain_network::message::{
     CertifiedHeader, Hello, LENGTH_BYTES, Message, NodeId, PeerStatus,
 };
+use meterchain_transport::NetworkKeys;
 use meterchain_types::{BlockHeader, FinalBlock, Signature, SignedHeader, Version, decode, encode};
 use parking_lot::Mutex;
 
 use crate::chain::{CHAIN_ID, TestChain};
-use crate::cluster::{Cluster, SLOT, get_address};
+use crate::cluster::{Cluster, NETWORK_KEY, PeerSink, PeerStream, SLOT, get_address};
 use crate::host::create_snapshot_part;
 
 pub const SCRIPTED_NAME: &str = "scripted";
@@ -85,12 +83,17 @@ pub fn create_hello(address: String) -> Hello {
     }
 }
 
-pub async fn read_message(stream: &mut StreamOf<Context>) -> Result<Message, Error> {
-    let length = stream.recv(LENGTH_BYTES).await?.get_u32_le() as usize;
-    if length > NetworkLimits::default().max_frame_bytes {
-        return Err(Error::Closed);
+async fn read_bytes(stream: &mut PeerStream, length: usize) -> Result<Bytes, Error> {
+    let mut bytes = Vec::new();
+    while bytes.len() < length {
+        bytes.put(stream.recv_bytes(length - bytes.len()).await?);
     }
-    Ok(decode(&stream.recv(length).await?.copy_to_bytes(length)).unwrap())
+    Ok(bytes.into())
+}
+
+pub async fn read_message(stream: &mut PeerStream) -> Result<Message, Error> {
+    let length = read_bytes(stream, LENGTH_BYTES).await?.get_u32_le() as usize;
+    Ok(decode(&read_bytes(stream, length).await?).unwrap())
 }
 
 /// Starts a peer that claims to be a producer with a vacancy, and returns its address.
@@ -104,7 +107,10 @@ pub async fn start_scripted_peer(cluster: &Cluster, fault: Fault) -> String {
         .spawn(async move |context| {
             while let Ok((_, sink, stream)) = listener.accept().await {
                 let chain = chain.clone();
-                context.child("connection").spawn(move |context| {
+                context.child("connection").spawn(async move |context| {
+                    let keys = NetworkKeys::new(&[NETWORK_KEY]);
+                    let securing = keys.secure_inbound(context.child("handshake"), (sink, stream));
+                    let (sink, stream) = securing.await.ok_or(Error::Closed)?;
                     ScriptedConnection {
                         context,
                         chain,
@@ -112,6 +118,7 @@ pub async fn start_scripted_peer(cluster: &Cluster, fault: Fault) -> String {
                         sink,
                     }
                     .serve(address.to_string(), stream)
+                    .await
                 });
             }
         });
@@ -122,11 +129,11 @@ struct ScriptedConnection {
     context: Context,
     chain: Arc<Mutex<TestChain>>,
     fault: Fault,
-    sink: SinkOf<Context>,
+    sink: PeerSink,
 }
 
 impl ScriptedConnection {
-    async fn serve(mut self, address: String, mut stream: StreamOf<Context>) -> Result<(), Error> {
+    async fn serve(mut self, address: String, mut stream: PeerStream) -> Result<(), Error> {
         let Message::Hello(hello) = read_message(&mut stream).await? else {
             panic!("the first message is not Hello");
         };
@@ -134,6 +141,9 @@ impl ScriptedConnection {
             self.send_message(Message::Hello(create_hello(address)))
                 .await?;
             self.send_message(Message::Status(Box::new(self.create_status())))
+                .await?;
+            let (time_us, position) = Default::default();
+            self.send_message(Message::Pong { time_us, position })
                 .await?;
         }
         loop {

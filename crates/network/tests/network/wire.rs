@@ -13,7 +13,7 @@ use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 
 use crate::chain::{TestChain, create_transaction};
-use crate::cluster::{Cluster, get_address, run_simulation};
+use crate::cluster::{Cluster, NETWORK_KEY, get_address, run_simulation};
 use crate::scripted_peer::{create_hello, read_message};
 
 static MESSAGES: LazyLock<Vec<Message>> = LazyLock::new(|| {
@@ -87,7 +87,7 @@ proptest! {
 
 /// Returns node 0's response to `frame`, or `None` if it closes the connection.
 async fn send_request(cluster: &Cluster, hello: Hello, frame: Bytes) -> Option<Message> {
-    let (mut sink, mut stream) = cluster.context.dial(get_address(0)).await.unwrap();
+    let (mut sink, mut stream) = cluster.connect_with_key(NETWORK_KEY).await?;
     sink.send(Message::Hello(hello).to_frame()).await.ok()?;
     assert!(matches!(
         read_message(&mut stream).await.ok()?,
@@ -96,6 +96,10 @@ async fn send_request(cluster: &Cluster, hello: Hello, frame: Bytes) -> Option<M
     assert!(matches!(
         read_message(&mut stream).await.ok()?,
         Message::Status(_)
+    ));
+    assert!(matches!(
+        read_message(&mut stream).await.ok()?,
+        Message::Pong { .. }
     ));
     sink.send(frame).await.ok()?;
     read_message(&mut stream).await.ok()

@@ -1,15 +1,11 @@
-//! Sockets and journal files that obey the limits of [`meterchain_platform::injected_faults`].
+//! Sockets that obey the limits of [`meterchain_platform::injected_faults`].
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use commonware_runtime::{
-    Blob, Buf, Error, Handle, IoBufs, IoBufsMut, Listener, ReadOptions, Sink, Stream, WriteOptions,
-};
-use meterchain_platform::injected_faults::{
-    DOWNLINK_LIMIT, SEND_DELAY_MS, SYNC_LIMIT, UPLINK_LIMIT,
-};
+use commonware_runtime::{Buf, Error, IoBufs, Listener, Sink, Stream};
+use meterchain_platform::injected_faults::{DOWNLINK_LIMIT, SEND_DELAY_MS, UPLINK_LIMIT};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -18,8 +14,8 @@ const LINK_BUFFER_TIME: Duration = Duration::from_millis(200);
 /// Shorter waits accumulate in the limit, because timers have a resolution of a millisecond.
 const MIN_WAIT: Duration = Duration::from_millis(2);
 
-/// A listener, stream or blob.
-pub struct Limited<T>(pub(crate) T);
+/// A listener or a stream.
+pub struct Limited<T>(pub T);
 
 /// Sends directly until the first limit is set, and from then on through a queue.
 pub struct LimitedSink<S> {
@@ -27,7 +23,8 @@ pub struct LimitedSink<S> {
     queue: Option<mpsc::UnboundedSender<(Instant, IoBufs)>>,
 }
 
-pub(crate) fn limit_connection<S, R>((sink, stream): (S, R)) -> (LimitedSink<S>, Limited<R>) {
+/// Applies the limits to both halves of a connection.
+pub fn limit_connection<S, R>((sink, stream): (S, R)) -> (LimitedSink<S>, Limited<R>) {
     (
         LimitedSink {
             direct: Some(sink),
@@ -65,7 +62,8 @@ impl<S: Sink> Sink for LimitedSink<S> {
     }
 }
 
-async fn wait_for_limit(duration: Option<Duration>) {
+/// Waits for the `duration` that a limit has reserved.
+pub async fn wait_for_limit(duration: Option<Duration>) {
     if let Some(duration) = duration.filter(|duration| *duration >= MIN_WAIT) {
         sleep(duration).await;
     }
@@ -95,52 +93,5 @@ impl<L: Listener> Listener for Limited<L> {
 
     fn local_addr(&self) -> std::io::Result<SocketAddr> {
         self.0.local_addr()
-    }
-}
-
-impl<B: Blob> Blob for Limited<B> {
-    async fn read_at_buf(
-        &self,
-        offset: u64,
-        length: usize,
-        buffers: impl Into<IoBufsMut> + Send,
-        options: ReadOptions,
-    ) -> Result<IoBufsMut, Error> {
-        self.0.read_at_buf(offset, length, buffers, options).await
-    }
-
-    async fn read_at(
-        &self,
-        offset: u64,
-        length: usize,
-        options: ReadOptions,
-    ) -> Result<IoBufsMut, Error> {
-        self.0.read_at(offset, length, options).await
-    }
-
-    async fn write_at(
-        &self,
-        offset: u64,
-        bytes: impl Into<IoBufs> + Send,
-        options: WriteOptions,
-    ) -> Result<(), Error> {
-        if options.contains(WriteOptions::SYNC) {
-            wait_for_limit(SYNC_LIMIT.reserve(1)).await;
-        }
-        self.0.write_at(offset, bytes, options).await
-    }
-
-    async fn resize(&self, length: u64) -> Result<(), Error> {
-        self.0.resize(length).await
-    }
-
-    async fn sync(&self) -> Result<(), Error> {
-        wait_for_limit(SYNC_LIMIT.reserve(1)).await;
-        self.0.sync().await
-    }
-
-    async fn start_sync(&self) -> Handle<()> {
-        wait_for_limit(SYNC_LIMIT.reserve(1)).await;
-        self.0.start_sync().await
     }
 }

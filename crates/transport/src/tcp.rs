@@ -38,16 +38,16 @@ fn create_socket(address: SocketAddr) -> std::io::Result<TcpSocket> {
     Ok(socket)
 }
 
-pub(crate) fn bind_listener(address: SocketAddr) -> std::io::Result<SocketListener> {
+/// Listens on `address`.
+pub fn bind_listener(address: SocketAddr) -> std::io::Result<SocketListener> {
     let socket = create_socket(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(ACCEPT_BACKLOG).map(SocketListener)
 }
 
-pub(crate) async fn dial_socket(
-    address: SocketAddr,
-) -> std::io::Result<(SocketSink, SocketStream)> {
+/// Connects to `address`.
+pub async fn dial_socket(address: SocketAddr) -> std::io::Result<(SocketSink, SocketStream)> {
     let connecting = create_socket(address)?.connect(address);
     Ok(split_stream(timeout(CONNECT_TIMEOUT, connecting).await??))
 }

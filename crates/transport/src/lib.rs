@@ -1,0 +1,12 @@
+//! Moves bytes between nodes, for the producers' mesh and the relay network. It knows neither blocks
+//! nor votes. `docs/network.md` describes the protocols.
+
+mod limited_socket;
+mod network_keys;
+mod tcp;
+
+pub use limited_socket::{Limited, LimitedSink, limit_connection, wait_for_limit};
+pub use network_keys::{
+    MAX_RECORD_BYTES, NetworkKey, NetworkKeys, SecureSink, SecureStream, create_handshake,
+};
+pub use tcp::{SocketListener, SocketSink, SocketStream, bind_listener, dial_socket};
