@@ -1,10 +1,11 @@
-//! Corrects this producer's wall clock to the median of all producers' clocks.
+//! Corrects this producer's wall clock to a time on which a quorum of all producers agrees.
 //!
 //! Producers exchange their uncorrected clocks, so no correction feeds back into another.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
 
 use meterchain_crypto::get_quorum;
 use meterchain_platform::WallClock;
@@ -31,28 +32,40 @@ impl PeerClock {
             self.samples.pop_front();
         }
         let offset_us = wall_time_us.wrapping_sub(request_time_us + round_trip_us / 2);
-        self.samples
-            .push_back((round_trip_us, offset_us.cast_signed()));
+        let offset_us = offset_us.cast_signed();
+        // A reading outside the error of both measurements was taken before the clock was stepped.
+        self.samples.retain(|&(old_round_trip_us, old_offset_us)| {
+            let error_us = old_round_trip_us.midpoint(round_trip_us);
+            old_offset_us.abs_diff(offset_us) <= error_us + MIN_CORRECTION_US.unsigned_abs()
+        });
+        self.samples.push_back((round_trip_us, offset_us));
     }
 
     /// Returns the peer's wall clock minus the local monotonic clock.
     pub fn get_offset_us(&self) -> Option<i64> {
         self.samples.iter().min().map(|&(_, offset_us)| offset_us)
     }
+
+    pub fn get_round_trip(&self) -> Option<Duration> {
+        let &(round_trip_us, _) = self.samples.iter().min()?;
+        Some(Duration::from_micros(round_trip_us))
+    }
 }
 
 /// Returns what to add to the local wall clock, given each answering peer's clock minus it.
 ///
-/// With a quorum of clocks the median lies between two correct ones. With fewer nothing is corrected.
+/// The clock moves forward only to a time that a quorum of the whole producer set has reached, and
+/// back only to one that a quorum has not passed. An absent producer supports neither.
 pub(crate) fn compute_correction_us(mut differences_us: Vec<i64>, producer_count: usize) -> i64 {
     differences_us.push(0);
     differences_us.sort_unstable();
-    let count = differences_us.len();
-    if count < get_quorum(producer_count) {
+    let quorum = get_quorum(producer_count);
+    let Some(spare_count) = differences_us.len().checked_sub(quorum) else {
         return 0;
-    }
-    // Of an even count, every value between the two middle ones is a median.
-    let correction_us = 0.clamp(differences_us[(count - 1) / 2], differences_us[count / 2]);
+    };
+    let correction_us = 0
+        .max(differences_us[spare_count])
+        .min(differences_us[quorum - 1]);
     if correction_us.saturating_abs() < MIN_CORRECTION_US {
         0
     } else {
@@ -84,20 +97,42 @@ mod tests {
         assert_eq!(clock.get_offset_us(), Some(4_000));
         (0..3).for_each(|_| clock.record_reply(3_000, 9_500, 4_000));
         assert_eq!(clock.get_offset_us(), Some(6_000));
+        assert_eq!(clock.get_round_trip(), Some(Duration::from_millis(1)));
     }
 
     #[test]
-    fn six_wrong_clocks_of_21_move_no_correct_one() {
-        for wrong_us in [i64::MIN, i64::MAX] {
-            let differences_us = [vec![wrong_us; 6], vec![3_000; 8]].concat();
-            assert_eq!(compute_correction_us(differences_us, 21), 0);
+    fn stepped_clock_replaces_the_earlier_readings_at_once() {
+        let mut clock = PeerClock::default();
+        clock.record_reply(1_000, 3_600_001_100, 1_200);
+        clock.record_reply(2_000, 3_000, 4_000);
+        assert_eq!(clock.get_offset_us(), Some(0));
+    }
+
+    #[test]
+    fn wrong_clocks_short_of_a_quorum_move_no_correct_one_whoever_is_absent() {
+        for producer_count in 1..=22 {
+            for wrong_count in 0..get_quorum(producer_count) {
+                for correct_count in 0..producer_count - wrong_count {
+                    for wrong_us in [i64::MIN, -60_000, 3_600_000_000, i64::MAX] {
+                        let differences_us =
+                            [vec![wrong_us; wrong_count], vec![3_000; correct_count]];
+                        assert_eq!(
+                            compute_correction_us(differences_us.concat(), producer_count),
+                            0
+                        );
+                    }
+                }
+            }
         }
     }
 
     #[test]
-    fn wrong_clock_follows_the_median_of_a_quorum() {
-        assert_eq!(compute_correction_us(vec![-2_000_000; 14], 21), -2_000_000);
-        assert_eq!(compute_correction_us(vec![-2_000_000; 13], 21), 0);
-        assert_eq!(compute_correction_us(vec![-2_000_000], 2), 0);
+    fn wrong_clock_follows_a_quorum() {
+        for difference_us in [-2_000_000, 2_000_000] {
+            let differences_us = [vec![difference_us; 15], vec![0; 5]].concat();
+            assert_eq!(compute_correction_us(differences_us, 21), difference_us);
+            assert_eq!(compute_correction_us(vec![difference_us; 14], 21), 0);
+            assert_eq!(compute_correction_us(vec![difference_us], 2), 0);
+        }
     }
 }

@@ -152,7 +152,7 @@ impl<A: Application> ControlActor<A> {
                     for key in self.status.advance_tick() {
                         self.oracle.block(key);
                     }
-                    self.update_peer_support();
+                    self.update_reachability();
                     timer = Box::pin(context.sleep(interval));
                 }
                 received = self.receiver.recv_with_key() => {
@@ -166,11 +166,11 @@ impl<A: Application> ControlActor<A> {
         }
     }
 
-    fn update_peer_support(&self) {
+    fn update_reachability(&self) {
         for (index, key) in self.participants.iter().enumerate() {
-            if let Some((is_reachable, sends_beacons)) = self.status.get_peer_support(key) {
+            if let Some(is_reachable) = self.status.is_key_active(key) {
                 self.turns
-                    .update(|monitor, _| monitor.set_peer(index, is_reachable, sends_beacons));
+                    .update(|monitor, _| monitor.set_reachable(index, is_reachable));
             }
         }
     }

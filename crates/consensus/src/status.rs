@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use commonware_cryptography::ed25519::PublicKey;
 use meterchain_crypto::get_quorum;
@@ -42,7 +43,6 @@ struct Peer {
     /// The tick of the last message that passed the peer filter.
     accepted_tick: Option<u64>,
     clock_skew_us: i64,
-    /// Empty for a peer whose version answers no clock requests, and sends no beacons either.
     clock: PeerClock,
     clock_reply_tick: u64,
 }
@@ -92,6 +92,13 @@ impl ConsensusStatus {
         peer.is_none_or(|peer| self.is_recent(peer, state.tick))
     }
 
+    /// Returns the shortest of the last few round trips to `name`, unless it has not answered lately.
+    pub fn get_round_trip(&self, name: &Name) -> Option<Duration> {
+        let state = self.state.lock();
+        let peer = state.peers.values().find(|peer| peer.name == *name)?;
+        peer.clock.get_round_trip()
+    }
+
     /// Returns the number of active producers other than this one.
     pub fn get_active_peer_count(&self) -> usize {
         self.collect_active_skews().len()
@@ -116,7 +123,7 @@ impl ConsensusStatus {
         skews.get(skews.len() / 2).copied()
     }
 
-    /// Returns the median of the producers' wall clocks, which selects slots and times votes.
+    /// Returns the wall clock as a quorum of producers corrects it, which selects slots and times votes.
     pub fn get_corrected_clock(&self) -> Arc<dyn WallClock> {
         self.clock.clone()
     }
@@ -160,14 +167,10 @@ impl ConsensusStatus {
         self.state.lock().turns = turns;
     }
 
-    /// Returns whether `key` is reachable, and whether it answers clock requests.
-    pub(crate) fn get_peer_support(&self, key: &PublicKey) -> Option<(bool, bool)> {
+    /// Returns whether the peer with `key` is active, or `None` if there is no such peer.
+    pub(crate) fn is_key_active(&self, key: &PublicKey) -> Option<bool> {
         let state = self.state.lock();
-        let peer = state.peers.get(key)?;
-        Some((
-            self.is_recent(peer, state.tick),
-            peer.clock.get_offset_us().is_some(),
-        ))
+        Some(self.is_recent(state.peers.get(key)?, state.tick))
     }
 
     /// Records a peer's answer to a clock request. The other two times are of the monotonic clock.

@@ -59,8 +59,7 @@ pub(crate) struct TurnMonitor {
     own_index: usize,
     fault_bound: usize,
     reputation: Reputation,
-    /// Whether each producer is reachable, and whether it runs a version that sends beacons.
-    peers: Vec<(bool, bool)>,
+    is_reachable: Vec<bool>,
     views: BTreeMap<u64, ViewRecord>,
     turn: Option<Turn>,
     /// The views that this producer has ended early since the last finalization.
@@ -73,7 +72,7 @@ impl TurnMonitor {
         let fault_bound = producer_count - get_quorum(producer_count);
         Self {
             reputation: Reputation::new(producer_count, fault_bound),
-            peers: vec![(true, false); producer_count],
+            is_reachable: vec![true; producer_count],
             views: BTreeMap::new(),
             turn: None,
             expiry_count: 0,
@@ -83,8 +82,8 @@ impl TurnMonitor {
         }
     }
 
-    pub fn set_peer(&mut self, index: usize, is_reachable: bool, sends_beacons: bool) {
-        self.peers[index] = (is_reachable, sends_beacons);
+    pub fn set_reachable(&mut self, index: usize, is_reachable: bool) {
+        self.is_reachable[index] = is_reachable;
     }
 
     pub fn enter_view(&mut self, view: u64, now: SystemTime) {
@@ -95,8 +94,7 @@ impl TurnMonitor {
         self.rate_votes(now);
         // After `f` attempts the engine's timeouts apply, so a network that is slow as a whole advances.
         let may_expire = self.expiry_count < self.fault_bound;
-        let expects_beacons = leader != self.own_index && self.peers[leader].1;
-        let is_reachable = |index: usize| self.peers[index].0;
+        let is_reachable = |index: usize| self.is_reachable[index];
         self.turn = Some(Turn {
             view,
             leader,
@@ -106,7 +104,7 @@ impl TurnMonitor {
                 .reputation
                 .get_skip_reason(leader, view, is_reachable)
                 .filter(|_| may_expire),
-            beacon_time: expects_beacons.then_some(now),
+            beacon_time: (leader != self.own_index).then_some(now),
             beacon_age_limit: BEACON_AGE_MARGIN + 2 * self.reputation.get_typical_beacon_age(),
             max_beacon_age: Duration::ZERO,
             expiry_reason: None,
@@ -194,7 +192,7 @@ impl TurnMonitor {
             .expiry_reason
             .filter(|reason| *reason != SkipReason::PeerVotes)
         {
-            _ if !self.peers[turn.leader].0 => SkipReason::Unreachable,
+            _ if !self.is_reachable[turn.leader] => SkipReason::Unreachable,
             Some(reason) => reason,
             None if turn.skip_reason.is_some() => turn.skip_reason?,
             None if turn.expiry_reason.is_some()
@@ -256,7 +254,7 @@ impl TurnMonitor {
     pub fn create_report(&self, index: usize) -> ProducerReport {
         let view = self.turn.as_ref().map_or(0, |turn| turn.view);
         self.reputation
-            .create_report(index, view, |index| self.peers[index].0)
+            .create_report(index, view, |index| self.is_reachable[index])
     }
 
     /// Returns whether so many producers have voted to nullify that the view cannot become final in
@@ -266,9 +264,10 @@ impl TurnMonitor {
             return false;
         };
         let voters = &record.nullify_voters;
-        let is_absent = |index: usize| !self.peers[index].0 || self.reputation.is_late_voter(index);
-        let absent_count =
-            (0..self.peers.len()).filter(|index| is_absent(*index) || voters.contains(index));
+        let is_absent =
+            |index: usize| !self.is_reachable[index] || self.reputation.is_late_voter(index);
+        let absent_count = (0..self.is_reachable.len())
+            .filter(|index| is_absent(*index) || voters.contains(index));
         voters.len() > self.fault_bound
             || (turn.may_expire
                 && record.notarization_time.is_none()

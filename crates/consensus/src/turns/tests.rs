@@ -35,8 +35,7 @@ impl Fixture {
             producers: vec![producer; PRODUCER_COUNT],
             parameters: create_zeroed(),
         };
-        let mut monitor = TurnMonitor::new(Arc::new(epoch), OWN_INDEX);
-        (0..PRODUCER_COUNT).for_each(|index| monitor.set_peer(index, true, true));
+        let monitor = TurnMonitor::new(Arc::new(epoch), OWN_INDEX);
         let mut fixture = Self {
             monitor,
             now: SystemTime::UNIX_EPOCH,
@@ -129,14 +128,6 @@ fn view_ends_when_beacons_stop_or_fall_behind_but_not_after_the_proposal() {
     fixture.enter_next_view();
     fixture.send_beacons(4, 55);
     assert_eq!(fixture.get_expiry(), Some((0, SkipReason::Silent)));
-}
-
-#[test]
-fn leader_whose_version_sends_no_beacons_gets_the_full_timeout() {
-    let mut fixture = Fixture::new();
-    fixture.monitor.set_peer(1, true, false);
-    fixture.enter_next_view();
-    assert_eq!(fixture.get_expiry(), None);
 }
 
 #[test]

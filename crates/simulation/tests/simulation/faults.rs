@@ -358,3 +358,14 @@ fn a_producer_with_a_slow_block_log_certifies_no_block_before_it_is_on_disk() {
         10,
     );
 }
+
+/// Without the two absent producers, the three wrong clocks are a majority of those that answer.
+#[test]
+fn minority_of_wrong_clocks_leaves_block_time_alone_while_others_are_absent() {
+    let mut scenario = Scenario::new(1, 7, 14_000);
+    let offset_ms = 3_600_000;
+    scenario.add_fault(2_000, 10_000, [0, 1, 2], Fault::ClockJump { offset_ms });
+    scenario.add_fault(4_000, 7_000, [5, 6], Fault::Pause);
+    // After a block at the wrong time, the chain would not advance for an hour.
+    assert_reached(&run_checked(&scenario), "chain.final_blocks", 10);
+}
