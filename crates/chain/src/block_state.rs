@@ -55,6 +55,10 @@ impl StateReader for BlockState<'_> {
         }
     }
 
+    fn get_with_depth(&self, key: &[u8]) -> Result<(Option<Bytes>, u16), LocalFault> {
+        Ok((self.get(key)?, self.parent.get_with_depth(key)?.1))
+    }
+
     fn scan_in_order(
         &self,
         order: ScanOrder,

@@ -66,6 +66,12 @@ impl Chain {
         }
     }
 
+    /// Runs contracts on `engine` instead of the process-wide one.
+    #[must_use]
+    pub fn with_engine(self, engine: Engine) -> Self {
+        Self { engine, ..self }
+    }
+
     /// Returns the chain id.
     pub fn id(&self) -> Hash {
         self.id

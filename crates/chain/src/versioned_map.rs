@@ -38,6 +38,7 @@ struct KeyNode {
     key: SmallVec<[u8; 40]>,
     child_links: [AtomicU32; 2],
     version: AtomicU32,
+    parent_depth: u16,
     cached_parent_value: Option<Value>,
 }
 
@@ -117,7 +118,10 @@ impl VersionedMap {
     pub fn intern_key(&self, key: &[u8], parent: &dyn StateReader) -> Result<KeyId, LocalFault> {
         match self.search_key(key) {
             Ok(id) => Ok(id),
-            Err(link) => Ok(self.insert_key(link, key, parent.get(key)?.as_deref())),
+            Err(link) => {
+                let (value, depth) = parent.get_with_depth(key)?;
+                Ok(self.insert_key(link, key, value.as_deref(), depth))
+            }
         }
     }
 
@@ -150,8 +154,8 @@ impl VersionedMap {
                 }
             }
         }
-        parent.visit_resident_values(&new_keys, |index, value| {
-            self.insert_key(links[index], new_keys[index], value);
+        parent.visit_resident_values(&new_keys, |index, value, depth| {
+            self.insert_key(links[index], new_keys[index], value, depth);
         });
     }
 
@@ -161,6 +165,7 @@ impl VersionedMap {
         mut link: &'a AtomicU32,
         key: &[u8],
         value: Option<&[u8]>,
+        parent_depth: u16,
     ) -> KeyId {
         let length = value.map_or(0, <[u8]>::len);
         let is_cached = length <= INLINE_VALUE_BYTES
@@ -169,6 +174,7 @@ impl VersionedMap {
             key: SmallVec::from_slice(key),
             child_links: Default::default(),
             version: AtomicU32::new(0),
+            parent_depth,
             cached_parent_value: is_cached.then(|| value.map(SmallVec::from_slice)),
         }));
         while link.compare_exchange(0, new_id, AcqRel, Acquire).is_err() {
@@ -183,6 +189,11 @@ impl VersionedMap {
 
     pub fn get_key(&self, id: KeyId) -> &[u8] {
         &self.get_node(id).key
+    }
+
+    /// Returns the depth of the key in the parent's tree; see [`StateReader::get_with_depth`].
+    pub fn get_parent_depth(&self, id: KeyId) -> u16 {
+        self.get_node(id).parent_depth
     }
 
     pub fn get_version(&self, id: KeyId) -> WriteVersion {

@@ -92,6 +92,10 @@ pub trait InputSource {
         Ok(())
     }
 
+    /// Learns that the run's writes will take about `estimated_ns` more to hash and to store, after
+    /// it has ended. Every protocol version reports them, whether or not it prices them.
+    fn add_deferred_work(&mut self, _estimated_ns: u64) {}
+
     /// Returns microseconds since the Unix epoch.
     fn read_time_us(&mut self) -> Result<u64, Self::Error>;
 

@@ -13,12 +13,12 @@ use crate::{
 };
 
 impl State {
-    /// Calls `visit` with the index and the value of each of `keys` whose pages are in memory, in
-    /// any order. It never reads the disk.
+    /// Calls `visit` with the index, the value and the depth of each of `keys` whose pages are in
+    /// memory, in any order. It never reads the disk.
     pub fn visit_resident_values(
         &self,
         keys: &[&[u8]],
-        mut visit: impl FnMut(usize, Option<&[u8]>),
+        mut visit: impl FnMut(usize, Option<&[u8]>, u16),
     ) {
         let Some(root) = &self.trees.ordered else {
             return;
@@ -27,7 +27,13 @@ impl State {
             root,
             keys,
             |page| page.get_resident_node(),
-            |index, bucket| visit(index, bucket.find_value(keys[index])),
+            |cursor, bucket| {
+                visit(
+                    cursor.index,
+                    bucket.find_value(keys[cursor.index]),
+                    cursor.depth,
+                )
+            },
         );
     }
 }
@@ -42,16 +48,24 @@ pub(crate) fn prefetch_update_paths(tree: Tree<'_>, root: &Node, updates: &[Entr
     walk_paths::<true>(root, &keys, load_page, |_, _| {});
 }
 
+/// The progress of one key.
+#[derive(Clone, Copy)]
+struct Cursor {
+    index: usize,
+    /// The number of inner nodes that it has passed.
+    depth: u16,
+}
+
 fn walk_paths<const PREFETCHES_SIBLINGS: bool>(
     root: &Node,
     keys: &[&[u8]],
     load_page: impl Fn(&Arc<Page>) -> Option<Node>,
-    mut visit: impl FnMut(usize, &Bucket),
+    mut visit: impl FnMut(Cursor, &Bucket),
 ) {
-    let cursors = (0..keys.len()).map(|index| (index, root));
+    let cursors = (0..keys.len()).map(|index| (Cursor { index, depth: 0 }, root));
     let mut pages = walk_to_pages::<PREFETCHES_SIBLINGS>(keys, cursors, &load_page, &mut visit);
     while !pages.is_empty() {
-        let cursors = pages.iter().map(|(index, node)| (*index, node));
+        let cursors = pages.iter().map(|(cursor, node)| (*cursor, node));
         pages = walk_to_pages::<PREFETCHES_SIBLINGS>(keys, cursors, &load_page, &mut visit);
     }
 }
@@ -59,17 +73,19 @@ fn walk_paths<const PREFETCHES_SIBLINGS: bool>(
 /// Descends one level at a time for all `cursors`. Returns the top nodes of the pages that it reaches.
 fn walk_to_pages<'a, const PREFETCHES_SIBLINGS: bool>(
     keys: &[&[u8]],
-    cursors: impl Iterator<Item = (usize, &'a Node)>,
+    cursors: impl Iterator<Item = (Cursor, &'a Node)>,
     load_page: &impl Fn(&Arc<Page>) -> Option<Node>,
-    visit: &mut impl FnMut(usize, &Bucket),
-) -> Vec<(usize, Node)> {
+    visit: &mut impl FnMut(Cursor, &Bucket),
+) -> Vec<(Cursor, Node)> {
     let mut cursors = Vec::from_iter(cursors);
     let (mut buckets, mut pages) = (Vec::with_capacity(cursors.len()), Vec::new());
     while !cursors.is_empty() {
-        cursors.retain_mut(|(index, node)| {
+        cursors.retain_mut(|(cursor, node)| {
             match *node {
                 Node::Inner(inner) => {
-                    *node = &inner.children[usize::from(is_bit_set(keys[*index], inner.bit_index))];
+                    cursor.depth = cursor.depth.saturating_add(1);
+                    *node = &inner.children
+                        [usize::from(is_bit_set(keys[cursor.index], inner.bit_index))];
                     if PREFETCHES_SIBLINGS {
                         inner.children.iter().for_each(prefetch_whole_node);
                     } else {
@@ -79,19 +95,19 @@ fn walk_to_pages<'a, const PREFETCHES_SIBLINGS: bool>(
                 }
                 Node::Bucket(bucket) => {
                     prefetch_value(bucket.get_records());
-                    buckets.push((*index, bucket));
+                    buckets.push((*cursor, bucket));
                 }
-                Node::Page(page) => pages.push((*index, page)),
+                Node::Page(page) => pages.push((*cursor, page)),
             }
             false
         });
     }
-    for (index, bucket) in buckets {
-        visit(index, bucket);
+    for (cursor, bucket) in buckets {
+        visit(cursor, bucket);
     }
-    Vec::from_iter(pages.into_iter().filter_map(|(index, page)| {
+    Vec::from_iter(pages.into_iter().filter_map(|(cursor, page)| {
         page.mark_used();
-        Some((index, load_page(page)?))
+        Some((cursor, load_page(page)?))
     }))
 }
 

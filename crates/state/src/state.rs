@@ -25,6 +25,13 @@ pub trait StateReader {
     /// Returns the value of `key`.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault>;
 
+    /// Returns the value of `key` and its depth: the number of inner nodes on the path that its bits
+    /// select in the ordered tree. A view of uncommitted writes gives the depth in the state below
+    /// them, and a reader without a tree gives 0.
+    fn get_with_depth(&self, key: &[u8]) -> Result<(Option<Bytes>, u16), LocalFault> {
+        Ok((self.get(key)?, 0))
+    }
+
     /// Calls `visit` with the value of `key`, which an implementation need not copy.
     fn visit_value<T>(
         &self,
@@ -315,11 +322,15 @@ fn to_update<'a>(change: Change<'a>, sort_key: &'a [u8]) -> Entry<'a> {
 
 impl StateReader for State {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
+        Ok(self.get_with_depth(key)?.0)
+    }
+
+    fn get_with_depth(&self, key: &[u8]) -> Result<(Option<Bytes>, u16), LocalFault> {
         let Some(root) = &self.trees.ordered else {
-            return Ok(None);
+            return Ok((None, 0));
         };
         self.get_tree(Commitment::Ordered)
-            .visit_bucket(root, key, |bucket| {
+            .visit_bucket_with_depth(root, key, |bucket| {
                 bucket.find_value(key).map(Bytes::copy_from_slice)
             })
     }

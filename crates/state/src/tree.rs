@@ -69,11 +69,22 @@ impl<'a> Tree<'a> {
         sort_key: &[u8],
         visit: impl FnOnce(&Bucket) -> T,
     ) -> Result<T, LocalFault> {
-        let (mut node, mut loaded) = (node, None);
+        Ok(self.visit_bucket_with_depth(node, sort_key, visit)?.0)
+    }
+
+    /// Like [`Self::visit_bucket`], and also returns the number of inner nodes above the bucket.
+    pub fn visit_bucket_with_depth<T>(
+        self,
+        node: &Node,
+        sort_key: &[u8],
+        visit: impl FnOnce(&Bucket) -> T,
+    ) -> Result<(T, u16), LocalFault> {
+        let (mut node, mut loaded, mut depth) = (node, None, 0_u16);
         loop {
             node = match node {
-                Node::Bucket(bucket) => return Ok(visit(bucket)),
+                Node::Bucket(bucket) => return Ok((visit(bucket), depth)),
                 Node::Inner(inner) => {
+                    depth = depth.saturating_add(1);
                     &inner.children[usize::from(is_bit_set(sort_key, inner.bit_index))]
                 }
                 Node::Page(page) => {

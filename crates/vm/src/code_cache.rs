@@ -9,44 +9,80 @@ use parking_lot::RwLock;
 
 use crate::contract::{Code, CodeKey, Contract, PreparedModule};
 
+static NEXT_CACHE_ID: AtomicU64 = AtomicU64::new(0);
+
+/// Distinguishes the caches of one process.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct CacheId(u64);
+
 /// Evicts the least recently used contracts above its capacity.
+///
+/// Native and interpreted code each have half of the capacity. Any call can load a module, so one
+/// transaction could otherwise evict the native code of every contract in use.
 pub(crate) struct CodeCache {
-    capacity_bytes: usize,
-    entries: RwLock<Entries>,
+    pub id: CacheId,
+    tier_capacity_bytes: usize,
+    tiers: RwLock<Tiers>,
     /// Counts insertions, which is precise enough to order entries for eviction.
     generation: AtomicU64,
 }
 
 #[derive(Default)]
-struct Entries {
+struct Tiers {
+    native: Tier,
+    interpreted: Tier,
+}
+
+impl Tiers {
+    fn find_contract(&self, key: &CodeKey) -> Option<Arc<Contract>> {
+        let contract = self.native.contracts.get(key);
+        (contract.or_else(|| self.interpreted.contracts.get(key))).cloned()
+    }
+}
+
+#[derive(Default)]
+struct Tier {
     contracts: BTreeMap<CodeKey, Arc<Contract>>,
     size_bytes: usize,
 }
 
-impl Entries {
+impl Tier {
     fn remove_contract(&mut self, key: &CodeKey) {
         if let Some(contract) = self.contracts.remove(key) {
+            contract.mark_evicted();
             self.size_bytes = self.size_bytes.saturating_sub(contract.get_size_bytes());
         }
+    }
+
+    fn insert_contract(&mut self, contract: Arc<Contract>, capacity_bytes: usize) {
+        self.remove_contract(&contract.module.key);
+        self.size_bytes = self.size_bytes.saturating_add(contract.get_size_bytes());
+        while self.size_bytes > capacity_bytes
+            && let Some((&oldest_key, _)) = (self.contracts.iter())
+                .min_by_key(|(_, entry)| entry.last_used_generation.load(Relaxed))
+        {
+            self.remove_contract(&oldest_key);
+        }
+        self.contracts.insert(contract.module.key, contract);
     }
 }
 
 impl CodeCache {
     pub fn new(capacity_bytes: usize) -> Self {
         Self {
-            capacity_bytes,
-            entries: RwLock::default(),
+            id: CacheId(NEXT_CACHE_ID.fetch_add(1, Relaxed)),
+            tier_capacity_bytes: capacity_bytes / 2,
+            tiers: RwLock::default(),
             generation: AtomicU64::new(0),
         }
     }
 
     pub fn find_contract(&self, key: &CodeKey) -> Option<Arc<Contract>> {
-        self.entries.read().contracts.get(key).cloned()
+        self.tiers.read().find_contract(key)
     }
 
     pub fn has_native_code(&self, key: &CodeKey) -> bool {
-        self.find_contract(key)
-            .is_some_and(|contract| matches!(contract.code, Code::Native(_)))
+        self.tiers.read().native.contracts.contains_key(key)
     }
 
     /// Writes only after an insertion, so that threads which call one contract do not contend.
@@ -59,26 +95,18 @@ impl CodeCache {
 
     /// Returns the cached contract. Only native code replaces an existing entry.
     pub fn insert_contract(&self, module: Arc<PreparedModule>, code: Code) -> Arc<Contract> {
-        let mut entries = self.entries.write();
-        if let (Code::Interpreted(_), Some(existing)) = (&code, entries.contracts.get(&module.key))
-        {
-            return Arc::clone(existing);
-        }
-        entries.remove_contract(&module.key);
+        let mut tiers = self.tiers.write();
+        let tier = match (&code, tiers.find_contract(&module.key)) {
+            (Code::Interpreted(_), Some(existing)) => return existing,
+            (Code::Interpreted(_), None) => &mut tiers.interpreted,
+            (Code::Native(_), _) => {
+                tiers.interpreted.remove_contract(&module.key);
+                &mut tiers.native
+            }
+        };
         let generation = self.generation.fetch_add(1, Relaxed).saturating_add(1);
-        let contract = Arc::new(Contract {
-            module,
-            code,
-            last_used_generation: generation.into(),
-        });
-        entries.size_bytes = entries.size_bytes.saturating_add(contract.get_size_bytes());
-        while entries.size_bytes > self.capacity_bytes
-            && let Some((&oldest_key, _)) = (entries.contracts.iter())
-                .min_by_key(|(_, entry)| entry.last_used_generation.load(Relaxed))
-        {
-            entries.remove_contract(&oldest_key);
-        }
-        (entries.contracts).insert(contract.module.key, Arc::clone(&contract));
+        let contract = Arc::new(Contract::new(module, code, self.id, generation));
+        tier.insert_contract(Arc::clone(&contract), self.tier_capacity_bytes);
         contract
     }
 }

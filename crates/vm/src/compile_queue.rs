@@ -12,7 +12,7 @@ use meterchain_types::{Hash, LocalFault, Rules};
 use parking_lot::Mutex;
 
 use crate::code_cache::CodeCache;
-use crate::compiler_process::CompilerProcess;
+use crate::compiler_process::{CompilerFailure, CompilerProcess};
 use crate::contract::{Code, CodeKey, Contract, PreparedModule};
 use crate::native::NativeCode;
 
@@ -106,7 +106,7 @@ impl CompileQueue {
         }
     }
 
-    /// Prefers the contract on which the interpreter has spent the most fuel.
+    /// Prefers the contract with the most interpreted work for its size.
     fn take_job(&self) -> Option<Job> {
         let mut jobs = self.jobs.lock();
         let mut hottest: Option<(u64, Arc<Contract>)> = None;
@@ -114,12 +114,13 @@ impl CompileQueue {
             let Some(contract) = self.cache.find_contract(key) else {
                 return false;
             };
-            let fuel = match &contract.code {
-                Code::Interpreted(code) if code.is_awaiting_compiler() => code.get_total_fuel(),
-                _ => return false,
+            let Some(priority) =
+                (contract.get_trigger()).and_then(|trigger| trigger.get_priority())
+            else {
+                return false;
             };
-            if hottest.as_ref().is_none_or(|(most, _)| fuel > *most) {
-                hottest = Some((fuel, contract));
+            if hottest.as_ref().is_none_or(|(most, _)| priority > *most) {
+                hottest = Some((priority, contract));
             }
             true
         });
@@ -131,12 +132,17 @@ impl CompileQueue {
         job
     }
 
-    fn prefetch_module(&self, prefetch: &Prefetch) -> Result<(), LocalFault> {
+    fn prefetch_module(&self, prefetch: &Prefetch) -> Result<(), CompilerFailure> {
         let key = CodeKey::new(prefetch.rules, prefetch.code_hash);
         if self.cache.has_native_code(&key) {
             return Ok(());
         }
-        let module = PreparedModule::new(prefetch.rules, prefetch.code_hash, &prefetch.code)?;
+        let module = PreparedModule::new::<LocalFault>(
+            prefetch.rules,
+            prefetch.code_hash,
+            &prefetch.code,
+            || Ok(()),
+        )?;
         // An expensive module would delay contracts that are in use.
         if module.is_cheap_to_compile {
             self.compile_module(Arc::new(module))?;
@@ -144,19 +150,19 @@ impl CompileQueue {
         Ok(())
     }
 
-    fn compile_module(&self, module: Arc<PreparedModule>) -> Result<(), LocalFault> {
+    fn compile_module(&self, module: Arc<PreparedModule>) -> Result<(), CompilerFailure> {
         let key = module.key;
         let artifact = self.process.compile_artifact(&module.instrumented);
-        match artifact.and_then(|artifact| NativeCode::load_artifact(&artifact)) {
+        match artifact.and_then(|artifact| Ok(NativeCode::load_artifact(&artifact)?)) {
             Ok(code) => {
                 self.cache.insert_contract(module, Code::Native(code));
                 Ok(())
             }
             Err(error) => {
                 if let Some(contract) = self.cache.find_contract(&key)
-                    && let Code::Interpreted(code) = &contract.code
+                    && let Some(mut trigger) = contract.get_trigger()
                 {
-                    code.record_compiler_failure();
+                    trigger.record_failure(&error, self.process.retry_delay);
                 }
                 Err(error)
             }

@@ -2,30 +2,72 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use meterchain_types::{ErrorCode, Hash, LocalFault, Rules};
+use parking_lot::MutexGuard;
 
-use crate::instrument::encode_module;
+use crate::code_cache::CacheId;
+use crate::compile_trigger::CompileTrigger;
+use crate::instrument::{encode_module, instrument_functions, list_global_exports};
 use crate::interpreter::InterpretedCode;
 use crate::memory_image::MemoryImage;
 use crate::native::NativeCode;
 use crate::validate::ValidModule;
-use crate::{Halt, to_fault};
+use crate::{Halt, to_fault, to_usize};
 
 /// Identifies a [`Contract`] in every cache. Instrumentation writes a version's prices into the code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct CodeKey {
     pub code_hash: Hash,
+    /// The first version that prepares a module in the same way, so that an upgrade keeps the code.
     protocol_version: u32,
 }
 
 impl CodeKey {
     pub fn new(rules: &Rules, code_hash: Hash) -> Self {
+        let get_inputs = |Rules { engine, .. }: &Rules| {
+            (
+                engine.fuel.instructions,
+                engine.detects_memory_stack_overflow,
+            )
+        };
+        let first = (Rules::ALL.into_iter()).find(|other| get_inputs(other) == get_inputs(rules));
         Self {
             code_hash,
-            protocol_version: rules.version,
+            protocol_version: first.unwrap_or(rules).version,
+        }
+    }
+}
+
+/// What the time to load and to instantiate a module depends on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ModuleSize {
+    /// The length of the deployed module.
+    pub byte_count: usize,
+    /// What a new instance sets up: functions, globals, actions, table elements, segments, and one
+    /// item for each 64 bytes of data.
+    pub item_count: usize,
+}
+
+const DATA_BYTES_PER_ITEM: usize = 64;
+
+impl ModuleSize {
+    fn new(code: &[u8], module: &ValidModule<'_>) -> Self {
+        let data_counts = (module.data.iter()).map(|(_, bytes)| bytes.len() / DATA_BYTES_PER_ITEM);
+        let counts = [
+            module.function_types.len(),
+            module.globals.len(),
+            module.actions.len(),
+            to_usize(module.table_size.unwrap_or(0)),
+            module.elements.len(),
+            module.data.len(),
+        ];
+        Self {
+            byte_count: code.len(),
+            item_count: data_counts.chain(counts).fold(0, usize::saturating_add),
         }
     }
 }
@@ -33,19 +75,22 @@ impl CodeKey {
 /// An instrumented module with what its calls need to know. Creating one takes linear time.
 pub(crate) struct PreparedModule {
     pub key: CodeKey,
+    pub size: ModuleSize,
     pub instrumented: Bytes,
+    /// The length of the largest instrumented function.
+    pub max_function_bytes: usize,
+    /// The export names of the mutable globals, in order.
+    pub global_exports: Vec<String>,
     pub action_indices: BTreeMap<String, usize>,
     pub memory_image: MemoryImage,
     pub initial_pages: u64,
     pub maximum_pages: u64,
     /// Whether the compiler is known to need little time and memory for it.
     pub is_cheap_to_compile: bool,
-    /// Whether [`classify_failure`] applies.
+    /// Whether global 0 is the pointer to a stack in memory, so that [`classify_failure`] applies.
     pub has_stack_pointer: bool,
 }
 
-/// The export of global 0, in which LLVM keeps the pointer to its stack in memory.
-pub(crate) const STACK_POINTER_EXPORT: &str = "global0";
 /// LLVM's leaf functions use this much stack without moving the pointer.
 pub(crate) const RED_ZONE_BYTES: i32 = 128;
 
@@ -61,12 +106,25 @@ pub(crate) fn classify_failure(halt: Halt, stack_pointer: Option<i32>) -> Halt {
 
 impl PreparedModule {
     /// Instruments deployed `code`. It has passed validation before, so any failure is a local fault.
-    pub fn new(rules: &Rules, code_hash: Hash, code: &[u8]) -> Result<Self, LocalFault> {
+    /// `check_interruption` is called after each function, and its error ends the work.
+    pub fn new<E: From<LocalFault>>(
+        rules: &Rules,
+        code_hash: Hash,
+        code: &[u8],
+        mut check_interruption: impl FnMut() -> Result<(), E>,
+    ) -> Result<Self, E> {
         let source = ValidModule::parse(code).map_err(to_fault)?;
+        let functions = instrument_functions(rules, &source)
+            .map(|function| check_interruption().and_then(|()| Ok(function.map_err(to_fault)?)))
+            .collect::<Result<Vec<_>, E>>()?;
+        let function_lengths = functions.iter().map(|(body, _)| body.byte_len());
         let action_names = source.actions.iter().map(|(name, _)| (*name).to_owned());
         Ok(Self {
             key: CodeKey::new(rules, code_hash),
-            instrumented: encode_module(rules, &source).map_err(to_fault)?.into(),
+            size: ModuleSize::new(code, &source),
+            max_function_bytes: function_lengths.max().unwrap_or(0),
+            instrumented: encode_module(&source, functions).map_err(to_fault)?.into(),
+            global_exports: list_global_exports(&source).map(|(name, _)| name).collect(),
             action_indices: action_names.zip(0..).collect(),
             memory_image: MemoryImage::new(&source.data),
             initial_pages: source.initial_pages,
@@ -90,9 +148,43 @@ pub(crate) struct Contract {
     pub code: Code,
     /// Orders the cache for eviction.
     pub last_used_generation: AtomicU64,
+    pub cache_id: CacheId,
+    is_evicted: AtomicBool,
 }
 
 impl Contract {
+    pub fn new(
+        module: Arc<PreparedModule>,
+        code: Code,
+        cache_id: CacheId,
+        generation: u64,
+    ) -> Self {
+        Self {
+            module,
+            code,
+            last_used_generation: generation.into(),
+            cache_id,
+            is_evicted: AtomicBool::new(false),
+        }
+    }
+
+    /// Returns whether the cache has dropped this entry, or has replaced it with native code.
+    pub fn is_evicted(&self) -> bool {
+        self.is_evicted.load(Relaxed)
+    }
+
+    pub fn mark_evicted(&self) {
+        self.is_evicted.store(true, Relaxed);
+    }
+
+    /// Returns `None` for native code.
+    pub fn get_trigger(&self) -> Option<MutexGuard<'_, CompileTrigger>> {
+        match &self.code {
+            Code::Native(_) => None,
+            Code::Interpreted(code) => Some(code.trigger.lock()),
+        }
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         let code_bytes = match &self.code {
             Code::Native(code) => code.size_bytes,

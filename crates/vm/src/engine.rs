@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use meterchain_platform::Activity;
+use meterchain_platform::{Activity, CpuClock, SystemClock};
 use meterchain_types::{ErrorCode, Hash, LocalFault, Name, Rules};
 use parking_lot::Mutex;
 
@@ -11,9 +11,10 @@ use crate::code_cache::CodeCache;
 use crate::compile_queue::CompileQueue;
 use crate::contract::{Code, CodeKey, Contract, PreparedModule};
 use crate::frame::Frame;
+use crate::instance::LoadedContract;
 use crate::interpreter::InterpretedCode;
+use crate::native::NativeCode;
 use crate::native::compiler::compile_artifact;
-use crate::native::{LoadedContract, NativeCode};
 use crate::native_stack::run_on_stack;
 use crate::session::Session;
 use crate::{Call, CompilerProcess, Execution, Halt, Host};
@@ -107,7 +108,7 @@ impl Engine {
         match &*self.compiler {
             Compiler::Background(queue) => queue.add_prefetch(rules, code_hash, code),
             // The first call meets a failure again, and reports it.
-            _ => drop(self.prepare_contract(rules, code_hash, &code)),
+            _ => drop(self.prepare_contract(rules, code_hash, &code, || Ok(()))),
         }
     }
 
@@ -131,22 +132,22 @@ impl Engine {
         let code_hash = (session.host.find_code_hash(name)?).ok_or(ErrorCode::UnknownContract)?;
         let rules = session.call.rules;
         let key = CodeKey::new(rules, code_hash);
-        let idle = match *self.compiler {
-            Compiler::Disabled => None,
-            _ => LoadedContract::take_idle(&key),
-        };
-        let loaded = if let Some(loaded) = idle {
+        let loaded = if let Some(loaded) = LoadedContract::take_idle(self.cache.id, &key) {
             loaded
         } else if let Some(contract) = self.cache.find_contract(&key) {
             LoadedContract::new(contract)
         } else {
             let was_paused = session.set_meter_paused(true);
-            let contract = (session.host.load_code(name, &code_hash))
-                .and_then(|code| self.prepare_contract(rules, code_hash, &code));
+            let host = &mut *session.host;
+            let contract =
+                (host.load_code(name, &code_hash).map_err(Halt::from)).and_then(|code| {
+                    self.prepare_contract(rules, code_hash, &code, || host.check_interruption())
+                });
             session.set_meter_paused(was_paused);
             LoadedContract::new(contract?)
         };
         self.cache.record_use(&loaded.contract);
+        (session.host).record_module(&code_hash, loaded.contract.module.size)?;
         Ok(loaded)
     }
 
@@ -157,24 +158,26 @@ impl Engine {
         action_index: usize,
         frame: &mut Frame<'_, '_>,
     ) -> Result<(), Halt> {
-        let Contract {
-            module,
-            code: Code::Interpreted(code),
-            ..
-        } = &*loaded.contract
+        let (Code::Interpreted(_), Compiler::Background(queue)) =
+            (&loaded.contract.code, &*self.compiler)
         else {
             return loaded.run_action(action_index, frame);
         };
-        let Compiler::Background(queue) = &*self.compiler else {
-            return code.run_action(action_index, module, frame);
-        };
+        let contract = Arc::clone(&loaded.contract);
         // A sender does not pay for this node's delay in compiling.
-        let was_paused = frame.session.set_meter_paused(code.is_awaiting_compiler());
-        let start_fuel = frame.session.get_fuel();
-        let result = code.run_action(action_index, module, frame);
+        let is_awaiting_compiler =
+            (contract.get_trigger()).is_some_and(|trigger| !trigger.is_uncompilable());
+        let was_paused = frame.session.set_meter_paused(is_awaiting_compiler);
+        let (start_fuel, start_ns) = (frame.session.get_fuel(), SystemClock.thread_cpu_ns());
+        let result = loaded.run_action(action_index, frame);
+        let cpu_ns = SystemClock.thread_cpu_ns().saturating_sub(start_ns);
         frame.session.set_meter_paused(was_paused);
-        if code.record_fuel(frame.session.get_fuel().saturating_sub(start_fuel)) {
-            queue.add_hot_contract(module.key);
+        let is_due = contract.get_trigger().is_some_and(|mut trigger| {
+            trigger.record_call(frame.session.get_fuel().saturating_sub(start_fuel), cpu_ns);
+            trigger.get_priority().is_some()
+        });
+        if is_due {
+            queue.add_hot_contract(contract.module.key);
         }
         result
     }
@@ -185,7 +188,8 @@ impl Engine {
         rules: &'static Rules,
         code_hash: Hash,
         code: &[u8],
-    ) -> Result<Arc<Contract>, LocalFault> {
+        mut check_interruption: impl FnMut() -> Result<(), Halt>,
+    ) -> Result<Arc<Contract>, Halt> {
         let inline_guard = match &*self.compiler {
             Compiler::Inline(lock) => Some(lock.lock()),
             _ => None,
@@ -193,7 +197,11 @@ impl Engine {
         if let Some(contract) = self.cache.find_contract(&CodeKey::new(rules, code_hash)) {
             return Ok(contract);
         }
-        let module = PreparedModule::new(rules, code_hash, code)?;
+        let module = PreparedModule::new(rules, code_hash, code, || match inline_guard {
+            // A reproducible run must read its clocks equally often, whatever is cached.
+            Some(_) => Ok(()),
+            None => check_interruption(),
+        })?;
         let code = if inline_guard.is_some() && module.is_cheap_to_compile {
             let artifact = compile_artifact(&module.instrumented)?;
             Code::Native(NativeCode::load_artifact(&artifact)?)

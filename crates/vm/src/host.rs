@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use meterchain_types::{ErrorCode, Event, FailedCall, Hash, LocalFault, Name, Rules};
 
-use crate::LogEntry;
+use crate::{LogEntry, ModuleSize};
 
 /// The top-level action of a transaction.
 #[derive(Clone, Copy, Debug)]
@@ -60,7 +60,7 @@ pub enum ScanDirection {
 }
 
 /// Why execution stops before the action returns.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum Halt {
     /// An agreed transaction outcome, reported in [`Execution::result`].
     #[error("transaction stopped with {0:?}")]
@@ -92,6 +92,13 @@ pub trait Host {
     /// Called with `true` before and `false` after work that is not billed: loading code, and
     /// interpreting a contract that this node has yet to compile.
     fn set_meter_paused(&mut self, is_paused: bool);
+
+    /// Called at short intervals during work whose time fuel does not bound. The calls depend on
+    /// the code cache, so an error must abandon the run and never become its outcome.
+    fn check_interruption(&mut self) -> Result<(), Halt>;
+
+    /// Called at each entry into the module with `code_hash`, whether or not it was cached.
+    fn record_module(&mut self, code_hash: &Hash, size: ModuleSize) -> Result<(), Halt>;
 
     /// Returns whether the account `name` exists.
     fn has_account(&mut self, name: &Name) -> Result<bool, Halt>;

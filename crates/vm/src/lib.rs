@@ -17,6 +17,7 @@
 
 mod code_cache;
 mod compile_queue;
+mod compile_trigger;
 mod compiler_process;
 mod contract;
 mod counter;
@@ -27,6 +28,7 @@ mod frame;
 pub mod fuel;
 mod host;
 mod imports;
+mod instance;
 pub mod instrument;
 mod interpreter;
 pub mod limits;
@@ -38,6 +40,7 @@ mod validate;
 
 pub use compile_queue::MAX_PREFETCH_COUNT;
 pub use compiler_process::CompilerProcess;
+pub use contract::ModuleSize;
 pub use debug_log::LogEntry;
 pub use engine::{Compilation, DEFAULT_CACHE_BYTES, Engine};
 pub use host::{Call, Execution, Halt, Host, RowValue, ScanDirection};

@@ -4,6 +4,7 @@
 #[path = "vm/support.rs"]
 mod support;
 
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use libtest_mimic::{Arguments, Trial};
@@ -74,6 +75,74 @@ fn missing_or_failing_compiler_changes_no_result() {
     }
 }
 
+/// Returns a compiler whose first child runs the shell command `fault`. Later children compile.
+fn create_faulty_compiler(directory: &tempfile::TempDir, fault: &str) -> CompilerProcess {
+    let (path, executable) = (
+        directory.path().join("compiler"),
+        std::env::current_exe().unwrap(),
+    );
+    let script = format!(
+        "#!/bin/sh\nif mkdir \"$0.failed\" 2>/dev/null; then {fault}; fi\nexec {executable:?} \"$@\"\n"
+    );
+    std::fs::write(path.with_extension("text"), script).unwrap();
+    // A file that this process has opened for writing can be busy in a concurrent test's child.
+    let mut copy = std::process::Command::new("cp");
+    assert!(
+        copy.arg(path.with_extension("text"))
+            .arg(&path)
+            .status()
+            .unwrap()
+            .success()
+    );
+    std::fs::set_permissions(&path, PermissionsExt::from_mode(0o700)).unwrap();
+    CompilerProcess::new(path)
+}
+
+fn killed_or_hung_compiler_is_retried_and_the_sender_does_not_pay() {
+    for fault in ["kill -KILL $$", "kill -STOP $$"] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut process = create_faulty_compiler(&directory, fault);
+        (process.timeout, process.retry_delay) =
+            (Duration::from_secs(2), Duration::from_millis(50));
+        let mut host = create_host(build_action("", &format!("(local i32) {LOOP}")), process);
+        let expected = host.run_action("run");
+        assert!(!is_compiled(&host));
+        while !is_compiled(&host) {
+            assert_eq!(host.run_action("run"), expected);
+            assert_eq!(host.billed_checkpoint_count, 0);
+        }
+    }
+}
+
+fn failed_compiler_is_not_restarted_before_the_retry_delay() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut process = create_faulty_compiler(&directory, "kill -KILL $$");
+    process.retry_delay = Duration::from_secs(300);
+    let mut host = create_host(build_action("", &format!("(local i32) {LOOP}")), process);
+    for _ in 0..3 {
+        host.run_action("run");
+        assert!(!is_compiled(&host));
+    }
+}
+
+/// By itself, a child with a limited address space would select explicit bounds checks.
+fn compiler_uses_the_memory_layout_of_its_parent() {
+    let directory = tempfile::tempdir().unwrap();
+    let process = create_faulty_compiler(&directory, "ulimit -v 8000000");
+    let mut host = create_host(build_action("", &format!("(local i32) {LOOP}")), process);
+    host.run_action("run");
+    assert!(is_compiled(&host));
+}
+
+/// The host's CPU time stands for any work that uses no fuel, such as instantiation.
+fn contract_that_is_slow_without_using_fuel_is_compiled() {
+    let code = build_action("", "(drop (call $get_time_us))");
+    let mut host = create_host(code, CompilerProcess::from_current_executable());
+    host.clock_cpu_ns = 10_000_000;
+    assert!(host.run_action("run").fuel < 20_000);
+    assert!(is_compiled(&host));
+}
+
 fn only_the_latest_deployments_are_compiled_without_a_call() {
     let host = create_host(Vec::new(), CompilerProcess::from_current_executable());
     let modules = Vec::from_iter((0..500).map(|index| {
@@ -104,6 +173,10 @@ fn main() {
         hot_contract_is_interpreted_unbilled_and_then_compiled,
         module_that_exhausts_the_compiler_runs_in_the_interpreter,
         missing_or_failing_compiler_changes_no_result,
+        killed_or_hung_compiler_is_retried_and_the_sender_does_not_pay,
+        failed_compiler_is_not_restarted_before_the_retry_delay,
+        compiler_uses_the_memory_layout_of_its_parent,
+        contract_that_is_slow_without_using_fuel_is_compiled,
         only_the_latest_deployments_are_compiled_without_a_call
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit();

@@ -7,11 +7,11 @@ use meterchain_metering::{CheckpointKind, InputSource};
 use meterchain_state::{ScanOrder, StateReader};
 use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key, with_row_key};
 use meterchain_types::{ErrorCode, Hash, LocalFault, Name, get_encoded_length, state_key};
-use meterchain_vm::{Halt, Host, RowValue, ScanDirection};
+use meterchain_vm::{Halt, Host, ModuleSize, RowValue, ScanDirection};
 
 use super::Environment;
 use super::meter::Meter;
-use super::resources::AccessedKeys;
+use super::resources::{AccessedKeys, EnteredModules, KeyAccess};
 use super::settlement::check_quota;
 use crate::records;
 use crate::transaction_state::TransactionState;
@@ -23,6 +23,7 @@ pub(super) struct TransactionHost<'a, 'block, S: InputSource> {
     pub meter: Meter<S>,
     pub storage_deltas: &'a mut BTreeMap<Name, i64>,
     pub accessed_keys: AccessedKeys,
+    pub entered_modules: EnteredModules,
     /// `storage_deltas` at the start of the current deferred call.
     pub saved_storage_deltas: BTreeMap<Name, i64>,
 }
@@ -34,12 +35,18 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
         Ok(value)
     }
 
-    /// Returns the id of a key that a contract accesses, and counts it if it is cold.
+    /// Returns the id of a key that a contract accesses, and counts it if it is new.
     fn access_key(&mut self, key: &[u8]) -> Result<KeyId, Halt> {
         let id = self.state.intern_key(key)?;
         let map = &self.state.get_block_state().writes.map;
-        if self.environment.rules.resources.is_some() && self.accessed_keys.record_access(id, map) {
-            self.meter.count_cold_key()?;
+        if self.environment.rules.resources.is_some() {
+            let access = self.accessed_keys.record_access(id, map);
+            if access != KeyAccess::Repeated {
+                self.meter.count_path(map.get_parent_depth(id))?;
+            }
+            if access == KeyAccess::Cold {
+                self.meter.count_cold_key()?;
+            }
         }
         Ok(id)
     }
@@ -58,6 +65,16 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
     ) -> Result<(), Halt> {
         // A failure below ends the transaction, which discards this write.
         let id = with_row_key(contract, row_key, |key| self.access_key(key))?;
+        let (map, value_bytes) = (
+            &self.state.get_block_state().writes.map,
+            value.map_or(0, <[u8]>::len),
+        );
+        (self.meter.source).add_deferred_work(self.accessed_keys.estimate_write_ns(
+            id,
+            value_bytes,
+            map,
+        ));
+        self.meter.count_written_bytes(value_bytes)?;
         let old_length = self.state.replace_value(id, value)?;
         let compute_bytes = |length: Option<usize>| {
             length
@@ -95,6 +112,17 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
 
     fn set_meter_paused(&mut self, is_paused: bool) {
         self.meter.source.set_meter_running(!is_paused);
+    }
+
+    fn check_interruption(&mut self) -> Result<(), Halt> {
+        self.finish_access(())
+    }
+
+    fn record_module(&mut self, code_hash: &Hash, size: ModuleSize) -> Result<(), Halt> {
+        if self.entered_modules.record_entry(code_hash) {
+            self.meter.count_module(size)?;
+        }
+        Ok(())
     }
 
     fn has_account(&mut self, name: &Name) -> Result<bool, Halt> {
@@ -141,6 +169,10 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
         if self.environment.rules.resources.is_some() {
             // A scan accesses the key that it finds, or else the key at which it starts.
             let start = cursor.as_ref().unwrap_or(&prefix);
+            if row.is_some() {
+                let map = &self.state.get_block_state().writes.map;
+                (self.meter).count_path(map.get_parent_depth(self.state.intern_key(start)?))?;
+            }
             self.access_key(row.as_ref().map_or(start, |(key, _)| key))?;
         }
         self.finish_access(row.map(|(key, _)| key.slice(state_key::row(contract, &[]).len()..)))

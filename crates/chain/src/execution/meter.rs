@@ -5,7 +5,7 @@ use meterchain_metering::{
     Checkpoint, CheckpointKind, FuelBand, InputSource, MeterValue, TimeStop,
 };
 use meterchain_types::{ErrorCode, Receipt, get_encoded_length};
-use meterchain_vm::Execution;
+use meterchain_vm::{Execution, ModuleSize};
 
 use super::resources::ResourceCounter;
 use super::stop_guard::StopGuard;
@@ -98,6 +98,36 @@ impl<S: InputSource> Meter<S> {
         let previous_count = self.get_cold_key_count();
         self.use_resources(ResourceCounter::add_cold_key)?;
         (self.stop_guard.as_ref()).map_or(Ok(()), |guard| guard.check_cold_keys(previous_count))
+    }
+
+    /// Counts the path of a key, which has `depth` inner nodes.
+    pub fn count_path(&mut self, depth: u16) -> Result<(), ErrorCode> {
+        if (self.resources.as_mut()).is_some_and(|resources| resources.add_path(depth)) {
+            self.use_resources(|_| ())?;
+        }
+        Ok(())
+    }
+
+    /// Counts a value that a contract writes.
+    pub fn count_written_bytes(&mut self, byte_count: usize) -> Result<(), ErrorCode> {
+        if (self.resources.as_mut())
+            .is_some_and(|resources| resources.add_written_bytes(byte_count))
+        {
+            self.use_resources(|_| ())?;
+        }
+        Ok(())
+    }
+
+    /// Counts a module that the transaction enters for the first time. No module is entered after a
+    /// draw under the rules that price it, so a reservation does not defer this charge.
+    pub fn count_module(&mut self, size: ModuleSize) -> Result<(), ErrorCode> {
+        if let Some(resources) = &mut self.resources
+            && resources.add_module(size)
+            && resources.compute_charge_us() > self.max_cpu_us
+        {
+            return Err(ErrorCode::ResourcesExceeded);
+        }
+        Ok(())
     }
 
     /// Counts an entry of the input log whose value has `value_bytes` bytes.

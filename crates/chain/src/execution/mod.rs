@@ -358,6 +358,7 @@ fn run_action<S: InputSource>(
         meter,
         storage_deltas,
         accessed_keys: Default::default(),
+        entered_modules: Default::default(),
         saved_storage_deltas: BTreeMap::new(),
     };
     let execution = if is_system {

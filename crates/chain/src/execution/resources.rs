@@ -1,9 +1,10 @@
-//! Counts what one transaction uses besides CPU time: bytes, cold keys and compilation.
+//! Counts what one transaction uses besides CPU time: bytes, keys, modules and compilation.
 
 use std::collections::BTreeSet;
 
 use meterchain_metering::FuelBand;
-use meterchain_types::{Name, ResourceCost, ResourceRules, SignedTransaction};
+use meterchain_types::{Hash, Name, ResourceCost, ResourceRules, SignedTransaction};
+use meterchain_vm::ModuleSize;
 use smallvec::SmallVec;
 
 use crate::versioned_map::{KeyId, VersionedMap};
@@ -11,18 +12,35 @@ use crate::versioned_map::{KeyId, VersionedMap};
 /// A usual transaction accesses no more keys, and so needs no allocation for them.
 const INLINE_KEY_COUNT: usize = 8;
 
+/// The writes of a block share about this many levels of the tree, which are hashed once.
+const SHARED_PATH_NODES: u16 = 20;
+/// The time to copy, hash and store one inner node.
+const PATH_NODE_NS: u64 = 500;
+/// A written byte is stored twice, on a disk that may write only 125 MB a second.
+const WRITTEN_BYTE_NS: u64 = 16;
+
+/// How a key relates to the transaction's earlier accesses.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum KeyAccess {
+    Repeated,
+    /// The key is new, but differs from the previous one only in its last byte.
+    Adjacent,
+    Cold,
+}
+
 /// The distinct keys that a transaction's contracts have accessed.
 #[derive(Default)]
 pub(super) struct AccessedKeys {
     inline: SmallVec<[KeyId; INLINE_KEY_COUNT]>,
     overflow: BTreeSet<KeyId>,
     previous: Option<KeyId>,
+    previous_written: Option<KeyId>,
 }
 
 impl AccessedKeys {
-    /// Records an access and returns whether the key is cold. The answer depends only on the
+    /// Records an access and classifies it. The answer depends only on the
     /// transaction's own accesses, so neither a cache nor the block's order can change a bill.
-    pub fn record_access(&mut self, id: KeyId, map: &VersionedMap) -> bool {
+    pub fn record_access(&mut self, id: KeyId, map: &VersionedMap) -> KeyAccess {
         let previous = self.previous.replace(id);
         let is_new = !self.inline.contains(&id)
             && if self.inline.len() < INLINE_KEY_COUNT {
@@ -31,9 +49,45 @@ impl AccessedKeys {
             } else {
                 self.overflow.insert(id)
             };
-        // State is ordered by key, so such neighbours share a page.
-        let get_stem = |id| map.get_key(id).split_last().map(|(_, stem)| stem);
-        is_new && previous.is_none_or(|previous| get_stem(previous) != get_stem(id))
+        match (is_new, is_adjacent(previous, id, map)) {
+            (false, _) => KeyAccess::Repeated,
+            (true, true) => KeyAccess::Adjacent,
+            (true, false) => KeyAccess::Cold,
+        }
+    }
+
+    /// Records a write, and estimates the time to hash and to store it. Only scheduling uses that.
+    pub fn estimate_write_ns(&mut self, id: KeyId, value_bytes: usize, map: &VersionedMap) -> u64 {
+        let previous = self.previous_written.replace(id);
+        let node_count = match map.get_parent_depth(id).saturating_sub(SHARED_PATH_NODES) {
+            1.. if is_adjacent(previous, id, map) => 0,
+            node_count => node_count,
+        };
+        (to_u64(value_bytes).saturating_mul(WRITTEN_BYTE_NS))
+            .saturating_add(PATH_NODE_NS.saturating_mul(node_count.into()))
+    }
+}
+
+/// State is ordered by key, so keys that differ only in their last byte share a path.
+fn is_adjacent(previous: Option<KeyId>, id: KeyId, map: &VersionedMap) -> bool {
+    let get_stem = |id| map.get_key(id).split_last().map(|(_, stem)| stem);
+    previous.is_some_and(|previous| get_stem(previous) == get_stem(id))
+}
+
+/// The distinct modules that a transaction has entered.
+#[derive(Default)]
+pub(super) struct EnteredModules {
+    first: Option<Hash>,
+    others: BTreeSet<Hash>,
+}
+
+impl EnteredModules {
+    /// Returns whether this is the first entry into the module with `code_hash`.
+    pub fn record_entry(&mut self, code_hash: &Hash) -> bool {
+        match &self.first {
+            None => self.first.replace(*code_hash).is_none(),
+            Some(first) => first != code_hash && self.others.insert(*code_hash),
+        }
     }
 }
 
@@ -45,6 +99,10 @@ pub(crate) struct ResourceCounter {
     byte_count: u64,
     pub cold_key_count: u32,
     compile_us: u64,
+    written_byte_count: u64,
+    path_ns: u64,
+    module_byte_count: u64,
+    instance_item_count: u64,
 }
 
 fn to_u64(count: usize) -> u64 {
@@ -65,6 +123,10 @@ impl ResourceCounter {
             rules,
             byte_count: ResourceCost::of_transaction(transaction).bytes,
             cold_key_count: 0,
+            written_byte_count: 0,
+            path_ns: 0,
+            module_byte_count: 0,
+            instance_item_count: 0,
             compile_us: compiled_bytes.saturating_mul(rules.compile_us_per_byte),
         }
     }
@@ -77,15 +139,53 @@ impl ResourceCounter {
         self.cold_key_count = self.cold_key_count.saturating_add(1);
     }
 
+    /// This method and the next two return whether the resource has a charge. Only then may the
+    /// caller compare the total with `max_cpu_us`, which rules without the price did not do here.
+    pub fn add_written_bytes(&mut self, byte_count: usize) -> bool {
+        self.written_byte_count = self.written_byte_count.saturating_add(to_u64(byte_count));
+        self.rules.written_bytes.compute_ns(self.written_byte_count) > 0
+    }
+
+    /// Counts the path of one key, which has `depth` inner nodes.
+    pub fn add_path(&mut self, depth: u16) -> bool {
+        let path_ns = self.rules.path_nodes.compute_ns(depth.into());
+        self.path_ns = self.path_ns.saturating_add(path_ns);
+        path_ns > 0
+    }
+
+    pub fn add_module(&mut self, size: ModuleSize) -> bool {
+        self.module_byte_count = (self.module_byte_count).saturating_add(to_u64(size.byte_count));
+        self.instance_item_count =
+            (self.instance_item_count).saturating_add(to_u64(size.item_count));
+        self.compute_module_ns() > 0
+    }
+
+    fn compute_module_ns(&self) -> u64 {
+        (self.rules.module_bytes.compute_ns(self.module_byte_count)).saturating_add(
+            self.rules
+                .instance_items
+                .compute_ns(self.instance_item_count),
+        )
+    }
+
     pub fn record_compilation(&mut self, estimated_us: u64) {
         let charge_us = estimated_us.checked_div(self.rules.compile_estimate_divisor);
         self.compile_us = self.compile_us.max(charge_us.unwrap_or(0));
     }
 
     pub fn compute_charge_us(&self) -> u64 {
-        (self.rules)
-            .compute_charge_us(self.byte_count, self.cold_key_count.into())
-            .saturating_add(self.compile_us)
+        let rules = self.rules;
+        let charges_ns = [
+            rules.bytes.compute_ns(self.byte_count),
+            rules.cold_keys.compute_ns(self.cold_key_count.into()),
+            rules.written_bytes.compute_ns(self.written_byte_count),
+            self.compute_module_ns(),
+        ];
+        (charges_ns
+            .into_iter()
+            .fold(self.path_ns, u64::saturating_add))
+        .div_ceil(1_000)
+        .saturating_add(self.compile_us)
     }
 
     pub fn compute_reservation_us(&self, band: FuelBand, total_fuel: u64) -> u64 {

@@ -81,7 +81,7 @@ fn every_charged_outcome_pays_for_the_bytes_of_its_entry() {
             assert_eq!(receipt.error_code.map(|code| code.as_str()), expected);
             assert_eq!(
                 u64::from(receipt.resource_us),
-                rules.compute_charge_us(byte_count, 0)
+                rules.bytes.compute_ns(byte_count).div_ceil(1_000)
             );
             assert!(byte_count * 1_000 <= receipt.charged_us() * MAX_BYTES_PER_MS);
         }

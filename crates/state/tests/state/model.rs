@@ -61,12 +61,22 @@ impl ModelledState {
         for key in probe_keys {
             let value = self.entries.get(key).map(|value| &value[..]);
             assert!(self.state.prove(key).unwrap().verify(&root, key, value));
+            // Depths are priced, so they must not depend on pages or on the order of writes.
+            if self.state.get_commitment() == Commitment::Ordered {
+                let depth = self.state.get_with_depth(key).unwrap().1;
+                assert_eq!(
+                    usize::from(depth),
+                    self.state.prove(key).unwrap().steps.len()
+                );
+            }
         }
         self.assert_reads_match(&self.state, probe_keys);
         let keys = Vec::from_iter(probe_keys.iter().map(|key| &key[..]));
-        self.state.visit_resident_values(&keys, |index, value| {
-            assert_eq!(value, self.entries.get(keys[index]).map(|value| &value[..]));
-        });
+        self.state
+            .visit_resident_values(&keys, |index, value, depth| {
+                assert_eq!(depth, self.state.get_with_depth(keys[index]).unwrap().1);
+                assert_eq!(value, self.entries.get(keys[index]).map(|value| &value[..]));
+            });
     }
 
     /// Checks reads and scans of `reader` at each of `probe_keys`.

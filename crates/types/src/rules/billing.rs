@@ -17,8 +17,18 @@ pub struct TieredPrice {
 }
 
 impl TieredPrice {
-    /// Saturation would take petabytes.
-    fn compute_ns(&self, unit_count: u64) -> u64 {
+    const FREE: Self = Self::free_up_to(u64::MAX, 0);
+
+    const fn free_up_to(ordinary_count: u64, excess_ns: u64) -> Self {
+        Self {
+            ordinary_count,
+            ordinary_ns: 0,
+            excess_ns,
+        }
+    }
+
+    /// Returns the price of `unit_count` units. Saturation would take petabytes.
+    pub fn compute_ns(&self, unit_count: u64) -> u64 {
         let ordinary_ns = (unit_count.min(self.ordinary_count)).saturating_mul(self.ordinary_ns);
         (unit_count.saturating_sub(self.ordinary_count))
             .saturating_mul(self.excess_ns)
@@ -33,6 +43,14 @@ pub struct ResourceRules {
     pub bytes: TieredPrice,
     /// The price of cold keys.
     pub cold_keys: TieredPrice,
+    /// The price of the values that contracts write.
+    pub written_bytes: TieredPrice,
+    /// The price of the inner nodes on the path of one key, in the tree of the block's parent.
+    pub path_nodes: TieredPrice,
+    /// The price of the bytes of the distinct modules that a transaction enters.
+    pub module_bytes: TieredPrice,
+    /// The price of what their instances set up, such as functions and table elements.
+    pub instance_items: TieredPrice,
     /// What a `deploy` action pays for each byte of its arguments, whatever its outcome.
     pub compile_us_per_byte: u64,
     /// The estimated compile time, which fits the worst modules, is divided by this for the charge.
@@ -63,6 +81,10 @@ impl ResourceRules {
             ordinary_ns: 500,
             excess_ns: 20_000,
         },
+        written_bytes: TieredPrice::FREE,
+        path_nodes: TieredPrice::FREE,
+        module_bytes: TieredPrice::FREE,
+        instance_items: TieredPrice::FREE,
         compile_us_per_byte: 1,
         compile_estimate_divisor: 4,
         system_extra_us: 4_000_000,
@@ -76,17 +98,17 @@ impl ResourceRules {
         large_rejection_period: 32,
     };
 
-    pub(super) const V3: Self = Self::V2;
+    pub(super) const V3: Self = Self {
+        written_bytes: TieredPrice::free_up_to(256, 32),
+        path_nodes: TieredPrice::free_up_to(64, 1_000),
+        // The largest module and small callees, whose calls nearly always find them in the cache.
+        module_bytes: TieredPrice::free_up_to(640 << 10, 250),
+        instance_items: TieredPrice::free_up_to(1_024, 50),
+        ..Self::V2
+    };
 
     /// Returns the number of cold keys after which a block takes no further entry.
     pub fn compute_key_limit(&self, parameters: &Parameters) -> u64 {
         (parameters.fuel_per_slot).div_ceil(self.refill_fuel_per_cold_key)
-    }
-
-    /// Returns the charge for an entry of `byte_count` bytes that accessed `cold_key_count` keys.
-    pub fn compute_charge_us(&self, byte_count: u64, cold_key_count: u64) -> u64 {
-        (self.bytes.compute_ns(byte_count))
-            .saturating_add(self.cold_keys.compute_ns(cold_key_count))
-            .div_ceil(1_000)
     }
 }

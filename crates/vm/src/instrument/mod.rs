@@ -10,9 +10,9 @@ mod function;
 use meterchain_types::Rules;
 use wasm_encoder::reencode::{self, Reencode, RoundtripReencoder};
 use wasm_encoder::{
-    BranchHints, CodeSection, ConstExpr, DataSection, ElementSection, Elements, EntityType,
-    ExportKind, ExportSection, FunctionSection, GlobalSection, ImportSection, MemorySection,
-    MemoryType, Module, RefType, TableSection, TableType, TypeSection, ValType,
+    BranchHint, BranchHints, CodeSection, ConstExpr, DataSection, ElementSection, Elements,
+    EntityType, ExportKind, ExportSection, Function, FunctionSection, GlobalSection, ImportSection,
+    MemorySection, MemoryType, Module, RefType, TableSection, TableType, TypeSection, ValType,
 };
 
 pub use crate::counter::Counter;
@@ -29,7 +29,9 @@ const METER_FUNCTION_COUNT: u32 = 2;
 
 /// Validates `code` and returns the instrumented module.
 pub fn instrument_module(rules: &Rules, code: &[u8]) -> Result<Vec<u8>, ValidationError> {
-    encode_module(rules, &ValidModule::parse(code)?)
+    let module = ValidModule::parse(code)?;
+    (instrument_functions(rules, &module).collect::<Result<_, _>>())
+        .and_then(|functions| encode_module(&module, functions))
         .map_err(|error| ValidationError::Invalid(error.to_string()))
 }
 
@@ -41,6 +43,14 @@ struct TypeLayout {
 }
 
 impl TypeLayout {
+    fn new(module: &ValidModule<'_>) -> Self {
+        let type_count = u32::try_from(module.types.len()).unwrap_or(u32::MAX);
+        Self {
+            first_metered_type: type_count,
+            first_body_type: type_count.saturating_mul(2),
+        }
+    }
+
     /// Returns the index of `(parameters, counter) -> (results, counter)`.
     fn get_metered_type(self, type_index: u32) -> u32 {
         self.first_metered_type.saturating_add(type_index)
@@ -56,11 +66,32 @@ fn shift_function_index(index: u32) -> u32 {
     index.saturating_add(METER_FUNCTION_COUNT)
 }
 
-pub(crate) fn encode_module(
+/// A function body, with hints that mark its added branches as not taken.
+type InstrumentedFunction = (Function, Vec<BranchHint>);
+
+/// Instruments one function at each step, so that the caller can stop between two.
+pub(crate) fn instrument_functions(
     rules: &Rules,
     module: &ValidModule<'_>,
+) -> impl Iterator<Item = Result<InstrumentedFunction, reencode::Error>> {
+    let (prices, layout) = (&rules.engine.fuel.instructions, TypeLayout::new(module));
+    (module.functions.iter())
+        .map(move |function| function::instrument_function(prices, module, function, layout))
+}
+
+/// Yields the export name and the index of each mutable global.
+pub(crate) fn list_global_exports(module: &ValidModule<'_>) -> impl Iterator<Item = (String, u32)> {
+    (module.globals.iter().zip(0..))
+        .filter(|(global, _)| global.ty.mutable)
+        .map(|(_, index)| (format!("global{index}"), index))
+}
+
+/// Assembles `module` around `bodies`, the results of [`instrument_functions`].
+pub(crate) fn encode_module(
+    module: &ValidModule<'_>,
+    bodies: Vec<InstrumentedFunction>,
 ) -> Result<Vec<u8>, reencode::Error> {
-    let (mut types, layout) = encode_types(module)?;
+    let (mut types, layout) = (encode_types(module)?, TypeLayout::new(module));
     let mut imports = ImportSection::new();
     let grow_types = &[ValType::I32, ValType::I64][..];
     for (name, parameters, results) in [
@@ -85,11 +116,10 @@ pub(crate) fn encode_module(
     let mut exports = ExportSection::new();
     exports.export(MEMORY_EXPORT, ExportKind::Memory, 0);
     let mut globals = GlobalSection::new();
+    for (name, index) in list_global_exports(module) {
+        exports.export(&name, ExportKind::Global, index);
+    }
     for global in &module.globals {
-        if global.ty.mutable {
-            let index = globals.len();
-            exports.export(&format!("global{index}"), ExportKind::Global, index);
-        }
         RoundtripReencoder.parse_global(&mut globals, global.clone())?;
     }
     for (action_index, (_, function_index)) in module.actions.iter().enumerate() {
@@ -99,13 +129,7 @@ pub(crate) fn encode_module(
 
     let mut branch_hints = BranchHints::new();
     let mut code = CodeSection::new();
-    for function in &module.functions {
-        let (body, hints) = function::instrument_function(
-            &rules.engine.fuel.instructions,
-            module,
-            function,
-            layout,
-        )?;
+    for (function, (body, hints)) in module.functions.iter().zip(bodies) {
         branch_hints.function_hints(shift_function_index(function.index), hints);
         code.function(&body);
     }
@@ -126,7 +150,7 @@ pub(crate) fn encode_module(
     Ok(output.finish())
 }
 
-fn encode_types(module: &ValidModule<'_>) -> Result<(TypeSection, TypeLayout), reencode::Error> {
+fn encode_types(module: &ValidModule<'_>) -> Result<TypeSection, reencode::Error> {
     let convert =
         |types: &[_], suffix: &[_]| RoundtripReencoder.val_types([types, suffix].concat());
     let counter = [wasmparser::ValType::I64];
@@ -136,26 +160,18 @@ fn encode_types(module: &ValidModule<'_>) -> Result<(TypeSection, TypeLayout), r
             .ty()
             .func_type(&RoundtripReencoder.func_type(signature.clone())?);
     }
-    let first_metered_type = section.len();
     for signature in &module.types {
         section.ty().function(
             convert(signature.params(), &counter)?,
             convert(signature.results(), &counter)?,
         );
     }
-    let first_body_type = section.len();
     for signature in &module.types {
         section
             .ty()
             .function([], convert(signature.results(), &[])?);
     }
-    Ok((
-        section,
-        TypeLayout {
-            first_metered_type,
-            first_body_type,
-        },
-    ))
+    Ok(section)
 }
 
 fn encode_table(module: &ValidModule<'_>) -> TableSection {

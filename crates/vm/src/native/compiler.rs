@@ -1,6 +1,6 @@
 //! Configures wasmtime, and turns instrumented modules into linked machine code.
 
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 
 use meterchain_platform::has_large_address_space;
 use meterchain_types::LocalFault;
@@ -10,6 +10,47 @@ use super::bridge::{StoreData, create_linker};
 use crate::limits::{MAX_MEMORY_PAGES, PAGE_BYTES};
 use crate::native_stack::{WASM_STACK_BYTES, run_on_stack};
 use crate::to_fault;
+
+static MEMORY_LAYOUT: OnceLock<MemoryLayout> = OnceLock::new();
+
+/// How much address space an instance reserves. Machine code runs only under its compiler's layout.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum MemoryLayout {
+    /// 4 GiB, so that no access needs a bounds check.
+    Guarded,
+    /// The largest memory. The checks are slower, so this is used only where the address space is
+    /// scarce (`journal/compilation.md`).
+    Checked,
+}
+
+impl MemoryLayout {
+    /// Returns the layout of this process, which the first call selects.
+    pub fn get_current() -> Self {
+        *MEMORY_LAYOUT.get_or_init(|| match has_large_address_space() {
+            true => Self::Guarded,
+            false => Self::Checked,
+        })
+    }
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Guarded => "guarded",
+            Self::Checked => "checked",
+        }
+    }
+
+    /// Selects the layout of a compiler's parent. It must precede any compilation.
+    pub fn select_by_name(name: &str) {
+        let is_guarded = name == Self::Guarded.get_name();
+        MEMORY_LAYOUT.get_or_init(|| {
+            if is_guarded {
+                Self::Guarded
+            } else {
+                Self::Checked
+            }
+        });
+    }
+}
 
 static LINKER: LazyLock<wasmtime::Result<Linker<StoreData>>> =
     LazyLock::new(|| create_linker(&wasmtime::Engine::new(&create_config())?));
@@ -32,9 +73,7 @@ fn create_config() -> Config {
         .wasm_backtrace_max_frames(None)
         .wasm_backtrace_details(WasmBacktraceDetails::Disable)
         .generate_address_map(false);
-    // By default an instance reserves 4 GiB, so that no access needs a bounds check. The checks are
-    // slower, so they are used only where the address space is scarce (`journal/compilation.md`).
-    if !has_large_address_space() {
+    if MemoryLayout::get_current() == MemoryLayout::Checked {
         let page_bytes = u64::try_from(PAGE_BYTES).unwrap_or(u64::MAX);
         config
             .memory_reservation(page_bytes.saturating_mul(MAX_MEMORY_PAGES.into()))

@@ -5,4 +5,4 @@ pub(crate) mod compiler;
 mod instance;
 
 pub(crate) use compiler::NativeCode;
-pub(crate) use instance::LoadedContract;
+pub(crate) use instance::NativeInstance;

@@ -3,6 +3,7 @@
 mod differential;
 mod host_functions;
 mod isolation;
+mod loading;
 mod loop_checkpoints;
 mod metering;
 mod reference;

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use meterchain_platform::{CpuClock, SystemClock};
 use meterchain_types::{ErrorCode, Hash, LocalFault, Name, Rules};
 use meterchain_vm::{
-    Call, Compilation, DEFAULT_CACHE_BYTES, Engine, Execution, Halt, Host, RowValue, ScanDirection,
+    Call, Compilation, DEFAULT_CACHE_BYTES, Engine, Execution, Halt, Host, ModuleSize, RowValue,
+    ScanDirection,
 };
 
 pub const V1_PRICES: &meterchain_types::FuelSchedule = &Rules::V1.engine.fuel;
@@ -143,6 +145,11 @@ pub struct TestHost {
     pub max_fuel: u64,
     pub load_count: usize,
     pub has_storage_fault: bool,
+    /// The CPU time that each reading of the time takes.
+    pub clock_cpu_ns: u64,
+    pub interruption_check_count: usize,
+    /// Further checks for an interruption fail.
+    pub max_interruption_checks: usize,
     /// The interval checkpoints at which the meter was running.
     pub billed_checkpoint_count: usize,
     interpreter: Engine,
@@ -162,6 +169,9 @@ impl TestHost {
             max_fuel: 100_000_000,
             load_count: 0,
             has_storage_fault: false,
+            clock_cpu_ns: 0,
+            interruption_check_count: 0,
+            max_interruption_checks: usize::MAX,
             billed_checkpoint_count: 0,
             interpreter: Engine::new(Compilation::Disabled, DEFAULT_CACHE_BYTES),
             is_meter_paused: false,
@@ -228,6 +238,18 @@ impl Host for TestHost {
         self.is_meter_paused = is_paused;
     }
 
+    fn check_interruption(&mut self) -> Result<(), Halt> {
+        self.interruption_check_count += 1;
+        if self.interruption_check_count > self.max_interruption_checks {
+            return Err(LocalFault::Engine("interrupted".to_owned()).into());
+        }
+        Ok(())
+    }
+
+    fn record_module(&mut self, _: &Hash, _: ModuleSize) -> Result<(), Halt> {
+        Ok(())
+    }
+
     fn has_account(&mut self, name: &Name) -> Result<bool, Halt> {
         Ok(["alice", "bob"].contains(&name.as_str()))
     }
@@ -290,6 +312,8 @@ impl Host for TestHost {
     fn record_memory_size(&mut self, _: u64) {}
 
     fn read_time_us(&mut self) -> Result<u64, Halt> {
+        let end_ns = SystemClock.thread_cpu_ns() + self.clock_cpu_ns;
+        while SystemClock.thread_cpu_ns() < end_ns {}
         Ok(TIME_US)
     }
 

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use bytes::Bytes;
 use meterchain_chain::execution::ContractRunner;
 use meterchain_types::{Hash, LocalFault, Name};
-use meterchain_vm::{Call, Engine, Execution, Halt, Host, RowValue, ScanDirection};
+use meterchain_vm::{Call, Engine, Execution, Halt, Host, ModuleSize, RowValue, ScanDirection};
 
 /// One call from the engine to the chain.
 pub enum HostCall {
@@ -91,6 +91,14 @@ impl Host for TracingHost<'_> {
 
     fn set_meter_paused(&mut self, is_paused: bool) {
         self.host.set_meter_paused(is_paused);
+    }
+
+    fn check_interruption(&mut self) -> Result<(), Halt> {
+        self.host.check_interruption()
+    }
+
+    fn record_module(&mut self, code_hash: &Hash, size: ModuleSize) -> Result<(), Halt> {
+        self.host.record_module(code_hash, size)
     }
 
     fn has_account(&mut self, name: &Name) -> Result<bool, Halt> {
