@@ -172,7 +172,7 @@ impl<'a> ReceiptDecoder<'a> {
             error_details: receipt
                 .error_code
                 .and_then(|code| self.describe_error(code, slot)),
-            failed_calls: Vec::from_iter(receipt.failed_calls.iter().map(|call| {
+            failed_calls: Vec::from_iter(receipt.iter_failed_calls().map(|call| {
                 models::FailedCall {
                     index: call.index,
                     error_code: call.error_code.as_str().into(),

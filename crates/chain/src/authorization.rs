@@ -5,7 +5,7 @@ use meterchain_types::{
     PublicKey, Refusal, Rules, SignedTransaction, Transaction, TransactionOptions,
 };
 
-use crate::execution::ResourceCounter;
+use crate::execution::{ResourceCounter, is_interruptible};
 
 /// The maximum number of full and session keys of one account.
 pub const MAX_ACCOUNT_KEYS: usize = 32;
@@ -146,7 +146,7 @@ pub(crate) fn compute_max_cpu_range(
     };
     let resource_us = ResourceCounter::new(resource_rules, transaction).compute_charge_us();
     let extra_us = match transaction.contract {
-        Name::SYSTEM => resource_rules.system_extra_us,
+        Name::SYSTEM if !is_interruptible(rules, transaction) => resource_rules.system_extra_us,
         _ => 0,
     };
     (

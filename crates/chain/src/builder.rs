@@ -6,10 +6,9 @@ use meterchain_crypto::ProducerKeys;
 use meterchain_metering::{AbandonReason, Recorder, RecorderConfig, RunCost, TrialLimit, Watchdog};
 use meterchain_platform::Clocks;
 use meterchain_types::{
-    Account, Block, BlockContext, BlockEntry, LocalFault, Name, Outcome, ResourceCost, Rules,
-    SeedProof, SignedTransaction, TransactionId,
+    Account, Block, BlockContext, BlockEntry, LocalFault, Name, Outcome, ResourceCost, SeedProof,
+    SignedTransaction, TransactionId,
 };
-use meterchain_vm::limits::{MAX_DATA_BYTES, MAX_DRAW_BYTES, MAX_INPUTS, MAX_TOTAL_EVENT_BYTES};
 
 use crate::batch::{Attempt, Batch};
 use crate::execution::{Environment, TransactionOutput, run_transaction};
@@ -19,14 +18,6 @@ use crate::sender_spacing::compute_spaced_order;
 use crate::speculation::MIN_HEAVY_FUEL;
 use crate::transaction_state::{PendingWrites, TransactionState};
 use crate::{BlockError, Chain, ChainState};
-
-/// Returns an upper bound on an encoded receipt. The added constants cover names, tags and lengths.
-fn compute_max_receipt_bytes(rules: &Rules) -> usize {
-    let record_count = (rules.engine.max_events).saturating_add(rules.max_deferred_calls);
-    (record_count.saturating_mul(70)).saturating_add(
-        MAX_TOTAL_EVENT_BYTES + MAX_INPUTS * (MAX_DRAW_BYTES + 5) + MAX_DATA_BYTES + 128,
-    )
-}
 
 /// The estimate for an action that has had no heavy call in this block.
 const LIGHT_ACTION_FUEL: u64 = 60_000;
@@ -314,14 +305,7 @@ impl BlockBuilder {
                 output.receipt.fuel,
             );
         }
-        let required_fuel = output.receipt.fuel.max(output.reserved_fuel.unwrap_or(0));
-        let required_bytes = (transaction.as_bytes().len())
-            .saturating_add(compute_max_receipt_bytes(self.block.shared.rules));
-        let required = ResourceCost {
-            fuel: required_fuel,
-            bytes: required_bytes.try_into().unwrap_or(u64::MAX),
-            cold_keys: 0,
-        };
+        let required = output.required_cost;
         let entry = BlockEntry {
             transaction: transaction.clone(),
             receipt: output.receipt,
@@ -347,14 +331,9 @@ impl BlockBuilder {
             }
             // A transaction that fits in no block must not close this one.
             Err(_) => {
-                self.is_full = required_fuel
-                    <= self
-                        .block
-                        .shared
-                        .parent
-                        .epoch
-                        .parameters
-                        .get_bucket_capacity();
+                let parameters = &self.block.shared.parent.epoch.parameters;
+                self.is_full = required.fuel <= parameters.get_bucket_capacity()
+                    && required.bytes <= parameters.max_block_bytes;
                 RunStatus::DidNotFit
             }
         }

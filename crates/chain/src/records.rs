@@ -3,10 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use meterchain_state::{StateReader, WriteSet};
-use meterchain_types::state_key::{ACCOUNT_PREFIX, CONTRACT_PREFIX, with_name_key};
+use meterchain_types::state_key::{
+    ACCOUNT_PREFIX, CONTRACT_PREFIX, OWED_CALL_PREFIX, STORAGE_USAGE_PREFIX, with_name_key,
+};
 use meterchain_types::{
-    Account, ContractRecord, ContractVersion, EpochConfig, Hash, LocalFault, Name, UsageWindow,
-    decode, encode, state_key,
+    Account, CallId, ContractRecord, ContractVersion, EpochConfig, Hash, LocalFault, Name,
+    OwedCall, UsageWindow, decode, encode, state_key,
 };
 
 /// What a row counts against the storage quota in addition to its key and value.
@@ -39,6 +41,37 @@ pub fn read_sponsored_usage(
         allowance_us: (sponsor.sponsorship).map_or(0, |offer| offer.player_allowance_us),
         ..stored.unwrap_or_default()
     })
+}
+
+/// Returns what the bills that `sponsor` paid for `player` left unpaid.
+pub fn read_sponsored_unpaid_us(
+    state: &impl StateReader,
+    sponsor: &Name,
+    player: &Name,
+) -> Result<u64, LocalFault> {
+    Ok(read_record(state, &state_key::sponsored_unpaid(sponsor, player))?.unwrap_or(0))
+}
+
+/// Returns the call `id` if it is owed.
+pub fn read_owed_call(
+    state: &impl StateReader,
+    id: &CallId,
+) -> Result<Option<OwedCall>, LocalFault> {
+    read_record(state, &state_key::owed_call(id))
+}
+
+/// Returns the first `limit` owed calls whose ids are greater than `cursor`, in order of id.
+pub fn list_owed_calls(
+    state: &impl StateReader,
+    cursor: Option<&CallId>,
+    limit: usize,
+) -> Result<Vec<(CallId, OwedCall)>, LocalFault> {
+    let cursor = cursor.map(state_key::owed_call);
+    (state
+        .scan(&[OWED_CALL_PREFIX], cursor.as_deref(), limit)?
+        .iter())
+    .map(|(key, value)| Ok((decode_record(key, &key[1..])?, decode_record(key, value)?)))
+    .collect()
 }
 
 /// The code that a contract runs in one slot.
@@ -126,7 +159,26 @@ pub fn read_epoch(state: &impl StateReader, epoch: u64) -> Result<Option<EpochCo
 
 /// Returns the bytes that count against the storage quota of `contract`.
 pub fn read_storage_usage(state: &impl StateReader, contract: &Name) -> Result<u64, LocalFault> {
-    Ok(read_record(state, &state_key::storage_usage(contract))?.unwrap_or(0))
+    let usage_bytes = with_name_key(STORAGE_USAGE_PREFIX, contract, |key| {
+        read_record(state, key)
+    })?;
+    Ok(usage_bytes.unwrap_or(0))
+}
+
+/// Returns the storage quota of `contract`. Each draw reads it, so the account's keys are not decoded.
+pub(crate) fn read_storage_quota(
+    state: &impl StateReader,
+    contract: &Name,
+) -> Result<Option<u64>, LocalFault> {
+    /// The version, the window and the quota.
+    type Prefix = (u8, UsageWindow, u64);
+    const PREFIX_BYTES: usize = 41;
+    with_name_key(ACCOUNT_PREFIX, contract, |key| {
+        state.visit_value(key, |value| {
+            let prefix = value.map(|value| value.get(..PREFIX_BYTES).unwrap_or(value));
+            (prefix.map(|prefix| Ok(decode_record::<Prefix>(key, prefix)?.2))).transpose()
+        })?
+    })
 }
 
 /// Returns the module that a [`ContractRecord`] names by `code_hash`.

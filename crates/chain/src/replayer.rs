@@ -288,7 +288,8 @@ fn check_result(recorded: &Receipt, replayed: &Receipt) -> Result<(), InvalidRec
             scaled_usage,
             resource_us,
             cold_key_count,
-            failed_calls
+            failed_calls,
+            calls
         ]
     ) {
         Some((field, recorded, replayed)) => Err(InvalidReceipt::ResultMismatch {

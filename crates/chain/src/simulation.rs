@@ -11,6 +11,7 @@ use meterchain_vm::LogEntry;
 use crate::authorization::{check_max_cpu, check_options, compute_max_cpu_range};
 use crate::execution::{
     Environment, ExecutionError, PayerWindows, TransactionOutput, execute_with_allowance,
+    find_sponsored_unpaid_us,
 };
 use crate::{Chain, ChainState};
 
@@ -86,8 +87,7 @@ impl TransactionOutput {
             });
         let failed_calls =
             self.receipt
-                .failed_calls
-                .iter()
+                .iter_failed_calls()
                 .map(|call| SimulationWarning::DeferredCallFailed {
                     index: call.index,
                     error_code: call.error_code,
@@ -208,8 +208,10 @@ impl Chain {
                 }),
             }
         };
+        let unpaid_us =
+            find_sponsored_unpaid_us(rules, &head.state, transaction)?.unwrap_or(sender.unpaid_us);
         let suggest_limit = |output: &TransactionOutput| {
-            (output.compute_safe_limit_us(rules, FuelBand::new(parameters), sender.unpaid_us))
+            (output.compute_safe_limit_us(rules, FuelBand::new(parameters), unpaid_us))
                 .clamp(minimum_us, maximum_us)
         };
 

@@ -175,6 +175,11 @@ impl<'a> TransactionState<'a> {
         Ok(())
     }
 
+    pub fn remove_value(&mut self, key: &[u8]) -> Result<(), LocalFault> {
+        self.write_by_id(self.intern_key(key)?, None);
+        Ok(())
+    }
+
     pub fn write_record(
         &mut self,
         key: &[u8],

@@ -47,8 +47,11 @@ pub enum PauseCommand {
 #[derive(clap::Args)]
 pub struct Rights {
     /// Allows `account create` with an allowance of up to N microseconds
-    #[arg(long, value_name = "N", required_unless_present_any = ["ban", "pause"])]
+    #[arg(long, value_name = "N", required_unless_present_any = ["recover_accounts", "ban", "pause"])]
     create_accounts: Option<u64>,
+    /// Allows `account recover` for players with an allowance of up to N microseconds
+    #[arg(long, value_name = "N")]
+    recover_accounts: Option<u64>,
     /// Allows `account ban` and `account unban`
     #[arg(long)]
     ban: bool,
@@ -88,7 +91,7 @@ impl Target {
         let version = network.client.get_chain().await?.protocol_version;
         ensure!(
             Rules::find(version).is_none_or(|rules| action.exists_under(rules)),
-            "protocol version {version} has no action {}; upgrade the chain with `meterchain epoch schedule --protocol-version`",
+            "protocol version {version} has no action {} with these arguments; upgrade the chain with `meterchain epoch schedule --protocol-version`",
             action.name()
         );
         let call = Call::system(sender, &action);
@@ -106,9 +109,16 @@ impl AccountRightsCommand {
         };
         let (target, sender, action) = match &self {
             Self::SetRole { rights, target } => {
+                let limits_us = rights.create_accounts.zip(rights.recover_accounts);
+                ensure!(
+                    limits_us.is_none_or(|(create_us, recover_us)| create_us == recover_us),
+                    "a role has one limit, so --create-accounts and --recover-accounts must be equal"
+                );
                 let role = Role {
+                    can_recover: rights.recover_accounts.is_some(),
                     can_create_accounts: rights.create_accounts.is_some(),
-                    max_allowance_us: rights.create_accounts.unwrap_or(0),
+                    max_allowance_us: (rights.create_accounts.or(rights.recover_accounts))
+                        .unwrap_or(0),
                     can_ban: rights.ban,
                     can_pause: rights.pause,
                     actions_per_day: rights.actions_per_day,

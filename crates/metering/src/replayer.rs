@@ -177,9 +177,16 @@ impl<'a> Replayer<'a> {
     }
 
     /// R7, for `time_exceeded`: "Replay reaches the recorded checkpoint, and the run is not protected
-    /// there." R10 checks the bill.
+    /// there." R10 checks the bill, and that a stop in a call after a draw ended that call.
     fn is_recorded_time_stop(&self, checkpoint: Checkpoint) -> Result<bool, InvalidReceipt> {
-        let Some(ErrorCode::TimeExceeded { checkpoint_index }) = self.receipt.error_code else {
+        let stop_here = ErrorCode::TimeExceeded {
+            checkpoint_index: checkpoint.index,
+        };
+        let call_code = (self.receipt.calls.iter())
+            .find_map(|call| call.error_code.filter(|code| *code == stop_here));
+        let Some(ErrorCode::TimeExceeded { checkpoint_index }) =
+            self.receipt.error_code.or(call_code)
+        else {
             return Ok(false);
         };
         let is_stop = checkpoint.index == checkpoint_index;

@@ -68,6 +68,7 @@ pub struct Session {
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Role {
     pub can_create_accounts: bool,
+    pub can_recover: bool,
     pub max_allowance_us: Decimal,
     pub can_ban: bool,
     pub can_pause: bool,

@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{read_extended, write_extended};
+use crate::encoding::{create_decode_error, read_extended, write_extended};
 use crate::{Hash, Name, PublicKey, Version, decimal};
 
 /// What a key may authorize.
@@ -74,24 +74,16 @@ pub struct UsageWindow {
 }
 
 /// The operator's rights that another account may use.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Role {
     /// Whether it may send `create_account`.
     #[serde(default)]
     pub can_create_accounts: bool,
-    /// The highest allowance of an account that it creates.
+    /// Whether it may send `set_keys` for a player's account. It needs protocol version 3.
+    #[serde(default)]
+    pub can_recover: bool,
+    /// The highest allowance of an account that it creates or recovers.
     #[serde(default, with = "decimal")]
     pub max_allowance_us: u64,
     /// Whether it may send `set_banned`.
@@ -102,6 +94,40 @@ pub struct Role {
     pub can_pause: bool,
     /// The limit on its successful uses of these rights, which decay like CPU usage.
     pub actions_per_day: u32,
+}
+
+/// The bits of a role's first byte, which protocol version 2 reads as `can_create_accounts`.
+const CAN_CREATE_ACCOUNTS: u8 = 1;
+const CAN_RECOVER: u8 = 2;
+
+impl BorshSerialize for Role {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let select_flag = |is_set, flag| if is_set { flag } else { 0 };
+        let flags = select_flag(self.can_create_accounts, CAN_CREATE_ACCOUNTS)
+            | select_flag(self.can_recover, CAN_RECOVER);
+        let rest = (self.can_ban, self.can_pause, self.actions_per_day);
+        BorshSerialize::serialize(&(flags, self.max_allowance_us, rest), writer)
+    }
+}
+
+impl BorshDeserialize for Role {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (flags, max_allowance_us, can_ban, can_pause, actions_per_day): (u8, _, _, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        if flags > CAN_CREATE_ACCOUNTS | CAN_RECOVER {
+            return Err(create_decode_error(format!(
+                "unsupported role flags {flags}"
+            )));
+        }
+        Ok(Self {
+            can_create_accounts: flags & CAN_CREATE_ACCOUNTS != 0,
+            can_recover: flags & CAN_RECOVER != 0,
+            max_allowance_us,
+            can_ban,
+            can_pause,
+            actions_per_day,
+        })
+    }
 }
 
 /// A role with its use so far.

@@ -12,6 +12,7 @@
 mod account;
 mod block;
 mod byte_array;
+mod call;
 mod certificate;
 mod commitment;
 mod cost;
@@ -36,6 +37,7 @@ pub use account::{
     UsageWindow,
 };
 pub use block::{Block, BlockContext, BlockEntry, BlockHeader, SignedHeader};
+pub use call::{CallId, CallReceipt, DeferredCall, OwedCall};
 pub use certificate::{Certificate, FinalBlock};
 pub use commitment::{BodyCommitments, BodyHasher};
 pub use cost::ResourceCost;

@@ -4,8 +4,8 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Name;
 use crate::encoding::{create_decode_error, read_extension};
+use crate::{CallReceipt, Name};
 
 /// One unpredictable value that the producer gave to a contract.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,6 +39,21 @@ pub enum Outcome {
     Failed,
     /// Nothing is written and nothing is charged.
     Rejected,
+}
+
+impl Outcome {
+    /// Returns the outcome of a transaction or a call that ended with `error_code`.
+    pub fn from_error_code(error_code: Option<ErrorCode>) -> Self {
+        match error_code {
+            None => Self::Executed,
+            Some(
+                ErrorCode::AllowanceExceeded
+                | ErrorCode::ArithmeticOverflow
+                | ErrorCode::AbiMismatch,
+            ) => Self::Rejected,
+            Some(_) => Self::Failed,
+        }
+    }
 }
 
 /// Why a transaction failed or was rejected. The variant index is part of the block format.
@@ -113,8 +128,8 @@ pub enum ErrorCode {
     InvalidModule,
     /// The contract's previous deployment is too recent for this module's compile cost.
     DeploymentTooSoon,
-    /// The run took far more real time than its fuel stands for. The codes from here on occur only
-    /// in protocol version 2.
+    /// The run took far more real time than its fuel stands for. The codes from here on need
+    /// protocol version 2.
     TimeExceeded {
         /// The zero-based index of the checkpoint at which the producer stopped.
         checkpoint_index: u32,
@@ -129,6 +144,8 @@ pub enum ErrorCode {
     RoleLimitExceeded,
     /// The producers, the parameters or the schedule have changed since the action was prepared.
     StaleEpochChange,
+    /// `retry_call` names a call that has succeeded or does not exist. It needs protocol version 3.
+    CallNotOwed,
 }
 
 impl ErrorCode {
@@ -170,13 +187,16 @@ pub struct Receipt {
     /// The distinct keys that the contracts accessed, except one that differs from the key
     /// accessed just before it only in its last byte.
     pub cold_key_count: u32,
-    /// The calls after a draw that failed.
+    /// The calls after a draw that failed, in protocol version 2. See [`Self::iter_failed_calls`].
     pub failed_calls: Vec<FailedCall>,
+    /// The calls after a draw, from protocol version 3 on. Their events are the last of `events`.
+    pub calls: Vec<CallReceipt>,
 }
 
 /// Format 1 starts with the tag of `error_code`, so that byte holds the format too.
 const HAS_ERROR: u8 = 1;
 const HAS_EXTENSION: u8 = 2;
+const HAS_CALLS: u8 = 4;
 
 impl BorshSerialize for Receipt {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -186,7 +206,9 @@ impl BorshSerialize for Receipt {
             self.failed_calls.len(),
         ) != (0, 0, 0);
         let error_flag = self.error_code.map_or(0, |_| HAS_ERROR);
-        (error_flag | if has_extension { HAS_EXTENSION } else { 0 }).serialize(writer)?;
+        let extension_flag = if has_extension { HAS_EXTENSION } else { 0 };
+        let calls_flag = if self.calls.is_empty() { 0 } else { HAS_CALLS };
+        (error_flag | extension_flag | calls_flag).serialize(writer)?;
         if let Some(error_code) = self.error_code {
             error_code.serialize(writer)?;
         }
@@ -195,6 +217,9 @@ impl BorshSerialize for Receipt {
         if has_extension {
             (self.resource_us, self.cold_key_count, &self.failed_calls).serialize(writer)?;
         }
+        if !self.calls.is_empty() {
+            self.calls.serialize(writer)?;
+        }
         Ok(())
     }
 }
@@ -202,7 +227,7 @@ impl BorshSerialize for Receipt {
 impl BorshDeserialize for Receipt {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let flags = u8::deserialize_reader(reader)?;
-        if flags > HAS_ERROR | HAS_EXTENSION {
+        if flags > HAS_ERROR | HAS_EXTENSION | HAS_CALLS {
             return Err(create_decode_error(format!(
                 "unsupported receipt flags {flags}"
             )));
@@ -216,6 +241,10 @@ impl BorshDeserialize for Receipt {
             0 => Default::default(),
             _ => read_extension(reader)?,
         };
+        let calls = match flags & HAS_CALLS {
+            0 => Vec::new(),
+            _ => read_extension(reader)?,
+        };
         Ok(Self {
             error_code,
             fuel,
@@ -227,6 +256,7 @@ impl BorshDeserialize for Receipt {
             resource_us,
             cold_key_count,
             failed_calls,
+            calls,
         })
     }
 }
@@ -237,15 +267,26 @@ impl Receipt {
 
     /// Returns the outcome, which the error code determines.
     pub fn outcome(&self) -> Outcome {
-        match self.error_code {
-            None => Outcome::Executed,
-            Some(
-                ErrorCode::AllowanceExceeded
-                | ErrorCode::ArithmeticOverflow
-                | ErrorCode::AbiMismatch,
-            ) => Outcome::Rejected,
-            Some(_) => Outcome::Failed,
-        }
+        Outcome::from_error_code(self.error_code)
+    }
+
+    /// Returns the calls after a draw, each with its index and its events.
+    pub fn iter_calls(&self) -> impl Iterator<Item = (u8, &CallReceipt, &[Event])> {
+        let event_counts = self.calls.iter().map(|call| usize::from(call.event_count));
+        let first_index = event_counts.fold(self.events.len(), usize::saturating_sub);
+        let mut remaining = &self.events[first_index..];
+        (self.calls.iter().zip(0..=u8::MAX)).map(move |(call, index)| {
+            let events = remaining.split_off(..usize::from(call.event_count));
+            (index, call, events.unwrap_or_default())
+        })
+    }
+
+    /// Returns the calls after a draw that did not execute, under any protocol version.
+    pub fn iter_failed_calls(&self) -> impl Iterator<Item = FailedCall> {
+        let owed_calls = (self.calls.iter().zip(0..=u8::MAX)).filter_map(|(call, index)| {
+            (call.error_code).map(|error_code| FailedCall { index, error_code })
+        });
+        self.failed_calls.iter().copied().chain(owed_calls)
     }
 
     /// Sets `error_code` and drops what only a success keeps.
@@ -254,6 +295,7 @@ impl Receipt {
         self.return_value.clear();
         self.events.clear();
         self.failed_calls.clear();
+        self.calls.clear();
     }
 
     /// Returns what entered the payer's usage window.

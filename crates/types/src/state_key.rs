@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use crate::{Hash, Name, encode};
+use crate::{CallId, Hash, Name, encode};
 
 /// The first byte of [`account`] keys.
 pub const ACCOUNT_PREFIX: u8 = 1;
@@ -19,6 +19,10 @@ pub const STORAGE_USAGE_PREFIX: u8 = 5;
 pub const EPOCH_PREFIX: u8 = 6;
 /// The first byte of [`sponsored_usage`] keys.
 pub const SPONSORED_USAGE_PREFIX: u8 = 7;
+/// The first byte of [`owed_call`] keys.
+pub const OWED_CALL_PREFIX: u8 = 8;
+/// The first byte of [`sponsored_unpaid`] keys.
+pub const SPONSORED_UNPAID_PREFIX: u8 = 9;
 
 /// Calls `visit` with the key that consists of `prefix` and `name`, without allocating.
 pub fn with_name_key<T>(prefix: u8, name: &Name, visit: impl FnOnce(&[u8]) -> T) -> T {
@@ -68,4 +72,14 @@ pub fn epoch(epoch: u64) -> Bytes {
 /// The key of the [`UsageWindow`](crate::UsageWindow) of what `sponsor` has paid for `player`.
 pub fn sponsored_usage(sponsor: &Name, player: &Name) -> Bytes {
     encode(&(SPONSORED_USAGE_PREFIX, sponsor, player)).into()
+}
+
+/// The key of an [`OwedCall`](crate::OwedCall).
+pub fn owed_call(id: &CallId) -> Bytes {
+    encode(&(OWED_CALL_PREFIX, id)).into()
+}
+
+/// The key of what the bills that `sponsor` paid for `player` left unpaid, a positive Borsh `u64`.
+pub fn sponsored_unpaid(sponsor: &Name, player: &Name) -> Bytes {
+    encode(&(SPONSORED_UNPAID_PREFIX, sponsor, player)).into()
 }

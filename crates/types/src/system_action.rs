@@ -6,8 +6,8 @@ use serde_json::Value;
 use strum::VariantNames;
 
 use crate::{
-    AccountKey, ErrorCode, Hash, Name, Parameters, Producer, PublicKey, Role, Rules, Sponsorship,
-    decimal, decode, encode,
+    AccountKey, CallId, ErrorCode, Hash, Name, Parameters, Producer, PublicKey, Role, Rules,
+    Sponsorship, decimal, decode, encode,
 };
 
 /// A system action. Its name is the variant in snake case and its arguments are the Borsh-encoded fields.
@@ -64,7 +64,7 @@ pub enum SystemAction {
         /// Whether it may deploy.
         can_deploy: bool,
     },
-    /// An account, or the operator, replaces all of the account's keys.
+    /// An account, the operator, or an account with the right to recover it replaces all of the account's keys.
     SetKeys {
         /// The account.
         account: Name,
@@ -101,7 +101,7 @@ pub enum SystemAction {
         parameters: Parameters,
     },
     /// Like `schedule_epoch`, but fails if the configuration that it was derived from has changed.
-    /// The actions from here on exist only in protocol version 2.
+    /// The actions from here on need protocol version 2.
     ChangeEpoch {
         /// See [`compute_epoch_base`](crate::compute_epoch_base).
         base: Hash,
@@ -140,6 +140,11 @@ pub enum SystemAction {
         /// The offer from now on.
         sponsorship: Option<Sponsorship>,
     },
+    /// Any account runs a call after a draw that is still owed. It needs protocol version 3.
+    RetryCall {
+        /// The call.
+        id: CallId,
+    },
 }
 
 impl SystemAction {
@@ -154,6 +159,12 @@ impl SystemAction {
     pub fn exists_under(&self, rules: &Rules) -> bool {
         (Self::VARIANTS.iter().take(rules.system_action_count))
             .any(|name| *name == <&str>::from(self))
+            && self.has_valid_fields(rules)
+    }
+
+    fn has_valid_fields(&self, rules: &Rules) -> bool {
+        rules.has_account_recovery
+            || !matches!(self, Self::SetRole { role: Some(role), .. } if role.can_recover)
     }
 
     /// Returns the transaction's `args` field.
@@ -174,7 +185,9 @@ impl SystemAction {
             .zip(0..=u8::MAX)
             .find(|(name, _)| **name == action.as_str())
             .ok_or(ErrorCode::UnknownAction)?;
-        decode(&[&[tag], args].concat()).map_err(|_| ErrorCode::InvalidArguments)
+        (decode::<Self>(&[&[tag], args].concat()).ok())
+            .filter(|action| action.has_valid_fields(rules))
+            .ok_or(ErrorCode::InvalidArguments)
     }
 
     /// Reads the arguments of `action` from JSON.

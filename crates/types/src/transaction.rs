@@ -105,6 +105,12 @@ impl Transaction {
         self.options.sponsor.unwrap_or(self.sender)
     }
 
+    /// Returns whether it runs a contract's code, as every action does except those of `system`
+    /// other than `retry_call`.
+    pub fn runs_contract(&self) -> bool {
+        self.contract != Name::SYSTEM || self.action.as_str() == "retry_call"
+    }
+
     /// Returns the id, which does not depend on the signatures.
     pub fn compute_id(&self) -> TransactionId {
         TransactionId::new(self.expiry_slot, &compute_digest(&encode(self)))

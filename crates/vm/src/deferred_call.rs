@@ -3,48 +3,99 @@
 //! A callee that could fail the transaction could cancel a loss. These calls therefore run after the
 //! action has returned, within its reservation, and a failure drops only the call's own effects.
 
-use meterchain_types::{ErrorCode, FailedCall, Name};
+use meterchain_types::{CallReceipt, DeferredCall, ErrorCode, FailedCall, Name};
 
-use crate::Halt;
 use crate::frame::Frame;
+use crate::limits::MAX_DEFERRED_ARGUMENT_BYTES;
 use crate::session::Session;
+use crate::{Halt, to_fault};
 
-pub(crate) struct DeferredCall {
-    pub contract: Name,
-    pub action: String,
-    pub args: Vec<u8>,
+/// The action of `system`, which has no code, that stands for a call with an invalid name.
+const INVALID_ACTION: &str = "invalid_name";
+
+pub(crate) struct QueuedCall {
+    contract: Name,
+    action: String,
+    args: Vec<u8>,
 }
 
 impl Session<'_> {
+    /// Adds a call that runs once the action has returned.
+    pub fn queue_call(&mut self, contract: &[u8], action: &[u8], args: &[u8]) -> Result<(), Halt> {
+        let contract = Name::from_bytes(contract).map_err(|_| ErrorCode::UnknownContract);
+        let (contract, action) = if self.call.rules.has_isolated_draws {
+            let queued_bytes = self.deferred_calls.iter().map(|call| call.args.len());
+            if queued_bytes.fold(args.len(), usize::saturating_add) > MAX_DEFERRED_ARGUMENT_BYTES {
+                return Err(ErrorCode::CallAfterDraw.into());
+            }
+            // A name can be the player's input, so an invalid one must fail only this call.
+            match (contract, Name::from_bytes(action)) {
+                (Ok(contract), Ok(action)) => (contract, action.as_str().to_owned()),
+                _ => (Name::SYSTEM, INVALID_ACTION.to_owned()),
+            }
+        } else {
+            let action = str::from_utf8(action).map_err(|_| ErrorCode::UnknownAction);
+            (contract?, action?.to_owned())
+        };
+        self.deferred_calls.push(QueuedCall {
+            contract,
+            action,
+            args: args.to_vec(),
+        });
+        Ok(())
+    }
+
     /// Runs the deferred calls in order. An error is a failure of the whole transaction.
     pub fn run_deferred_calls(&mut self) -> Result<(), Halt> {
-        for (call, index) in std::mem::take(&mut self.deferred_calls)
-            .iter()
-            .zip(0..=u8::MAX)
-        {
+        let calls = std::mem::take(&mut self.deferred_calls);
+        for (call, index) in calls.into_iter().zip(0..=u8::MAX) {
             self.host.begin_deferred_call()?;
-            let event_count = self.events.len();
-            let result = self.run_deferred_call(call);
-            match result.and_then(|()| self.host.commit_deferred_call()) {
-                Ok(()) => {}
+            let (event_count, event_bytes) = (self.events.len(), self.event_bytes);
+            let start_fuel = self.get_fuel();
+            let result = self.run_deferred_call(&call);
+            let error_code = match result.and_then(|()| self.host.commit_deferred_call()) {
+                Ok(()) => None,
                 Err(Halt::Outcome(error_code)) => {
                     self.host.revert_deferred_call();
                     self.events.truncate(event_count);
-                    self.failed_calls.push(FailedCall { index, error_code });
+                    Some(error_code)
                 }
                 Err(fault @ Halt::Fault(_)) => return Err(fault),
+            };
+            if !self.call.rules.has_isolated_draws {
+                (self.failed_calls)
+                    .extend(error_code.map(|error_code| FailedCall { index, error_code }));
+                continue;
             }
+            if error_code.is_some() {
+                self.event_bytes = event_bytes;
+            }
+            let added_event_count = self.events.len().abs_diff(event_count);
+            self.call_receipts.push(CallReceipt {
+                call: DeferredCall {
+                    contract: call.contract,
+                    action: call.action.parse().map_err(to_fault)?,
+                    args: call.args,
+                },
+                error_code,
+                fuel: self.get_fuel().abs_diff(start_fuel),
+                event_count: added_event_count.try_into().map_err(to_fault)?,
+            });
         }
         Ok(())
     }
 
-    fn run_deferred_call(&mut self, call: &DeferredCall) -> Result<(), Halt> {
+    fn run_deferred_call(&mut self, call: &QueuedCall) -> Result<(), Halt> {
         if call.contract == *self.call.contract {
             return Err(ErrorCode::ReentrantCall.into());
         }
         self.callers.clear();
         self.callers.push(*self.call.contract);
         self.run_within_reservation(|session| {
+            if session.call.rules.has_isolated_draws {
+                // A producer that is out of time ends the call here, before it loads any code.
+                session.host.check_meter(session.get_fuel())?;
+            }
             Frame::new(session, &call.contract, &call.args)
                 .run_action(&call.action)
                 .map(drop)

@@ -8,7 +8,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use meterchain_types::{ErrorCode, Event, FuelCost, FuelSchedule, Hash, Name};
 
-use crate::deferred_call::DeferredCall;
 use crate::limits::*;
 use crate::session::Session;
 use crate::{Halt, ScanDirection, debug_log, to_fault, to_usize};
@@ -245,26 +244,7 @@ impl Frame<'_, '_> {
     }
 
     pub fn reserve_fuel(&mut self, memory: GuestMemory<'_>, fuel: u64) -> Result<(), Halt> {
-        let total_fuel = self
-            .session
-            .get_fuel()
-            .checked_add(fuel)
-            // A deferred call that reserved more could make the leader abandon the run after a loss.
-            .filter(|total_fuel| *total_fuel <= self.session.fuel_limit)
-            .ok_or(ErrorCode::ReservationExceeded)?;
-        // No producer may stop a run within its reservation, so that must be unable to take long.
-        if let Some(rules) = &self.session.call.rules.engine.time
-            && memory.0.len() / PAGE_BYTES > to_usize(rules.small_memory_pages)
-            && total_fuel > rules.large_memory.reserved
-        {
-            return Err(ErrorCode::ReservationExceeded.into());
-        }
-        self.session.host.check_reservation(total_fuel)?;
-        // Only the contract that draws knows how much it needs afterwards.
-        if self.session.callers.is_empty() {
-            self.session.reserved_fuel = self.session.reserved_fuel.max(Some(total_fuel));
-        }
-        Ok(())
+        (self.session).reserve_fuel(fuel, memory.0.len() / PAGE_BYTES)
     }
 
     pub fn draw_random(
@@ -281,6 +261,7 @@ impl Frame<'_, '_> {
         if self.session.reserved_fuel.is_none() {
             return Err(ErrorCode::DrawWithoutReservation.into());
         }
+        self.session.prepare_draw(memory.0.len() / PAGE_BYTES)?;
         let output = memory.into_slice(DRAW.check_range(output, length)?)?;
         self.session.count_input()?;
         self.charge_cost(self.session.prices.draw, output.len())?;
@@ -423,7 +404,8 @@ impl Frame<'_, '_> {
         data: u32,
         data_len: u32,
     ) -> Result<(), Halt> {
-        if self.session.events.len() >= self.session.call.rules.engine.max_events {
+        let event_count = (self.session.events.len()).abs_diff(self.session.first_event_index);
+        if event_count >= self.session.call.rules.engine.max_events {
             return Err(ErrorCode::EventLimitExceeded.into());
         }
         let name = memory.read_bytes(name, name_len, EVENT_NAME)?;
@@ -482,18 +464,13 @@ impl Frame<'_, '_> {
             .saturating_add(action.len())
             .saturating_add(args.len());
         self.charge_cost(self.session.prices.call_contract, byte_count)?;
-        let contract = Name::from_bytes(contract).map_err(|_| ErrorCode::UnknownContract)?;
-        let action = str::from_utf8(action).map_err(|_| ErrorCode::UnknownAction)?;
         if is_deferred {
-            self.session.deferred_calls.push(DeferredCall {
-                contract,
-                action: action.to_owned(),
-                args: args.to_vec(),
-            });
+            self.session.queue_call(contract, action, args)?;
             self.call_result.clear();
             return Ok(0);
         }
-
+        let contract = Name::from_bytes(contract).map_err(|_| ErrorCode::UnknownContract)?;
+        let action = str::from_utf8(action).map_err(|_| ErrorCode::UnknownAction)?;
         self.session.callers.push(*self.contract);
         if self.session.callers.contains(&contract) {
             return Err(ErrorCode::ReentrantCall.into());

@@ -1,7 +1,7 @@
 //! The boundary between the engine and the chain.
 
 use bytes::Bytes;
-use meterchain_types::{ErrorCode, Event, FailedCall, Hash, LocalFault, Name, Rules};
+use meterchain_types::{CallReceipt, ErrorCode, Event, FailedCall, Hash, LocalFault, Name, Rules};
 
 use crate::{LogEntry, ModuleSize};
 
@@ -12,6 +12,8 @@ pub struct Call<'a> {
     pub rules: &'static Rules,
     /// The account that signed the transaction.
     pub sender: &'a Name,
+    /// The debtor, if this is the retry of an owed call.
+    pub caller: Option<&'a Name>,
     /// The contract to run.
     pub contract: &'a Name,
     /// The exported function to run.
@@ -37,14 +39,20 @@ pub struct Execution {
     pub fuel: u64,
     /// The events of all contracts in emission order; empty if `result` is an error.
     pub events: Vec<Event>,
-    /// The calls after a draw that failed; empty if `result` is an error.
+    /// See [`Receipt::failed_calls`](meterchain_types::Receipt); empty if `result` is an error.
     pub failed_calls: Vec<FailedCall>,
+    /// See [`Receipt::calls`](meterchain_types::Receipt); empty if `result` is an error.
+    pub calls: Vec<CallReceipt>,
+    /// The number of events that precede the first draw, where the limits start anew there.
+    pub event_count_before_draw: usize,
     /// The contracts' messages, also after a failure.
     pub logs: Vec<LogEntry>,
     /// Whether the contract drew random bytes.
     pub has_drawn: bool,
     /// The highest total fuel covered by a `reserve_fuel` call, if there was one.
     pub reserved_fuel: Option<u64>,
+    /// What [`Host::extend_reservation`] added, which `reserved_fuel` does not include.
+    pub extension_fuel: u64,
 }
 
 /// A row's value. A usual one needs no allocation.
@@ -142,6 +150,9 @@ pub trait Host {
     /// Fails with `reservation_exceeded` unless `max_cpu_us` covers `total_fuel`.
     /// `total_fuel` is the fuel used plus the amount that the contract reserves.
     fn check_reservation(&mut self, total_fuel: u64) -> Result<(), Halt>;
+
+    /// Adds `fuel` to the reservation, for the first page that the action adds after a draw.
+    fn extend_reservation(&mut self, fuel: u64);
 
     /// Records or replays one draw that fills `output`.
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt>;

@@ -23,6 +23,7 @@ mod contract;
 mod counter;
 pub mod debug_log;
 mod deferred_call;
+mod draw;
 mod engine;
 mod frame;
 pub mod fuel;

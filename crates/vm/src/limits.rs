@@ -67,3 +67,5 @@ pub const MAX_EVENT_DATA_BYTES: usize = 4096;
 pub const MAX_INPUTS: usize = 256;
 /// Length of one draw.
 pub const MAX_DRAW_BYTES: usize = 256;
+/// Length of the arguments of all calls after a draw, from protocol version 3 on.
+pub const MAX_DEFERRED_ARGUMENT_BYTES: usize = 64 * 1024;

@@ -1,9 +1,9 @@
 //! The state that all contracts of one transaction share.
 
-use meterchain_types::{ErrorCode, Event, FailedCall, FuelSchedule, LocalFault, Name};
+use meterchain_types::{CallReceipt, ErrorCode, Event, FailedCall, FuelSchedule, LocalFault, Name};
 
 use crate::counter::{Counter, STACK_OVERFLOW_BIT};
-use crate::deferred_call::DeferredCall;
+use crate::deferred_call::QueuedCall;
 use crate::fuel::CHECKPOINT_INTERVAL;
 use crate::limits::{MAX_INPUTS, WARM_CONTRACT_COUNT};
 use crate::{Call, Engine, Execution, Halt, Host, LogEntry, to_fault, to_usize};
@@ -18,17 +18,28 @@ pub(crate) struct Session<'a> {
     /// The contracts that nested calls entered last, least recent first.
     recent_callees: Vec<Name>,
     pub events: Vec<Event>,
-    /// The data of all events, those of failed deferred calls included.
+    /// The index of the first event that counts against the limits.
+    pub first_event_index: usize,
+    /// The data of the events that count against the limits.
     pub event_bytes: usize,
     pub logs: Vec<LogEntry>,
     pub has_drawn: bool,
     pub reserved_fuel: Option<u64>,
+    /// The largest argument of the top-level contract's `reserve_fuel` calls.
+    pub requested_fuel: u64,
+    /// The part of `reserved_fuel` that pays for a page of memory after the draw.
+    pub extension_fuel: u64,
+    /// The pages that the top-level contract has added to its memory.
+    pub grown_page_count: u64,
+    /// Whether those outnumber the pages that it can still add.
+    pub has_used_half_of_memory: bool,
     is_meter_paused: bool,
-    pub deferred_calls: Vec<DeferredCall>,
+    pub deferred_calls: Vec<QueuedCall>,
+    pub call_receipts: Vec<CallReceipt>,
     pub failed_calls: Vec<FailedCall>,
     /// The total fuel above which a deferred call fails.
     pub fuel_limit: u64,
-    remaining_input_count: usize,
+    pub remaining_input_count: usize,
     stack_units: i64,
     /// Total fuel when the host last had control.
     fuel: u64,
@@ -42,15 +53,21 @@ impl<'a> Session<'a> {
             engine,
             host,
             call,
-            callers: Vec::new(),
+            callers: Vec::from_iter(call.caller.copied()),
             prices: &call.rules.engine.fuel,
             recent_callees: Vec::new(),
             events: Vec::new(),
+            first_event_index: 0,
             event_bytes: 0,
             logs: Vec::new(),
             has_drawn: false,
             reserved_fuel: None,
+            requested_fuel: 0,
+            extension_fuel: 0,
+            grown_page_count: 0,
+            has_used_half_of_memory: false,
             deferred_calls: Vec::new(),
+            call_receipts: Vec::new(),
             failed_calls: Vec::new(),
             fuel_limit: u64::MAX,
             is_meter_paused: false,
@@ -167,8 +184,11 @@ impl<'a> Session<'a> {
         }
         self.set_counter(counter)?;
         if page_count > 0 {
-            self.charge_fuel(self.prices.grow_memory.compute_fuel(to_usize(page_count)))?;
-            self.record_memory_size(previous_pages.saturating_add(page_count.into()));
+            let fuel = self.prices.grow_memory.compute_fuel(to_usize(page_count));
+            let total_pages = previous_pages.saturating_add(page_count.into());
+            self.prepare_growth(page_count.into(), maximum_pages.abs_diff(total_pages));
+            self.charge_fuel(fuel)?;
+            self.record_memory_size(total_pages);
         }
         let previous_pages = i32::try_from(previous_pages).map_err(to_fault)?;
         Ok((previous_pages, self.get_counter()?))
@@ -232,9 +252,12 @@ impl<'a> Session<'a> {
     }
 
     pub fn into_execution(self, result: Result<Vec<u8>, Halt>) -> Result<Execution, LocalFault> {
-        let (result, events, failed_calls) = match result {
-            Ok(return_value) => (Ok(return_value), self.events, self.failed_calls),
-            Err(Halt::Outcome(code)) => (Err(code), Vec::new(), Vec::new()),
+        let (result, (events, failed_calls, calls)) = match result {
+            Ok(value) => (
+                Ok(value),
+                (self.events, self.failed_calls, self.call_receipts),
+            ),
+            Err(Halt::Outcome(code)) => (Err(code), Default::default()),
             Err(Halt::Fault(fault)) => return Err(fault),
         };
         Ok(Execution {
@@ -242,9 +265,12 @@ impl<'a> Session<'a> {
             fuel: self.fuel,
             events,
             failed_calls,
+            calls,
+            extension_fuel: self.extension_fuel,
+            event_count_before_draw: self.first_event_index,
             logs: self.logs,
             has_drawn: self.has_drawn,
-            reserved_fuel: self.reserved_fuel,
+            reserved_fuel: (self.reserved_fuel).map(|fuel| fuel.abs_diff(self.extension_fuel)),
         })
     }
 }

@@ -2,9 +2,9 @@
 
 use meterchain_metering::window::{WindowOverflow, compute_usage};
 use meterchain_state::StateReader;
-use meterchain_types::{Account, LocalFault, Name, Transaction, UsageWindow};
+use meterchain_types::{Account, LocalFault, Name, Rules, Transaction, UsageWindow};
 
-use crate::records::{read_account, read_sponsored_usage};
+use crate::records::{read_account, read_sponsored_unpaid_us, read_sponsored_usage};
 
 /// The usage windows that a transaction is charged to.
 pub(crate) struct PayerWindows {
@@ -66,4 +66,19 @@ pub(crate) fn compute_available_us(
     slot: u64,
 ) -> Result<u64, WindowOverflow> {
     windows.map_or(Ok(0), |windows| windows.compute_available_us(slot))
+}
+
+/// Returns what a sponsored `transaction` collects in place of its sender's `unpaid_us`, if `rules`
+/// keep the two apart.
+pub(crate) fn find_sponsored_unpaid_us(
+    rules: &Rules,
+    state: &impl StateReader,
+    transaction: &Transaction,
+) -> Result<Option<u64>, LocalFault> {
+    (transaction
+        .options
+        .sponsor
+        .filter(|_| rules.has_sponsored_unpaid))
+    .map(|sponsor| read_sponsored_unpaid_us(state, &sponsor, &transaction.sender))
+    .transpose()
 }

@@ -12,7 +12,7 @@ use meterchain_vm::{Halt, Host, ModuleSize, RowValue, ScanDirection};
 use super::Environment;
 use super::meter::Meter;
 use super::resources::{AccessedKeys, EnteredModules, KeyAccess};
-use super::settlement::check_quota;
+use super::settlement::{StorageDeltas, check_quota};
 use crate::records;
 use crate::transaction_state::TransactionState;
 use crate::versioned_map::KeyId;
@@ -21,10 +21,12 @@ pub(super) struct TransactionHost<'a, 'block, S: InputSource> {
     pub environment: &'a Environment<'a>,
     pub state: &'a mut TransactionState<'block>,
     pub meter: Meter<S>,
-    pub storage_deltas: &'a mut BTreeMap<Name, i64>,
+    /// The contract that the transaction calls.
+    pub contract: Name,
+    pub storage_deltas: &'a mut StorageDeltas,
     pub accessed_keys: AccessedKeys,
     pub entered_modules: EnteredModules,
-    /// `storage_deltas` at the start of the current deferred call.
+    /// The total storage deltas at the start of the current deferred call.
     pub saved_storage_deltas: BTreeMap<Name, i64>,
 }
 
@@ -51,10 +53,17 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
         Ok(id)
     }
 
-    /// Checks now what settling checks later, where a failure would cancel the draw.
+    /// Checks now what settling would check later, where a failure would cancel the draw.
     fn check_quotas(&self) -> Result<(), Halt> {
-        (self.storage_deltas.iter().filter(|(_, delta)| **delta > 0))
-            .try_for_each(|(contract, delta)| check_quota(self.state, contract, *delta).map(drop))
+        let has_isolated_draws = self.environment.rules.has_isolated_draws;
+        for (contract, &delta) in &self.storage_deltas.total {
+            let previous_delta = self.saved_storage_deltas.get(contract).copied();
+            let is_changed_by_call = delta > previous_delta.unwrap_or(0);
+            if delta > 0 && (is_changed_by_call || !has_isolated_draws) {
+                check_quota(self.state, contract, delta)?;
+            }
+        }
+        Ok(())
     }
 
     fn write_row(
@@ -75,6 +84,18 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
             map,
         ));
         self.meter.count_written_bytes(value_bytes)?;
+        self.replace_counted_value(contract, id, row_key, value)?;
+        self.finish_access(())
+    }
+
+    /// Writes `value` under `id`, and counts it with `row_key` against the quota of `contract`.
+    pub fn replace_counted_value(
+        &mut self,
+        contract: &Name,
+        id: KeyId,
+        row_key: &[u8],
+        value: Option<&[u8]>,
+    ) -> Result<(), Halt> {
         let old_length = self.state.replace_value(id, value)?;
         let compute_bytes = |length: Option<usize>| {
             length
@@ -88,13 +109,13 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
             compute_bytes(value.map(<[u8]>::len))?,
         );
         if old_bytes != new_bytes {
-            let total = self.storage_deltas.entry(*contract).or_default();
+            let total = self.storage_deltas.total.entry(*contract).or_default();
             *total = new_bytes
                 .checked_signed_diff(old_bytes)
                 .and_then(|delta| total.checked_add(delta))
                 .ok_or(ErrorCode::ArithmeticOverflow)?;
         }
-        self.finish_access(())
+        Ok(())
     }
 }
 
@@ -120,7 +141,8 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
 
     fn record_module(&mut self, code_hash: &Hash, size: ModuleSize) -> Result<(), Halt> {
         if self.entered_modules.record_entry(code_hash) {
-            self.meter.count_module(size)?;
+            self.meter
+                .count_module(size, self.storage_deltas.has_drawn())?;
         }
         Ok(())
     }
@@ -213,7 +235,14 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
         Ok(self.meter.check_reservation(total_fuel)?)
     }
 
+    fn extend_reservation(&mut self, fuel: u64) {
+        self.meter.extend_reservation(fuel);
+    }
+
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt> {
+        if self.environment.rules.has_isolated_draws {
+            self.storage_deltas.record_draw();
+        }
         self.meter
             .read_source(|source| source.draw_random(output))?;
         Ok(self.meter.count_input(get_encoded_length(output))?)
@@ -221,12 +250,17 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
 
     fn begin_deferred_call(&mut self) -> Result<(), Halt> {
         self.meter.check_source()?;
-        if let Some(guard) = &mut self.meter.stop_guard {
-            guard.begin_deferred_calls();
+        if self.environment.rules.has_isolated_draws {
+            // A later failure would drop the calls' receipts, which replay needs for their stops.
+            (self.storage_deltas).check_before_draw(self.state, &self.contract)?;
+        } else {
+            if let Some(guard) = &mut self.meter.stop_guard {
+                guard.begin_deferred_calls();
+            }
+            // Otherwise a callee could free its storage only after a win.
+            self.check_quotas()?;
         }
-        // Otherwise a callee could free its storage only after a win.
-        self.check_quotas()?;
-        self.saved_storage_deltas.clone_from(self.storage_deltas);
+        (self.saved_storage_deltas).clone_from(&self.storage_deltas.total);
         self.state.create_savepoint();
         Ok(())
     }
@@ -236,7 +270,10 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
     }
 
     fn revert_deferred_call(&mut self) {
-        std::mem::swap(self.storage_deltas, &mut self.saved_storage_deltas);
+        std::mem::swap(
+            &mut self.storage_deltas.total,
+            &mut self.saved_storage_deltas,
+        );
         self.state.revert_to_savepoint();
     }
 }

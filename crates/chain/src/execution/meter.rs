@@ -118,16 +118,24 @@ impl<S: InputSource> Meter<S> {
         Ok(())
     }
 
-    /// Counts a module that the transaction enters for the first time. No module is entered after a
-    /// draw under the rules that price it, so a reservation does not defer this charge.
-    pub fn count_module(&mut self, size: ModuleSize) -> Result<(), ErrorCode> {
+    /// Counts a module that the transaction enters for the first time. A reservation defers this charge
+    /// only if the run `has_drawn`, where the sender's `max_cpu_us` must not decide a call's outcome.
+    pub fn count_module(&mut self, size: ModuleSize, has_drawn: bool) -> Result<(), ErrorCode> {
         if let Some(resources) = &mut self.resources
             && resources.add_module(size)
+            && !has_drawn
             && resources.compute_charge_us() > self.max_cpu_us
         {
             return Err(ErrorCode::ResourcesExceeded);
         }
         Ok(())
+    }
+
+    /// Counts a cold key of the node's own, which cannot fail the run.
+    pub fn record_cold_key(&mut self) {
+        self.resources
+            .iter_mut()
+            .for_each(ResourceCounter::add_cold_key);
     }
 
     /// Counts an entry of the input log whose value has `value_bytes` bytes.
@@ -194,12 +202,21 @@ impl<S: InputSource> Meter<S> {
         self.read_source(|source| source.record_reservation(total_fuel))
     }
 
+    /// `max_cpu_us` is not checked, so the fuel is charged as a resource, which can stay unpaid.
+    pub fn extend_reservation(&mut self, fuel: u64) {
+        self.reserved_fuel = self.reserved_fuel.saturating_add(fuel);
+        if let Some(resources) = &mut self.resources {
+            resources.add_growth(self.band, fuel);
+        }
+    }
+
     /// Runs the exit checkpoint, where `cpu_exceeded` takes precedence over the action's result.
     pub fn into_receipt(mut self, execution: Execution) -> Result<Receipt, S::Error> {
         let mut receipt = Receipt {
             fuel: execution.fuel,
             events: execution.events,
             failed_calls: execution.failed_calls,
+            calls: execution.calls,
             ..Receipt::default()
         };
         match execution.result {
@@ -249,5 +266,6 @@ fn count_output_bytes(receipt: &Receipt) -> usize {
     (error_bytes.chain([receipt.return_value.len()]))
         .chain(receipt.events.iter().map(get_encoded_length))
         .chain(receipt.failed_calls.iter().map(get_encoded_length))
+        .chain((!receipt.calls.is_empty()).then(|| get_encoded_length(&receipt.calls)))
         .fold(0, usize::saturating_add)
 }

@@ -8,6 +8,8 @@
 mod allowance;
 mod host;
 mod meter;
+mod owed_call;
+mod required_cost;
 mod resources;
 mod settlement;
 mod stop_guard;
@@ -20,16 +22,18 @@ use meterchain_metering::window::WindowOverflow;
 use meterchain_metering::{FuelBand, InputSource};
 use meterchain_state::{StateReader, WriteSet};
 use meterchain_types::{
-    Account, EpochConfig, ErrorCode, LocalFault, Name, Receipt, Rules, SignedTransaction,
+    Account, EpochConfig, ErrorCode, LocalFault, Name, Receipt, ResourceCost, Rules,
+    SignedTransaction, Transaction,
 };
-use meterchain_vm::{Call, Engine, Execution, Host, LogEntry};
+use meterchain_vm::{Call, Engine, Execution, Halt, Host, LogEntry};
 use parking_lot::Mutex;
 
-pub(crate) use self::allowance::{PayerWindows, compute_available_us};
+pub(crate) use self::allowance::{PayerWindows, compute_available_us, find_sponsored_unpaid_us};
 use self::host::TransactionHost;
 use self::meter::Meter;
+use self::required_cost::{compute_required_cost, describe_draw};
 pub(crate) use self::resources::ResourceCounter;
-use self::settlement::Settlement;
+use self::settlement::{Settlement, StorageDeltas};
 use self::stop_guard::StopGuard;
 pub(crate) use self::system::create_account;
 use crate::RecentHistory;
@@ -69,6 +73,11 @@ pub fn compute_transaction_fuel(rules: &Rules, transaction: &SignedTransaction) 
     (rules.engine.fuel.transaction).compute_fuel(transaction.as_bytes().len())
 }
 
+/// Returns whether `transaction` can loop, so that it has the limits of a contract call.
+pub(crate) fn is_interruptible(rules: &Rules, transaction: &Transaction) -> bool {
+    transaction.contract != Name::SYSTEM || rules.has_isolated_draws && transaction.runs_contract()
+}
+
 /// What is equal for all transactions of one block.
 #[derive(Clone, Copy)]
 pub struct Environment<'a> {
@@ -95,6 +104,9 @@ pub struct TransactionOutput<W = WriteSet> {
     pub writes: W,
     /// The highest total fuel that the top-level contract reserved.
     pub reserved_fuel: Option<u64>,
+    /// What a block must have left for this transaction. It does not depend on what was drawn, so
+    /// leaving out a transaction that does not fit cancels wins and losses alike.
+    pub required_cost: ResourceCost,
     /// The contracts' debug messages. They are not collected while a block is built or replayed.
     pub logs: Vec<LogEntry>,
 }
@@ -120,6 +132,7 @@ impl From<ExecutionError<Infallible>> for LocalFault {
 pub(crate) struct TransactionRun {
     receipt: Receipt,
     reserved_fuel: Option<u64>,
+    required_cost: ResourceCost,
     allowance_verdict: Result<(), ErrorCode>,
     deferred_settlement: Option<Box<Settlement>>,
 }
@@ -153,6 +166,7 @@ impl TransactionRun {
             receipt: self.receipt,
             writes: state.writes,
             reserved_fuel: self.reserved_fuel,
+            required_cost: self.required_cost,
             logs: Vec::new(),
         })
     }
@@ -217,6 +231,7 @@ pub fn execute_with_allowance<S: InputSource>(
         receipt: output.receipt,
         writes: writes.to_write_set(),
         reserved_fuel: output.reserved_fuel,
+        required_cost: output.required_cost,
         logs: runner.logs.into_inner(),
     })
 }
@@ -260,7 +275,8 @@ pub(crate) fn run_with_allowance<S: InputSource>(
     available_us: Result<u64, WindowOverflow>,
     source: S,
 ) -> Result<TransactionRun, ExecutionError<S::Error>> {
-    let mut storage_deltas = BTreeMap::new();
+    let mut storage_deltas = StorageDeltas::default();
+    let sponsored_unpaid_us = find_sponsored_unpaid_us(environment.rules, state, transaction)?;
     let allowance_verdict = check_allowance(available_us, transaction);
     let verdict = match allowance_verdict {
         Ok(()) if !has_matching_abi(state, transaction, environment.slot)? => {
@@ -268,13 +284,13 @@ pub(crate) fn run_with_allowance<S: InputSource>(
         }
         verdict => verdict,
     };
-    let (mut receipt, reserved_fuel) = match verdict {
+    let (mut receipt, reserved_fuel, required_cost) = match verdict {
         Ok(()) => run_action(
             environment,
             state,
             &mut storage_deltas,
             transaction,
-            sender.unpaid_us,
+            sponsored_unpaid_us.unwrap_or(sender.unpaid_us),
             source,
         )?,
         Err(code) => {
@@ -284,7 +300,9 @@ pub(crate) fn run_with_allowance<S: InputSource>(
                 inputs: source.into_inputs().map_err(ExecutionError::Input)?,
                 ..Receipt::default()
             };
-            (receipt, None)
+            let required_cost =
+                compute_required_cost(environment.rules, transaction, &receipt, None);
+            (receipt, None, required_cost)
         }
     };
     let settlement = Settlement {
@@ -292,9 +310,11 @@ pub(crate) fn run_with_allowance<S: InputSource>(
         sender_name: transaction.sender,
         sender,
         sponsor_name: transaction.options.sponsor,
+        sponsored_unpaid_us,
+        contract: transaction.contract,
         storage_deltas,
     };
-    let deferred_settlement = if settlement.has_shared_write() {
+    let deferred_settlement = if settlement.has_shared_record() {
         Some(Box::new(settlement))
     } else {
         settlement.apply_to(state, &mut receipt)?;
@@ -303,6 +323,7 @@ pub(crate) fn run_with_allowance<S: InputSource>(
     Ok(TransactionRun {
         receipt,
         reserved_fuel,
+        required_cost,
         allowance_verdict,
         deferred_settlement,
     })
@@ -320,18 +341,19 @@ pub(crate) fn check_allowance(
     Ok(())
 }
 
-/// Returns the unsettled receipt and the reserved fuel.
+/// Returns the unsettled receipt, the reserved fuel and the required cost.
 fn run_action<S: InputSource>(
     environment: &Environment<'_>,
     state: &mut TransactionState<'_>,
-    storage_deltas: &mut BTreeMap<Name, i64>,
+    storage_deltas: &mut StorageDeltas,
     transaction: &SignedTransaction,
     unpaid_us: u64,
     source: S,
-) -> Result<(Receipt, Option<u64>), ExecutionError<S::Error>> {
+) -> Result<(Receipt, Option<u64>, ResourceCost), ExecutionError<S::Error>> {
     let call = Call {
         rules: environment.rules,
         sender: &transaction.sender,
+        caller: None,
         contract: &transaction.contract,
         action: transaction.action.as_str(),
         args: &transaction.args,
@@ -341,8 +363,8 @@ fn run_action<S: InputSource>(
         collects_logs: false,
     };
     let is_system = transaction.contract == Name::SYSTEM;
-    // No system action can loop.
-    let time_rules = (environment.rules.engine.time.as_ref()).filter(|_| !is_system);
+    let time_rules = (environment.rules.engine.time.as_ref())
+        .filter(|_| is_interruptible(environment.rules, transaction));
     let meter = Meter::start(
         source,
         FuelBand::new(&environment.epoch.parameters),
@@ -356,20 +378,31 @@ fn run_action<S: InputSource>(
         environment,
         state,
         meter,
+        contract: transaction.contract,
         storage_deltas,
         accessed_keys: Default::default(),
         entered_modules: Default::default(),
         saved_storage_deltas: BTreeMap::new(),
     };
-    let execution = if is_system {
+    let mut execution = if is_system {
         system::run_system_action(&mut host, transaction, call.initial_fuel)?
     } else {
         environment.runner.run_call(&mut host, call)?
     };
+    match host.store_owed_calls(transaction, &execution.calls) {
+        Ok(()) => {}
+        Err(Halt::Outcome(code)) => {
+            execution.result = Err(code);
+            (execution.events, execution.calls) = Default::default();
+        }
+        Err(Halt::Fault(fault)) => return Err(fault.into()),
+    }
     let reserved_fuel = execution.reserved_fuel;
+    let draw = describe_draw(&execution);
     let receipt = host
         .meter
         .into_receipt(execution)
         .map_err(ExecutionError::Input)?;
-    Ok((receipt, reserved_fuel))
+    let required_cost = compute_required_cost(environment.rules, transaction, &receipt, draw);
+    Ok((receipt, reserved_fuel, required_cost))
 }

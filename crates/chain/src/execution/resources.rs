@@ -103,6 +103,8 @@ pub(crate) struct ResourceCounter {
     path_ns: u64,
     module_byte_count: u64,
     instance_item_count: u64,
+    /// For the memory that the action grew after a draw, which its reservation did not cover.
+    growth_us: u64,
 }
 
 fn to_u64(count: usize) -> u64 {
@@ -127,6 +129,7 @@ impl ResourceCounter {
             path_ns: 0,
             module_byte_count: 0,
             instance_item_count: 0,
+            growth_us: 0,
             compile_us: compiled_bytes.saturating_mul(rules.compile_us_per_byte),
         }
     }
@@ -168,6 +171,11 @@ impl ResourceCounter {
         )
     }
 
+    pub fn add_growth(&mut self, band: FuelBand, fuel: u64) {
+        let charge_us = band.compute_reservation_us(fuel, fuel);
+        self.growth_us = self.growth_us.saturating_add(charge_us);
+    }
+
     pub fn record_compilation(&mut self, estimated_us: u64) {
         let charge_us = estimated_us.checked_div(self.rules.compile_estimate_divisor);
         self.compile_us = self.compile_us.max(charge_us.unwrap_or(0));
@@ -186,6 +194,7 @@ impl ResourceCounter {
             .fold(self.path_ns, u64::saturating_add))
         .div_ceil(1_000)
         .saturating_add(self.compile_us)
+        .saturating_add(self.growth_us)
     }
 
     pub fn compute_reservation_us(&self, band: FuelBand, total_fuel: u64) -> u64 {

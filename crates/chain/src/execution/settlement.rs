@@ -7,8 +7,59 @@ use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key};
 use meterchain_types::{Account, ErrorCode, LocalFault, Name, Outcome, Receipt, state_key};
 use meterchain_vm::Halt;
 
-use crate::records::{decode_record, read_account, read_sponsored_usage, read_storage_usage};
+use crate::records::{
+    decode_record, read_account, read_sponsored_usage, read_storage_quota, read_storage_usage,
+};
 use crate::transaction_state::TransactionState;
+
+/// The changes in the bytes that count against each contract's quota.
+#[derive(Default)]
+pub(super) struct StorageDeltas {
+    pub total: BTreeMap<Name, i64>,
+    /// `total` at the first draw. The quotas then apply only to this, which no draw has influenced.
+    before_draw: Option<BTreeMap<Name, i64>>,
+}
+
+impl StorageDeltas {
+    pub fn has_drawn(&self) -> bool {
+        self.before_draw.is_some()
+    }
+
+    pub fn record_draw(&mut self) {
+        self.before_draw.get_or_insert_with(|| self.total.clone());
+    }
+
+    /// Checks the quotas as of the first draw, if there was one. `drawer` is the contract that drew.
+    pub fn check_before_draw(
+        &self,
+        state: &TransactionState<'_>,
+        drawer: &Name,
+    ) -> Result<(), Halt> {
+        let Some(deltas) = &self.before_draw else {
+            return Ok(());
+        };
+        // A contract can pass its quota after a draw, and then makes no further draws.
+        check_quota(state, drawer, deltas.get(drawer).copied().unwrap_or(0))?;
+        (deltas
+            .iter()
+            .filter(|(contract, delta)| **delta > 0 && *contract != drawer))
+        .try_for_each(|(contract, delta)| check_quota(state, contract, *delta).map(drop))
+    }
+
+    fn apply_to(&self, state: &mut TransactionState<'_>, top_contract: &Name) -> Result<(), Halt> {
+        self.check_before_draw(state, top_contract)?;
+        for (contract, &delta) in self.total.iter().filter(|(_, delta)| **delta != 0) {
+            // A contract that is over its quota can still run actions that do not increase its usage.
+            let usage_bytes = if delta > 0 && self.before_draw.is_none() {
+                check_quota(state, contract, delta)?
+            } else {
+                compute_usage_bytes(state, contract, delta)?
+            };
+            state.write_record(&state_key::storage_usage(contract), &usage_bytes)?;
+        }
+        Ok(())
+    }
+}
 
 /// What settling a transaction needs besides its receipt and its state.
 pub(super) struct Settlement {
@@ -16,14 +67,17 @@ pub(super) struct Settlement {
     pub sender_name: Name,
     pub sender: Account,
     pub sponsor_name: Option<Name>,
-    /// The change in the bytes that count against each contract's quota.
-    pub storage_deltas: BTreeMap<Name, i64>,
+    /// What the sponsor's earlier bills left unpaid, under rules that keep it apart from the sender's.
+    pub sponsored_unpaid_us: Option<u64>,
+    pub contract: Name,
+    pub storage_deltas: StorageDeltas,
 }
 
 impl Settlement {
-    /// Returns whether it changes a record that many senders share.
-    pub fn has_shared_write(&self) -> bool {
-        self.sponsor_name.is_some() || !self.storage_deltas.is_empty()
+    /// Returns whether it depends on a record that many senders change.
+    pub fn has_shared_record(&self) -> bool {
+        let StorageDeltas { total, before_draw } = &self.storage_deltas;
+        self.sponsor_name.is_some() || !total.is_empty() || before_draw.is_some()
     }
 
     pub fn apply_to(
@@ -38,7 +92,7 @@ impl Settlement {
         .scaled_usage;
         let result = match receipt.error_code {
             Some(code) => Err(code.into()),
-            None => apply_storage_deltas(state, &self.storage_deltas),
+            None => self.storage_deltas.apply_to(state, &self.contract),
         };
         discard_on_failure(result, state, receipt)?;
         if receipt.outcome() == Outcome::Rejected {
@@ -55,6 +109,9 @@ impl Settlement {
     ) -> Result<(), Halt> {
         let charge =
             |window| add_charge(&window, self.slot, receipt.cpu_us).map_err(ErrorCode::from);
+        let compute_unpaid_us = |previous_us: u64| {
+            (previous_us.saturating_add(receipt.resource_us.into())).saturating_sub(receipt.cpu_us)
+        };
         let mut sender = self.sender;
         let mut payer_window = sender.window;
         with_name_key(ACCOUNT_PREFIX, &self.sender_name, |key| {
@@ -63,9 +120,9 @@ impl Settlement {
                 sender = decode_record(key, value)?;
             }
             let previous_unpaid_us = sender.unpaid_us;
-            sender.unpaid_us = previous_unpaid_us
-                .saturating_add(receipt.resource_us.into())
-                .saturating_sub(receipt.cpu_us);
+            if self.sponsored_unpaid_us.is_none() {
+                sender.unpaid_us = compute_unpaid_us(previous_unpaid_us);
+            }
             if self.sponsor_name.is_none() {
                 payer_window = charge(sender.window)?;
                 sender.window = payer_window;
@@ -81,6 +138,14 @@ impl Settlement {
                 read_sponsored_usage(state, sponsor_name, &sponsor, &self.sender_name)?;
             let player_key = state_key::sponsored_usage(sponsor_name, &self.sender_name);
             state.write_record(&player_key, &charge(player_window)?)?;
+            if let Some(previous_us) = self.sponsored_unpaid_us {
+                let create_key = || state_key::sponsored_unpaid(sponsor_name, &self.sender_name);
+                match compute_unpaid_us(previous_us) {
+                    unpaid_us if unpaid_us == previous_us => {}
+                    0 => state.remove_value(&create_key())?,
+                    unpaid_us => state.write_record(&create_key(), &unpaid_us)?,
+                }
+            }
             payer_window = charge(sponsor.window)?;
             sponsor.window = payer_window;
             with_name_key(ACCOUNT_PREFIX, sponsor_name, |key| {
@@ -108,31 +173,23 @@ fn discard_on_failure(
     Ok(())
 }
 
-fn apply_storage_deltas(
-    state: &mut TransactionState<'_>,
-    deltas: &BTreeMap<Name, i64>,
-) -> Result<(), Halt> {
-    for (contract, &delta) in deltas.iter().filter(|(_, delta)| **delta != 0) {
-        let usage_bytes = check_quota(state, contract, delta)?;
-        state.write_record(&state_key::storage_usage(contract), &usage_bytes)?;
-    }
-    Ok(())
+fn compute_usage_bytes(
+    state: &TransactionState<'_>,
+    contract: &Name,
+    delta: i64,
+) -> Result<u64, Halt> {
+    let usage_bytes = read_storage_usage(state, contract)?.checked_add_signed(delta);
+    Ok(usage_bytes.ok_or(ErrorCode::ArithmeticOverflow)?)
 }
 
-/// Returns the storage usage of `contract` after `delta`. A contract that is over its quota can
-/// still run actions that do not increase its usage.
+/// Returns the storage usage of `contract` after `delta`, unless that exceeds its quota.
 pub(super) fn check_quota(
     state: &TransactionState<'_>,
     contract: &Name,
     delta: i64,
 ) -> Result<u64, Halt> {
-    let usage_bytes = read_storage_usage(state, contract)?
-        .checked_add_signed(delta)
-        .ok_or(ErrorCode::ArithmeticOverflow)?;
-    if delta > 0
-        && read_account(state, contract)?
-            .is_none_or(|owner| usage_bytes > owner.storage_quota_bytes)
-    {
+    let usage_bytes = compute_usage_bytes(state, contract, delta)?;
+    if read_storage_quota(state, contract)?.is_none_or(|quota_bytes| usage_bytes > quota_bytes) {
         return Err(ErrorCode::QuotaExceeded.into());
     }
     Ok(usage_bytes)

@@ -4,8 +4,8 @@ use meterchain_crypto::has_valid_keys;
 use meterchain_metering::InputSource;
 use meterchain_metering::window::{WindowOverflow, add_charge, compute_usage};
 use meterchain_types::{
-    Account, AccountKey, ContractRecord, ContractVersion, EpochConfig, ErrorCode, Hash, KeyScope,
-    LocalFault, Name, Parameters, Producer, Role, RoleGrant, SystemAction, Transaction,
+    Account, AccountKey, ContractRecord, ContractVersion, EpochConfig, ErrorCode, Event, Hash,
+    KeyScope, LocalFault, Name, Parameters, Producer, Role, RoleGrant, SystemAction, Transaction,
     UsageWindow, Version, compute_epoch_base, state_key,
 };
 use meterchain_vm::fuel::CHECKPOINT_INTERVAL;
@@ -51,6 +51,7 @@ pub(super) fn run_system_action<S: InputSource>(
         host,
         sender: transaction.sender,
         fuel: initial_fuel,
+        events: Vec::new(),
     };
     let result = call
         .charge_fuel(rules.engine.fuel.system_action)
@@ -69,11 +70,14 @@ pub(super) fn run_system_action<S: InputSource>(
     Ok(Execution {
         result,
         fuel: call.fuel,
-        events: Vec::new(),
+        events: call.events,
         failed_calls: Vec::new(),
+        calls: Vec::new(),
+        event_count_before_draw: 0,
         logs: Vec::new(),
         has_drawn: false,
         reserved_fuel: None,
+        extension_fuel: 0,
     })
 }
 
@@ -81,6 +85,8 @@ struct SystemCall<'a, 'host, 'block, S: InputSource> {
     host: &'a mut TransactionHost<'host, 'block, S>,
     sender: Name,
     fuel: u64,
+    /// Those of a retried call.
+    events: Vec<Event>,
 }
 
 fn require_condition(condition: bool, code: ErrorCode) -> Result<(), ErrorCode> {
@@ -93,6 +99,7 @@ fn is_delegated(role: &Role, action: &SystemAction) -> bool {
         SystemAction::CreateAccount { allowance_us, .. } => {
             role.can_create_accounts && *allowance_us <= role.max_allowance_us
         }
+        SystemAction::SetKeys { .. } => role.can_recover,
         SystemAction::SetBanned { .. } => role.can_ban,
         SystemAction::SetPaused { .. } => role.can_pause,
         _ => false,
@@ -106,6 +113,7 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
             SystemAction::AddKey { .. }
             | SystemAction::RemoveKey { .. }
             | SystemAction::Deploy { .. }
+            | SystemAction::RetryCall { .. }
             | SystemAction::SetSponsorship { .. } => true,
             SystemAction::SetKeys { account, .. } => *account == self.sender,
             _ => false,
@@ -118,10 +126,25 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
         let grant = (sender.role.as_mut())
             .filter(|grant| is_delegated(&grant.role, action))
             .ok_or(ErrorCode::Unauthorized)?;
+        if let SystemAction::SetKeys { account, .. } = action {
+            self.check_recovery(&grant.role, account)?;
+        }
         let usage = compute_usage(&grant.window, slot).map_err(ErrorCode::from)?;
         require_condition(usage.available_us > 0, ErrorCode::RoleLimitExceeded)?;
         grant.window = add_charge(&grant.window, slot, 1).map_err(ErrorCode::from)?;
         self.write_account(&sender_name, &sender)
+    }
+
+    /// Whoever replaces an account's keys gains its rights, so `role` recovers only a plain player.
+    fn check_recovery(&self, role: &Role, name: &Name) -> Result<(), Halt> {
+        let account = self.load_account(name)?;
+        let is_player = *name != Name::OPERATOR
+            && account.window.allowance_us <= role.max_allowance_us
+            && account.role.is_none()
+            && account.sponsorship.is_none()
+            && !account.can_deploy
+            && read_contract(self.host.state, name)?.is_none();
+        Ok(require_condition(is_player, ErrorCode::Unauthorized)?)
     }
 
     fn run_action(&mut self, action: SystemAction) -> Result<(), Halt> {
@@ -254,6 +277,11 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
             SystemAction::SetSponsorship { sponsorship } => {
                 self.update_account(self.sender, |account| account.sponsorship = sponsorship)
             }
+            SystemAction::RetryCall { id } => {
+                let execution = self.host.retry_call(&id, self.fuel)?;
+                (self.fuel, self.events) = (execution.fuel, execution.events);
+                Ok(execution.result.map(drop)?)
+            }
         }
     }
 
@@ -366,6 +394,7 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
         {
             self.host
                 .storage_deltas
+                .total
                 .insert(self.sender, compute_code_bytes(&code).into());
         }
         record

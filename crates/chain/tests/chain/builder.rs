@@ -120,7 +120,7 @@ fn transaction_that_fits_in_no_block_does_not_close_the_block() {
 #[test]
 fn block_closes_before_the_byte_limit() {
     let chain = TestChain::with_genesis(|genesis| genesis.parameters.max_block_bytes = 1 << 20);
-    let transactions: Vec<_> = (0..4).map(|_| sign_padded_call(&chain, 300_000)).collect();
+    let transactions: Vec<_> = (0..4).map(|_| sign_padded_call(&chain, 400_000)).collect();
     let mut builder = chain.start_block();
     assert_eq!(
         (

@@ -1,11 +1,11 @@
-//! Calls after a draw: a callee can pay out, but cannot cancel the result.
+//! Calls after a draw in protocol version 2: a callee can pay out, but cannot cancel the result.
 
 use meterchain_chain::SimulationWarning;
 use meterchain_chain::records::compute_code_bytes;
 use meterchain_state::StateReader;
 use meterchain_testkit::Step::{self, *};
 use meterchain_testkit::{TestChain, compile_probe, parse_name};
-use meterchain_types::{ErrorCode, FailedCall, Hash, SystemAction, state_key};
+use meterchain_types::{ErrorCode, FailedCall, Hash, Rules, SystemAction, state_key};
 
 use crate::support::*;
 
@@ -22,7 +22,7 @@ fn create_call(steps: &[Step]) -> Vec<Step> {
 
 #[test]
 fn calls_run_in_order_after_the_action() {
-    let mut chain = TestChain::default();
+    let mut chain = TestChain::with_rules(Rules::V2);
     let first = create_call(&[SetRow(1), SetRow(2), EmitEvent]);
     let second = create_call(&[RemoveRow(1), CallNested(0)]);
     let third = create_call(&[RemoveRow(2)]);
@@ -51,6 +51,7 @@ fn calls_run_in_order_after_the_action() {
 fn no_callee_and_no_limit_cancels_a_loss() {
     let callee_quota = u64::from(compute_code_bytes(&compile_probe())) + 100;
     let base = TestChain::with_genesis(|genesis| {
+        genesis.protocol_version = Rules::V2.version;
         genesis.accounts.last_mut().unwrap().storage_quota_bytes = callee_quota;
     });
     let cases: [(&[Step], &str); 8] = [
@@ -97,7 +98,7 @@ fn no_callee_and_no_limit_cancels_a_loss() {
 
 #[test]
 fn paused_callee_fails_only_its_call_and_simulation_warns() {
-    let mut chain = TestChain::default();
+    let mut chain = TestChain::with_rules(Rules::V2);
     let pause = SystemAction::SetPaused {
         contract: parse_name("callee"),
         is_paused: true,
@@ -120,6 +121,7 @@ fn paused_callee_fails_only_its_call_and_simulation_warns() {
 #[test]
 fn callee_cannot_free_its_quota_only_after_a_win() {
     let mut chain = TestChain::with_genesis(|genesis| {
+        genesis.protocol_version = Rules::V2.version;
         genesis.accounts.last_mut().unwrap().storage_quota_bytes =
             compute_code_bytes(&compile_probe()).into();
     });
@@ -132,7 +134,7 @@ fn callee_cannot_free_its_quota_only_after_a_win() {
 
 #[test]
 fn an_action_pays_128_winners_and_no_more() {
-    let mut chain = TestChain::default();
+    let mut chain = TestChain::with_rules(Rules::V2);
     for (call_count, expected) in [(128, None), (129, Some(ErrorCode::CallAfterDraw))] {
         let calls = (0..call_count).flat_map(|key| create_call(&[SetRow(key)]));
         let script = Vec::from_iter([Reserve(30_000_000), Draw(1)].into_iter().chain(calls));
@@ -150,7 +152,7 @@ fn an_action_pays_128_winners_and_no_more() {
 fn callee_that_passes_the_event_limit_fails_alone() {
     let calls = create_call(&[EmitEvent; 200]).repeat(3);
     let script = [&[Reserve(5_000_000), Draw(1)][..], &calls, &[EmitEvent]].concat();
-    let block = build_script_block(&TestChain::default(), &script, 20_000);
+    let block = build_script_block(&TestChain::with_rules(Rules::V2), &script, 20_000);
     let receipt = &block.entries[0].receipt;
     assert_eq!((receipt.error_code, receipt.events.len()), (None, 401));
     assert_eq!(

@@ -335,6 +335,7 @@ fn formats_of_version_2_are_stable() {
 
     let role = Role {
         can_create_accounts: true,
+        can_recover: false,
         max_allowance_us: 8,
         can_ban: false,
         can_pause: true,

@@ -11,6 +11,7 @@ use crate::support::*;
 
 const SIGN_UP: Role = Role {
     can_create_accounts: true,
+    can_recover: false,
     max_allowance_us: 9_000,
     can_ban: false,
     can_pause: false,

@@ -30,12 +30,12 @@ fn simulate_transaction(
 fn suggestion_covers_every_arcade_action_on_the_slowest_producer() {
     check_arcade_suggestions(TestChain::with_rules(meterchain_types::Rules::V1), 20_000);
     // A longer battle passes the fuel that a reservation protects from `time_exceeded`.
-    check_arcade_suggestions(TestChain::default(), 5_000);
+    check_arcade_suggestions(TestChain::with_rules(meterchain_types::Rules::V2), 5_000);
 }
 
 #[test]
 fn longest_battle_fails_only_on_a_producer_below_the_band_and_for_no_more_than_its_ceiling() {
-    let chain = TestChain::default();
+    let chain = TestChain::with_rules(meterchain_types::Rules::V2);
     let args = encode(&(parse_name("player1"), 20_000_u32));
     let transaction = chain.create_transaction("player0", "arcade", "battle", args);
     let simulation = simulate_transaction(&chain, &transaction, 0).unwrap();

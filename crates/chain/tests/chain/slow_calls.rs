@@ -20,7 +20,7 @@ const fn spend(fuel: u64) -> Step {
 
 /// Returns a chain whose producers need `step_us` for each reading of the CPU clock.
 fn create_chain(step_us: u64) -> TestChain {
-    let mut chain = TestChain::default();
+    let mut chain = TestChain::with_rules(Rules::V2);
     chain.clocks = create_steady_clocks(0, step_us * 1_000);
     chain
 }

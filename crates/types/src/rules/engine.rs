@@ -171,6 +171,23 @@ pub struct TimeRules {
     pub ordinary_cold_key_count: u32,
 }
 
+impl TimeRules {
+    /// A producer may end any run at any interval checkpoint, so no limit depends on the memory.
+    const UNPROTECTED: Self = {
+        let fuel = ProtectedFuel {
+            ordinary: 0,
+            reserved: 0,
+            deferred: u64::MAX,
+        };
+        Self {
+            small_memory_pages: u64::MAX,
+            small_memory: fuel,
+            large_memory: fuel,
+            ordinary_cold_key_count: 512,
+        }
+    };
+}
+
 /// Everything about contracts that differs between protocol versions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EngineRules {
@@ -220,5 +237,8 @@ impl EngineRules {
         }),
     };
 
-    pub(super) const V3: Self = Self::V2;
+    pub(super) const V3: Self = Self {
+        time: Some(TimeRules::UNPROTECTED),
+        ..Self::V2
+    };
 }

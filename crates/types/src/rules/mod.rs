@@ -32,6 +32,13 @@ pub struct Rules {
     pub system_action_count: usize,
     /// How many calls a contract may make after a draw. They run once its action has returned.
     pub max_deferred_calls: usize,
+    /// Whether a transaction's limits start anew at its first draw, and each call after a draw has
+    /// a receipt and stays owed until it succeeds.
+    pub has_isolated_draws: bool,
+    /// Whether what sponsored bills leave unpaid is kept apart from the sender's own `unpaid_us`.
+    pub has_sponsored_unpaid: bool,
+    /// Whether a role can have `can_recover`.
+    pub has_account_recovery: bool,
 }
 
 impl Rules {
@@ -44,6 +51,9 @@ impl Rules {
         has_transaction_options: false,
         system_action_count: 9,
         max_deferred_calls: 0,
+        has_isolated_draws: false,
+        has_sponsored_unpaid: false,
+        has_account_recovery: false,
     };
 
     /// Protocol version 2. It is released, so no value may change.
@@ -55,6 +65,9 @@ impl Rules {
         has_transaction_options: true,
         system_action_count: 14,
         max_deferred_calls: 128,
+        has_isolated_draws: false,
+        has_sponsored_unpaid: false,
+        has_account_recovery: false,
     };
 
     /// Protocol version 3.
@@ -62,6 +75,10 @@ impl Rules {
         version: 3,
         engine: EngineRules::V3,
         resources: Some(ResourceRules::V3),
+        system_action_count: 15,
+        has_isolated_draws: true,
+        has_sponsored_unpaid: true,
+        has_account_recovery: true,
         ..*Self::V2
     };
 

@@ -202,6 +202,7 @@ impl TestHost {
         let call = Call {
             rules: self.rules,
             sender: &parse_name("alice"),
+            caller: None,
             contract: &parse_name("game"),
             action,
             args,
@@ -329,6 +330,8 @@ impl Host for TestHost {
             Ok(())
         }
     }
+
+    fn extend_reservation(&mut self, _: u64) {}
 
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt> {
         output.fill(0x5a);

@@ -184,8 +184,7 @@ impl Sandbox {
     fn collect_diagnostics(&self, output: &TransactionOutput) -> protocol::Diagnostics {
         let failed_calls = output
             .receipt
-            .failed_calls
-            .iter()
+            .iter_failed_calls()
             .map(|call| testing::FailedCall {
                 index: call.index,
                 error_code: call.error_code.as_str().into(),

@@ -176,6 +176,10 @@ impl Host for TracingHost<'_> {
         self.host.check_reservation(total_fuel)
     }
 
+    fn extend_reservation(&mut self, fuel: u64) {
+        self.host.extend_reservation(fuel);
+    }
+
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt> {
         let result = self.host.draw_random(output);
         self.record_result("draw_random", result, |()| hex::encode(output))

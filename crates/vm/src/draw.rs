@@ -1,0 +1,71 @@
+//! Reservations, and the limits that start anew at a transaction's first draw.
+//!
+//! A player's input or contract can use up a limit before the draw. If the rest of the action shared
+//! that limit, the player could leave just enough for a win. Whatever the player can influence
+//! therefore fails the transaction before it draws, or not at all.
+
+use meterchain_types::ErrorCode;
+
+use crate::limits::MAX_INPUTS;
+use crate::session::Session;
+use crate::{Halt, to_usize};
+
+impl Session<'_> {
+    /// Reserves `fuel` more for a contract whose memory has `page_count` pages.
+    pub fn reserve_fuel(&mut self, fuel: u64, page_count: usize) -> Result<(), Halt> {
+        // The sender's `max_cpu_us` would decide whether this path survives.
+        if self.has_drawn && self.call.rules.has_isolated_draws {
+            return Ok(());
+        }
+        let total_fuel = (self.get_fuel().checked_add(fuel))
+            // A deferred call that reserved more could make the leader abandon the run after a loss.
+            .filter(|total_fuel| *total_fuel <= self.fuel_limit)
+            .ok_or(ErrorCode::ReservationExceeded)?;
+        // No producer may stop a protected run, so that must be unable to take long.
+        if let Some(rules) = &self.call.rules.engine.time
+            && page_count > to_usize(rules.small_memory_pages)
+            && total_fuel > rules.large_memory.reserved
+        {
+            return Err(ErrorCode::ReservationExceeded.into());
+        }
+        self.host.check_reservation(total_fuel)?;
+        // Only the contract that draws knows how much it needs afterwards.
+        if self.callers.is_empty() {
+            self.reserved_fuel = self.reserved_fuel.max(Some(total_fuel));
+            self.requested_fuel = self.requested_fuel.max(fuel);
+        }
+        Ok(())
+    }
+
+    /// Precedes each draw. At the first one, the limits of the rest of the transaction start.
+    pub fn prepare_draw(&mut self, page_count: usize) -> Result<(), Halt> {
+        if self.has_drawn || !self.call.rules.has_isolated_draws {
+            return Ok(());
+        }
+        // The limit on memory cannot start anew, so half of its headroom is set aside.
+        if self.has_used_half_of_memory {
+            return Err(ErrorCode::ReservationExceeded.into());
+        }
+        self.reserve_fuel(self.requested_fuel, page_count)?;
+        (self.first_event_index, self.event_bytes) = (self.events.len(), 0);
+        self.remaining_input_count = MAX_INPUTS;
+        Ok(())
+    }
+
+    /// Precedes the charge for growing a memory by `page_count`, which leaves `free_page_count`.
+    pub fn prepare_growth(&mut self, page_count: u64, free_page_count: u64) {
+        if !self.callers.is_empty() || !self.call.rules.has_isolated_draws {
+            return;
+        }
+        self.grown_page_count = self.grown_page_count.saturating_add(page_count);
+        self.has_used_half_of_memory = self.grown_page_count > free_page_count;
+        // The size of the player's input decides how much of the last page is free at the draw, so
+        // the rest of the action can need one page more than in its author's tests.
+        if self.has_drawn && self.extension_fuel == 0 {
+            let fuel = self.prices.grow_memory.compute_fuel(1);
+            self.extension_fuel = fuel;
+            self.reserved_fuel = self.reserved_fuel.map(|total| total.saturating_add(fuel));
+            self.host.extend_reservation(fuel);
+        }
+    }
+}
