@@ -23,6 +23,12 @@ pub trait CpuClock: Send + Sync {
     fn monotonic_ns(&self) -> u64 {
         0
     }
+
+    /// Returns the calling thread's CPU time plus its [declared waits](crate::measure_wait), in
+    /// nanoseconds since an arbitrary start. By default it is the real time.
+    fn work_ns(&self) -> u64 {
+        self.monotonic_ns()
+    }
 }
 
 /// The clocks of one node.

@@ -49,6 +49,10 @@ impl CpuClock for CpuMeter {
     fn monotonic_ns(&self) -> u64 {
         SystemClock.monotonic_ns()
     }
+
+    fn work_ns(&self) -> u64 {
+        crate::work_clock::read_work_ns()
+    }
 }
 
 impl Reading {

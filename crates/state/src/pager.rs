@@ -127,9 +127,15 @@ impl Pager {
         if let Some(bytes) = self.try_read_bytes(location)? {
             return Ok(bytes);
         }
-        record_disk_wait();
-        self.read_count.fetch_add(1, Relaxed);
-        self.reader.read_page(location)
+        let read_page = || {
+            record_disk_wait();
+            self.read_count.fetch_add(1, Relaxed);
+            self.reader.read_page(location)
+        };
+        meterchain_platform::wait_for_disk(read_page).unwrap_or_else(|| {
+            let message = "the page is on disk, and the thread's disk policy forbids waiting";
+            Err(LocalFault::Storage(message.into()))
+        })
     }
 
     pub(crate) fn try_read_bytes(
