@@ -19,12 +19,9 @@ use crate::{AdmissionResult, Mempool, Origin};
 const SMALL_REQUEST_BYTES: usize = 4_096;
 /// A batch takes requests from each queue until it has this many transactions from it.
 const BATCH_SIZE: usize = 512;
-/// A batch that empties the queues is followed by a pause of this much per transaction. Above about
-/// 10,000 a second, batches therefore grow, which nearly halves the cost of a signature.
-const PAUSE_PER_TRANSACTION: Duration = Duration::from_micros(100);
-/// The lower bound of that pause after a batch of several requests.
-const MIN_BATCH_PAUSE: Duration = Duration::from_millis(1);
-const MAX_BATCH_PAUSE: Duration = Duration::from_millis(10);
+/// While the queues keep up, batches start this far apart. Verifying larger batches nearly halves
+/// the cost of a signature.
+const TICK: Duration = Duration::from_millis(8);
 
 /// The limits of the admission task.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, documented::DocumentedFields)]
@@ -60,17 +57,6 @@ impl Request {
 
 fn select_queue_index(byte_count: usize) -> usize {
     usize::from(byte_count > SMALL_REQUEST_BYTES)
-}
-
-fn compute_batch_pause(requests: &[Request]) -> Duration {
-    let transaction_count: usize = requests
-        .iter()
-        .map(|request| request.transactions.len())
-        .sum();
-    if matches!(requests, [request] if request.get_queue_index() == 0) {
-        return Duration::ZERO;
-    }
-    (PAUSE_PER_TRANSACTION * transaction_count as u32).clamp(MIN_BATCH_PAUSE, MAX_BATCH_PAUSE)
 }
 
 /// A handle to the admission task, which ends when the last handle is dropped.
@@ -180,12 +166,13 @@ impl Worker {
                 self.enqueue_request(request);
             }
             let requests = self.take_batch();
-            let min_pause = if self.is_idle() {
-                compute_batch_pause(&requests)
-            } else {
-                Duration::ZERO
-            };
+            let (start_time, has_backlog) = (clock.current(), !self.is_idle());
             let busy_us = self.answer_requests(requests);
+            let elapsed = (clock.current().duration_since(start_time)).unwrap_or_default();
+            let min_pause = match has_backlog {
+                true => Duration::ZERO,
+                false => TICK.saturating_sub(elapsed),
+            };
             let pause = self
                 .budget
                 .charge_work(busy_us, self.clocks.wall.now_us())
