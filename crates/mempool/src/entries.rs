@@ -69,19 +69,14 @@ pub(crate) struct Entry {
     /// The estimate at admission.
     pub light_cost_ns: u64,
     pub transaction: SignedTransaction,
-    /// The leaders that ran it until their real-time stop.
-    omitting_leaders: Vec<Name>,
 }
-
-/// The entries that no leader is offered any more follow those of the lanes.
-const OMITTED_INDEX: usize = Lane::ALL.len();
 
 /// Transactions by id, and by lane and order of arrival. The totals change only together with an entry.
 #[derive(Default)]
 pub(crate) struct Entries {
     /// The index in `queues` and the sequence number.
     by_id: HashMap<TransactionId, (usize, u64)>,
-    queues: [BTreeMap<u64, Entry>; OMITTED_INDEX + 1],
+    queues: [BTreeMap<u64, Entry>; Lane::ALL.len()],
     next_sequence: u64,
     totals: MempoolStatus,
     light_totals: MempoolStatus,
@@ -203,7 +198,6 @@ impl Entries {
             byte_count: transaction.as_bytes().len(),
             light_cost_ns,
             transaction,
-            omitting_leaders: Vec::new(),
         };
         self.link_entry(lane as usize, self.next_sequence, entry);
         self.next_sequence += 1;
@@ -227,23 +221,8 @@ impl Entries {
 
     /// Moves an entry of another lane to the uncharged one.
     pub fn demote_entry(&mut self, id: &TransactionId) {
-        if let Some((queue_index, sequence, entry)) = self.unlink_entry(id) {
-            self.link_entry(queue_index.max(Lane::Uncharged as usize), sequence, entry);
-        }
-    }
-
-    /// Records that `leader` omitted an entry. After `max_leader_count` leaders it is in no lane.
-    pub fn record_omission(&mut self, id: &TransactionId, leader: Name, max_leader_count: usize) {
-        if let Some((queue_index, sequence, mut entry)) = self.unlink_entry(id) {
-            if !entry.omitting_leaders.contains(&leader) {
-                entry.omitting_leaders.push(leader);
-            }
-            let queue_index = if entry.omitting_leaders.len() >= max_leader_count {
-                OMITTED_INDEX
-            } else {
-                queue_index
-            };
-            self.link_entry(queue_index, sequence, entry);
+        if let Some((_, sequence, entry)) = self.unlink_entry(id) {
+            self.link_entry(Lane::Uncharged as usize, sequence, entry);
         }
     }
 

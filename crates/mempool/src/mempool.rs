@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meterchain_chain::ChainState;
 use meterchain_crypto::TransactionVerifier;
 use meterchain_leader::cost::{CostLedger, Lane};
-use meterchain_types::{Block, LocalFault, Name, Refusal, SignedTransaction, TransactionId};
+use meterchain_types::{Block, LocalFault, Refusal, SignedTransaction, TransactionId};
 use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
@@ -158,17 +158,6 @@ impl Mempool {
         let mut pool = self.pool.write();
         for id in &ids {
             pool.entries.demote_entry(id);
-        }
-    }
-
-    /// Records that `leader` ran the transactions `ids` until its real-time stop, which leaves no
-    /// receipt. One that more leaders than the fault bound have omitted is not selected again, and
-    /// stays pending until it expires.
-    pub fn record_omissions(&self, leader: Name, ids: &[TransactionId]) {
-        let mut pool = self.pool.write();
-        let max_leader_count = pool.final_state.epoch.producers.len().div_ceil(3);
-        for id in ids {
-            pool.entries.record_omission(id, leader, max_leader_count);
         }
     }
 
@@ -398,8 +387,9 @@ fn check_against_state(
         (Ok(allowances), Origin::Client) => Ok(Some(allowances)),
         (Ok(_), _) => Ok(None),
         (Err(Refusal::AllowanceExceeded { .. }), Origin::Relay | Origin::StaleClient) => Ok(None),
-        // Later blocks cannot change these two.
-        (Err(refusal @ (Refusal::Malformed { .. } | Refusal::Expired { .. })), _) => {
+        // Later blocks cannot change these two. Any other `Malformed` depends on the protocol version.
+        (Err(refusal @ Refusal::Expired { .. }), _) => Err(AdmissionResult::Refused(refusal)),
+        (Err(refusal @ Refusal::Malformed { .. }), _) if transaction.check_limits().is_err() => {
             Err(AdmissionResult::Refused(refusal))
         }
         (Err(_), Origin::StaleClient) => Err(AdmissionResult::Refused(Refusal::NotReady {})),

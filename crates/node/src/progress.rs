@@ -25,8 +25,6 @@ pub(crate) struct Progress {
     /// The transaction ids on that block's branch.
     pub head_history: RecentHistory,
     pub head_slot: u64,
-    /// Whether the head left a refill in the fuel bucket.
-    pub has_spare_fuel: bool,
     /// Increases whenever the head moves to a block that does not extend the previous head.
     pub branch_generation: u64,
     /// Whether the node lacks several blocks that are proven final.
@@ -49,7 +47,6 @@ impl Progress {
             head_height: head.header.height,
             head_history: head.history.clone(),
             head_slot: head.header.slot,
-            has_spare_fuel: head.header.fuel_bucket >= head.epoch.parameters.fuel_per_slot,
             branch_generation: 0,
             is_far_behind: false,
             skipped_rounds: BTreeSet::new(),

@@ -252,6 +252,6 @@ pub enum ForwardMessage {
         /// How many transactions the recipient may forward in this round in total.
         limit: u64,
     },
-    /// Transactions that ran until the leader's real-time stop, and therefore have no receipt.
+    /// Only release 0.2.0 sends this, and it is ignored.
     Omitted(Vec<TransactionId>),
 }

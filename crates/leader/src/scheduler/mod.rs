@@ -8,8 +8,7 @@ use ahash::HashMap;
 use meterchain_chain::{BlockBuilder, BlockUsage, RunReport, RunStatus};
 use meterchain_metering::{AbandonReason, TrialLimit};
 use meterchain_types::{
-    BlockEntry, LocalFault, Name, Outcome, SLOT_DURATION_US, SignedTransaction, TransactionId,
-    get_encoded_length,
+    BlockEntry, LocalFault, Name, Outcome, SLOT_DURATION_US, SignedTransaction, get_encoded_length,
 };
 
 use self::misfits::Misfits;
@@ -178,7 +177,6 @@ pub struct Scheduler {
     /// then accumulates for it in the bucket.
     is_heavy_blocked: bool,
     misfits: Misfits,
-    omissions: Vec<(Name, TransactionId)>,
 }
 
 impl Scheduler {
@@ -196,7 +194,6 @@ impl Scheduler {
             reserved_light_fuel: light_fuel.saturating_add(light_fuel / 4),
             is_heavy_blocked: false,
             misfits: Misfits::default(),
-            omissions: Vec::new(),
         }
     }
 
@@ -397,9 +394,6 @@ impl Scheduler {
         );
         // An overdue run is in the block. If it costs every leader its view, it must not be offered for ever.
         let is_stopped = run.status == RunStatus::Abandoned(AbandonReason::RealTimeStop);
-        if is_stopped || run.cost.is_overdue {
-            self.omissions.push((candidate.holder, transaction.id()));
-        }
         match run.status {
             _ if is_stopped => {}
             RunStatus::Abandoned(_) if lane == Lane::Light => {
@@ -413,10 +407,5 @@ impl Scheduler {
             }
             _ => {}
         }
-    }
-
-    /// Returns the holders and ids of the runs that reached the real-time stop since the last call.
-    pub fn take_omissions(&mut self) -> Vec<(Name, TransactionId)> {
-        std::mem::take(&mut self.omissions)
     }
 }

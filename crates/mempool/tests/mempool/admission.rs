@@ -45,6 +45,21 @@ fn pending_bills_count_against_the_sponsor_and_each_players_limit_with_it() {
 }
 
 #[test]
+fn stale_node_gives_no_final_answer_for_options_of_a_later_protocol_version() {
+    let node = TestNode::with_rules(MempoolConfig::default(), 200, meterchain_types::Rules::V1);
+    let transactions = [
+        node.sign_modified(0, |body| body.options.sponsor = Some(get_player_name(1))),
+        node.sign_modified(0, |body| body.args = vec![0; 2 << 20]),
+    ];
+    for (origin, expected) in [
+        (Origin::StaleClient, ["not_ready", "malformed"]),
+        (Origin::Client, ["malformed"; 2]),
+    ] {
+        assert_eq!(get_codes(&node.admit_from(origin, &transactions)), expected);
+    }
+}
+
+#[test]
 fn stale_node_makes_no_refusal_from_its_state() {
     let node = TestNode::with_defaults();
     let transactions = [

@@ -49,15 +49,12 @@ pub struct TestNode {
 impl TestNode {
     /// `capacity` sizes the block budget in `arcade` transactions per second.
     pub fn new(config: MempoolConfig, capacity: u64) -> Self {
-        Self::create_node(config, capacity, 1)
+        Self::with_rules(config, capacity, Rules::LATEST)
     }
 
-    pub fn with_producers(producer_count: usize) -> Self {
-        Self::create_node(MempoolConfig::default(), 200, producer_count)
-    }
-
-    fn create_node(config: MempoolConfig, capacity: u64, producer_count: usize) -> Self {
-        let mut genesis = create_genesis(producer_count, PLAYER_COUNT);
+    pub fn with_rules(config: MempoolConfig, capacity: u64, rules: &Rules) -> Self {
+        let mut genesis = create_genesis(1, PLAYER_COUNT);
+        genesis.protocol_version = rules.version;
         genesis.parameters = Parameters::for_capacity(capacity);
         genesis.accounts[LIMITED_PLAYER].allowance_us = 3 * MAX_CPU_US;
         genesis.contracts = vec![GenesisContract {

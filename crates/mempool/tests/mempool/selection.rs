@@ -71,16 +71,3 @@ fn a_limited_cursor_returns_no_later_admission() {
     );
     assert_eq!(node.mempool.select(&mut cursor, 9, |_| false), []);
 }
-
-#[test]
-fn transaction_is_not_offered_once_more_leaders_than_the_fault_bound_omitted_it() {
-    let node = TestNode::with_producers(4);
-    let transactions = node.sign_calls(0..2, "play");
-    node.submit_batch(&transactions);
-    for (leader, offered_count) in [("p0", 2), ("p0", 2), ("p1", 1)] {
-        (node.mempool).record_omissions(leader.parse().unwrap(), &[transactions[1].id()]);
-        assert_eq!(node.select_all(), transactions[..offered_count]);
-    }
-    assert_eq!(node.submit_batch(&transactions[1..]), ["pending"]);
-    assert_eq!(node.select_all(), transactions[..1]);
-}

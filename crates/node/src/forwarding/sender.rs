@@ -147,7 +147,7 @@ impl Forwarder {
                 round,
                 transactions,
             }) => self.inbox.push(peer, round, transactions),
-            Ok(ForwardMessage::Omitted(ids)) => self.mempool.record_omissions(peer, &ids),
+            Ok(ForwardMessage::Omitted(_)) => {}
             Ok(ForwardMessage::Credit { round, limit }) => {
                 if matches!(self.target, Target::Leader { name, round: target_round, .. } if (name, target_round) == (peer, round))
                 {
@@ -182,7 +182,6 @@ impl Forwarder {
         if self.censorship.record_period(
             self.mempool.find_oldest_light(is_included),
             self.mempool.get_included_count(),
-            progress.has_spare_fuel,
         ) {
             self.network
                 .reject_uplink("forwarded transactions do not reach a block");

@@ -138,17 +138,9 @@ impl TransactionSource {
         self.scheduler.settle_batch(batch, used_share);
     }
 
-    /// Tells each producer which of its transactions were omitted, and grants it two more for each
-    /// one that was taken. A backlog thus moves at the rate at which blocks absorb it.
+    /// Grants each producer two more transactions for each one that was taken.
+    /// A backlog thus moves at the rate at which blocks absorb it.
     pub fn answer_holders(&mut self) {
-        for (holder, id) in self.scheduler.take_omissions() {
-            if holder == self.own_name {
-                self.mempool.record_omissions(holder, &[id]);
-            } else {
-                let message = ForwardMessage::Omitted(vec![id]);
-                self.inbox.send_reply(holder, &message);
-            }
-        }
         for (holder, credit) in &mut self.credits {
             let (round, limit) = (self.round, INITIAL_CREDIT + 2 * credit.taken_count);
             let granted_limit = credit.granted_limit.max(INITIAL_CREDIT);
