@@ -17,8 +17,11 @@ use crate::process::{ProcessId, kill_processes};
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 const THROTTLE_INTERVAL: Duration = Duration::from_millis(2);
-/// An idle node accumulates its CPU share of at most this period.
-const BURST_PERIOD: Duration = Duration::from_millis(20);
+/// A stopped node continues when it has earned its share of this period. Each signal wakes all of
+/// its threads, so shorter periods would use up much of the share.
+const RESUME_PERIOD: Duration = Duration::from_millis(20);
+/// An idle node accumulates its share of at most this period.
+const BURST_PERIOD: Duration = RESUME_PERIOD.saturating_mul(2);
 
 /// Supervises the devnet in `directory` until it is stopped.
 pub fn run_supervisor(directory: &Path) -> anyhow::Result<()> {
@@ -118,7 +121,7 @@ impl Supervisor {
     }
 }
 
-/// A token bucket of CPU seconds. The process is stopped while the balance is negative.
+/// A token bucket of CPU seconds. The process stops when the balance becomes negative.
 struct Throttle {
     max_cores: f64,
     balance_seconds: f64,
@@ -161,7 +164,11 @@ impl Throttle {
         self.balance_seconds = (self.balance_seconds + earned_seconds - used_seconds)
             .min(BURST_PERIOD.as_secs_f64() * self.max_cores);
         (self.sampled_at, self.cpu_time) = (now, cpu_time);
-        self.balance_seconds < 0.0
+        self.balance_seconds
+            < match self.is_stopped {
+                Some(true) => RESUME_PERIOD.as_secs_f64() * self.max_cores,
+                _ => 0.0,
+            }
     }
 }
 
@@ -180,8 +187,12 @@ mod tests {
             is_stopped: None,
         };
         now += Duration::from_secs(3_600);
+        let mut stop_count = 0;
         for _ in 0..5_000 {
-            if !throttle.record_sample(now, cpu_time) {
+            let is_stopped = throttle.record_sample(now, cpu_time);
+            stop_count +=
+                u32::from(throttle.is_stopped.replace(is_stopped) == Some(false) && is_stopped);
+            if !is_stopped {
                 cpu_time += 4 * THROTTLE_INTERVAL;
             }
             now += THROTTLE_INTERVAL;
@@ -190,5 +201,6 @@ mod tests {
             (2_490..=2_520).contains(&cpu_time.as_millis()),
             "{cpu_time:?}"
         );
+        assert!(stop_count <= 500, "{stop_count} stops in 10 s");
     }
 }
