@@ -44,12 +44,41 @@ impl RunIdentity {
     }
 }
 
+/// The senders of one of several generators that offer one load together, written `NUMBER/COUNT`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AccountShare {
+    index: usize,
+    count: usize,
+}
+
+impl AccountShare {
+    pub(crate) fn contains(self, account_index: usize) -> bool {
+        account_index % self.count == self.index
+    }
+}
+
+impl std::str::FromStr for AccountShare {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        (text.split_once('/'))
+            .and_then(|(number, count)| {
+                let index = number.parse::<usize>().ok()?.checked_sub(1)?;
+                let count = count.parse().ok().filter(|count| index < *count)?;
+                Some(Self { index, count })
+            })
+            .context("expected NUMBER/COUNT with 1 <= NUMBER <= COUNT, such as 2/3")
+    }
+}
+
 pub(crate) struct Generator {
     actions: Vec<ActionTemplate>,
     abis: BTreeMap<Name, Abi>,
     action_distribution: WeightedIndex<f64>,
     accounts: Vec<(Name, OnceLock<Box<SecretKey>>)>,
     account_distribution: Zipf<f64>,
+    /// The secret seeds of the accounts that do not have devnet keys.
+    key_seeds: BTreeMap<Name, [u8; 32]>,
     seed: u64,
 }
 
@@ -59,6 +88,7 @@ impl Generator {
         workload: &Workload,
         abis: BTreeMap<Name, Abi>,
         accounts: &[Name],
+        key_seeds: BTreeMap<Name, [u8; 32]>,
         seed: u64,
     ) -> anyhow::Result<Self> {
         ensure!(
@@ -76,6 +106,7 @@ impl Generator {
                 .map(|name| (*name, OnceLock::new()))
                 .collect(),
             account_distribution: Zipf::new(accounts.len() as f64, workload.zipf_exponent)?,
+            key_seeds,
             seed: SmallRng::seed_from_u64(seed).random(),
         };
         for template in &generator.actions {
@@ -124,25 +155,30 @@ impl Generator {
         Ok(())
     }
 
-    /// Returns transaction `index`, whose sender, action and arguments depend only on the seed and `index`.
+    /// Returns transaction `index`, whose sender, action and arguments depend only on the seed and
+    /// `index`, or `None` if its sender is outside `share`.
     pub fn create_transaction(
         &self,
         run: &RunIdentity,
+        share: AccountShare,
         index: u64,
         due_time: Duration,
-    ) -> ScheduledTransaction {
+    ) -> Option<ScheduledTransaction> {
         let mut rng = SmallRng::seed_from_u64(self.seed.wrapping_add(index));
         let template = &self.actions[rng.sample(&self.action_distribution)];
-        let (sender, key) = match template.sender_count {
+        let sender_index = match template.sender_count {
             Some(count) => {
                 let first_index = self.accounts.len().saturating_sub(count.get());
-                &self.accounts[rng.random_range(first_index..self.accounts.len())]
+                rng.random_range(first_index..self.accounts.len())
             }
-            None => self.sample_account(&mut rng),
+            None => self.sample_account_index(&mut rng),
         };
+        let (sender, key) = share
+            .contains(sender_index)
+            .then(|| &self.accounts[sender_index])?;
         let args = template.args.iter().map(|(name, argument)| {
             let value = match argument {
-                Argument::Account => json!(self.sample_account(&mut rng).0),
+                Argument::Account => json!(self.accounts[self.sample_account_index(&mut rng)].0),
                 Argument::Range(min, max) => json!(rng.random_range(*min..=*max)),
                 Argument::Pareto { min, max, shape } => {
                     let factor = (1.0 - rng.random::<f64>()).powf(-1.0 / shape);
@@ -164,17 +200,21 @@ impl Generator {
             salt: run.first_salt.wrapping_add(index),
             options: Default::default(),
         };
-        let key = key.get_or_init(|| Box::new(derive_devnet_key(sender.as_str())));
-        ScheduledTransaction {
+        let key = key.get_or_init(|| {
+            Box::new(match self.key_seeds.get(sender) {
+                Some(seed) => SecretKey::from_seed(*seed),
+                None => derive_devnet_key(sender.as_str()),
+            })
+        });
+        Some(ScheduledTransaction {
             transaction: sign_transaction(&run.chain_id, body, &[key]),
             due_time,
             group: template.group,
-        }
+        })
     }
 
-    fn sample_account(&self, rng: &mut SmallRng) -> &(Name, OnceLock<Box<SecretKey>>) {
-        &self.accounts
-            [(rng.sample(self.account_distribution) as usize).clamp(1, self.accounts.len()) - 1]
+    fn sample_account_index(&self, rng: &mut SmallRng) -> usize {
+        (rng.sample(self.account_distribution) as usize).clamp(1, self.accounts.len()) - 1
     }
 
     fn create_largest_args(&self, template: &ActionTemplate) -> Value {
@@ -225,15 +265,23 @@ mod tests {
         let accounts: Vec<Name> = (0..60_000)
             .map(|index| format!("player{index}").parse().unwrap())
             .collect();
-        let generator =
-            Generator::new(&Workload::load(name).unwrap(), abis, &accounts, seed).unwrap();
+        let generator = Generator::new(
+            &Workload::load(name).unwrap(),
+            abis,
+            &accounts,
+            [].into(),
+            seed,
+        )
+        .unwrap();
         let run = RunIdentity {
             chain_id: Hash::ZERO,
             first_expiry_slot: 120,
             first_salt,
         };
         (0..count)
-            .map(|index| generator.create_transaction(&run, index, Duration::ZERO))
+            .flat_map(|index| {
+                generator.create_transaction(&run, "1/1".parse().unwrap(), index, Duration::ZERO)
+            })
             .collect()
     }
 

@@ -2,9 +2,11 @@
 //! each transaction's scheduled time until its receipt arrives.
 
 mod chain_check;
+mod feeds;
 mod flood;
 mod generator;
 mod pacing;
+mod players;
 mod recorder;
 mod report;
 mod run;
@@ -14,6 +16,8 @@ mod targets;
 mod workload;
 
 pub use flood::{FloodConfig, FloodKind};
+pub use generator::AccountShare;
+pub use players::PlayerConfig;
 pub use report::{Percentiles, Report};
 pub use run::{BenchConfig, run_bench};
 pub use workload::Workload;

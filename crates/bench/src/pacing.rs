@@ -24,7 +24,7 @@ impl<T: Send + 'static> BatchQueue<T> {
     /// Starts calling `create_item` with each index and due time, on background threads.
     pub fn start(
         schedule: Schedule,
-        create_item: impl Fn(u64, Duration) -> T + Send + Sync + 'static,
+        create_item: impl Fn(u64, Duration) -> Option<T> + Send + Sync + 'static,
     ) -> Self {
         let (sender, receiver) = sync_channel(QUEUED_SEGMENT_COUNT);
         std::thread::spawn(move || {
@@ -47,10 +47,13 @@ impl<T: Send + 'static> BatchQueue<T> {
                         (
                             schedule.get_due_time(batch.end - 1),
                             batch
-                                .map(|index| create_item(index, schedule.get_due_time(index)))
-                                .collect(),
+                                .filter_map(|index| {
+                                    create_item(index, schedule.get_due_time(index))
+                                })
+                                .collect::<Vec<_>>(),
                         )
-                    });
+                    })
+                    .filter(|(_, items)| !items.is_empty());
                 if sender.send(segment.collect()).is_err() {
                     break;
                 }

@@ -7,6 +7,7 @@ use meterchain_types::Name;
 use serde::Serialize;
 
 use crate::chain_check::ChainSummary;
+use crate::feeds::FeedReport;
 use crate::flood::FloodReport;
 
 /// The result of a run. `docs/cli.md` describes the fields.
@@ -24,6 +25,8 @@ pub struct Report {
     pub(crate) bills: BTreeMap<String, ActionBills>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) flood: Option<FloodReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) feed: Option<FeedReport>,
     pub(crate) series: Vec<SecondReport>,
 }
 
@@ -194,6 +197,13 @@ impl fmt::Display for Report {
                 formatter,
                 "group        {name}: {} of {} final; {}",
                 group.final_count, group.offered_count, group.latency_ms
+            )?;
+        }
+        if let Some(feed) = &self.feed {
+            writeln!(
+                formatter,
+                "feeds        {} deliveries, {} repeated; after finality {}",
+                feed.delivery_count, feed.repeated_count, feed.delivery_ms
             )?;
         }
         for (action, bills) in &self.bills {

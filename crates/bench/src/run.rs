@@ -16,10 +16,11 @@ use crate::chain_check::ChainSummary;
 use crate::flood::{FloodGenerator, FloodSubmitter};
 use crate::generator::{Generator, RunIdentity};
 use crate::pacing::BatchQueue;
+use crate::players::Players;
 use crate::schedule::Schedule;
 use crate::submission::Submitter;
 use crate::targets::Targets;
-use crate::{FloodConfig, Report, Workload};
+use crate::{AccountShare, FloodConfig, PlayerConfig, Report, Workload};
 
 /// The time for the first signatures and health probes.
 const START_DELAY: Duration = Duration::from_micros(SLOT_DURATION_US);
@@ -33,8 +34,14 @@ pub struct BenchConfig {
     pub targets: Vec<NodeClient>,
     /// The HTTP version of the submissions.
     pub protocol: Protocol,
-    /// The senders, busiest first. They have devnet keys.
+    /// The WebSockets that replace HTTP requests.
+    pub players: Option<PlayerConfig>,
+    /// The senders, busiest first.
     pub accounts: Vec<Name>,
+    /// The secret seeds of those that do not have devnet keys.
+    pub key_seeds: BTreeMap<Name, [u8; 32]>,
+    /// The senders whose part of the load this run sends.
+    pub share: AccountShare,
     /// The traffic mix.
     pub workload: Workload,
     /// The ABI of each contract that the workload calls.
@@ -70,15 +77,21 @@ pub async fn run_bench(
         duration,
         batch_window,
         lifetime,
+        share,
         ..
     } = config;
     // A request returns with its slowest transaction, which would mix the groups' latencies.
-    let max_batch_size = match config.workload.has_groups() {
+    let max_batch_size = match config.workload.has_groups() || config.players.is_some() {
         true => 1,
         false => config.max_batch_size,
     };
-    let mut generator =
-        Generator::new(&config.workload, config.abis, &config.accounts, config.seed)?;
+    let mut generator = Generator::new(
+        &config.workload,
+        config.abis,
+        &config.accounts,
+        config.key_seeds,
+        config.seed,
+    )?;
     let (targets, probes) = Targets::start(&config.targets, config.protocol);
     let flood = match &config.flood {
         Some(flood) => Some((
@@ -87,6 +100,18 @@ pub async fn run_bench(
                 .await
                 .context("cannot create the flood's accounts")?,
         )),
+        None => None,
+    };
+    let players = match config.players {
+        Some(players) => {
+            let accounts = (config.accounts.iter().enumerate())
+                .filter_map(|(index, name)| share.contains(index).then_some(*name));
+            let accounts = Vec::from_iter(accounts);
+            Some(
+                Players::connect(players, &accounts, targets.clone(), config.resend_timeout)
+                    .await?,
+            )
+        }
         None => None,
     };
     let first_height = calibrate_generator(&mut generator, client).await;
@@ -112,6 +137,7 @@ pub async fn run_bench(
     let submitter = Arc::new(Submitter {
         targets: targets.clone(),
         rotation: Default::default(),
+        players,
         recorder: Default::default(),
         start,
         lifetime,
@@ -127,7 +153,7 @@ pub async fn run_bench(
     let offer_load = {
         let (requests, submitter) = (requests.clone(), submitter.clone());
         BatchQueue::start(schedule, move |index, due_time| {
-            generator.create_transaction(&run, index, due_time)
+            generator.create_transaction(&run, share, index, due_time)
         })
         .dispatch_batches(start, stop.clone(), move |batch| {
             drop(requests.spawn(submitter.clone().submit_batch(batch)))
@@ -141,7 +167,7 @@ pub async fn run_bench(
                 burst: None,
                 ..schedule
             },
-            move |index, due_time| generator.create_transaction(&run, index, due_time),
+            move |index, due_time| Some(generator.create_transaction(&run, index, due_time)),
         )
         .dispatch_batches(start, stop.clone(), move |batch| {
             drop(requests.spawn(submitter.clone().submit_batch(batch)))
@@ -181,6 +207,7 @@ pub async fn run_bench(
         max_send_delay_ms: max_send_delay.as_micros() as f64 / 1_000.0,
         bills: recorder.compute_bills(&chain.headers),
         flood: config.flood.map(|_| flood_submitter.report.lock().clone()),
+        feed: (submitter.players.as_ref()).and_then(Players::summarize_feeds),
         series: recorder.compute_series(),
         chain,
     })

@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::generator::ScheduledTransaction;
+use crate::players::Players;
 use crate::recorder::Recorder;
-use crate::targets::{Rotation, Target, Targets};
+use crate::targets::{Rotation, Targets};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Covers the finalization of a block in the expiry slot.
@@ -23,6 +24,8 @@ type Response = Result<Vec<TransactionResult<ReceiptSummary>>, ClientError>;
 pub(crate) struct Submitter {
     pub targets: Arc<Targets>,
     pub rotation: Rotation,
+    /// Without them, transactions go over HTTP.
+    pub players: Option<Players>,
     pub recorder: Mutex<Recorder>,
     pub start: Instant,
     pub lifetime: Duration,
@@ -36,17 +39,38 @@ impl Submitter {
         let Some(last) = batch.last() else { return };
         let deadline = self.start + last.due_time + self.lifetime + EXPIRY_MARGIN;
         self.recorder.lock().record_offered(&batch);
+        let send_until_decided = async {
+            match &self.players {
+                Some(players) => self.send_on_socket(players, &mut batch).await,
+                None => Box::pin(self.send_requests(&mut batch)).await,
+            }
+        };
         self.abort
-            .run_until_cancelled(tokio::time::timeout_at(
-                deadline.into(),
-                self.send_until_decided(&mut batch),
-            ))
+            .run_until_cancelled(tokio::time::timeout_at(deadline.into(), send_until_decided))
             .await;
         self.recorder.lock().counts.lost_count += batch.len() as u64;
     }
 
+    /// Removes the only transaction from `batch` when it records its result.
+    async fn send_on_socket(&self, players: &Players, batch: &mut Vec<ScheduledTransaction>) {
+        let mut may_be_pending = false;
+        loop {
+            match players.submit_transaction(&batch[0].transaction).await {
+                Some(result) => {
+                    self.record_results(batch, vec![result], may_be_pending);
+                    if batch.is_empty() {
+                        return;
+                    }
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                None => may_be_pending = true,
+            }
+            self.recorder.lock().counts.resent_count += 1;
+        }
+    }
+
     /// Removes each transaction from `batch` when it records its result.
-    async fn send_until_decided(&self, batch: &mut Vec<ScheduledTransaction>) {
+    async fn send_requests(&self, batch: &mut Vec<ScheduledTransaction>) {
         let mut may_be_pending = false;
         loop {
             let target = self.targets.wait_for_healthy(&self.rotation).await;
@@ -66,9 +90,16 @@ impl Submitter {
                 }
             };
             match response {
-                Some(Ok(results)) => self.record_results(target, batch, results, may_be_pending),
+                Some(Ok(results)) => {
+                    if (results.iter().flat_map(|result| &result.error)).any(is_not_ready) {
+                        target.set_healthy(false);
+                    }
+                    self.record_results(batch, results, may_be_pending);
+                }
                 Some(Err(ClientError::Api { status, error })) if status != 500 => {
-                    if !should_resend(target, &error, may_be_pending) {
+                    if is_not_ready(&error) {
+                        target.set_healthy(false);
+                    } else if !should_resend(&error, may_be_pending) {
                         self.recorder
                             .lock()
                             .record_refused(&error.code, std::mem::take(batch).len() as u64);
@@ -91,7 +122,6 @@ impl Submitter {
 
     fn record_results(
         &self,
-        target: &Target,
         batch: &mut Vec<ScheduledTransaction>,
         results: Vec<TransactionResult<ReceiptSummary>>,
         may_be_pending: bool,
@@ -114,7 +144,7 @@ impl Submitter {
                 } => recorder.counts.lost_count += 1,
                 TransactionResult {
                     error: Some(error), ..
-                } if !should_resend(target, &error, may_be_pending) => {
+                } if !should_resend(&error, may_be_pending) => {
                     recorder.record_refused(&error.code, 1)
                 }
                 _ => batch.push(scheduled),
@@ -125,10 +155,10 @@ impl Submitter {
 
 /// A refusal is the transaction's result, unless the node is not ready or an earlier node can
 /// still make the transaction final.
-fn should_resend(target: &Target, error: &ApiError, may_be_pending: bool) -> bool {
-    if error.code == "not_ready" {
-        target.set_healthy(false);
-        return true;
-    }
-    may_be_pending && error.is_local_refusal()
+fn should_resend(error: &ApiError, may_be_pending: bool) -> bool {
+    is_not_ready(error) || may_be_pending && error.is_local_refusal()
+}
+
+fn is_not_ready(error: &ApiError) -> bool {
+    matches!(error.code.as_str(), "not_ready" | "draining")
 }

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use meterchain_client::{NodeClient, Protocol};
+use meterchain_client::{ClientError, NodeClient, Protocol, Socket};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
 /// A node that takes longer to report its status counts as hung.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Limits the probes of all nodes to 500 a second.
 const PROBE_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
@@ -45,6 +46,11 @@ impl Target {
         );
         connections.push(connection.clone());
         connection
+    }
+
+    pub async fn open_socket(&self, query: &str) -> Result<Socket, ClientError> {
+        let node = self.node.with_timeout(HANDSHAKE_TIMEOUT);
+        node.open_socket(query).await
     }
 
     /// Returns whether the value has changed.

@@ -1,19 +1,24 @@
 //! `meterchain bench`.
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
-use meterchain_bench::{BenchConfig, FloodConfig, FloodKind, Report, Workload, run_bench};
+use meterchain_bench::{
+    AccountShare, BenchConfig, FloodConfig, FloodKind, PlayerConfig, Report, Workload, run_bench,
+};
 use meterchain_client::{Client, MAX_BATCH_SIZE, NodeClient, Protocol};
+use meterchain_crypto::SecretKey;
 use meterchain_devnet::{Devnet, FULL_BALANCE_HOLDER, get_player_name};
-use meterchain_node::load_genesis;
+use meterchain_node::{load_genesis, read_key_file};
 use meterchain_types::Name;
 use serde::de::IgnoredAny;
 use strum::VariantNames;
 
+use crate::account_file::{AccountFile, AccountRow, Column};
 use crate::options::{Network, NetworkOptions, parse_positive, parse_seconds};
 use crate::output::Output;
 use crate::runtime::listen_for_interruption;
@@ -49,6 +54,22 @@ pub struct TrafficOptions {
     /// Sends only from the first N accounts [default: all players]
     #[arg(long, value_name = "N")]
     accounts: Option<usize>,
+    /// Sends from the accounts of this list, busiest first, instead of a devnet's players
+    #[arg(long, value_name = "CSV", requires = "key_files")]
+    accounts_file: Option<PathBuf>,
+    /// The secret keys of the list's public keys; accounts may share one
+    #[arg(long = "key-file", value_name = "FILE", num_args = 1.., requires = "accounts_file")]
+    key_files: Vec<PathBuf>,
+    /// Sends only one share of the senders' transactions, so that COUNT generators with the same
+    /// seed and rate offer the load together
+    #[arg(long, value_name = "NUMBER/COUNT", default_value = "1/1")]
+    share: AccountShare,
+    /// Spreads the senders over N WebSockets, instead of sending HTTP requests
+    #[arg(long, value_name = "N", conflicts_with = "http1")]
+    connections: Option<std::num::NonZeroUsize>,
+    /// Subscribes each sender to the events that have its name as a topic, and times their delivery
+    #[arg(long, requires = "connections")]
+    feeds: bool,
     /// The most transactions in one request
     #[arg(long, value_name = "N", default_value_t = MAX_BATCH_SIZE as u64, value_parser = value_parser!(u64).range(1..=MAX_BATCH_SIZE as u64))]
     batch_size: u64,
@@ -120,9 +141,13 @@ impl TrafficOptions {
         for contract in workload.list_contracts() {
             abis.insert(contract, network.get_abi(contract).await?);
         }
-        let mut accounts = match &network.devnet {
-            Some(devnet) => list_genesis_players(devnet)?,
-            None => (0..count_players(&network.client).await?)
+        let keyed_accounts = (self.accounts_file.as_deref())
+            .map(|path| load_keyed_accounts(path, &self.key_files))
+            .transpose()?;
+        let mut accounts = match (&keyed_accounts, &network.devnet) {
+            (Some(accounts), _) => accounts.iter().map(|(name, _)| *name).collect(),
+            (None, Some(devnet)) => list_genesis_players(devnet)?,
+            (None, None) => (0..count_players(&network.client).await?)
                 .map(get_player_name)
                 .collect(),
         };
@@ -150,6 +175,12 @@ impl TrafficOptions {
             } else {
                 Protocol::Http2
             },
+            players: self.connections.map(|count| PlayerConfig {
+                connection_count: count.get(),
+                has_feeds: self.feeds,
+            }),
+            key_seeds: keyed_accounts.into_iter().flatten().collect(),
+            share: self.share,
             seed: self.seed,
             max_batch_size: self.batch_size as usize,
             batch_window: Duration::from_millis(self.batch_window_ms),
@@ -172,6 +203,27 @@ impl TrafficOptions {
         }
         network.resolve_nodes(&self.targets)
     }
+}
+
+/// Returns the accounts of the list at `path`, each with the secret seed of its public key.
+fn load_keyed_accounts(
+    path: &Path,
+    key_files: &[PathBuf],
+) -> anyhow::Result<Vec<(Name, [u8; 32])>> {
+    let mut seeds = BTreeMap::new();
+    for key_file in key_files {
+        let seed = read_key_file(key_file)?;
+        seeds.insert(SecretKey::from_seed(seed).public_key(), seed);
+    }
+    let rows = AccountFile::read_valid_rows(path, &[Column::PublicKey])?;
+    let find_seed = |row: &AccountRow| {
+        let seed = (row
+            .public_key
+            .and_then(|key| seeds.get(&key.unverified_key)))
+        .with_context(|| format!("no --key-file has the key of account {}", row.name))?;
+        Ok((row.name, *seed))
+    };
+    rows.iter().map(find_seed).collect()
 }
 
 fn list_genesis_players(devnet: &Devnet) -> anyhow::Result<Vec<Name>> {

@@ -5,6 +5,7 @@ mod consistency;
 mod error;
 mod models;
 mod node_client;
+mod socket;
 mod submission;
 
 pub use client::{Client, DEFAULT_LIFETIME_SLOTS};
@@ -15,3 +16,4 @@ pub use models::{
     TransactionResult, TransactionStatus,
 };
 pub use node_client::{MAX_BATCH_SIZE, NodeClient, Protocol, encode_transaction};
+pub use socket::Socket;

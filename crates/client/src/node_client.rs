@@ -10,6 +10,7 @@ use bytes::Bytes;
 use eventsource_stream::Eventsource;
 use futures::{Stream, StreamExt, stream};
 use meterchain_abi::Abi;
+use meterchain_models::SOCKET_PATH;
 use meterchain_types::{FinalBlock, Hash, Name, SignedTransaction, decode};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{RequestBuilder, Url};
@@ -18,7 +19,8 @@ use serde::de::DeserializeOwned;
 
 use crate::consistency::{ChainView, Consistency};
 use crate::{
-    ApiError, ChainInfo, ClientError, HeaderPage, HeaderSummary, NodeStatus, TransactionResult,
+    ApiError, ChainInfo, ClientError, HeaderPage, HeaderSummary, NodeStatus, Socket,
+    TransactionResult,
 };
 
 /// The most transactions that one request may carry.
@@ -250,6 +252,16 @@ impl NodeClient {
         }))
     }
 
+    /// Opens a WebSocket with `query`, such as `receipts=brief`.
+    pub async fn open_socket(&self, query: &str) -> Result<Socket, ClientError> {
+        let url = format!("{}{SOCKET_PATH}?{query}", self.url);
+        let request = Socket::add_upgrade_headers(self.http.get(url));
+        let response = self.open_response(request.timeout(self.timeout)).await?;
+        let stream =
+            (response.upgrade().await).map_err(|error| self.create_transport_error(error))?;
+        Ok(Socket::new(self.clone(), stream).await)
+    }
+
     async fn send_request(&self, request: RequestBuilder) -> Result<Bytes, ClientError> {
         let response = self.open_response(request.timeout(self.timeout)).await?;
         response
@@ -272,7 +284,7 @@ impl NodeClient {
         let response = request.send().await.map_err(convert_error)?;
         (self.view).check_headers(&self.url, response.headers(), self.consistency)?;
         let status = response.status();
-        if status.is_success() {
+        if status.is_success() || status == reqwest::StatusCode::SWITCHING_PROTOCOLS {
             return Ok(response);
         }
         let body = response.bytes().await.map_err(convert_error)?;
@@ -285,7 +297,7 @@ impl NodeClient {
         })
     }
 
-    fn parse_json<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T, ClientError> {
+    pub(crate) fn parse_json<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T, ClientError> {
         serde_json::from_slice(body).map_err(|error| self.create_response_error(error))
     }
 

@@ -121,3 +121,25 @@ fn a_flood_is_counted_apart_from_the_players() {
     // Seven copies were sent in each run, of one transaction per second.
     assert!((1..=4).contains(&list_receipts("flood.duplicate.0").len()));
 }
+
+#[test]
+fn shares_of_accounts_with_supplied_keys_add_up_to_the_load() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let key = devnet.run_json("key generate load.key");
+    let key = key["public_key"].as_str().unwrap();
+    let rows = (0..6).map(|index| format!("tester{index},1000000000,{key}\n"));
+    let list = format!("name,allowance_us,public_key\n{}", String::from_iter(rows));
+    devnet.write_file("testers.csv", list);
+    devnet.run_json("account import testers.csv --devnet net");
+    devnet.write_file("rolls.toml", "[[actions]]\naction = \"roll\"");
+    let url = devnet.get_url("p0");
+    let executed_counts = [1, 2].map(|number| {
+        let report = devnet.run_json(&format!(
+            "bench --url {url} --rate 60 --duration 1 --workload rolls.toml \
+             --accounts-file testers.csv --key-file load.key --share {number}/2"
+        ));
+        get_counts(&report)[1]
+    });
+    assert!(!executed_counts.contains(&0), "{executed_counts:?}");
+    assert_eq!(executed_counts.iter().sum::<u64>(), 60);
+}
