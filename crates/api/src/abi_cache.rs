@@ -23,8 +23,9 @@ type ReceiptAbi = Option<Arc<Abi>>;
 
 pub struct AbiCache {
     by_code_hash: Mutex<LruCache<Hash, ParsedAbi>>,
-    /// By contract and final slot, which spares each receipt a read of the contract's record.
-    by_slot: Mutex<LruCache<(Name, u64), ReceiptAbi>>,
+    /// By contract and slot, which spares each receipt a read of the contract's record. The last part
+    /// is the slot of an earlier state that the ABI was read from.
+    by_slot: Mutex<LruCache<(Name, u64, u64), ReceiptAbi>>,
 }
 
 impl Default for AbiCache {
@@ -49,21 +50,27 @@ impl AbiCache {
     /// Returns the ABI that decodes the receipts of `slot`. A local fault leaves them undecoded,
     /// because it must not hide that a transaction is final.
     pub fn find_receipt_abi(&self, head: &ChainState, contract: Name, slot: u64) -> ReceiptAbi {
-        if let Some(abi) = self.by_slot.lock().get(&(contract, slot)) {
-            return abi.clone();
-        }
-        let abi = find_active_code_hash(&head.state, contract, slot)
-            .and_then(|hash| {
-                hash.map(|hash| self.load_abi(&head.state, &hash))
-                    .transpose()
-            })
+        self.load_receipt_abi(head, contract, slot)
             .inspect_err(|fault| tracing::error!(%fault, %contract, "cannot read an ABI"))
             .ok()?
-            .and_then(Result::ok);
-        if slot <= head.header.slot {
-            self.by_slot.lock().put((contract, slot), abi.clone());
+    }
+
+    pub fn load_receipt_abi(
+        &self,
+        head: &ChainState,
+        contract: Name,
+        slot: u64,
+    ) -> Result<ReceiptAbi, LocalFault> {
+        let key = (contract, slot, slot.min(head.header.slot));
+        if let Some(abi) = self.by_slot.lock().get(&key) {
+            return Ok(abi.clone());
         }
-        abi
+        let abi = match find_active_code_hash(&head.state, contract, slot)? {
+            Some(code_hash) => self.load_abi(&head.state, &code_hash)?.ok(),
+            None => None,
+        };
+        self.by_slot.lock().put(key, abi.clone());
+        Ok(abi)
     }
 
     pub fn load_active_abi(&self, state: &State, contract: Name, slot: u64) -> ApiResult<Arc<Abi>> {

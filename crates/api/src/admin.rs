@@ -44,7 +44,7 @@ fn are_routes_public(context: &Context) -> bool {
 
 impl RequestScope {
     pub fn check_admin_access(&self) -> ApiResult<()> {
-        if self.connection.is_admin() || are_routes_public(&self.context) {
+        if self.connection.is_admin || are_routes_public(&self.context) {
             return Ok(());
         }
         let message = format!(

@@ -26,10 +26,10 @@ impl Api {
         self.0.publish_final(block, chain_state);
     }
 
-    /// Takes a block that is proven final and may not be replayed yet. If the replay is late, requests
-    /// get its receipts first.
+    /// Takes a block that is proven final and may not be applied yet. Sockets get its receipts at once.
     pub fn publish_certified(&self, block: &Block) {
-        self.0.certified_blocks.queue_block(block.clone());
+        let applied_height = self.0.get_head().chain_state.header.height;
+        (self.0.delivery).queue_certified_block(block, applied_height);
     }
 
     /// Sets whether the node has caught up and may answer from its state.
@@ -37,9 +37,20 @@ impl Api {
         self.0.update_head(|head| head.has_caught_up = is_ready);
     }
 
-    /// Sets whether peers are several final blocks ahead, in which case nothing is refused from state.
+    /// Sets whether peers are several final blocks ahead, which makes the node stale.
     pub fn set_lagging(&self, is_lagging: bool) {
         self.0.update_head(|head| head.is_lagging = is_lagging);
+    }
+
+    /// Reads the TLS certificate and key again, which also happens every few seconds.
+    pub fn reload_certificate(&self) {
+        self.0.reload_signal.notify_one();
+    }
+
+    /// Stops accepting players, and returns once the connected ones have moved to other nodes. The
+    /// node must keep applying blocks meanwhile.
+    pub async fn drain_connections(&self) {
+        crate::drain::drain_connections(&self.0).await;
     }
 
     /// Serves HTTP/1.1 and HTTP/2 on `listener` and on the admin address until the future is dropped. Fails only if the

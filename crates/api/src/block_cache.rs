@@ -1,8 +1,10 @@
 //! Keeps recently published or read blocks in memory.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use meterchain_types::{Block, TransactionId};
 use parking_lot::RwLock;
 
 use crate::indexed_block::IndexedBlock;
@@ -30,9 +32,16 @@ impl BlockCache {
         }
     }
 
-    pub fn insert_block(&self, block: Arc<IndexedBlock>) {
+    /// Returns the cached form of `block`, which keeps its indexes if it was inserted before.
+    pub fn insert_block(&self, block: &Block) -> Arc<IndexedBlock> {
+        let block = Arc::new(IndexedBlock::new(block.clone()));
         let (height, byte_count) = (block.block.header.height, block.estimate_bytes());
         let mut blocks = self.blocks.write();
+        if let Some(cached) = blocks.iter().find(|cached| cached.height == height)
+            && cached.block.block.header == block.block.header
+        {
+            return cached.block.clone();
+        }
         let mut total_bytes = byte_count;
         let kept_count = (blocks.iter().take(MAX_BLOCK_COUNT - 1))
             .take_while(|cached| {
@@ -44,15 +53,12 @@ impl BlockCache {
         blocks.push_front(CachedBlock {
             height,
             byte_count,
-            block,
+            block: block.clone(),
         });
         // Freeing a block can take milliseconds.
         drop(blocks);
         drop(evicted);
-    }
-
-    pub fn remove_through(&self, height: u64) {
-        self.blocks.write().retain(|cached| cached.height > height);
+        block
     }
 
     pub fn get_block(&self, height: u64) -> Option<Arc<IndexedBlock>> {
@@ -61,12 +67,19 @@ impl BlockCache {
         Some(cached.block.clone())
     }
 
-    /// Returns the blocks, newest first.
-    pub fn list_blocks(&self) -> Vec<Arc<IndexedBlock>> {
-        self.blocks
-            .read()
-            .iter()
+    /// Returns the block within `heights` that has the transaction `id`.
+    pub fn find_transaction_block(
+        &self,
+        id: &TransactionId,
+        heights: RangeInclusive<u64>,
+    ) -> Option<Arc<IndexedBlock>> {
+        if heights.is_empty() {
+            return None;
+        }
+        (self.blocks.read().iter())
+            .find(|cached| {
+                heights.contains(&cached.height) && cached.block.find_entry(id).is_some()
+            })
             .map(|cached| cached.block.clone())
-            .collect()
     }
 }

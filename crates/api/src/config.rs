@@ -6,6 +6,8 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::trusted_proxies::TrustedProxy;
+
 /// The largest number of transactions in one request.
 pub(crate) const MAX_BATCH_SIZE: usize = 1_000;
 
@@ -22,6 +24,8 @@ pub struct ApiConfig {
     pub tls_certificate_file: Option<PathBuf>,
     /// The PEM private key of that certificate.
     pub tls_key_file: Option<PathBuf>,
+    /// The addresses or networks of reverse proxies, whose `X-Forwarded-For` names the client.
+    pub trusted_proxies: Vec<TrustedProxy>,
     /// The node is stale when its latest final block is older than this.
     pub max_age_ms: u64,
     /// The largest request body.
@@ -38,7 +42,7 @@ pub struct ApiConfig {
     /// Transactions per second that get an individual `mempool_full` or `pending_limit`. Beyond it,
     /// the connections that got one in the last second have whole requests refused as `overloaded`.
     pub max_refusal_rate: NonZeroU32,
-    /// The number of open `/v1/stream` responses.
+    /// The number of open subscriptions and `/v1/stream` responses.
     pub max_streams: u32,
     /// The number of threads that serve connections. The default is the number of cores, at most 4.
     pub io_threads: Option<NonZeroUsize>,
@@ -57,6 +61,7 @@ impl Default for ApiConfig {
             public_admin_routes: None,
             tls_certificate_file: None,
             tls_key_file: None,
+            trusted_proxies: Vec::new(),
             max_age_ms: 5_000,
             max_request_bytes: 4 << 20,
             max_buffered_bytes: 256 << 20,
@@ -64,7 +69,7 @@ impl Default for ApiConfig {
             max_connections_per_client: 0,
             max_rate_per_client: 50_000,
             max_refusal_rate: const { NonZeroU32::new(5_000).unwrap() },
-            max_streams: 32_768,
+            max_streams: 131_072,
             io_threads: None,
             read_threads: 2,
             simulation_threads: 1,

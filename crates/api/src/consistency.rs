@@ -4,7 +4,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
 use meterchain_models::Freshness;
 use meterchain_types::{Hash, Refusal};
 use serde_json::json;
@@ -13,15 +13,17 @@ use tokio::time::timeout;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::final_head::FinalHead;
+use crate::trusted_proxies::X_FORWARDED_FOR;
 
 pub const CHAIN_ID: HeaderName = HeaderName::from_static("meterchain-chain-id");
 pub const MIN_HEIGHT: HeaderName = HeaderName::from_static("meterchain-min-height");
+pub const ALLOW_STALE: HeaderName = HeaderName::from_static("meterchain-allow-stale");
 pub const HEIGHT: HeaderName = HeaderName::from_static("meterchain-height");
 pub const STALE: HeaderName = HeaderName::from_static("meterchain-stale");
 pub const AGE_MS: HeaderName = HeaderName::from_static("meterchain-age-ms");
 
 /// Two slots, which covers the usual difference between two nodes.
-const MIN_HEIGHT_TIMEOUT: Duration = Duration::from_secs(1);
+pub const MIN_HEIGHT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the value of the header `name`, which must be what `expected` describes.
 pub fn parse_header<T: FromStr>(
@@ -38,17 +40,35 @@ pub fn parse_header<T: FromStr>(
     headers.get(name).map(parse).transpose()
 }
 
-/// Checks the chain id that `headers` require, and returns the height that they require.
-pub fn check_requirements(context: &Context, headers: &HeaderMap) -> ApiResult<u64> {
+/// What a request's headers require of the node.
+#[derive(Clone, Copy)]
+pub struct Requirements {
+    pub min_height: u64,
+    pub allows_stale: bool,
+}
+
+/// Checks the chain id that `headers` require, and returns their other requirements.
+pub fn parse_requirements(context: &Context, headers: &HeaderMap) -> ApiResult<Requirements> {
+    check_chain_id(context, parse_header(headers, &CHAIN_ID, "a chain id")?)?;
+    // A proxy has other nodes to ask, and learns only from the status code that it should.
+    let is_proxied =
+        headers.contains_key(X_FORWARDED_FOR) || headers.contains_key(header::FORWARDED);
+    Ok(Requirements {
+        min_height: parse_header(headers, &MIN_HEIGHT, "a height")?.unwrap_or(0),
+        allows_stale: parse_header(headers, &ALLOW_STALE, "true or false")?.unwrap_or(!is_proxied),
+    })
+}
+
+pub fn check_chain_id(context: &Context, expected: Option<Hash>) -> ApiResult<()> {
     let chain_id = context.services.chain.id();
-    if let Some(expected) = parse_header::<Hash>(headers, &CHAIN_ID, "a chain id")?
+    if let Some(expected) = expected
         && expected != chain_id
     {
         let message = format!("this node is on chain {chain_id}, not on chain {expected}");
         return Err(ApiError::new(StatusCode::CONFLICT, "wrong_chain", message)
             .with_details(json!({ "chain_id": chain_id })));
     }
-    Ok(parse_header(headers, &MIN_HEIGHT, "a height")?.unwrap_or(0))
+    Ok(())
 }
 
 /// Returns a head at `min_height` or above, or `not_ready` if none arrives soon.

@@ -7,19 +7,19 @@ use axum::http::HeaderValue;
 use meterchain_chain::ChainState;
 use meterchain_types::{FinalBlock, LocalFault};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::abi_cache::AbiCache;
 use crate::block_cache::BlockCache;
-use crate::certified_blocks::CertifiedBlocks;
 use crate::config::ApiConfig;
+use crate::delivery::Delivery;
+use crate::error::{ApiError, ApiResult};
 use crate::final_head::FinalHead;
 use crate::freshness::ArrivalEstimator;
 use crate::indexed_block::IndexedBlock;
 use crate::limits::{ClientRateLimiter, ConnectionTable, FairPool, RefusalBudget};
+use crate::postings::PostingsCache;
 use crate::services::Services;
-use crate::subscribers::Subscribers;
-use crate::waiters::Waiters;
 
 /// About 130,000 transactions, which covers resends after 3 s at 40,000 a second. Without subscribers
 /// they take half of this.
@@ -29,6 +29,8 @@ const READ_QUEUE_LENGTH: usize = 4_096;
 const ARCHIVE_THREAD_COUNT: usize = 4;
 const ARCHIVE_QUEUE_LENGTH: usize = 64;
 const SIMULATION_QUEUE_LENGTH: usize = 1_024;
+/// The number of tasks with bulk work that may be scheduled at once.
+const MAX_BULK_TASK_COUNT: usize = 4;
 
 pub(crate) struct Context {
     pub config: ApiConfig,
@@ -36,14 +38,16 @@ pub(crate) struct Context {
     pub chain_id_text: HeaderValue,
     head: watch::Sender<Arc<FinalHead>>,
     arrivals: Mutex<ArrivalEstimator>,
-    /// The latest final blocks.
+    /// The latest final blocks, including certified ones that are not applied yet.
     pub recent_blocks: BlockCache,
     /// Blocks that were read from the history.
     pub stored_blocks: BlockCache,
-    pub certified_blocks: CertifiedBlocks,
+    pub postings: PostingsCache,
     pub abis: AbiCache,
-    pub waiters: Waiters,
-    pub subscribers: Subscribers,
+    pub delivery: Delivery,
+    bulk_permits: Semaphore,
+    pub is_draining: watch::Sender<bool>,
+    pub reload_signal: Notify,
     pub reads: FairPool,
     /// Reads that can wait for the archive, and so must not occupy the threads of `reads`.
     archive_reads: FairPool,
@@ -58,9 +62,9 @@ impl Context {
         let chain_id_text = services.chain.id().to_string().try_into();
         Self {
             chain_id_text: chain_id_text.expect("hex digits are a valid header value"),
+            delivery: Delivery::new(chain_state.header.height),
             head: watch::Sender::new(Arc::new(FinalHead {
                 chain_state,
-                block: None,
                 has_caught_up: false,
                 is_lagging: false,
                 due_time: Instant::now(),
@@ -69,10 +73,11 @@ impl Context {
             arrivals: Mutex::new(ArrivalEstimator::new(Instant::now())),
             recent_blocks: BlockCache::new(MAX_RECENT_BLOCK_BYTES),
             stored_blocks: BlockCache::new(MAX_STORED_BLOCK_BYTES),
-            certified_blocks: CertifiedBlocks::default(),
+            postings: PostingsCache::default(),
             abis: AbiCache::default(),
-            waiters: Waiters::default(),
-            subscribers: Subscribers::default(),
+            bulk_permits: Semaphore::new(MAX_BULK_TASK_COUNT),
+            is_draining: watch::Sender::new(false),
+            reload_signal: Notify::new(),
             reads: FairPool::new("read", config.read_threads, READ_QUEUE_LENGTH),
             archive_reads: FairPool::new("archive", ARCHIVE_THREAD_COUNT, ARCHIVE_QUEUE_LENGTH),
             simulations: FairPool::new(
@@ -89,9 +94,8 @@ impl Context {
     }
 
     pub fn publish_final(&self, block: &FinalBlock, chain_state: &ChainState) {
-        let block = Arc::new(IndexedBlock::new(block.block.clone()));
         // Whoever sees the new head then finds its block.
-        self.recent_blocks.insert_block(block.clone());
+        self.recent_blocks.insert_block(&block.block);
         self.update_head(|head| {
             let (slot, now) = (chain_state.header.slot, Instant::now());
             head.due_time = self
@@ -99,15 +103,14 @@ impl Context {
                 .lock()
                 .estimate_due_time(slot, head.is_lagging, now);
             head.chain_state = chain_state.clone();
-            head.block = Some(block);
         });
-        (self.certified_blocks).remove_through(chain_state.header.height);
     }
 
     pub fn update_head(&self, update: impl FnOnce(&mut FinalHead)) {
         // Freeing a state can take milliseconds, so the previous head outlives the channel's lock.
         let _previous_head = self.get_head();
         self.head.send_modify(|head| update(Arc::make_mut(head)));
+        self.delivery.notify_head_change();
     }
 
     pub fn get_head(&self) -> Arc<FinalHead> {
@@ -122,6 +125,20 @@ impl Context {
             .wait_for(|head| head.chain_state.header.height >= height)
             .await
             .ok();
+    }
+
+    pub fn check_not_draining(&self) -> ApiResult<()> {
+        match *self.is_draining.borrow() {
+            true => Err(ApiError::draining()),
+            false => Ok(()),
+        }
+    }
+
+    /// Waits until the I/O threads have served everything else, in turn with the other callers. Any
+    /// number of tasks with much work therefore delay a request by only a few steps.
+    pub async fn wait_for_bulk_turn(&self) {
+        let _permit = self.bulk_permits.acquire().await;
+        tokio::task::yield_now().await;
     }
 
     pub fn get_cached_block(&self, height: u64) -> Option<Arc<IndexedBlock>> {

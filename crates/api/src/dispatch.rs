@@ -1,5 +1,6 @@
 //! What every request goes through before and after its route.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::Router;
@@ -7,11 +8,11 @@ use axum::body::{Body, HttpBody, to_bytes};
 use axum::http::{Method, Request};
 use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
-use meterchain_models::Freshness;
+use meterchain_models::{Freshness, SOCKET_PATH};
 use tower::ServiceExt;
 
-use crate::certified_blocks::wait_for_receipt_state;
-use crate::consistency::{check_requirements, wait_for_head, write_headers};
+use crate::caller::Caller;
+use crate::consistency::{Requirements, parse_requirements, wait_for_head, write_headers};
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::final_head::FinalHead;
@@ -19,6 +20,7 @@ use crate::limits::{Connection, Lease, Resource};
 use crate::request_body::{REQUEST_OVERHEAD_BYTES, RequestBody, discard_body};
 use crate::request_scope::RequestScope;
 use crate::routes::{TRANSACTIONS_PATH, answer_submission};
+use crate::trusted_proxies::find_client_address;
 
 /// The most that an HTTP/2 client can send before the node reads it.
 pub const MAX_UNREAD_BYTES: u32 = 256 << 10;
@@ -29,6 +31,7 @@ const MAX_UNLEASED_RESPONSE_BYTES: usize = 16 << 10;
 pub struct Dispatcher {
     pub context: Arc<Context>,
     pub connection: Arc<Connection>,
+    pub peer: IpAddr,
     pub router: Router,
 }
 
@@ -37,19 +40,27 @@ impl Dispatcher {
         let lease = self
             .connection
             .acquire_lease(Resource::Bytes, REQUEST_OVERHEAD_BYTES);
-        let min_height = (self
-            .context
-            .rates
-            .charge_requests(self.connection.client, 1))
-        .and_then(|()| check_requirements(&self.context, request.headers()));
+        let client = self.identify_client(&request);
+        let requirements = self.check_request(&request, client);
         let is_submission =
             request.method() == Method::POST && request.uri().path() == TRANSACTIONS_PATH;
-        let (mut response, freshness) = if is_submission && matches!(min_height, Ok(0)) {
+        let (mut response, freshness) = if is_submission
+            && let Ok(Requirements {
+                min_height: 0,
+                allows_stale,
+            }) = requirements
+        {
             // Nearly all requests are these. The router would double their memory and their cost.
             let (uri, body) = (request.uri().clone(), request.into_body());
+            let caller = Caller {
+                context: self.context.clone(),
+                connection: self.connection.clone(),
+                client,
+                allows_stale,
+            };
             let answer = async {
                 let body = RequestBody::receive(&self.context, &self.connection, body).await?;
-                answer_submission(&self.context, &self.connection, uri, body).await
+                answer_submission(caller, uri, body).await
             };
             match answer.await {
                 Ok(response) => (response, None),
@@ -59,25 +70,44 @@ impl Dispatcher {
                 ),
             }
         } else {
-            Box::pin(self.route_request(request, min_height, lease)).await
+            Box::pin(self.route_request(request, client, requirements, lease)).await
         };
-        let freshness = freshness.unwrap_or_else(|| {
-            // A receipt can be above the head. The order of these reads cannot miss its height.
-            let receipt_height =
-                (self.context.certified_blocks).get_receipt_height(self.connection.client);
-            let mut freshness = self.context.get_head().get_freshness();
-            freshness.height = freshness.height.max(receipt_height);
-            freshness
-        });
+        let freshness = freshness.unwrap_or_else(|| self.context.get_head().get_freshness());
         write_headers(&self.context, freshness, response.headers_mut());
         response
+    }
+
+    fn identify_client(&self, request: &Request<Incoming>) -> IpAddr {
+        let proxies = &self.context.config.trusted_proxies;
+        if !self.connection.is_from_proxy {
+            return self.peer;
+        }
+        let client = find_client_address(proxies, self.peer, request.headers());
+        self.connection.set_client(client);
+        client
+    }
+
+    fn check_request(
+        &self,
+        request: &Request<Incoming>,
+        client: IpAddr,
+    ) -> ApiResult<Requirements> {
+        self.context.rates.charge_requests(client, 1)?;
+        let requirements = parse_requirements(&self.context, request.headers())?;
+        // A socket has a parameter of its own, because browsers cannot set its headers.
+        let path = request.uri().path();
+        if !requirements.allows_stale && path.starts_with("/v1/") && path != SOCKET_PATH {
+            self.context.get_head().check_fresh()?;
+        }
+        Ok(requirements)
     }
 
     /// Also returns the freshness of the head that the response was read from, if there is one.
     async fn route_request(
         &self,
         mut request: Request<Incoming>,
-        min_height: ApiResult<u64>,
+        client: IpAddr,
+        requirements: ApiResult<Requirements>,
         mut lease: Lease,
     ) -> (Response, Option<Freshness>) {
         let header_bytes: usize = (request.headers().iter())
@@ -88,13 +118,9 @@ impl Dispatcher {
             .path_and_query()
             .map_or(0, |text| text.as_str().len());
         lease.add_amount(header_bytes + uri_bytes);
-        let path = request.uri().path();
-        let reads_state = path.starts_with("/v1/") && !path.starts_with(TRANSACTIONS_PATH);
-        let (response, freshness) = match self
-            .get_required_head(request.body(), min_height, reads_state)
-            .await
+        let (response, freshness) = match self.get_required_head(request.body(), requirements).await
         {
-            Ok(head) => {
+            Ok((head, requirements)) => {
                 // A transaction's status is read when its wait ends.
                 let is_wait = request.uri().path().starts_with(TRANSACTIONS_PATH);
                 let freshness = (!is_wait).then(|| head.get_freshness());
@@ -103,6 +129,8 @@ impl Dispatcher {
                     context,
                     connection,
                     head,
+                    client,
+                    requirements,
                 });
                 let Ok(response) = self.router.clone().oneshot(request).await;
                 (response, freshness)
@@ -118,19 +146,11 @@ impl Dispatcher {
     async fn get_required_head(
         &self,
         body: &Incoming,
-        min_height: ApiResult<u64>,
-        reads_state: bool,
-    ) -> ApiResult<Arc<FinalHead>> {
-        let (min_height, client) = (min_height?, self.connection.client);
-        let receipt_height = match reads_state {
-            true => self.context.certified_blocks.get_receipt_height(client),
-            false => 0,
-        };
-        // A client that names a height can move to another node, so it gets the shorter timeout.
-        let needs_receipt_state = min_height == 0 && receipt_height > 0;
-        let (head, min_height) = (self.context.get_head(), min_height.max(receipt_height));
-        if head.chain_state.header.height >= min_height {
-            return Ok(head);
+        requirements: ApiResult<Requirements>,
+    ) -> ApiResult<(Arc<FinalHead>, Requirements)> {
+        let (head, requirements) = (self.context.get_head(), requirements?);
+        if head.chain_state.header.height >= requirements.min_height {
+            return Ok((head, requirements));
         }
         drop(head);
         let unread_bytes = body
@@ -141,10 +161,8 @@ impl Dispatcher {
         let _lease = self
             .connection
             .acquire_lease(Resource::Bytes, unread_bytes as usize);
-        if needs_receipt_state {
-            wait_for_receipt_state(&self.context, client).await;
-        }
-        wait_for_head(&self.context, min_height).await
+        let head = wait_for_head(&self.context, requirements.min_height).await?;
+        Ok((head, requirements))
     }
 }
 

@@ -8,6 +8,8 @@ use meterchain_models::{ErrorBody, ErrorResponse};
 use meterchain_types::{LocalFault, Name, Refusal};
 use serde_json::{Value, json};
 
+use crate::config::MAX_BATCH_SIZE;
+
 /// A message can quote the request.
 const MAX_MESSAGE_BYTES: usize = 1 << 10;
 
@@ -62,6 +64,10 @@ impl ApiError {
         self.body.code == "overloaded"
     }
 
+    pub fn is_draining(&self) -> bool {
+        self.body.code == "draining"
+    }
+
     pub fn is_not_found(&self) -> bool {
         self.status == StatusCode::NOT_FOUND
     }
@@ -80,6 +86,16 @@ impl ApiError {
 
     pub fn too_large(message: impl ToString) -> Self {
         Self::new(StatusCode::PAYLOAD_TOO_LARGE, "request_too_large", message)
+    }
+
+    pub fn batch_too_large(count: usize) -> Self {
+        let message = format!("expected at most {MAX_BATCH_SIZE} transactions, got {count}");
+        Self::new(StatusCode::BAD_REQUEST, "batch_too_large", message)
+    }
+
+    pub fn draining() -> Self {
+        let message = "this node is shutting down; use another node";
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "draining", message)
     }
 
     pub fn rate_limited(message: impl ToString) -> Self {

@@ -1,20 +1,18 @@
 //! The latest final block and the state after it.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meterchain_chain::ChainState;
 use meterchain_models::Freshness;
 use meterchain_types::Refusal;
+use serde_json::json;
 
-use crate::indexed_block::IndexedBlock;
+use crate::error::{ApiError, ApiResult};
 
 /// What the API answers from.
 #[derive(Clone)]
 pub struct FinalHead {
     pub chain_state: ChainState,
-    /// `None` until the node publishes its first block.
-    pub block: Option<Arc<IndexedBlock>>,
     /// Whether the node has caught up since its start, and still applies blocks.
     pub has_caught_up: bool,
     /// Whether peers are several final blocks ahead.
@@ -30,17 +28,26 @@ impl FinalHead {
         let age = self.due_time.elapsed();
         Freshness {
             height: self.chain_state.header.height,
-            stale: !self.has_caught_up || age > self.max_age,
+            stale: !self.has_caught_up || self.is_lagging || age > self.max_age,
             age_ms: age.as_millis() as u64,
         }
     }
 
     /// Returns whether later final blocks may exist, so that nothing may be refused from this state.
-    ///
-    /// A lag of a few blocks is not staleness: clients that leave a node during a burst resend all
-    /// that they wait for, and so make the next node lag.
-    pub fn may_be_outdated(&self) -> bool {
-        self.is_lagging || self.get_freshness().stale
+    pub fn is_stale(&self) -> bool {
+        self.get_freshness().stale
+    }
+
+    pub fn get_time_until_stale(&self) -> Duration {
+        self.max_age.saturating_sub(self.due_time.elapsed())
+    }
+
+    pub fn check_fresh(&self) -> ApiResult<()> {
+        let freshness = self.get_freshness();
+        match freshness.stale {
+            true => Err(ApiError::from(Refusal::NotReady {}).with_details(json!(freshness))),
+            false => Ok(()),
+        }
     }
 
     pub fn check_caught_up(&self) -> Result<(), Refusal> {

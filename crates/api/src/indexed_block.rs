@@ -2,14 +2,15 @@
 //!
 //! Each part is built at its first use, so a node without such clients never builds it.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use ahash::HashMap;
 use meterchain_models::ReceiptDetail;
-use meterchain_types::{Block, BlockEntry, Name, TransactionId};
-use smallvec::SmallVec;
+use meterchain_types::{Block, BlockEntry, LocalFault, TransactionId};
 
+use crate::context::Context;
 use crate::payload::append_json;
+use crate::postings::{FilterField, Postings};
 use crate::receipts::{FinalEntry, ReceiptDecoder, describe_block};
 
 /// A longer receipt is encoded for each subscriber, so that the cache stays near the block's size.
@@ -17,49 +18,12 @@ const MAX_CACHED_RECEIPT_BYTES: usize = 2 << 10;
 /// The memory of an entry beyond its variable-length fields, with its share of the indexes.
 const ENTRY_OVERHEAD_BYTES: usize = 1 << 10;
 
-/// Selects the transactions that match every field that is set.
-#[derive(Clone, Copy)]
-pub struct TransactionFilter {
-    pub sender: Option<Name>,
-    /// The called contract, or one that emitted an event. With `event`, the emitting contract.
-    pub contract: Option<Name>,
-    pub action: Option<Name>,
-    pub event: Option<Name>,
-}
-
-impl TransactionFilter {
-    fn matches_entry(
-        &self,
-        BlockEntry {
-            transaction,
-            receipt,
-        }: &BlockEntry,
-    ) -> bool {
-        let matches =
-            |expected: Option<Name>, actual: Name| expected.is_none_or(|name| name == actual);
-        let matches_call = self.event.is_none() && matches(self.contract, transaction.contract);
-        matches(self.sender, transaction.sender)
-            && matches(self.action, transaction.action)
-            && (matches_call
-                || receipt.events.iter().any(|event| {
-                    matches(self.contract, event.contract) && matches(self.event, event.name)
-                }))
-    }
-
-    fn list_fields(&self) -> [Option<Name>; 4] {
-        [self.sender, self.contract, self.action, self.event]
-    }
-}
-
-/// The ascending indexes of the entries that have each name in one field of a filter.
-type Postings = HashMap<Name, SmallVec<[u32; 4]>>;
 type ReceiptTexts = Box<[OnceLock<Box<[u8]>>]>;
 
 pub struct IndexedBlock {
     pub block: Block,
     indexes_by_id: OnceLock<HashMap<TransactionId, usize>>,
-    /// In the order of [`TransactionFilter::list_fields`].
-    postings: [OnceLock<Postings>; 4],
+    postings: [OnceLock<Arc<Postings>>; FilterField::ALL.len()],
     summary_text: OnceLock<Vec<u8>>,
     full_receipts: OnceLock<ReceiptTexts>,
     brief_receipts: OnceLock<ReceiptTexts>,
@@ -101,20 +65,18 @@ impl IndexedBlock {
         ))
     }
 
-    /// Returns the first index from `start_index` on whose entry matches `filter`.
-    pub fn find_match(&self, filter: &TransactionFilter, start_index: usize) -> Option<usize> {
-        let entries = &self.block.entries;
-        let candidates = (filter.list_fields().into_iter().enumerate())
-            .filter_map(|(field_index, name)| Some(self.get_postings(field_index, &name?)))
-            .min_by_key(|indexes| indexes.len());
-        let Some(candidates) = candidates else {
-            return (start_index < entries.len()).then_some(start_index);
-        };
-        let skipped_count = candidates.partition_point(|index| (*index as usize) < start_index);
-        (candidates[skipped_count..]
-            .iter()
-            .map(|index| *index as usize))
-        .find(|index| filter.matches_entry(&entries[*index]))
+    pub fn get_postings(
+        &self,
+        context: &Context,
+        field: FilterField,
+    ) -> Result<&Postings, LocalFault> {
+        let cell = &self.postings[field as usize];
+        if let Some(postings) = cell.get() {
+            return Ok(postings);
+        }
+        let postings = Arc::new(Postings::build(context, &self.block, field)?);
+        (context.postings).insert_postings(self.block.header.height, postings.clone());
+        Ok(cell.get_or_init(|| postings))
     }
 
     /// Returns the JSON object of the block without `transactions`.
@@ -148,37 +110,6 @@ impl IndexedBlock {
         if output.len() - start <= MAX_CACHED_RECEIPT_BYTES {
             text.get_or_init(|| output[start..].into());
         }
-    }
-
-    fn get_postings(&self, field_index: usize, name: &Name) -> &[u32] {
-        let postings = self.postings[field_index].get_or_init(|| {
-            let mut postings = Postings::default();
-            for (
-                BlockEntry {
-                    transaction,
-                    receipt,
-                },
-                index,
-            ) in self.block.entries.iter().zip(0..)
-            {
-                let call = [
-                    Some(transaction.sender),
-                    Some(transaction.contract),
-                    Some(transaction.action),
-                    None,
-                ];
-                let events = (receipt.events.iter())
-                    .map(|event| [None, Some(event.contract), None, Some(event.name)]);
-                for name in events.chain([call]).filter_map(|names| names[field_index]) {
-                    let indexes = postings.entry(name).or_default();
-                    if indexes.last() != Some(&index) {
-                        indexes.push(index);
-                    }
-                }
-            }
-            postings
-        });
-        postings.get(name).map_or(&[], |indexes| indexes)
     }
 }
 

@@ -14,8 +14,8 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 /// Under load, a thread wakes at most once in this time. A wake-up costs more than a request, so each
 /// then handles several, like a network card with interrupt moderation.
 const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(2);
-/// The number of requests waiting for finality from which the node counts as under load.
-const MIN_MODERATED_WAITERS: usize = 128;
+/// The number of watched transactions from which the node counts as under load.
+const MIN_MODERATED_WATCHERS: usize = 128;
 
 /// Stops the threads without blocking when it is dropped, which a runtime itself does not.
 pub struct IoThreads(Option<Runtime>);
@@ -53,7 +53,7 @@ fn moderate_wake_rate(context: &Context) {
     thread_local! {
         static NEXT_WAKE_TIME: Cell<Instant> = Cell::new(Instant::now());
     }
-    if context.waiters.get_request_count() >= MIN_MODERATED_WAITERS {
+    if context.delivery.get_watcher_count() >= MIN_MODERATED_WATCHERS {
         std::thread::sleep(
             NEXT_WAKE_TIME
                 .get()

@@ -1,4 +1,4 @@
-//! The node's HTTP interface. `docs/api.md` and `openapi.json` describe it.
+//! The node's HTTP and WebSocket interface. `docs/api.md`, `docs/websocket.md` and `openapi.json` describe it.
 //!
 //! Every answer comes from final state. The node hands each final block to [`Api::publish_final`].
 //! Connections, reads and simulations have their own threads and use immutable states, so they never
@@ -8,12 +8,14 @@ mod abi_cache;
 mod admin;
 mod api;
 mod block_cache;
-mod certified_blocks;
+mod caller;
 mod config;
 mod connection_task;
 mod consistency;
 mod context;
+mod delivery;
 mod dispatch;
+mod drain;
 mod error;
 mod extract;
 mod final_head;
@@ -23,19 +25,23 @@ mod io_threads;
 mod limits;
 mod payload;
 mod pinned_state;
+mod postings;
 mod receipts;
 mod request_body;
 mod request_scope;
 mod routes;
 mod server;
 mod services;
-mod subscribers;
+mod socket;
+mod submission;
+mod subscription;
 mod tls;
-mod transaction_status;
-mod waiters;
-mod wake_pacing;
+mod transaction_filter;
+mod transaction_tracker;
+mod trusted_proxies;
 
 pub use api::Api;
 pub use config::ApiConfig;
 pub use meterchain_models::SkippedProducer;
 pub use services::{Services, SnapshotQuery};
+pub use trusted_proxies::{TrustedProxy, X_FORWARDED_FOR, find_client_address};

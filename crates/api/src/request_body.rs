@@ -61,14 +61,7 @@ impl RequestBody {
     }
 
     pub fn parse_json<'a, T: Deserialize<'a>>(&'a self) -> ApiResult<T> {
-        // Serde would also read a struct from an array of its fields.
-        if !self.bytes.trim_ascii_start().starts_with(b"{") {
-            return Err(ApiError::malformed(
-                "invalid request body: expected a JSON object",
-            ));
-        }
-        serde_json::from_slice(&self.bytes)
-            .map_err(|error| ApiError::malformed(format!("invalid request body: {error}")))
+        parse_json_object(&self.bytes, "request body")
     }
 
     async fn read_chunks(
@@ -104,6 +97,17 @@ impl RequestBody {
         }
         Ok(())
     }
+}
+
+/// Parses `text`, which errors call `subject`.
+pub fn parse_json_object<'a, T: Deserialize<'a>>(text: &'a [u8], subject: &str) -> ApiResult<T> {
+    // Serde would also read a struct from an array of its fields.
+    if !text.trim_ascii_start().starts_with(b"{") {
+        let message = format!("invalid {subject}: expected a JSON object");
+        return Err(ApiError::malformed(message));
+    }
+    serde_json::from_slice(text)
+        .map_err(|error| ApiError::malformed(format!("invalid {subject}: {error}")))
 }
 
 /// Reads the rest of a refused request in the background. Closing the connection instead would

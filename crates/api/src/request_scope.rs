@@ -1,5 +1,6 @@
 //! What one request is answered from.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
@@ -7,6 +8,8 @@ use axum::http::request::Parts;
 use axum::response::Response;
 use serde::Serialize;
 
+use crate::caller::Caller;
+use crate::consistency::Requirements;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::final_head::FinalHead;
@@ -20,9 +23,22 @@ pub struct RequestScope {
     pub context: Arc<Context>,
     pub connection: Arc<Connection>,
     pub head: Arc<FinalHead>,
+    /// See [`Caller::client`].
+    pub client: IpAddr,
+    pub requirements: Requirements,
 }
 
 impl RequestScope {
+    /// Drops the head.
+    pub fn into_caller(self) -> Caller {
+        Caller {
+            context: self.context,
+            connection: self.connection,
+            client: self.client,
+            allows_stale: self.requirements.allows_stale,
+        }
+    }
+
     pub fn get_height(&self) -> u64 {
         self.head.chain_state.header.height
     }
@@ -66,7 +82,7 @@ impl RequestScope {
     {
         // Each route has its own closure type, and so is one kind of work.
         let kind = std::any::TypeId::of::<Read>();
-        let flow = Flow::new(self.connection.client, kind, self.connection.id);
+        let flow = Flow::new(self.client, kind, self.connection.id);
         let context = self.context.clone();
         let job = move || {
             self.context.connections.block_for_room(Resource::Bytes);

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,23 +18,21 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 use tower::{Layer, ServiceExt};
 use tower_http::cors::CorsLayer;
 
 use crate::admin;
-use crate::certified_blocks::release_certified_blocks;
 use crate::connection_task::{CoalescingSocket, RequestExecutor};
 use crate::consistency::write_headers;
 use crate::context::Context;
+use crate::delivery::deliver_blocks;
 use crate::dispatch::{Dispatcher, MAX_UNREAD_BYTES};
 use crate::error::ApiError;
 use crate::io_threads::IoThreads;
-use crate::limits::{Connection, Resource};
+use crate::limits::{Connection, Peer, Resource};
 use crate::routes::{create_cors_layer, create_router};
-use crate::subscribers::wake_subscribers;
-use crate::tls::create_acceptor;
-use crate::waiters::wake_waiters;
+use crate::tls::TlsIdentity;
+use crate::trusted_proxies::is_trusted;
 
 /// A connection is closed after this long without a request, or without reading its response.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -61,7 +60,7 @@ pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> 
         cors: create_cors_layer(&context.config.cors_origins)?,
         context: context.clone(),
     });
-    let tls = create_acceptor(&context.config)?;
+    let tls = TlsIdentity::load(&context.config)?.map(Arc::new);
     let admin_listener = admin::bind_listener(&context, listener.local_addr()?.port())?;
     let listener = listener.into_std()?;
     let (_threads, handle) = IoThreads::start(&context)?;
@@ -71,9 +70,14 @@ pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> 
         TcpListener::from_std(listener)
     };
     let (mut tasks, handle) = (JoinSet::new(), &handle);
-    tasks.spawn_on(wake_waiters(context.clone()), handle);
-    tasks.spawn_on(release_certified_blocks(context.clone()), handle);
-    tasks.spawn_on(wake_subscribers(context.clone()), handle);
+    tasks.spawn_on(deliver_blocks(context.clone()), handle);
+    if let Some(tls) = tls.clone() {
+        let context = context.clone();
+        tasks.spawn_on(
+            async move { tls.reload_certificates(&context).await },
+            handle,
+        );
+    }
     tasks.spawn_on(remove_idle_clients(context.clone()), handle);
     tasks.spawn_on(
         async move { context.connections.run_eviction().await },
@@ -86,10 +90,17 @@ pub async fn serve_connections(context: Arc<Context>, listener: TcpListener) -> 
             handle,
         );
     }
-    tasks.spawn_on(
-        server.accept_connections(register_listener(listener)?, false, tls),
-        handle,
-    );
+    let mut is_draining = server.context.is_draining.subscribe();
+    let accept = server.accept_connections(register_listener(listener)?, false, tls);
+    let accept_until_drain = async move {
+        // Without a listener, clients and proxies move on at once.
+        tokio::select! {
+            () = accept => {}
+            _ = is_draining.wait_for(|is_draining| *is_draining) => {}
+        }
+        std::future::pending().await
+    };
+    tasks.spawn_on(accept_until_drain, handle);
     // The tasks end only by a panic.
     tasks.join_next().await.transpose()?;
     Ok(())
@@ -130,7 +141,7 @@ impl Server {
         self: Arc<Self>,
         listener: TcpListener,
         is_admin: bool,
-        tls: Option<TlsAcceptor>,
+        tls: Option<Arc<TlsIdentity>>,
     ) {
         if let Err(error) = configure_listener(&listener) {
             tracing::debug!(%error, "cannot set the options of the API's listener");
@@ -150,16 +161,18 @@ impl Server {
             if let Err(error) = configure_socket(&socket) {
                 tracing::debug!(%error, "cannot set the options of an API socket");
             }
-            let client = if is_admin {
-                Connection::ADMIN_CLIENT
-            } else {
-                address.ip().to_canonical()
+            let address = address.ip().to_canonical();
+            let peer = match is_trusted(&self.context.config.trusted_proxies, address) {
+                _ if is_admin => Peer::Admin,
+                true => Peer::Proxy(address),
+                false => Peer::Client(address),
             };
-            match connections.admit_connection(client) {
+            match connections.admit_connection(peer) {
                 Ok(connection) => {
                     let dispatcher = Arc::new(Dispatcher {
                         context: self.context.clone(),
                         connection: connection.clone(),
+                        peer: connection.get_client(),
                         router: self.router.clone(),
                     });
                     let task = match tls.clone() {
@@ -185,12 +198,10 @@ impl Server {
     async fn serve_tls_connection(
         self: Arc<Self>,
         socket: TcpStream,
-        tls: TlsAcceptor,
+        tls: Arc<TlsIdentity>,
         dispatcher: Arc<Dispatcher>,
     ) {
-        let handshake = tls.accept_with(socket, |session| {
-            session.set_buffer_limit(Some(2 * MAX_BUFFER_BYTES as usize))
-        });
+        let handshake = tls.accept_connection(&self.context, socket);
         if let Ok(Ok(socket)) = timeout(HANDSHAKE_TIMEOUT, handshake).await {
             self.serve_connection(socket, dispatcher).await;
         }
@@ -218,13 +229,23 @@ impl Server {
         });
         let executor = RequestExecutor::default();
         let builder = create_builder(executor.clone());
-        executor
-            .run_connection(
-                builder.serve_connection(CoalescingSocket(TokioIo::new(socket)), service),
-            )
-            .await;
+        let socket = CoalescingSocket(TokioIo::new(socket));
+        let connection: &Connection = &dispatcher.connection;
+        let serve = async {
+            let mut http = pin!(builder.serve_connection_with_upgrades(socket, service));
+            tokio::select! {
+                biased;
+                _ = http.as_mut() => return,
+                () = connection.wait_until_draining() => {}
+            }
+            http.as_mut().graceful_shutdown();
+            let _ = http.await;
+        };
+        executor.run_connection(serve).await;
         // Queued jobs can outlive the socket, and must not cause evictions.
-        dispatcher.connection.close();
+        if !connection.is_socket() {
+            connection.close();
+        }
     }
 
     /// Answers the first request with `error` and closes the connection.

@@ -1,18 +1,21 @@
 //! One client connection and the resources that it holds.
 
 use std::net::{IpAddr, Ipv4Addr};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
 use super::ConnectionTable;
 use super::refusal_budget::LastRefusal;
+use crate::error::ApiResult;
 
-/// A connection that has a request or a stream in progress counts as this many times less idle.
-const BUSY_IDLE_DIVISOR: u64 = 16;
+/// All connections to the admin address count as this client, which no peer can be. Operators
+/// therefore have a share of their own, even at the address of the players' proxy.
+const ADMIN_CLIENT: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
 
 /// What the node has a limited amount of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,13 +30,29 @@ impl Resource {
     pub const ALL: [Self; 3] = [Self::Connections, Self::Streams, Self::Bytes];
 }
 
+/// The other end of a connection.
+#[derive(Clone, Copy)]
+pub enum Peer {
+    Client(IpAddr),
+    /// A trusted proxy, whose connection counts for the client of its latest request.
+    Proxy(IpAddr),
+    Admin,
+}
+
 pub struct Connection {
     pub id: u64,
-    pub client: IpAddr,
+    pub is_admin: bool,
+    pub is_from_proxy: bool,
     pub last_refusal: LastRefusal,
+    /// Wakes its waiters when the node's staleness or protocol version changes, and for a drain.
+    pub status_signal: Notify,
     table: Arc<ConnectionTable>,
+    client: Mutex<IpAddr>,
+    /// The client whose `max_connections_per_client` it counts against.
+    quota_client: Mutex<Option<IpAddr>>,
     usage: Mutex<Usage>,
-    task: OnceLock<AbortHandle>,
+    task: Mutex<Option<AbortHandle>>,
+    is_draining: AtomicBool,
     is_closing: AtomicBool,
 }
 
@@ -43,24 +62,25 @@ struct Usage {
     /// The sum of each lease's amount times its start time.
     weighted_start_us: [u128; 3],
     last_activity_us: u64,
+    is_socket: bool,
 }
 
 impl Connection {
-    /// All connections to the admin address count as this client, which no peer can be. Operators
-    /// therefore have a share of their own, even at the address of the players' proxy.
-    pub const ADMIN_CLIENT: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
-
-    pub fn is_admin(&self) -> bool {
-        self.client == Self::ADMIN_CLIENT
-    }
-
-    pub(super) fn new(id: u64, client: IpAddr, table: Arc<ConnectionTable>) -> Self {
+    pub(super) fn new(id: u64, peer: Peer, table: Arc<ConnectionTable>) -> Self {
         let connection = Self {
             id,
-            client,
+            is_admin: matches!(peer, Peer::Admin),
+            is_from_proxy: matches!(peer, Peer::Proxy(_)),
             last_refusal: LastRefusal::default(),
+            status_signal: Notify::new(),
+            client: Mutex::new(match peer {
+                Peer::Client(address) | Peer::Proxy(address) => address,
+                Peer::Admin => ADMIN_CLIENT,
+            }),
+            quota_client: Mutex::default(),
             usage: Mutex::default(),
-            task: OnceLock::new(),
+            task: Mutex::default(),
+            is_draining: AtomicBool::new(false),
             is_closing: AtomicBool::new(false),
             table,
         };
@@ -68,16 +88,72 @@ impl Connection {
         connection
     }
 
-    /// Sets the task that [`Self::close`] aborts.
+    /// Returns the address that the connection's resources count for.
+    pub fn get_client(&self) -> IpAddr {
+        *self.client.lock()
+    }
+
+    pub fn set_client(&self, client: IpAddr) {
+        *self.client.lock() = client;
+    }
+
+    /// Counts the connection against its client's quota, unless it already counts.
+    pub(super) fn acquire_quota(&self) -> ApiResult<()> {
+        let mut quota_client = self.quota_client.lock();
+        if quota_client.is_none() {
+            *quota_client = self.table.acquire_quota(self.get_client())?;
+        }
+        Ok(())
+    }
+
+    /// Makes it a WebSocket, which is never idle, and which a proxy keeps for one client.
+    pub fn upgrade_to_socket(&self) -> ApiResult<()> {
+        self.acquire_quota()?;
+        self.usage.lock().is_socket = true;
+        Ok(())
+    }
+
+    pub fn is_socket(&self) -> bool {
+        self.usage.lock().is_socket
+    }
+
+    /// Sets the task that [`Self::close`] aborts, unless that task has already been replaced.
     pub fn set_task(&self, task: AbortHandle) {
-        self.task.get_or_init(|| task);
+        self.task.lock().get_or_insert(task);
+    }
+
+    pub fn replace_task(&self, task: AbortHandle) {
+        *self.task.lock() = Some(task);
+        if self.is_closing() {
+            self.close();
+        }
     }
 
     /// Drops the socket, and with it every request and response of this connection.
     pub fn close(&self) {
         self.is_closing.store(true, Ordering::Relaxed);
-        if let Some(task) = self.task.get() {
+        if let Some(task) = &*self.task.lock() {
             task.abort();
+        }
+    }
+
+    /// Makes the connection finish what it has begun, and then close.
+    pub fn start_draining(&self) {
+        self.is_draining.store(true, Ordering::Relaxed);
+        self.status_signal.notify_waiters();
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Ordering::Relaxed)
+    }
+
+    pub async fn wait_until_draining(&self) {
+        loop {
+            let status_change = self.status_signal.notified();
+            if self.is_draining() {
+                return;
+            }
+            status_change.await;
         }
     }
 
@@ -104,7 +180,7 @@ impl Connection {
         self.is_closing.load(Ordering::Relaxed)
     }
 
-    /// Returns the time since the last request, or `None` if a request or a stream is in progress.
+    /// Returns the time since the last request, or `None` if a request, a stream or a socket is open.
     pub(super) fn get_idle_us(&self, now_us: u64) -> Option<u64> {
         let usage = self.usage.lock();
         (!usage.is_busy()).then(|| now_us.saturating_sub(usage.last_activity_us))
@@ -112,20 +188,19 @@ impl Connection {
 
     /// Returns the held amount of `resource`, and a score that orders connections for eviction.
     ///
-    /// The score of memory and streams is the amount times how long it has been held, so a client that
-    /// reads a large response quickly outlasts one that stalls on a smaller one.
+    /// The score of memory is the amount times how long it has been held, so a client that reads a
+    /// large response quickly outlasts one that stalls on a smaller one. Of connections, idle ones go
+    /// first. Otherwise the newest go first, so that a burst displaces itself and not earlier players.
     pub(super) fn measure_usage(&self, resource: Resource, now_us: u64) -> (usize, u128) {
         let (usage, index) = (self.usage.lock(), resource as usize);
         let amount = usage.amounts[index];
-        let score = if resource == Resource::Connections {
-            let divisor = if usage.is_busy() {
-                BUSY_IDLE_DIVISOR
-            } else {
-                1
-            };
-            (now_us.saturating_sub(usage.last_activity_us) / divisor).into()
-        } else {
-            (amount as u128 * u128::from(now_us)).saturating_sub(usage.weighted_start_us[index])
+        let score = match resource {
+            Resource::Connections if usage.is_busy() => self.id.into(),
+            Resource::Connections => u128::MAX - u128::from(usage.last_activity_us),
+            Resource::Streams => (amount as u128) << u64::BITS | u128::from(self.id),
+            Resource::Bytes => {
+                (amount as u128 * u128::from(now_us)).saturating_sub(usage.weighted_start_us[index])
+            }
         };
         (amount, score)
     }
@@ -142,13 +217,15 @@ impl Connection {
 
 impl Usage {
     fn is_busy(&self) -> bool {
-        self.amounts[Resource::Streams as usize] + self.amounts[Resource::Bytes as usize] > 0
+        self.is_socket
+            || self.amounts[Resource::Streams as usize] + self.amounts[Resource::Bytes as usize] > 0
     }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.table.remove_connection(self);
+        self.table
+            .remove_connection(self.id, *self.quota_client.get_mut());
     }
 }
 
@@ -165,6 +242,13 @@ impl Lease {
         self.amount += amount;
         self.connection
             .add_usage(self.resource, amount, self.start_us);
+    }
+
+    /// Increases the lease to `amount`, if it is smaller.
+    pub fn raise_amount(&mut self, amount: usize) {
+        if amount > self.amount {
+            self.add_amount(amount - self.amount);
+        }
     }
 
     /// Returns `buffer` as bytes that keep this lease until their last reference is dropped.

@@ -2,13 +2,14 @@
 //!
 //! Refusing the newcomer would let whoever came first keep everything, and a fixed quota for each
 //! address would lock out the players behind one router or proxy. So a request always gets what it
-//! needs, and the excess is taken from the address that holds the most, and within that address from
-//! the connection that has held the most for the longest.
+//! needs, and the excess is taken from the address that holds the most, and within that address in
+//! the order of [`Connection::measure_usage`].
 
+use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::hash_map::Entry;
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -18,7 +19,7 @@ use rustix::process::getrlimit;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::{Connection, Resource};
+use super::{Connection, Peer, Resource};
 use crate::config::ApiConfig;
 use crate::error::{ApiError, ApiResult};
 
@@ -26,6 +27,10 @@ use crate::error::{ApiError, ApiResult};
 const RESERVED_DESCRIPTOR_COUNT: u64 = 4_096;
 /// An eviction frees this fraction of the limit in addition, because it scans all connections.
 const EVICTION_MARGIN_DIVISOR: usize = 32;
+/// A client's newest connections, up to this fraction of the limit, are evicted last. A newcomer is
+/// therefore served even if others at its address hold everything.
+const NEWCOMER_DIVISOR: usize = 32;
+const MIN_NEWCOMER_COUNT: usize = 2;
 /// Lets closed connections release what they hold before the next scan.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
 /// A total may exceed its limit by this fraction while eviction catches up.
@@ -36,16 +41,13 @@ pub struct ConnectionTable {
     totals: [AtomicUsize; 3],
     eviction_counts: [AtomicUsize; 3],
     peak_bytes: AtomicUsize,
-    max_connections_per_client: usize,
-    entries: Mutex<Entries>,
+    /// 0 means no quota.
+    max_connections_per_client: u32,
+    quota_counts: Mutex<HashMap<IpAddr, u32>>,
+    connections: Mutex<HashMap<u64, Weak<Connection>>>,
+    next_id: AtomicU64,
     excess: Notify,
     start_time: Instant,
-}
-
-#[derive(Default)]
-struct Entries {
-    next_id: u64,
-    by_client: HashMap<IpAddr, HashMap<u64, Weak<Connection>>>,
 }
 
 impl ConnectionTable {
@@ -54,6 +56,12 @@ impl ConnectionTable {
         let descriptor_count = descriptor_limit.map_or(u64::MAX, |limit| {
             limit - (limit / 2).min(RESERVED_DESCRIPTOR_COUNT)
         });
+        if descriptor_count < config.max_connections.into() {
+            tracing::info!(
+                "the open-file limit allows {descriptor_count} of the {} in api.max_connections",
+                config.max_connections
+            );
+        }
         Self {
             limits: [
                 descriptor_count.min(config.max_connections.into()) as usize,
@@ -63,29 +71,44 @@ impl ConnectionTable {
             totals: Default::default(),
             eviction_counts: Default::default(),
             peak_bytes: AtomicUsize::new(0),
-            max_connections_per_client: match config.max_connections_per_client {
-                0 => usize::MAX,
-                count => count as usize,
-            },
-            entries: Mutex::default(),
+            max_connections_per_client: config.max_connections_per_client,
+            quota_counts: Mutex::default(),
+            connections: Mutex::default(),
+            next_id: AtomicU64::new(0),
             excess: Notify::new(),
             start_time: Instant::now(),
         }
     }
 
-    pub fn admit_connection(self: &Arc<Self>, client: IpAddr) -> ApiResult<Arc<Connection>> {
-        let entries = &mut *self.entries.lock();
-        let connections = entries.by_client.entry(client).or_default();
-        if connections.len() >= self.max_connections_per_client {
-            return Err(ApiError::rate_limited(format!(
-                "{client} has reached its limit of {} connections",
-                connections.len()
-            )));
+    pub fn admit_connection(self: &Arc<Self>, peer: Peer) -> ApiResult<Arc<Connection>> {
+        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        let connection = Arc::new(Connection::new(id, peer, self.clone()));
+        if !connection.is_from_proxy {
+            connection.acquire_quota()?;
         }
-        entries.next_id += 1;
-        let connection = Arc::new(Connection::new(entries.next_id, client, self.clone()));
-        connections.insert(connection.id, Arc::downgrade(&connection));
+        (self.connections.lock()).insert(id, Arc::downgrade(&connection));
         Ok(connection)
+    }
+
+    /// Returns `client` if one more connection now counts against its quota.
+    pub(super) fn acquire_quota(&self, client: IpAddr) -> ApiResult<Option<IpAddr>> {
+        if self.max_connections_per_client == 0 {
+            return Ok(None);
+        }
+        let mut counts = self.quota_counts.lock();
+        let count = counts.entry(client).or_default();
+        if *count >= self.max_connections_per_client {
+            let message = format!("{client} has reached its limit of {count} connections");
+            return Err(ApiError::rate_limited(message));
+        }
+        *count += 1;
+        Ok(Some(client))
+    }
+
+    pub fn notify_status_change(&self) {
+        for connection in self.list_open_connections() {
+            connection.status_signal.notify_waiters();
+        }
     }
 
     pub fn get_total(&self, resource: Resource) -> usize {
@@ -138,7 +161,7 @@ impl ConnectionTable {
 
     pub fn close_idle_connections(&self, idle_timeout: Duration) {
         let (now_us, timeout_us) = (self.get_time_us(), idle_timeout.as_micros() as u64);
-        for connection in self.list_open_connections().iter().flatten() {
+        for connection in self.list_open_connections() {
             if connection.get_idle_us(now_us) > Some(timeout_us) {
                 connection.close();
             }
@@ -146,12 +169,24 @@ impl ConnectionTable {
     }
 
     fn evict_connections(&self, resource: Resource, now_us: u64) {
-        let mut clients = self.list_open_connections();
+        let limit = self.limits[resource as usize];
+        let mut clients: HashMap<_, Vec<_>> = HashMap::default();
+        for connection in self.list_open_connections() {
+            (clients.entry(connection.get_client()).or_default()).push(connection);
+        }
+        let mut clients = Vec::from_iter(clients.into_values());
         let (mut total, mut largest_clients) = (0, BinaryHeap::new());
         for (index, connections) in clients.iter_mut().enumerate() {
             let measure = |connection: &Arc<Connection>| connection.measure_usage(resource, now_us);
             connections.retain(|connection| measure(connection).0 > 0);
-            connections.sort_by_cached_key(|connection| measure(connection).1);
+            let newcomer_count = match resource {
+                Resource::Bytes => 0,
+                _ => (limit / NEWCOMER_DIVISOR).max(MIN_NEWCOMER_COUNT),
+            };
+            connections.sort_unstable_by_key(|connection| Reverse(connection.id));
+            if let Some(others) = connections.get_mut(newcomer_count..) {
+                others.sort_by_cached_key(|connection| measure(connection).1);
+            }
             let client_total = connections
                 .iter()
                 .map(|connection| measure(connection).0)
@@ -165,7 +200,6 @@ impl ConnectionTable {
                 now_us,
             ));
         }
-        let limit = self.limits[resource as usize];
         if total <= limit {
             return;
         }
@@ -178,7 +212,7 @@ impl ConnectionTable {
                 .0
                 .min(client_total);
             if amount > 0 {
-                tracing::debug!(client = %connection.client, ?resource, amount, "evicted an API connection");
+                tracing::debug!(client = %connection.get_client(), ?resource, amount, "evicted an API connection");
                 self.eviction_counts[resource as usize].fetch_add(1, Ordering::Relaxed);
                 connection.close();
             }
@@ -193,16 +227,14 @@ impl ConnectionTable {
         }
     }
 
-    /// Returns the connections of each client, without those that are about to release everything.
-    fn list_open_connections(&self) -> Vec<Vec<Arc<Connection>>> {
+    /// Returns the connections, without those that are about to release everything.
+    pub fn list_open_connections(&self) -> Vec<Arc<Connection>> {
         // Dropping the last reference to a connection takes the lock, so none is dropped under it.
-        let mut clients: Vec<Vec<_>> = (self.entries.lock().by_client.values())
-            .map(|connections| connections.values().filter_map(Weak::upgrade).collect())
+        let mut connections: Vec<_> = (self.connections.lock().values())
+            .filter_map(Weak::upgrade)
             .collect();
-        for connections in &mut clients {
-            connections.retain(|connection| !connection.is_closing());
-        }
-        clients
+        connections.retain(|connection| !connection.is_closing());
+        connections
     }
 
     pub(super) fn get_time_us(&self) -> u64 {
@@ -224,11 +256,14 @@ impl ConnectionTable {
         self.totals[resource as usize].fetch_sub(amount, Ordering::Relaxed);
     }
 
-    pub(super) fn remove_connection(&self, connection: &Connection) {
+    pub(super) fn remove_connection(&self, id: u64, quota_client: Option<IpAddr>) {
         self.subtract_total(Resource::Connections, 1);
-        if let Entry::Occupied(mut entry) = self.entries.lock().by_client.entry(connection.client) {
-            entry.get_mut().remove(&connection.id);
-            if entry.get().is_empty() {
+        self.connections.lock().remove(&id);
+        if let Some(client) = quota_client
+            && let Entry::Occupied(mut entry) = self.quota_counts.lock().entry(client)
+        {
+            *entry.get_mut() -= 1;
+            if *entry.get() == 0 {
                 entry.remove();
             }
         }
@@ -254,13 +289,13 @@ fn rank_client(
 mod tests {
     use super::*;
 
-    const SHARED: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 1));
-    const OTHER: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 2));
+    const SHARED: Peer = Peer::Client(IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 1)));
+    const OTHER: Peer = Peer::Client(IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 2)));
 
     fn create_table() -> Arc<ConnectionTable> {
         Arc::new(ConnectionTable::new(&ApiConfig {
             max_buffered_bytes: 1_000,
-            max_connections: 3,
+            max_connections: 5,
             ..ApiConfig::default()
         }))
     }
@@ -289,7 +324,7 @@ mod tests {
             Resource::ALL.map(|resource| table.get_total(resource)),
             [0; 3]
         );
-        assert!(table.entries.lock().by_client.is_empty());
+        assert!(table.connections.lock().is_empty());
     }
 
     #[test]
@@ -307,10 +342,25 @@ mod tests {
     #[test]
     fn idle_connection_is_evicted_before_a_busy_one() {
         let table = create_table();
-        let connections =
-            [OTHER, SHARED, SHARED, SHARED].map(|client| table.admit_connection(client).unwrap());
+        let connections = [OTHER, SHARED, SHARED, SHARED, SHARED, SHARED]
+            .map(|client| table.admit_connection(client).unwrap());
         let _streams = [1, 3].map(|index| connections[index].acquire_lease(Resource::Streams, 1));
         table.evict_connections(Resource::Connections, 1 << 40);
-        assert_eq!(list_closing(&connections), [false, false, true, false]);
+        assert_eq!(
+            list_closing(&connections),
+            [false, false, true, false, false, false]
+        );
+    }
+
+    #[test]
+    fn burst_displaces_neither_earlier_players_nor_the_newest() {
+        let table = create_table();
+        let connections = [SHARED; 8].map(|client| table.admit_connection(client).unwrap());
+        (connections[..7].iter()).for_each(|connection| connection.upgrade_to_socket().unwrap());
+        table.evict_connections(Resource::Connections, 1 << 40);
+        assert_eq!(
+            list_closing(&connections),
+            [false, false, false, true, true, true, false, false]
+        );
     }
 }

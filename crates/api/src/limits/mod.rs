@@ -7,7 +7,7 @@ mod fair_queue;
 mod rate_limiter;
 mod refusal_budget;
 
-pub use connection::{Connection, Lease, Resource};
+pub use connection::{Connection, Lease, Peer, Resource};
 pub use connection_table::ConnectionTable;
 pub use fair_pool::FairPool;
 pub use fair_queue::Flow;

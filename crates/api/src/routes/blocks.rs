@@ -134,10 +134,8 @@ pub fn load_block(
         if let Some(block) = context.get_cached_block(height) {
             return Ok(Some(block));
         }
-        let block = history
-            .read_block(height)?
-            .map(|block| Arc::new(IndexedBlock::new(block.block)));
-        Ok(block.inspect(|block| context.stored_blocks.insert_block(block.clone())))
+        let block = history.read_block(height)?;
+        Ok(block.map(|block| context.stored_blocks.insert_block(&block.block)))
     })
 }
 

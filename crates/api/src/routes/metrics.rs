@@ -46,7 +46,11 @@ fn append_api_metrics(scope: &RequestScope, text: &mut String) -> prometheus::Re
             "connections",
             "Open client connections",
         ),
-        (Resource::Streams, "streams", "Open event streams"),
+        (
+            Resource::Streams,
+            "streams",
+            "Open subscriptions and event streams",
+        ),
         (
             Resource::Bytes,
             "buffered_bytes",

@@ -12,6 +12,7 @@ mod proof;
 mod rows;
 mod simulate;
 mod snapshots;
+mod socket;
 mod stream;
 mod transactions;
 mod web;
@@ -28,8 +29,9 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::blocks::load_block;
 pub use self::transactions::{TRANSACTIONS_PATH, answer_submission};
-use crate::consistency::{AGE_MS, CHAIN_ID, HEIGHT, MIN_HEIGHT, STALE};
+use crate::consistency::{AGE_MS, ALLOW_STALE, CHAIN_ID, HEIGHT, MIN_HEIGHT, STALE};
 use crate::error::ApiError;
 use crate::payload::JSON;
 
@@ -53,6 +55,7 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(snapshots::get_part))
         .routes(routes!(snapshots::get_archived_manifest))
         .routes(routes!(snapshots::get_archived_part))
+        .routes(routes!(socket::open_socket))
         .routes(routes!(stream::stream_blocks))
         .routes(routes!(accounts::get_account))
         .routes(routes!(account_history::list_history))
@@ -111,10 +114,17 @@ pub fn create_cors_layer(origins: &[String]) -> io::Result<Option<CorsLayer>> {
                 stream::LAST_EVENT_ID,
                 CHAIN_ID,
                 MIN_HEIGHT,
+                ALLOW_STALE,
             ])
             .expose_headers([CHAIN_ID, HEIGHT, STALE, AGE_MS, header::RETRY_AFTER])
             .max_age(CORS_PREFLIGHT_LIFETIME),
     ))
+}
+
+/// Returns whether `origins`, which have the form of `api.cors_origins`, include `origin`.
+fn is_origin_allowed(origins: &[String], origin: &HeaderValue) -> bool {
+    (origins.iter())
+        .any(|text| text == "*" || parse_origin(text).is_ok_and(|value| value == origin))
 }
 
 /// Converts `origin` to the form that browsers send: lowercase, without a trailing slash.

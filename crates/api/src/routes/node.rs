@@ -5,11 +5,10 @@ use axum::response::Response;
 use meterchain_chain::records::read_epoch;
 use meterchain_models::{ChainInfo, ChainParameters, NodeStatus, Readiness};
 use meterchain_types::{
-    MAX_LIFETIME_SLOTS, PRECISION, PROTOCOL_VERSION, Refusal, SLOT_DURATION_US, WINDOW_SLOTS,
+    MAX_LIFETIME_SLOTS, PRECISION, PROTOCOL_VERSION, SLOT_DURATION_US, WINDOW_SLOTS,
 };
-use serde_json::json;
 
-use crate::error::{ApiError, ApiResult};
+use crate::error::ApiResult;
 use crate::request_scope::RequestScope;
 
 /// The latest final block, its staleness and the mempool's size
@@ -63,12 +62,10 @@ fn describe_chain(RequestScope { context, head, .. }: &RequestScope) -> ApiResul
     })
 }
 
-/// 200 if the node has caught up and is not stale, otherwise 503
+/// 200 if the node has caught up, and is neither stale nor shutting down, otherwise 503
 #[utoipa::path(get, path = "/health/ready", operation_id = "getReadiness", responses((status = OK, body = Readiness)))]
 pub async fn get_readiness(scope: RequestScope) -> ApiResult<Json<Readiness>> {
-    let freshness = scope.head.get_freshness();
-    if freshness.stale {
-        return Err(ApiError::from(Refusal::NotReady {}).with_details(json!(freshness)));
-    }
+    scope.context.check_not_draining()?;
+    scope.head.check_fresh()?;
     Ok(Json(Readiness { ready: true }))
 }

@@ -115,6 +115,8 @@ pub async fn simulate_transaction(
         context,
         connection,
         head,
+        client,
+        ..
     }: RequestScope,
     body: Body,
 ) -> ApiResult<Response> {
@@ -133,9 +135,9 @@ pub async fn simulate_transaction(
         Some((contract, action, sender)) => (Some(contract), Some(action), Some(sender)),
         None => (summary.contract, summary.action, summary.sender),
     };
-    let flow = Flow::new(connection.client, (contract, action), sender);
+    let flow = Flow::new(client, (contract, action), sender);
 
-    let (job_context, is_stale) = (context.clone(), head.may_be_outdated());
+    let (job_context, is_stale) = (context.clone(), head.is_stale());
     let simulate = move || {
         job_context.connections.block_for_room(Resource::Bytes);
         let transaction = match signed {

@@ -57,6 +57,7 @@ async fn read_snapshot(scope: RequestScope, query: SnapshotQuery) -> ApiResult<R
         context,
         connection,
         head,
+        ..
     } = scope;
     drop(head);
     let bytes = (context.services.read_snapshot)(query).await;

@@ -1,40 +1,42 @@
 //! Submitting transactions and querying their status.
 
 use std::borrow::Cow;
-use std::cell::LazyCell;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use ahash::HashMap;
 use axum::body::Body;
 use axum::http::{StatusCode, Uri};
 use axum::response::Response;
 use base64::Engine;
 use base64::engine::{Simd, general_purpose};
-use meterchain_mempool::{AdmissionResult, Origin};
 use meterchain_models::{
     ReceiptDetail, SubmissionResults, TransactionResult, TransactionStatus, schema,
 };
 use meterchain_types::{Refusal, SignedTransaction, TransactionId, decode};
 use serde::Deserialize;
-use tokio::time::Instant;
+use smallvec::SmallVec;
+use tokio::time::{Instant, sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::certified_blocks::wait_for_receipt_state;
+use crate::caller::Caller;
 use crate::config::MAX_BATCH_SIZE;
-use crate::context::Context;
+use crate::consistency::wait_for_head;
+use crate::drain::WAIT_GRACE_PERIOD;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Path, Query, parse_query};
-use crate::limits::{Connection, Resource};
+use crate::limits::{Lease, Resource};
 use crate::payload::Payload;
 use crate::request_body::RequestBody;
 use crate::request_scope::RequestScope;
-use crate::transaction_status::{StatusTracker, create_refused_result, create_result};
+use crate::submission::{
+    MinHeights, admit_transactions, check_submissions_allowed, record_refusal,
+};
+use crate::transaction_tracker::{RESULT_BYTES, TransactionTracker, create_result};
 
 pub const TRANSACTIONS_PATH: &str = "/v1/transactions";
 /// Exceeds the longest lifetime, so it elapses only while no block becomes final.
 const MAX_WAIT_MS: u64 = 330_000;
-/// The memory of one transaction's result and registration, without what its ABI decodes.
-const RESULT_BYTES: usize = 512;
 
 /// What a request waits for.
 #[derive(Clone, Copy, Deserialize, ToSchema)]
@@ -49,31 +51,131 @@ pub enum WaitCondition {
 pub struct StatusOptions {
     /// Answer once every transaction is final, expired or refused.
     wait: Option<WaitCondition>,
-    /// Stop waiting after this time and return the current statuses. The default and the maximum are 330000.
+    /// With `wait`, stop waiting after this time and return the current statuses. The default and the maximum are 330000.
+    #[param(maximum = 330_000)]
     timeout_ms: Option<u64>,
     receipts: Option<ReceiptDetail>,
 }
 
 impl StatusOptions {
     /// Returns `None` if the request does not wait.
-    fn compute_deadline(&self) -> Option<Instant> {
-        let timeout = Duration::from_millis(self.timeout_ms.unwrap_or(u64::MAX).min(MAX_WAIT_MS));
-        self.wait
-            .map(|WaitCondition::Final| Instant::now() + timeout)
+    fn compute_deadline(&self) -> ApiResult<Option<Instant>> {
+        match (self.wait, self.timeout_ms) {
+            (None, None) => Ok(None),
+            (None, Some(_)) => Err(ApiError::malformed("timeout_ms requires wait=final")),
+            (Some(WaitCondition::Final), timeout_ms) => match timeout_ms.unwrap_or(MAX_WAIT_MS) {
+                timeout_ms @ ..=MAX_WAIT_MS => {
+                    Ok(Some(Instant::now() + Duration::from_millis(timeout_ms)))
+                }
+                timeout_ms => Err(ApiError::malformed(format!(
+                    "timeout_ms: expected at most {MAX_WAIT_MS}, got {timeout_ms}"
+                ))),
+            },
+        }
+    }
+}
+
+/// The results of one request. They are never ahead of the applied state, so that the client's next
+/// request finds their effects.
+struct ResultSet<'a> {
+    caller: &'a Caller,
+    tracker: TransactionTracker,
+    results: Vec<TransactionResult>,
+    /// The indexes of the results that have each undecided id.
+    undecided: HashMap<TransactionId, SmallVec<[usize; 1]>>,
+    /// Grows with the receipts, which are decoded as each block arrives so that no block is kept.
+    lease: Lease,
+}
+
+impl<'a> ResultSet<'a> {
+    fn new(caller: &'a Caller, options: &StatusOptions, results: Vec<TransactionResult>) -> Self {
+        let detail = options.receipts.unwrap_or_default();
+        let mut tracker = TransactionTracker::new(caller.clone(), Arc::default(), detail);
+        let mut undecided: HashMap<_, SmallVec<_>> = HashMap::default();
+        for (index, result) in results.iter().enumerate() {
+            if let Some(id) = (result.id).filter(|_| result.status != TransactionStatus::Refused) {
+                tracker.watch_transaction(id);
+                undecided.entry(id).or_default().push(index);
+            }
+        }
+        Self {
+            lease: (caller.connection).acquire_lease(Resource::Bytes, results.len() * RESULT_BYTES),
+            caller,
+            tracker,
+            results,
+            undecided,
+        }
     }
 
-    fn create_tracker<'a>(
-        &self,
-        context: &'a Arc<Context>,
-        connection: &'a Arc<Connection>,
-        results: Vec<TransactionResult>,
-    ) -> StatusTracker<'a> {
-        StatusTracker {
-            context,
-            connection,
-            lease: connection.acquire_lease(Resource::Bytes, results.len() * RESULT_BYTES),
-            detail: self.receipts.unwrap_or_default(),
-            results,
+    /// Decides what the final blocks decide until `deadline`, by default now. After an error, the
+    /// undecided results keep their status.
+    async fn decide_results(&mut self, deadline: Option<Instant>) -> ApiResult<()> {
+        if let Some(deadline) = deadline {
+            let caller = self.caller;
+            let dismissal = async {
+                caller.wait_until_unavailable().await;
+                // A draining node still applies blocks, so the next one usually ends the wait.
+                if caller.connection.is_draining() {
+                    Box::pin(sleep(WAIT_GRACE_PERIOD)).await;
+                }
+            };
+            let duration = deadline.saturating_duration_since(Instant::now());
+            tokio::select! {
+                biased;
+                () = self.wait_for_decisions() => return Ok(()),
+                _ = timeout(duration, dismissal) => {}
+            }
+        }
+        Box::pin(self.search_final_blocks()).await
+    }
+
+    async fn wait_for_decisions(&mut self) {
+        self.take_decisions();
+        while !self.tracker.is_empty() {
+            // A failed lookup is repeated.
+            let _ = self.tracker.wait_for_progress().await;
+            self.take_decisions();
+        }
+    }
+
+    /// A socket may have reported a transaction of a certified block, which therefore must not be
+    /// reported as undecided. This fails with `not_ready` unless that block is applied soon.
+    async fn search_final_blocks(&mut self) -> ApiResult<()> {
+        let context = &self.caller.context;
+        let applied_height = context.get_head().chain_state.header.height;
+        let heights = applied_height + 1..=context.delivery.get_height();
+        let certified_height = (self.undecided.keys())
+            .filter_map(|id| (context.recent_blocks).find_transaction_block(id, heights.clone()))
+            .map(|block| block.block.header.height)
+            .max();
+        let wait_for_block = async |height| {
+            self.caller.check_availability()?;
+            wait_for_head(context, height).await.map(drop)
+        };
+        let outcome = match certified_height {
+            Some(height) => wait_for_block(height).await,
+            None => Ok(()),
+        };
+        // The notices of the latest applied block may not have arrived yet.
+        (self.undecided.keys()).for_each(|id| self.tracker.watch_transaction(*id));
+        self.take_decisions();
+        while self.tracker.is_searching() {
+            self.tracker.wait_for_progress().await?;
+            self.take_decisions();
+        }
+        outcome
+    }
+
+    fn take_decisions(&mut self) {
+        while let Some(decision) = self.tracker.take_decision() {
+            let indexes = (decision.result.id).and_then(|id| self.undecided.remove(&id));
+            let indexes = indexes.unwrap_or_default();
+            self.lease
+                .add_amount(indexes.len() * decision.decoded_bytes);
+            let copies = std::iter::repeat_n(decision.result, indexes.len());
+            for (index, result) in indexes.into_iter().zip(copies) {
+                self.results[index] = result;
+            }
         }
     }
 }
@@ -101,79 +203,56 @@ struct Base64Text<'a>(#[serde(borrow)] Cow<'a, str>);
     request_body = Submission,
     responses((status = OK, body = SubmissionResults))
 )]
-pub async fn submit_transactions(
-    RequestScope {
-        context,
-        connection,
-        head,
-    }: RequestScope,
-    uri: Uri,
-    body: Body,
-) -> ApiResult<Response> {
-    drop(head);
-    let body = RequestBody::receive(&context, &connection, body).await?;
-    answer_submission(&context, &connection, uri, body).await
+pub async fn submit_transactions(scope: RequestScope, uri: Uri, body: Body) -> ApiResult<Response> {
+    let caller = scope.into_caller();
+    let body = RequestBody::receive(&caller.context, &caller.connection, body).await?;
+    answer_submission(caller, uri, body).await
 }
 
 /// An error means that no transaction was admitted.
-pub async fn answer_submission(
-    context: &Arc<Context>,
-    connection: &Arc<Connection>,
-    uri: Uri,
-    body: RequestBody,
-) -> ApiResult<Response> {
+pub async fn answer_submission(caller: Caller, uri: Uri, body: RequestBody) -> ApiResult<Response> {
     let options: StatusOptions = parse_query(&uri)?;
     // The URI refers to the connection's read buffer, which could otherwise not be reused.
     drop(uri);
-    let deadline = options.compute_deadline();
-    let (results, transactions) = decode_submission(context, connection, &body)?;
-    let mut tracker = options.create_tracker(context, connection, results);
-    admit_transactions(context, connection, &mut tracker.results, transactions).await;
-    drop(body);
-    match deadline {
-        Some(deadline) => tracker.wait_until_decided(deadline).await,
-        // A failed lookup leaves a result `pending` or `unknown`.
-        None => drop(tracker.update_results().await),
-    }
-    let results = SubmissionResults {
-        results: tracker.results,
+    let deadline = options.compute_deadline()?;
+    let (mut results, transactions) = decode_submission(&caller, &body)?;
+    let lease = (caller.connection).acquire_lease(Resource::Bytes, results.len() * RESULT_BYTES);
+    // The client may have seen any applied block.
+    let height = caller.context.get_head().chain_state.header.height;
+    let min_heights = MinHeights {
+        admission: height,
+        refusal: height,
     };
-    Ok(Payload::from_json(&results).into_leased_response(tracker.lease))
+    let admitted = admit_transactions(&caller, transactions, min_heights).await;
+    drop((body, lease));
+    for (result, admitted) in
+        (results.iter_mut().filter(|result| result.id.is_some())).zip(admitted)
+    {
+        *result = admitted;
+    }
+    let mut set = ResultSet::new(&caller, &options, results);
+    // A request that has admitted anything must not fail, so an error leaves a result `pending` or `unknown`.
+    let _ = set.decide_results(deadline).await;
+    let results = SubmissionResults {
+        results: set.results,
+    };
+    Ok(Payload::from_json(&results).into_leased_response(set.lease))
 }
 
 /// Returns a result for each item, and the transactions of the results that have an id.
 fn decode_submission(
-    context: &Context,
-    connection: &Connection,
+    caller: &Caller,
     body: &RequestBody,
 ) -> ApiResult<(Vec<TransactionResult>, Vec<SignedTransaction>)> {
-    context.get_head().check_caught_up()?;
-    if context
-        .refusal_budget
-        .should_shed_request(&connection.last_refusal, Instant::now().into())
-    {
-        (context.services.record_refusal)("overloaded");
-        return Err(ApiError::overloaded(
-            "the mempool has no room for this connection's transactions; retry later or at another node",
-        ));
-    }
+    check_submissions_allowed(caller)?;
     let Submission {
         transactions: texts,
     } = body.parse_json()?;
     if texts.len() > MAX_BATCH_SIZE {
-        let message = format!(
-            "expected at most {MAX_BATCH_SIZE} transactions, got {}",
-            texts.len()
-        );
-        return Err(ApiError::new(
-            StatusCode::BAD_REQUEST,
-            "batch_too_large",
-            message,
-        ));
+        return Err(ApiError::batch_too_large(texts.len()));
     }
-    context
-        .rates
-        .charge_requests(connection.client, texts.len().saturating_sub(1))?;
+    let context = &caller.context;
+    (context.rates).charge_requests(caller.client, texts.len().saturating_sub(1))?;
     let (mut transactions, mut buffer) = (Vec::with_capacity(texts.len()), Vec::new());
     let results =
         texts.iter().map(
@@ -187,75 +266,6 @@ fn decode_submission(
             },
         );
     Ok((results.collect(), transactions))
-}
-
-/// Sets the status of each result that has an id. One that may be final or expired stays `unknown`.
-async fn admit_transactions(
-    context: &Context,
-    connection: &Connection,
-    results: &mut [TransactionResult],
-    transactions: Vec<SignedTransaction>,
-) {
-    let is_behind_receipt = || {
-        let receipt_height = (context.certified_blocks).get_receipt_height(connection.client);
-        receipt_height > context.get_head().chain_state.header.height
-    };
-    let submit = |transactions, is_behind_receipt: bool| {
-        let origin = match is_behind_receipt || context.get_head().may_be_outdated() {
-            true => Origin::StaleClient,
-            false => Origin::Client,
-        };
-        context.services.admission.submit(transactions, origin)
-    };
-    let copies = is_behind_receipt().then(|| transactions.clone());
-    let mut admissions = submit(transactions, copies.is_some()).await;
-    // A transaction may need the effects of one whose receipt its client has, such as a new key.
-    if let Some(transactions) = copies
-        && admissions.contains(&AdmissionResult::Refused(Refusal::NotReady {}))
-    {
-        Box::pin(wait_for_receipt_state(context, connection.client)).await;
-        admissions = Box::pin(submit(transactions, is_behind_receipt())).await;
-    }
-    let head = context.get_head();
-    let state = &head.chain_state;
-    // In a pool with room, the cause of `pending_limit` is the sender's allowance.
-    let is_nearly_full = LazyCell::new(|| context.services.mempool.is_nearly_full());
-    let mut capacity_refusal_count = 0;
-    let decoded_results = results
-        .iter_mut()
-        .filter_map(|result| Some((result.id?, result)));
-    for ((id, result), admission) in decoded_results.zip(admissions) {
-        match admission {
-            AdmissionResult::Pending => result.status = TransactionStatus::Pending,
-            AdmissionResult::Final => {}
-            // Admission forgets an id at its expiry, and under overload does not look it up.
-            AdmissionResult::Refused(Refusal::Expired { .. }) => {}
-            AdmissionResult::Refused(_)
-                if id.expiry_slot() <= state.header.slot || state.history.contains(&id) => {}
-            AdmissionResult::Refused(refusal) => {
-                capacity_refusal_count += u32::from(match refusal {
-                    Refusal::MempoolFull {} => true,
-                    Refusal::PendingLimit { .. } => *is_nearly_full,
-                    _ => false,
-                });
-                *result = record_refusal(context, Some(id), refusal);
-            }
-        }
-    }
-    (context.refusal_budget).charge_refusals(
-        &connection.last_refusal,
-        capacity_refusal_count,
-        Instant::now().into(),
-    );
-}
-
-fn record_refusal(
-    context: &Context,
-    id: Option<TransactionId>,
-    refusal: Refusal,
-) -> TransactionResult {
-    (context.services.record_refusal)(refusal.code());
-    create_refused_result(id, refusal.into())
 }
 
 pub fn decode_transaction(text: &str, buffer: &mut Vec<u8>) -> Result<SignedTransaction, Refusal> {
@@ -280,35 +290,26 @@ pub fn decode_transaction(text: &str, buffer: &mut Vec<u8>) -> Result<SignedTran
     responses((status = OK, body = TransactionResult))
 )]
 pub async fn get_transaction(
-    RequestScope {
-        context,
-        connection,
-        head,
-    }: RequestScope,
+    scope: RequestScope,
     Path(id): Path<TransactionId>,
     Query(options): Query<StatusOptions>,
 ) -> ApiResult<Response> {
-    head.check_caught_up()?;
-    drop(head);
-    let deadline = options.compute_deadline();
+    scope.head.check_caught_up()?;
+    let (caller, deadline) = (scope.into_caller(), options.compute_deadline()?);
     // A transaction reaches the head before it leaves the mempool, so this order cannot miss it.
-    let status = match context.services.mempool.contains(&id) {
+    let status = match caller.context.services.mempool.contains(&id) {
         true => TransactionStatus::Pending,
         false => TransactionStatus::Unknown,
     };
-    let mut tracker =
-        options.create_tracker(&context, &connection, vec![create_result(Some(id), status)]);
-    tracker.update_results().await?;
-    if let Some(deadline) = deadline {
-        tracker.wait_until_decided(deadline).await;
-    }
-    match tracker.results.remove(0) {
+    let mut set = ResultSet::new(&caller, &options, vec![create_result(Some(id), status)]);
+    set.decide_results(deadline).await?;
+    match set.results.remove(0) {
         TransactionResult {
             error: Some(body), ..
         } => Err(ApiError {
             status: StatusCode::GONE,
             body: body.into(),
         }),
-        result => Ok(Payload::from_json(&result).into_leased_response(tracker.lease)),
+        result => Ok(Payload::from_json(&result).into_leased_response(set.lease)),
     }
 }

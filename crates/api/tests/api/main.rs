@@ -1,11 +1,14 @@
 //! Tests of the HTTP interface over loopback, with a real mempool, history and chain.
 
 mod fair_shares;
+mod feeds;
 mod limits;
 mod openapi;
 mod private_access;
 mod reads;
 mod server;
+mod socket;
+mod socket_client;
 mod staleness;
 mod stream;
 mod transactions;

@@ -10,6 +10,7 @@ use commonware_runtime::Runner as _;
 use commonware_runtime::tokio::{Config, Runner};
 use meterchain_abi::Abi;
 use meterchain_api::{Api, ApiConfig, Services};
+use meterchain_chain::ChainState;
 use meterchain_mempool::{Admission, AdmissionConfig, Mempool, MempoolConfig};
 use meterchain_platform::{Clocks, CpuClock, SystemClock};
 use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem, StateStore};
@@ -238,6 +239,23 @@ impl TestServer {
         self.state_store
             .finalize(&block.block.header, &self.chain.head.state);
         block
+    }
+
+    /// Gives the API only the certificate of a new block.
+    pub fn certify_block(
+        &mut self,
+        transactions: &[SignedTransaction],
+    ) -> (FinalBlock, ChainState) {
+        let block = self.chain.append_final_block(transactions);
+        assert_eq!(block.block.entries.len(), transactions.len());
+        self.api.publish_certified(&block.block);
+        (block, self.chain.head.clone())
+    }
+
+    pub fn apply_block(&self, (block, state): &(FinalBlock, ChainState)) {
+        (self.history.append_final(std::slice::from_ref(block))).unwrap();
+        self.api.publish_final(block, state);
+        self.mempool.apply_final(&block.block, state);
     }
 
     pub fn sign_arcade_call(&self, sender: &str, action: &str, args: Value) -> SignedTransaction {

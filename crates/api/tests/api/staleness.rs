@@ -5,7 +5,9 @@ use meterchain_types::Hash;
 use reqwest::RequestBuilder;
 use serde_json::json;
 
-use crate::server::{create_config, get_error, run_test, run_with_config, send_request};
+use crate::server::{
+    create_config, encode_batch, get_error, run_test, run_with_config, send_request,
+};
 
 /// Returns the HTTP status, the height and the staleness, as in `200 7 false`.
 async fn describe_response(request: RequestBuilder) -> String {
@@ -82,7 +84,7 @@ fn lagging_node_admits_and_makes_no_refusal_from_its_state() {
 fn admitted_transaction_gets_no_error_while_the_node_lags() {
     run_test(async |mut server| {
         server.api.set_lagging(true);
-        assert_eq!(server.get_json("/v1/status").await["ready"], true);
+        assert_eq!(server.get_json("/v1/status").await["stale"], true);
         let batch = [server.chain.sign_roll("player0")];
         let timed_out = server.submit_batch("wait=final&timeout_ms=10", &batch);
         assert_eq!(timed_out.await.unwrap()[0]["status"], "pending");
@@ -143,72 +145,38 @@ fn stale_node_blames_no_producer() {
 }
 
 #[test]
-fn lagging_node_reports_certified_receipts_and_holds_that_clients_reads_until_the_replay() {
-    run_test(async |mut server| {
-        let transactions = ["player0", "player1"].map(|name| server.chain.sign_roll(name));
-        let waiting = server.submit_batch("wait=final", &transactions[1..]);
-        server.wait_until_pending(&transactions[1]).await;
-        let blocks = transactions.each_ref().map(|transaction| {
-            let block = server
-                .chain
-                .append_final_block(std::slice::from_ref(transaction));
-            server.api.publish_certified(&block.block);
-            (block, server.chain.head.clone())
-        });
-        let early_results = waiting.await.unwrap();
-        assert_eq!(early_results[0]["receipt"]["height"], 2);
-        let path = format!("/v1/transactions/{}", transactions[1].id());
-        assert_eq!(
-            describe_response(server.build_get(&path)).await,
-            "200 2 false"
-        );
-        let request = server.build_get("/v1/accounts/player1");
-        let request = request.header("meterchain-min-height", 2);
-        assert_eq!(get_error(request).await, "503 not_ready");
+fn lagging_node_refuses_requests_from_a_proxy_and_ends_their_waits() {
+    run_test(async |server| {
+        let add_proxy_header =
+            |request: RequestBuilder| request.header("X-Forwarded-For", "192.0.2.1");
+        let batch = [server.chain.sign_roll("player0")];
+        let submission = server.build_post("/v1/transactions?wait=final", encode_batch(&batch));
+        let submission = add_proxy_header(submission);
+        let waiting = tokio::spawn(send_request(submission.try_clone().unwrap()));
+        let stream = add_proxy_header(server.build_get("/v1/stream"))
+            .send()
+            .await;
+        server.wait_until_pending(&batch[0]).await;
 
-        let reading = tokio::spawn(describe_response(server.build_get("/v1/accounts/player1")));
-        let refusal = server.submit_batch("", &[server.chain.sign_roll("nobody")]);
-        for (block, state) in &blocks {
-            tokio::time::sleep(Duration::from_millis(20)).await;
-            assert!(!reading.is_finished() && !refusal.is_finished());
-            server
-                .history
-                .append_final(std::slice::from_ref(block))
-                .unwrap();
-            server.api.publish_final(block, state);
-            server.mempool.apply_final(&block.block, state);
+        server.api.set_lagging(true);
+        assert_eq!(waiting.await.unwrap().1["results"][0]["status"], "pending");
+        assert!(stream.unwrap().text().await.is_ok());
+        let read = add_proxy_header(server.build_get("/v1/accounts/player0"));
+        let tolerant_read = read
+            .try_clone()
+            .unwrap()
+            .header("Meterchain-Allow-Stale", "true");
+        let strict_read = server
+            .build_get("/v1/status")
+            .header("Meterchain-Allow-Stale", "false");
+        for request in [
+            submission,
+            read,
+            strict_read,
+            server.build_get("/health/ready"),
+        ] {
+            assert_eq!(get_error(request).await, "503 not_ready");
         }
-        assert_eq!(reading.await.unwrap(), "200 2 false");
-        assert_eq!(server.get_json(&path).await, early_results[0]);
-        assert_eq!(
-            refusal.await.unwrap()[0]["error"]["code"],
-            "unknown_account"
-        );
+        assert_eq!(describe_response(tolerant_read).await, "200 0 true");
     });
-}
-
-#[test]
-fn no_receipt_is_reported_early_beyond_a_deployment_or_a_missing_block() {
-    for is_missing in [false, true] {
-        run_test(async |mut server| {
-            let chain = &server.chain;
-            let deployment = chain.create_transaction("arcade", "system", "deploy", Vec::new());
-            let first = match is_missing {
-                true => chain.sign_roll("player0"),
-                false => chain.sign_transaction(deployment),
-            };
-            let second = chain.sign_roll("player1");
-            let first_block = server.chain.append_final_block(&[first]).block;
-            assert_eq!(first_block.entries.len(), 1);
-            if !is_missing {
-                server.api.publish_certified(&first_block);
-            }
-            let second_block = server
-                .chain
-                .append_final_block(std::slice::from_ref(&second));
-            server.api.publish_certified(&second_block.block);
-            let results = server.submit_batch("wait=final&timeout_ms=400", &[second]);
-            assert_eq!(results.await.unwrap()[0]["status"], "pending");
-        });
-    }
 }

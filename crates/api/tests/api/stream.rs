@@ -3,7 +3,7 @@ use serde_json::{Value, json};
 
 use crate::server::run_test;
 
-async fn read_blocks(response: Response) -> Vec<Value> {
+pub async fn read_blocks(response: Response) -> Vec<Value> {
     let text = response.text().await.unwrap();
     let events = text
         .split("\n\n")
@@ -44,6 +44,23 @@ fn stream_continues_from_history_to_live_blocks() {
         for (skipped_count, response) in responses.into_iter().enumerate() {
             assert_eq!(read_blocks(response).await, expected[skipped_count..]);
         }
+    });
+}
+
+#[test]
+fn stream_has_an_id_to_resume_from_before_its_first_block() {
+    run_test(async |mut server| {
+        server.finalize_block(&[]);
+        let path = "/v1/stream?sender=player0&skip_empty=true&to_height=3";
+        let mut response = server.build_get(path).send().await.unwrap();
+        let first_chunk = response.chunk().await.unwrap().unwrap();
+        assert!(first_chunk.starts_with(b"event: status\nid: 1\n"));
+        drop(response);
+        server.finalize_block(&[server.chain.sign_roll("player0")]);
+        server.finalize_block(&[]);
+        let request = server.build_get(path).header("Last-Event-ID", 1);
+        let blocks = read_blocks(request.send().await.unwrap()).await;
+        assert_eq!(blocks[0]["height"], 2);
     });
 }
 

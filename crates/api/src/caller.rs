@@ -1,0 +1,42 @@
+//! Whom a request, a stream or a socket serves.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use crate::context::Context;
+use crate::error::{ApiError, ApiResult};
+use crate::limits::Connection;
+
+#[derive(Clone)]
+pub struct Caller {
+    pub context: Arc<Context>,
+    pub connection: Arc<Connection>,
+    /// The player's address, which behind a trusted proxy is not that of the connection's peer.
+    pub client: IpAddr,
+    /// Whether a stale node serves the caller, instead of sending it to another node.
+    pub allows_stale: bool,
+}
+
+impl Caller {
+    /// Fails if the caller must move to another node.
+    pub fn check_availability(&self) -> ApiResult<()> {
+        if self.connection.is_draining() {
+            return Err(ApiError::draining());
+        }
+        match self.allows_stale {
+            true => Ok(()),
+            false => self.context.get_head().check_fresh(),
+        }
+    }
+
+    /// Returns once [`Self::check_availability`] fails.
+    pub async fn wait_until_unavailable(&self) {
+        loop {
+            let status_change = self.connection.status_signal.notified();
+            if self.check_availability().is_err() {
+                return;
+            }
+            status_change.await;
+        }
+    }
+}

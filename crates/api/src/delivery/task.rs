@@ -1,0 +1,183 @@
+//! The task that hands out the notices of each block, in the order of heights.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use meterchain_types::{Block, Name, TransactionId};
+use tokio::task::yield_now;
+use tokio::time::timeout;
+
+use super::{Inbox, Interest, Registries, Subscriber};
+use crate::context::Context;
+use crate::indexed_block::IndexedBlock;
+use crate::postings::FilterField;
+
+/// A block can wake tens of thousands of tasks. New requests are served between batches of this size.
+const WAKE_BATCH_SIZE: usize = 64;
+
+/// The inboxes to wake. None is woken before all have their notices, so each writes once per block.
+#[derive(Default)]
+struct Wakeups(Vec<Arc<Inbox>>);
+
+/// Delivers each block when it is certified or applied, whichever comes first. It never returns.
+pub async fn deliver_blocks(context: Arc<Context>) {
+    let delivery = &context.delivery;
+    let (mut applied_height, mut status) = (delivery.get_height(), None);
+    loop {
+        let head = context.get_head();
+        let (header, mut wakeups) = (&head.chain_state.header, Wakeups::default());
+        if header.height > applied_height {
+            let heights = applied_height + 1..header.height + 1;
+            deliver_applied_blocks(&context, heights, header.slot, &mut wakeups);
+            applied_height = header.height;
+        }
+        while let Some(block) = take_certified_block(&context) {
+            deliver_block(&context, &block, false, &mut wakeups);
+        }
+        let new_status = (head.is_stale(), head.chain_state.epoch.protocol_version);
+        if status.replace(new_status) != Some(new_status) {
+            context.connections.notify_status_change();
+        }
+        let staleness_time = (!new_status.0).then(|| head.get_time_until_stale());
+        drop(head);
+        wakeups.wake_inboxes().await;
+        match staleness_time {
+            Some(duration) => drop(timeout(duration, delivery.signal.notified()).await),
+            None => delivery.signal.notified().await,
+        }
+    }
+}
+
+fn deliver_applied_blocks(
+    context: &Context,
+    heights: Range<u64>,
+    slot: u64,
+    wakeups: &mut Wakeups,
+) {
+    let blocks: Option<Vec<_>> = (heights.clone())
+        .map(|height| context.recent_blocks.get_block(height))
+        .collect();
+    for block in blocks.iter().flatten() {
+        deliver_block(context, block, true, wakeups);
+    }
+    let (delivery, has_gap) = (&context.delivery, blocks.is_none());
+    let registries = delivery.registries.lock();
+    // After a snapshot, or when blocks have left the cache, everyone searches for themselves.
+    if has_gap {
+        registries.mark_all_subscribers(&heights, wakeups);
+        (delivery.height).fetch_max(heights.end - 1, Ordering::Release);
+    }
+    for (id, inboxes) in registries.watchers.iter_entries() {
+        if has_gap || id.expiry_slot() < slot {
+            (inboxes.iter()).for_each(|inbox| wakeups.notify_watcher(inbox, *id));
+        }
+    }
+}
+
+/// Returns the block after the delivered height, if it is certified. A block with a deployment is
+/// delivered only once it is applied, because later receipts need its ABI.
+fn take_certified_block(context: &Context) -> Option<Arc<IndexedBlock>> {
+    let (delivery, height) = (&context.delivery, context.delivery.get_height() + 1);
+    let block = {
+        let mut blocks = delivery.certified_blocks.lock();
+        blocks.retain(|queued_height, _| *queued_height >= height);
+        blocks.remove(&height)?
+    };
+    if list_system_actions(&block).any(|action| action.as_str() == "deploy") {
+        return None;
+    }
+    if list_system_actions(&block).next().is_some() {
+        (delivery.system_call_height).store(height, Ordering::Release);
+    }
+    Some(context.recent_blocks.insert_block(&block))
+}
+
+fn list_system_actions(block: &Block) -> impl Iterator<Item = Name> {
+    (block.entries.iter())
+        .filter(|entry| entry.transaction.contract == Name::SYSTEM)
+        .map(|entry| entry.transaction.action)
+}
+
+fn deliver_block(context: &Context, block: &IndexedBlock, is_applied: bool, wakeups: &mut Wakeups) {
+    let (delivery, height) = (&context.delivery, block.block.header.height);
+    let is_new = height > delivery.get_height();
+    if is_new {
+        // Indexing can take milliseconds, so it is done before the lock. A failure recurs below.
+        let counts = delivery.registries.lock().subscriber_counts;
+        list_subscribed_fields(counts).for_each(|field| drop(block.get_postings(context, field)));
+    }
+    let (registries, mut subscriber_wakeups) = (delivery.registries.lock(), Wakeups::default());
+    if is_new {
+        registries.mark_subscribers(context, block, &mut subscriber_wakeups);
+        delivery.height.store(height, Ordering::Release);
+    }
+    if !registries.watchers.is_empty() {
+        for id in (block.block.entries.iter()).map(|entry| entry.transaction.id()) {
+            (registries.watchers.get_members(&id).iter())
+                .filter(|inbox| is_applied || inbox.accepts_unapplied)
+                .for_each(|inbox| wakeups.notify_watcher(inbox, id));
+        }
+    }
+    wakeups.0.append(&mut subscriber_wakeups.0);
+}
+
+fn list_subscribed_fields(
+    subscriber_counts: [usize; FilterField::ALL.len()],
+) -> impl Iterator<Item = FilterField> {
+    (FilterField::ALL.into_iter()).filter(move |field| subscriber_counts[*field as usize] > 0)
+}
+
+impl Registries {
+    fn mark_subscribers(&self, context: &Context, block: &IndexedBlock, wakeups: &mut Wakeups) {
+        let height = block.block.header.height;
+        let heights = height..height + 1;
+        let mark_members = |interest: Interest, wakeups: &mut Wakeups| {
+            for subscriber in self.subscribers.get_members(&interest) {
+                wakeups.mark_subscriber(subscriber, &heights);
+            }
+        };
+        for field in list_subscribed_fields(self.subscriber_counts) {
+            match block.get_postings(context, field) {
+                Ok(postings) => {
+                    (postings.iter_keys()).for_each(|key| mark_members(Interest::Key(key), wakeups))
+                }
+                // Each subscriber then meets the fault itself, instead of missing an event.
+                Err(_) => self.mark_all_subscribers(&heights, wakeups),
+            }
+        }
+        mark_members(Interest::Height(height), wakeups);
+        mark_members(Interest::EveryBlock, wakeups);
+    }
+
+    fn mark_all_subscribers(&self, heights: &Range<u64>, wakeups: &mut Wakeups) {
+        for subscriber in (self.subscribers.iter_entries()).flat_map(|(_, members)| members) {
+            wakeups.mark_subscriber(subscriber, heights);
+        }
+    }
+}
+
+impl Wakeups {
+    fn notify_watcher(&mut self, inbox: &Arc<Inbox>, id: TransactionId) {
+        let mut ids = inbox.ids.lock();
+        ids.push(id);
+        // An inbox with earlier ids has a wake-up outstanding.
+        if ids.len() == 1 {
+            self.0.push(inbox.clone());
+        }
+    }
+
+    fn mark_subscriber(&mut self, subscriber: &Subscriber, heights: &Range<u64>) {
+        let mut marked_heights = subscriber.marked_heights.lock();
+        let marked = marked_heights.get_or_insert(heights.clone());
+        marked.end = marked.end.max(heights.end);
+        self.0.push(subscriber.inbox.clone());
+    }
+
+    async fn wake_inboxes(self) {
+        for batch in self.0.chunks(WAKE_BATCH_SIZE) {
+            batch.iter().for_each(|inbox| inbox.signal.notify_one());
+            yield_now().await;
+        }
+    }
+}

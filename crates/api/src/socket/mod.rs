@@ -1,0 +1,8 @@
+//! One WebSocket for a player's submissions, receipts and subscriptions. `docs/websocket.md`
+//! describes the protocol.
+
+mod buffered_io;
+mod channel;
+mod session;
+
+pub use session::serve_socket;

@@ -1,0 +1,427 @@
+//! The state of one socket, and the loop that serves it.
+
+use std::convert::Infallible;
+use std::io::Write;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use hyper::upgrade::OnUpgrade;
+use meterchain_models::{
+    ClientMessage, ReceiptDetail, ServerMessage, SocketStatus, SubscribeRequest,
+    SubscriptionPosition, TransactionResult, TransactionStatus,
+};
+use meterchain_types::{Refusal, SignedTransaction, decode};
+use serde::Deserialize;
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep_until};
+use tokio_tungstenite::tungstenite::Message;
+
+use super::channel::{Channel, SessionEnd, SessionResult};
+use crate::caller::Caller;
+use crate::config::MAX_BATCH_SIZE;
+use crate::delivery::Inbox;
+use crate::error::{ApiError, ApiResult};
+use crate::limits::Resource;
+use crate::request_body::parse_json_object;
+use crate::submission::{
+    MinHeights, admit_transactions, check_submissions_allowed, record_refusal,
+};
+use crate::subscription::{Step, Subscription, check_height_range};
+use crate::transaction_tracker::{RESULT_BYTES, TransactionTracker, create_refused_result};
+
+/// Below the 60 s after which nginx closes a silent connection by default.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(45);
+const MAX_SUBSCRIPTION_COUNT: usize = 64;
+/// With this many batches in admission, the socket is not read.
+const MAX_ADMISSION_COUNT: usize = 256;
+/// The socket is not read beyond this many bytes before the session answers.
+const MAX_BATCH_BYTES: usize = 64 << 10;
+
+struct Session {
+    caller: Caller,
+    channel: Channel,
+    tracker: TransactionTracker,
+    admissions: FuturesUnordered<BoxFuture<'static, Vec<TransactionResult>>>,
+    subscriptions: Vec<NumberedSubscription>,
+    /// The highest height that the client has required.
+    required_height: u64,
+    /// The highest height that the client has been sent.
+    sent_height: u64,
+    last_write_time: Instant,
+    /// The `protocol_version` and `stale` of the last `status`.
+    reported_status: Option<(u32, bool)>,
+}
+
+struct NumberedSubscription {
+    number: u32,
+    subscription: Subscription,
+    /// When the client last learned its position.
+    report_time: Instant,
+}
+
+/// Serves the connection that `upgrade` yields until either side closes it.
+pub async fn serve_socket(
+    caller: Caller,
+    upgrade: OnUpgrade,
+    detail: ReceiptDetail,
+    min_height: u64,
+) {
+    let connection = caller.connection.clone();
+    if let Some(mut session) = Box::pin(Session::open(caller, upgrade, detail, min_height)).await {
+        let Err(end) = session.serve_messages().await;
+        if let SessionEnd::Dismissed(error) = end {
+            Box::pin(session.close_with_error(error)).await;
+        }
+    }
+    // Queued jobs can outlive the socket, and must not cause evictions.
+    connection.close();
+}
+
+impl Session {
+    async fn open(
+        caller: Caller,
+        upgrade: OnUpgrade,
+        detail: ReceiptDetail,
+        min_height: u64,
+    ) -> Option<Box<Self>> {
+        let inbox = Arc::new(Inbox {
+            accepts_unapplied: true,
+            ..Inbox::default()
+        });
+        Some(Box::new(Self {
+            channel: Channel::open(upgrade.await.ok()?, caller.connection.clone()).await,
+            tracker: TransactionTracker::new(caller.clone(), inbox, detail),
+            caller,
+            admissions: FuturesUnordered::new(),
+            subscriptions: Vec::new(),
+            required_height: min_height,
+            sent_height: 0,
+            last_write_time: Instant::now(),
+            reported_status: None,
+        }))
+    }
+
+    fn close_with_error(self: Box<Self>, error: ApiError) -> impl Future<Output = ()> {
+        self.channel.close_with_error(error)
+    }
+
+    async fn serve_messages(&mut self) -> SessionResult<Infallible> {
+        let connection = self.caller.connection.clone();
+        let mut heartbeat = pin!(sleep_until(self.get_heartbeat_time()));
+        loop {
+            let status_change = connection.status_signal.notified();
+            self.queue_changed_status()?;
+            let has_backlog = self.send_final_blocks().await?;
+            self.caller.check_availability()?;
+            // A cancelled wait for a bulk turn would lose its position in the queue.
+            if self.tracker.is_blocked() {
+                let _ = self.tracker.wait_for_progress().await;
+                continue;
+            }
+            let can_read = self.admissions.len() < MAX_ADMISSION_COUNT;
+            tokio::select! {
+                biased;
+                // A failed lookup is repeated.
+                _ = self.tracker.wait_for_progress() => {}
+                Some(results) = self.admissions.next(), if !self.admissions.is_empty() => {
+                    self.handle_admission(results)?;
+                }
+                message = self.channel.receive_message(), if can_read => {
+                    self.handle_messages(message?)?;
+                }
+                () = status_change => {}
+                () = &mut heartbeat => {
+                    if self.get_heartbeat_time() <= Instant::now() {
+                        self.queue_status()?;
+                        self.last_write_time = Instant::now();
+                    }
+                    heartbeat.as_mut().reset(self.get_heartbeat_time());
+                }
+                () = yield_now(), if has_backlog => {}
+            }
+        }
+    }
+
+    fn get_heartbeat_time(&self) -> Instant {
+        let report_times = self.subscriptions.iter().map(|entry| entry.report_time);
+        report_times.fold(self.last_write_time, Instant::min) + HEARTBEAT_INTERVAL
+    }
+
+    /// Sends the decided results and one block of each subscription. Returns whether more are due.
+    async fn send_final_blocks(&mut self) -> SessionResult<bool> {
+        while let Some(decision) = self.tracker.take_decision() {
+            self.sent_height = self.sent_height.max(decision.height);
+            (self.channel).queue_message(&ServerMessage::Result(decision.result))?;
+            self.channel.flush_full_output().await?;
+        }
+        let (mut has_backlog, mut index) = (false, 0);
+        while index < self.subscriptions.len() {
+            let max_height = self.caller.context.delivery.get_height();
+            let error = self.send_next_block(index, max_height).await?.err();
+            let subscription = &mut self.subscriptions[index].subscription;
+            has_backlog |= subscription.skip_unmarked_blocks(max_height);
+            if error.is_some() || subscription.has_ended() {
+                let number = self.subscriptions.remove(index).number;
+                self.queue_unsubscribed(number, error)?;
+            } else {
+                index += 1;
+            }
+        }
+        if self.channel.has_output() {
+            self.last_write_time = Instant::now();
+            self.channel.flush_output().await?;
+        }
+        Ok(has_backlog)
+    }
+
+    /// The inner error ends only the subscription.
+    async fn send_next_block(
+        &mut self,
+        index: usize,
+        max_height: u64,
+    ) -> SessionResult<ApiResult<()>> {
+        let (entry, mut has_waited) = (&mut self.subscriptions[index], false);
+        let (number, subscription) = (entry.number, &mut entry.subscription);
+        let write_prefix = |text: &mut Vec<u8>, _height| {
+            let _ = write!(text, r#"{{"type":"block","subscription":{number},"block":"#);
+        };
+        let error = loop {
+            match subscription.read_chunk(max_height, write_prefix) {
+                Ok(Step::Chunk(mut chunk)) => {
+                    chunk.text.extend(chunk.is_last.then_some(b'}'));
+                    self.channel.queue_text(chunk.text, chunk.is_last)?;
+                    self.sent_height = self.sent_height.max(chunk.height);
+                    self.channel.flush_full_output().await?;
+                    if chunk.is_last {
+                        entry.report_time = Instant::now();
+                        return Ok(Ok(()));
+                    }
+                }
+                Ok(Step::Blocked) if !has_waited || subscription.is_within_block() => {
+                    has_waited = true;
+                    self.channel.flush_output().await?;
+                    if let Err(error) = Box::pin(subscription.wait_until_unblocked()).await {
+                        break error;
+                    }
+                }
+                Ok(Step::Blocked | Step::CaughtUp) => return Ok(Ok(())),
+                Err(error) => break error,
+            }
+        };
+        match subscription.is_within_block() {
+            true => Err(error.into()),
+            false => Ok(Err(error)),
+        }
+    }
+
+    /// Handles `message` and those that have arrived with it. Their transactions are one batch.
+    fn handle_messages(&mut self, message: Message) -> SessionResult {
+        let (mut next_message, mut transactions) = (Some(message), Vec::new());
+        let (mut byte_count, mut message_count) = (0, 0);
+        while let Some(message) = next_message.take() {
+            (byte_count, message_count) = (byte_count + message.len(), message_count + 1);
+            match message {
+                Message::Binary(bytes) => match decode(&bytes) {
+                    Ok(transaction) => transactions.push(transaction),
+                    Err(error) => {
+                        let reason = error.to_string();
+                        let refusal = Refusal::Malformed { reason };
+                        let result = record_refusal(&self.caller.context, None, refusal);
+                        self.channel.queue_message(&ServerMessage::Result(result))?;
+                    }
+                },
+                Message::Text(text) => self.handle_text(text.as_bytes())?,
+                // The library answers pings and closes.
+                _ => {}
+            }
+            if byte_count < MAX_BATCH_BYTES && message_count < MAX_BATCH_SIZE {
+                next_message = self.channel.receive_message().now_or_never().transpose()?;
+            }
+        }
+        self.charge_requests(message_count - transactions.len())?;
+        self.submit_transactions(transactions, byte_count)
+    }
+
+    fn charge_requests(&self, request_count: usize) -> ApiResult<()> {
+        (self.caller.context.rates).charge_requests(self.caller.client, request_count)
+    }
+
+    fn submit_transactions(
+        &mut self,
+        transactions: Vec<SignedTransaction>,
+        byte_count: usize,
+    ) -> SessionResult {
+        if transactions.is_empty() {
+            return Ok(());
+        }
+        if let Err(error) = (self.charge_requests(transactions.len()))
+            .and_then(|()| check_submissions_allowed(&self.caller))
+        {
+            let ids = transactions.iter().map(SignedTransaction::id);
+            return self.handle_admission(
+                ids.map(|id| create_refused_result(Some(id), error.clone()))
+                    .collect(),
+            );
+        }
+        let system_call_height = self.caller.context.delivery.get_system_call_height();
+        let min_heights = MinHeights {
+            admission: (self.required_height).max(self.sent_height.min(system_call_height)),
+            refusal: self.required_height.max(self.sent_height),
+        };
+        let (caller, amount) = (self.caller.clone(), transactions.len() * RESULT_BYTES);
+        let lease = (caller.connection).acquire_lease(Resource::Bytes, byte_count + amount);
+        self.admissions.push(Box::pin(async move {
+            let _lease = lease;
+            admit_transactions(&caller, transactions, min_heights).await
+        }));
+        Ok(())
+    }
+
+    fn handle_admission(&mut self, results: Vec<TransactionResult>) -> SessionResult {
+        for result in results {
+            match (result.id, result.status) {
+                (Some(id), TransactionStatus::Pending | TransactionStatus::Unknown) => {
+                    self.tracker.watch_transaction(id);
+                }
+                _ => self.channel.queue_message(&ServerMessage::Result(result))?,
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_text(&mut self, text: &[u8]) -> SessionResult {
+        match parse_json_object(text, "message") {
+            Ok(ClientMessage::Watch { ids }) => {
+                if ids.len() > MAX_BATCH_SIZE {
+                    return Err(ApiError::batch_too_large(ids.len()).into());
+                }
+                self.charge_requests(ids.len().saturating_sub(1))?;
+                (ids.into_iter()).for_each(|id| self.tracker.watch_transaction(id));
+                Ok(())
+            }
+            Ok(ClientMessage::Subscribe(request)) => self.add_subscription(*request),
+            Ok(ClientMessage::Unsubscribe { subscription }) => {
+                let Some(index) = self.find_subscription(subscription) else {
+                    return Ok(());
+                };
+                self.subscriptions.remove(index);
+                self.queue_unsubscribed(subscription, None)
+            }
+            Ok(ClientMessage::GetStatus {}) => self.queue_status(),
+            Ok(ClientMessage::SetMinHeight { height }) => {
+                self.required_height = self.required_height.max(height);
+                Ok(())
+            }
+            // An invalid filter ends only its own subscription.
+            Err(error) => match serde_json::from_slice(text) {
+                Ok(MessageSummary::Subscribe { subscription })
+                    if self.find_subscription(subscription).is_none() =>
+                {
+                    self.queue_unsubscribed(subscription, Some(error))
+                }
+                _ => Err(error.into()),
+            },
+        }
+    }
+
+    fn find_subscription(&self, number: u32) -> Option<usize> {
+        (self.subscriptions.iter()).position(|entry| entry.number == number)
+    }
+
+    fn add_subscription(&mut self, request: SubscribeRequest) -> SessionResult {
+        let number = request.subscription;
+        if self.find_subscription(number).is_some() {
+            let message = format!("subscription {number} is already open");
+            return Err(ApiError::malformed(message).into());
+        }
+        let subscription = match self.start_subscription(request) {
+            Ok(subscription) => subscription,
+            Err(error) => return self.queue_unsubscribed(number, Some(error)),
+        };
+        let entry = NumberedSubscription {
+            number,
+            subscription,
+            report_time: Instant::now(),
+        };
+        (self.channel).queue_message(&ServerMessage::Subscribed(entry.get_position()))?;
+        // Nearly every socket has one subscription.
+        self.subscriptions.reserve_exact(1);
+        self.subscriptions.push(entry);
+        Ok(())
+    }
+
+    fn start_subscription(&self, request: SubscribeRequest) -> ApiResult<Subscription> {
+        if self.subscriptions.len() >= MAX_SUBSCRIPTION_COUNT {
+            return Err(ApiError::rate_limited(format!(
+                "the connection has reached its limit of {MAX_SUBSCRIPTION_COUNT} subscriptions"
+            )));
+        }
+        check_height_range(request.from_height, request.to_height)?;
+        let (context, inbox) = (&self.caller.context, self.tracker.inbox.clone());
+        let applied_height = context.get_head().chain_state.header.height;
+        let latest_height = context.delivery.get_height().max(applied_height);
+        Subscription::start(self.caller.clone(), inbox, request, latest_height)
+    }
+
+    fn queue_unsubscribed(&mut self, subscription: u32, error: Option<ApiError>) -> SessionResult {
+        self.channel.queue_message(&ServerMessage::Unsubscribed {
+            subscription,
+            error: error.map(|error| *error.body),
+        })
+    }
+
+    fn queue_changed_status(&mut self) -> SessionResult {
+        let head = self.caller.context.get_head();
+        let is_stale = self.caller.allows_stale && head.is_stale();
+        match self.reported_status == Some((head.chain_state.epoch.protocol_version, is_stale)) {
+            true => Ok(()),
+            false => self.queue_status(),
+        }
+    }
+
+    fn queue_status(&mut self) -> SessionResult {
+        let context = &self.caller.context;
+        let (max_height, head) = (context.delivery.get_height(), context.get_head());
+        let (freshness, now) = (head.get_freshness(), Instant::now());
+        if !self.caller.allows_stale {
+            head.check_fresh()?;
+        }
+        let positions = self.subscriptions.iter_mut().map(|entry| {
+            entry.subscription.skip_unmarked_blocks(max_height);
+            entry.report_time = now;
+            entry.get_position()
+        });
+        let status = SocketStatus {
+            chain_id: context.services.chain.id(),
+            protocol_version: head.chain_state.epoch.protocol_version,
+            height: freshness.height,
+            slot: head.chain_state.header.slot,
+            age_ms: freshness.age_ms,
+            stale: freshness.stale,
+            subscriptions: positions.collect(),
+        };
+        self.reported_status = Some((status.protocol_version, status.stale));
+        self.sent_height = self.sent_height.max(status.height);
+        self.channel.queue_message(&ServerMessage::Status(status))
+    }
+}
+
+impl NumberedSubscription {
+    fn get_position(&self) -> SubscriptionPosition {
+        SubscriptionPosition {
+            subscription: self.number,
+            next_height: self.subscription.get_next_height(),
+        }
+    }
+}
+
+/// What can be read from a message that has an invalid field.
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum MessageSummary {
+    Subscribe { subscription: u32 },
+}

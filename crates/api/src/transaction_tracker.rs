@@ -1,0 +1,325 @@
+//! Watches transactions until each is final or expired, for sockets and for HTTP requests.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ahash::HashMap;
+use futures::future::BoxFuture;
+use meterchain_chain::ChainState;
+use meterchain_models::{ReceiptDetail, TransactionResult, TransactionStatus};
+use meterchain_types::TransactionId;
+use tokio::time::sleep;
+
+use crate::caller::Caller;
+use crate::config::MAX_BATCH_SIZE;
+use crate::context::Context;
+use crate::delivery::Inbox;
+use crate::error::{ApiError, ApiResult};
+use crate::indexed_block::estimate_entry_bytes;
+use crate::limits::{Flow, Lease, Resource};
+use crate::receipts::{FinalEntry, ReceiptDecoder};
+
+/// The memory of one transaction's result and registration, without what its ABI decodes.
+pub const RESULT_BYTES: usize = 512;
+/// Larger receipts are decoded on the read threads, whose time and memory are shared fairly.
+const MAX_INLINE_ENTRY_BYTES: usize = 8 << 10;
+/// After decoding this much, a tracker waits for a bulk turn.
+const MAX_BURST_BYTES: usize = 256 << 10;
+const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// A transaction that is final or expired, or whose fate the node's history does not cover.
+pub struct Decision {
+    pub result: TransactionResult,
+    /// The height of its block, or of the state that shows that it has none.
+    pub height: u64,
+    /// The memory of what its ABI decoded.
+    pub decoded_bytes: usize,
+}
+
+type Lookup = BoxFuture<'static, ApiResult<(Vec<Decision>, Lease)>>;
+
+pub struct TransactionTracker {
+    caller: Caller,
+    pub inbox: Arc<Inbox>,
+    detail: ReceiptDetail,
+    watched: HashMap<TransactionId, WatchedTransaction>,
+    /// The ids to search the recent blocks for.
+    due_ids: VecDeque<TransactionId>,
+    /// The ids that need a read thread. `lookup` is searching for the first of them.
+    lookup_ids: Vec<TransactionId>,
+    lookup: Option<Lookup>,
+    /// The output of the last lookup, in reverse order.
+    looked_up: Option<(Vec<Decision>, Lease)>,
+    burst_bytes: usize,
+}
+
+struct WatchedTransaction {
+    needs_lookup: bool,
+    _lease: Lease,
+}
+
+impl TransactionTracker {
+    pub fn new(caller: Caller, inbox: Arc<Inbox>, detail: ReceiptDetail) -> Self {
+        Self {
+            caller,
+            inbox,
+            detail,
+            watched: HashMap::default(),
+            due_ids: VecDeque::new(),
+            lookup_ids: Vec::new(),
+            lookup: None,
+            looked_up: None,
+            burst_bytes: 0,
+        }
+    }
+
+    /// Watches `id`, and searches for it again if it is already watched.
+    pub fn watch_transaction(&mut self, id: TransactionId) {
+        if let Entry::Vacant(entry) = self.watched.entry(id) {
+            let connection = &self.caller.connection;
+            entry.insert(WatchedTransaction {
+                needs_lookup: false,
+                _lease: connection.acquire_lease(Resource::Bytes, RESULT_BYTES),
+            });
+            self.caller.context.delivery.add_watcher(id, &self.inbox);
+        }
+        self.due_ids.push_back(id);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.watched.is_empty()
+    }
+
+    /// Returns whether [`Self::take_decision`] has stopped for a bulk turn or for memory.
+    pub fn is_blocked(&self) -> bool {
+        !self.due_ids.is_empty()
+    }
+
+    /// Returns whether a decision can come without another block.
+    pub fn is_searching(&self) -> bool {
+        self.is_blocked() || !self.lookup_ids.is_empty()
+    }
+
+    /// Returns the next decision that needs no wait. It must be leased without a wait.
+    pub fn take_decision(&mut self) -> Option<Decision> {
+        let decision = match self.looked_up.as_mut().and_then(|output| output.0.pop()) {
+            Some(decision) => decision,
+            None => {
+                self.looked_up = None;
+                self.search_due_ids()?
+            }
+        };
+        if let Some(id) = decision.result.id {
+            self.watched.remove(&id);
+            self.caller.context.delivery.remove_watcher(id, &self.inbox);
+        }
+        if self.is_empty() && self.due_ids.is_empty() {
+            // One large batch must not leave its memory with a socket.
+            self.watched.shrink_to(4);
+            self.due_ids.shrink_to(4);
+        }
+        Some(decision)
+    }
+
+    /// Returns when [`Self::take_decision`], which has returned `None`, may have more, or when the
+    /// inbox is signalled. After an error the lookup is repeated. It is cancel safe.
+    pub async fn wait_for_progress(&mut self) -> ApiResult<()> {
+        let context = &self.caller.context;
+        if self.is_blocked() {
+            Box::pin(async {
+                context.wait_for_bulk_turn().await;
+                context.connections.wait_for_room(Resource::Bytes).await;
+            })
+            .await;
+            self.burst_bytes = 0;
+            return Ok(());
+        }
+        self.burst_bytes = 0;
+        if self.lookup.is_none() && !self.lookup_ids.is_empty() {
+            self.lookup = Some(self.create_lookup(Duration::ZERO));
+        }
+        let Some(lookup) = &mut self.lookup else {
+            self.inbox.signal.notified().await;
+            return Ok(());
+        };
+        let output = tokio::select! {
+            output = lookup => output,
+            () = self.inbox.signal.notified() => return Ok(()),
+        };
+        self.lookup = (output.is_err()).then(|| self.create_lookup(LOOKUP_RETRY_DELAY));
+        let (mut decisions, lease) = output?;
+        self.lookup_ids = self.lookup_ids.split_off(decisions.len());
+        decisions.reverse();
+        self.looked_up = Some((decisions, lease));
+        Ok(())
+    }
+
+    fn search_due_ids(&mut self) -> Option<Decision> {
+        self.due_ids
+            .extend(std::mem::take(&mut *self.inbox.ids.lock()));
+        let context = &self.caller.context;
+        while let Some(&id) = self.due_ids.front() {
+            if self.burst_bytes > MAX_BURST_BYTES
+                || (self.detail == ReceiptDetail::Full
+                    && context.connections.is_overdrawn(Resource::Bytes))
+            {
+                return None;
+            }
+            self.due_ids.pop_front();
+            let Some(watched) = (self.watched.get_mut(&id)).filter(|entry| !entry.needs_lookup)
+            else {
+                continue;
+            };
+            match search_recent_blocks(context, id, self.inbox.accepts_unapplied, self.detail) {
+                Search::Decided(decision) => {
+                    self.burst_bytes += decision.decoded_bytes;
+                    return Some(decision);
+                }
+                Search::NeedsLookup => {
+                    watched.needs_lookup = true;
+                    self.lookup_ids.push(id);
+                }
+                Search::Undecided => {}
+            }
+        }
+        None
+    }
+
+    fn create_lookup(&self, delay: Duration) -> Lookup {
+        let ids = Vec::from_iter(self.lookup_ids.iter().copied().take(MAX_BATCH_SIZE));
+        let (caller, detail) = (self.caller.clone(), self.detail);
+        Box::pin(async move {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            let history = &caller.context.services.history;
+            let reads_archive = (ids.iter()).any(|id| history.searches_archive(id.expiry_slot()));
+            let flow = Flow::new(caller.client, "lookup", caller.connection.id);
+            let (context, connection) = (caller.context.clone(), caller.connection);
+            let search = move || {
+                context.connections.block_for_room(Resource::Bytes);
+                let head = context.get_head();
+                let mut decoder = ReceiptDecoder::new(&context.abis, &head.chain_state);
+                let decisions = (ids.into_iter())
+                    .map(|id| search_history(&context, &head.chain_state, id, detail, &mut decoder))
+                    .collect::<ApiResult<_>>()?;
+                let lease = connection.acquire_lease(Resource::Bytes, decoder.decoded_bytes);
+                Ok((decisions, lease))
+            };
+            let pool = caller.context.select_read_pool(reads_archive);
+            pool.run_job(flow, search).await
+        })
+    }
+}
+
+impl Drop for TransactionTracker {
+    fn drop(&mut self) {
+        for id in self.watched.keys() {
+            (self.caller.context.delivery).remove_watcher(*id, &self.inbox);
+        }
+    }
+}
+
+#[expect(clippy::large_enum_variant, reason = "it is only returned")]
+enum Search {
+    Decided(Decision),
+    /// It is final or past its expiry in the applied state.
+    NeedsLookup,
+    Undecided,
+}
+
+fn search_recent_blocks(
+    context: &Context,
+    id: TransactionId,
+    accepts_unapplied: bool,
+    detail: ReceiptDetail,
+) -> Search {
+    let delivered_height = context.delivery.get_height();
+    let head = context.get_head();
+    let (state, height) = (&head.chain_state, head.chain_state.header.height);
+    let is_applied = state.header.slot > id.expiry_slot() || state.history.contains(&id);
+    let (heights, fallback) = match is_applied {
+        true => (0..=height, Search::NeedsLookup),
+        false if accepts_unapplied => (height + 1..=delivered_height, Search::Undecided),
+        false => return Search::Undecided,
+    };
+    let block = context.recent_blocks.find_transaction_block(&id, heights);
+    let entry = block.as_ref().and_then(|block| block.find_entry(&id));
+    let is_cheap = |entry: &FinalEntry<'_>| {
+        detail != ReceiptDetail::Full || estimate_entry_bytes(entry.entry) <= MAX_INLINE_ENTRY_BYTES
+    };
+    entry.filter(is_cheap).map_or(fallback, |entry| {
+        let mut decoder = ReceiptDecoder::new(&context.abis, state);
+        Search::Decided(create_final_decision(entry, detail, &mut decoder))
+    })
+}
+
+pub fn create_result(id: Option<TransactionId>, status: TransactionStatus) -> TransactionResult {
+    TransactionResult {
+        id,
+        status,
+        error: None,
+        receipt: None,
+    }
+}
+
+pub fn create_refused_result(id: Option<TransactionId>, error: ApiError) -> TransactionResult {
+    TransactionResult {
+        error: Some(*error.body),
+        ..create_result(id, TransactionStatus::Refused)
+    }
+}
+
+fn create_final_decision(
+    entry: FinalEntry<'_>,
+    detail: ReceiptDetail,
+    decoder: &mut ReceiptDecoder<'_>,
+) -> Decision {
+    let previous_bytes = decoder.decoded_bytes;
+    Decision {
+        result: TransactionResult {
+            receipt: decoder.select_receipt(entry, detail),
+            ..create_result(Some(entry.entry.transaction.id()), TransactionStatus::Final)
+        },
+        height: entry.height,
+        decoded_bytes: decoder.decoded_bytes - previous_bytes,
+    }
+}
+
+/// Decides `id`, which is final or past its expiry at `head`.
+///
+/// A transaction is `expired` only if the history covers its whole lifetime. Otherwise a client that
+/// sends a replacement could pay twice.
+fn search_history(
+    context: &Context,
+    head: &ChainState,
+    id: TransactionId,
+    detail: ReceiptDetail,
+    decoder: &mut ReceiptDecoder<'_>,
+) -> ApiResult<Decision> {
+    let history = &context.services.history;
+    if let Some(stored) = history.find_transaction(&id)? {
+        return Ok(create_final_decision((&stored).into(), detail, decoder));
+    }
+    // After a restore from a snapshot, an id can be final in a block that the node does not have.
+    let is_final = head.history.contains(&id);
+    // Checked after the search, because pruning may run in between.
+    let result = if !is_final && history.covers_lifetime(id.expiry_slot())? {
+        create_result(Some(id), TransactionStatus::Expired)
+    } else {
+        let first_height = context.get_first_height()?;
+        let error = ApiError::history_unavailable("the transaction's lifetime", first_height);
+        let mut result = create_refused_result(Some(id), error);
+        if is_final {
+            result.status = TransactionStatus::Final;
+        }
+        result
+    };
+    Ok(Decision {
+        result,
+        height: head.header.height,
+        decoded_bytes: 0,
+    })
+}
