@@ -4,6 +4,7 @@
 //! functions panic on failure.
 
 mod clock;
+mod cost_scenario;
 mod forgery;
 mod genesis;
 mod golden;
@@ -13,6 +14,7 @@ mod test_chain;
 mod workload;
 
 pub use clock::{create_scripted_clocks, create_steady_clocks};
+pub use cost_scenario::{CostScenario, HostOperation};
 pub use forgery::{Forgery, forge_block};
 pub use genesis::*;
 pub use golden::{assert_golden, is_updating_golden};
