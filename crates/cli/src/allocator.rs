@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use libmimalloc_sys::{mi_collect, mi_option_purge_delay, mi_option_set};
+use libmimalloc_sys::{mi_collect, mi_option_arena_reserve, mi_option_purge_delay, mi_option_set};
+use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
@@ -12,6 +13,20 @@ const PURGE_DELAY_MS: std::ffi::c_long = 24 * 60 * 60 * 1000;
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// A process that used less CPU time in one interval is idle.
 const IDLE_CPU_TIME: Duration = Duration::from_millis(150);
+const SMALL_ARENA_KIB: std::ffi::c_long = 32 << 10;
+
+/// Makes the heap grow in small steps under `ulimit -d` or `ulimit -v`. It must precede the first
+/// allocation, for which mimalloc otherwise reserves 1 GiB and can leave no room for thread stacks.
+#[expect(unsafe_code, reason = "the mimalloc crate does not wrap the call")]
+pub fn limit_arena_size() {
+    if [Resource::Data, Resource::As]
+        .into_iter()
+        .any(|resource| getrlimit(resource).current.is_some())
+    {
+        // SAFETY: The option exists, and no other thread is running yet.
+        unsafe { mi_option_set(mi_option_arena_reserve, SMALL_ARENA_KIB) };
+    }
+}
 
 /// Keeps freed memory for reuse while the process is busy, and releases it when it is idle.
 ///

@@ -125,6 +125,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::limit_arena_size();
     meterchain_vm::Engine::isolate_compiler();
     let Arguments {
         json,

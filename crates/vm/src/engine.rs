@@ -77,8 +77,8 @@ impl Engine {
         SHARED_ENGINE.get_or_init(Self::default).clone()
     }
 
-    /// Makes the process-wide engine compile in child processes of this executable. It must be the
-    /// first call in `main`, where it does not return in such a child.
+    /// Makes the process-wide engine compile in child processes of this executable. `main` must
+    /// call it before it reads its arguments, and it does not return in such a child.
     pub fn isolate_compiler() {
         crate::compiler_process::serve_compile_request();
         let compilation = Compilation::Background(CompilerProcess::from_current_executable());
