@@ -74,6 +74,24 @@ fn index_follows_every_write() {
 }
 
 #[test]
+fn index_skips_entries_that_other_code_left_behind() {
+    let mut chain = TestChain::new();
+    for (name, score) in [("a", 1), ("b", 2), ("c", 3)] {
+        store_team(&mut chain, name, Some((1, score)));
+    }
+    // As an upgrade without the index would, these writes leave the entries unchanged.
+    for name in ["a", "c"] {
+        chain.set_row(&TEAMS, &name.into(), &VersionedTeam::V1 { score: 0 });
+    }
+    store_team(&mut chain, "a", None);
+    store_team(&mut chain, "c", Some((1, 1)));
+    assert_eq!(
+        chain.call_view(list_leaders::call(None, None)).unwrap(),
+        ["b", "c"]
+    );
+}
+
+#[test]
 fn both_ends_of_a_string_scan_meet_once() {
     let mut chain = TestChain::new();
     for name in ["", "a", "a\0", "a\x01", "a\x02", "é", "éé"] {

@@ -7,7 +7,7 @@ use std::fmt;
 
 use meterchain_types::Hash;
 
-use crate::{Action, Field, Table, Type, Variant};
+use crate::{Action, Event, Field, Table, Type, Variant};
 
 const FINGERPRINT_DOMAIN: &[u8] = b"meterchain/arguments/v1";
 
@@ -48,6 +48,13 @@ impl Action {
             &next.args
         };
         compare_fields(&format!("action {}", self.name), &self.args, next_args)
+    }
+}
+
+impl Event {
+    /// Lists the changes through which `next` could misread, or fail to read, emitted events.
+    pub fn list_incompatibilities(&self, next: &Self) -> Vec<Incompatibility> {
+        compare_fields(&format!("event {}", self.name), &self.fields, &next.fields)
     }
 }
 

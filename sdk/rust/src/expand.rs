@@ -89,6 +89,17 @@ macro_rules! __expand_function {
 #[doc(hidden)]
 #[macro_export]
 macro_rules! __expand_table {
+    ($(#[$attribute:meta])* $visibility:vis const $name:ident: IndexedTable $($rest:tt)*) => {
+        $crate::__declare_in_abi!($name.get_declaration());
+        const _: () = {
+            // No transaction can name this export, because it is not a valid action name.
+            #[$crate::__export(export_name = concat!("index entries of ", stringify!($name)))]
+            #[allow(dead_code)]
+            extern "C" fn __describe_entries() {
+                $name.describe_entries();
+            }
+        };
+    };
     ($(#[$attribute:meta])* $visibility:vis const $name:ident: $($rest:tt)*) => {
         $crate::__declare_in_abi!($name.get_declaration());
     };

@@ -1,11 +1,12 @@
 //! Secondary indexes.
 
+use alloc::string::String;
 use alloc::vec::Vec;
 use core::ops::Deref;
 
 use crate::abi::Declaration;
 use crate::table::{remove_value, write_value};
-use crate::{Data, Key, KeyPrefix, SdkError, Table, abort};
+use crate::{Data, Key, KeyPrefix, Table, decode_argument, read_arguments, return_output};
 
 /// Orders the rows of an [`IndexedTable<K, V>`] by a key `I` that is computed from each row.
 ///
@@ -83,7 +84,8 @@ impl<I: Key, K: Key> Key for EntryKey<I, K> {
 /// let leaders: Vec<(Name, u64)> = SCORES.iter_by(&BY_SCORE).rev().take(10).collect();
 /// ```
 ///
-/// A row that is older than an index enters it when the row is next written.
+/// A row that is older than an index enters it when the row is next written, so `contract deploy`
+/// refuses an upgrade under which an index would lack rows.
 pub struct IndexedTable<K: 'static, V: 'static> {
     table: Table<K, V>,
     indexes: &'static [&'static dyn AnyIndex<K, V>],
@@ -110,6 +112,26 @@ impl<K: Key, V: Data> IndexedTable<K, V> {
     #[doc(hidden)]
     pub const fn get_declaration(&self) -> Declaration {
         self.table.get_declaration()
+    }
+
+    /// Serves `contract deploy`. The argument is an optional stored row. The result is the table's
+    /// name, and each index's name with the key of that row's entry.
+    #[doc(hidden)]
+    pub fn describe_entries(&self) {
+        read_arguments(|mut input| {
+            let row: Option<(Vec<u8>, Vec<u8>)> = decode_argument(&mut input);
+            let row = row.and_then(|(row_key, value)| {
+                let key = K::decode_key(&mut row_key.get(self.table.name.len() + 1..)?)?;
+                Some((key, V::from_bytes(&value)?))
+            });
+            let entries = Vec::from_iter(self.indexes.iter().map(|index| {
+                let entry = row
+                    .as_ref()
+                    .map(|(key, value)| index.encode_entry(key, value));
+                (String::from(index.get_name()), entry)
+            }));
+            return_output((String::from(self.table.name), entries));
+        });
     }
 
     /// Creates or replaces the row at `key`.
@@ -197,20 +219,25 @@ impl<K: Key, V: Data> IndexedTable<K, V> {
         index.get_entries().encode_row_key(prefix)
     }
 
+    /// Skips the entries that do not match their rows, which code without this index left behind.
     fn scan_index<I: Key>(
         &self,
         index: &Index<K, V, I>,
         prefix: Vec<u8>,
     ) -> impl DoubleEndedIterator<Item = (K, V)> + use<K, V, I> {
         let table = Table::<K, V>::new(self.table.name);
+        let compute_key = index.compute_key;
         index
             .get_entries()
             .scan_rows(prefix)
-            .map(move |(EntryKey(_, key), ())| {
-                let value = table
-                    .get(&key)
-                    .unwrap_or_else(|| abort(SdkError::InvalidRow));
-                (key, value)
+            .filter_map(move |(EntryKey(index_key, key), ())| {
+                let value = table.get(&key)?;
+                let [stored, current] = [index_key, compute_key(&key, &value)].map(|index_key| {
+                    let mut bytes = Vec::new();
+                    index_key.encode_key(&mut bytes);
+                    bytes
+                });
+                (stored == current).then_some((key, value))
             })
     }
 }

@@ -2,6 +2,7 @@
 //! contract's rows. They run before a transaction is simulated, prepared or sent.
 
 mod epoch;
+mod indexes;
 mod keys;
 pub mod replaced_state;
 mod upgrade;

@@ -1,80 +1,117 @@
-//! Compares a new module's ABI with those under which rows and arguments were written.
+//! Compares a new module with those under which rows, events and arguments were written.
 
 use std::collections::BTreeSet;
 
-use anyhow::ensure;
-use meterchain_abi::{Abi, Incompatibility};
+use anyhow::{Result, ensure};
+use meterchain_abi::{Abi, Action, Event, Incompatibility, Table};
 use meterchain_client::{Client, ContractInfo};
 use meterchain_types::Name;
 
+use super::indexes::list_index_defects;
 use crate::options::Network;
 
-pub async fn check_upgrade(network: &Network, contract: Name, code: &[u8]) -> anyhow::Result<()> {
+/// One deployment of the contract.
+pub(super) struct Deployment {
+    /// `None` if the module has none.
+    pub abi: Option<Abi>,
+    pub is_pending: bool,
+}
+
+pub async fn check_upgrade(network: &Network, contract: Name, code: &[u8]) -> Result<()> {
     network.wait_for_fresh_node().await?;
-    let (Some(deployed), Ok(next)) = (
-        network.client.find_contract(contract).await?,
-        Abi::from_wasm(code),
-    ) else {
+    let client = &network.client;
+    let (Some(deployed), Ok(next)) = (client.find_contract(contract).await?, Abi::from_wasm(code))
+    else {
         return Ok(());
     };
-    let changes = list_changes(&network.client, contract, &deployed, &next).await?;
-    let lines = BTreeSet::from_iter(changes.iter().map(|change| format!("\n  {change}")));
+    let history = load_history(client, contract, &deployed).await?;
+    let changes = [
+        list_changes(
+            &history,
+            &next,
+            Abi::tables,
+            |table| &table.name,
+            Table::list_incompatibilities,
+        ),
+        list_changes(
+            &history,
+            &next,
+            Abi::events,
+            |event| &event.name,
+            Event::list_incompatibilities,
+        ),
+        list_changes(
+            &history,
+            &next,
+            Abi::actions,
+            |action| &action.name,
+            Action::list_incompatibilities,
+        ),
+    ];
+    let lines = format_lines(changes.iter().flatten());
     ensure!(
         lines.is_empty(),
-        "the upgrade of {contract} would reinterpret stored rows or pending arguments:{}\ngive each changed table or action a new name, or use --force if the bytes keep their meaning",
-        String::from_iter(lines)
+        "the upgrade of {contract} would reinterpret stored rows, past events or pending arguments:{lines}\ngive each changed table, event or action a new name, or use --force if the bytes keep their meaning"
+    );
+    let lines = format_lines(list_index_defects(client, contract, &history, &next, code).await?);
+    ensure!(
+        lines.is_empty(),
+        "after the upgrade of {contract}, an index would not list all rows of its table:{lines}\nto build an index, give it an unused name, deploy with --force, and write each row of its table again"
     );
     Ok(())
 }
 
-/// Rows outlive their table's declaration, so each item is compared with the latest active version
-/// that declared it. A version that is not active yet can still become so, and counts as well.
-async fn list_changes(
+fn format_lines(items: impl IntoIterator<Item: std::fmt::Display>) -> String {
+    String::from_iter(BTreeSet::from_iter(
+        items.into_iter().map(|item| format!("\n  {item}")),
+    ))
+}
+
+/// Returns the deployments, newest first.
+async fn load_history(
     client: &Client,
     contract: Name,
     deployed: &ContractInfo,
-    next: &Abi,
-) -> anyhow::Result<Vec<Incompatibility>> {
-    let (mut tables, mut actions) = (
-        Vec::from_iter(next.tables()),
-        Vec::from_iter(next.actions()),
-    );
-    let mut changes = Vec::new();
+) -> Result<Vec<Deployment>> {
+    let mut history = Vec::new();
     for version in deployed.versions.iter().rev() {
-        if tables.is_empty() && actions.is_empty() {
-            break;
-        }
         let path = format!(
             "/v1/contracts/{contract}/abi?slot={}",
             version.activation_slot
         );
-        let previous: Abi = match client
+        let abi = match client
             .request_with_retries(|node| node.get_json(&path))
             .await
         {
-            // That module has no ABI.
-            Err(error) if error.code() == Some("not_found") => continue,
-            result => result?,
+            Err(error) if error.code() == Some("not_found") => None,
+            result => Some(result?),
         };
         let is_pending = version.activation_slot > deployed.slot;
-        tables.retain(|table| {
-            let declared = previous.get_table(&table.name).ok();
-            changes.extend(
-                declared
-                    .iter()
-                    .flat_map(|old| old.list_incompatibilities(table)),
-            );
-            declared.is_none() || is_pending
-        });
-        actions.retain(|action| {
-            let declared = previous.get_action(&action.name).ok();
-            changes.extend(
-                declared
-                    .iter()
-                    .flat_map(|old| old.list_incompatibilities(action)),
-            );
-            declared.is_none() || is_pending
-        });
+        history.push(Deployment { abi, is_pending });
     }
-    Ok(changes)
+    Ok(history)
+}
+
+/// Data outlives its declaration, so each item is compared with the latest active version that
+/// declared it. A version that is not active yet can still become so, and counts as well.
+fn list_changes<T>(
+    history: &[Deployment],
+    next: &Abi,
+    list_items: fn(&Abi) -> &[T],
+    get_name: fn(&T) -> &String,
+    compare_items: fn(&T, &T) -> Vec<Incompatibility>,
+) -> Vec<Incompatibility> {
+    let mut changes = Vec::new();
+    for item in list_items(next) {
+        for deployment in history {
+            let mut declared = deployment.abi.iter().flat_map(list_items);
+            if let Some(previous) = declared.find(|previous| get_name(previous) == get_name(item)) {
+                changes.extend(compare_items(previous, item));
+                if !deployment.is_pending {
+                    break;
+                }
+            }
+        }
+    }
+    changes
 }

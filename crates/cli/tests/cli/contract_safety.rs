@@ -217,3 +217,50 @@ fn upgrade_that_reinterprets_bytes_is_refused() {
         "{results:?}"
     );
 }
+
+#[test]
+fn upgrade_that_breaks_an_index_or_past_events_is_refused() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json("epoch schedule --set deployment_delay_slots=1 --devnet net");
+    devnet.run_json("contract new quest");
+    let deploy_version = |index: Option<(&str, &str)>, event_fields: &str, options: &str| {
+        let tables = match index {
+            None => r#"#[table] const SCORES: Table<Name, u64> = Table::new("scores");"#.into(),
+            Some((name, rank)) => format!(
+                r#"#[table] const SCORES: IndexedTable<Name, u64> = IndexedTable::new("scores", &[&INDEX]);
+                   #[table] const INDEX: Index<Name, u64, u64> = Index::new("{name}", |_, score| compute_rank(*score));
+                   fn compute_rank(score: u64) -> u64 {{ {rank} }}"#
+            ),
+        };
+        let source = format!(
+            "{tables} #[derive(Event)] pub struct Scored {{ {event_fields} }}
+             #[action] pub fn set_score(score: u64) {{ SCORES.set(&get_sender(), &score) }}"
+        );
+        write_source(&devnet, "quest", &source);
+        run_offline(
+            &devnet,
+            "quest",
+            &format!("contract deploy --devnet ../net {options}"),
+        )
+    };
+    let set_score = || {
+        devnet
+            .run_json(r#"contract call --devnet net --sender player0 quest set_score {"score":7}"#)
+    };
+    let (fields, missing_entry) = ("score: u64", r#"no entry for the row "player0" of scores"#);
+    deploy_version(Some(("by_score", "score")), fields, "").expect_success();
+    set_score();
+    deploy_version(Some(("by_score", "score")), "score: u64, bonus: u8", "")
+        .expect_failure("event scored: {score:u64} became {score:u64,bonus:u8}");
+    deploy_version(Some(("by_score", "u64::MAX - score")), fields, "")
+        .expect_failure(missing_entry);
+    deploy_version(Some(("by_rank", "score")), fields, "").expect_failure(missing_entry);
+    deploy_version(Some(("by_score", "score.min(100)")), fields, "").expect_success();
+    deploy_version(None, fields, "").expect_success();
+    deploy_version(Some(("by_score", "score")), fields, "")
+        .expect_failure("index by_score: a version without it may have changed rows");
+
+    deploy_version(Some(("by_rank", "score")), fields, "--force").expect_success();
+    set_score();
+    deploy_version(Some(("by_rank", "score.min(100)")), fields, "").expect_success();
+}

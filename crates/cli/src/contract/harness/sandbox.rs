@@ -6,22 +6,40 @@ use anyhow::Result;
 use bytes::Bytes;
 use meterchain_abi::Abi;
 use meterchain_chain::RecentHistory;
-use meterchain_chain::execution::{Environment, TransactionOutput, execute_transaction};
+use meterchain_chain::execution::{
+    ContractRunner, Environment, TransactionOutput, execute_transaction,
+};
 use meterchain_chain::records::{ROW_OVERHEAD_BYTES, read_storage_usage};
 use meterchain_crypto::{derive_devnet_key, sign_transaction};
 use meterchain_platform::WorkerPool;
 use meterchain_sdk::testing::{self, EmittedEvent, protocol};
 use meterchain_state::{State, StateReader};
 use meterchain_types::{
-    Account, ContractRecord, ContractVersion, EpochConfig, ErrorCode, Hash, Name, Outcome,
-    PROTOCOL_VERSION, Parameters, Transaction, UsageWindow, Version, encode, get_slot, state_key,
+    Account, ContractRecord, ContractVersion, EpochConfig, ErrorCode, Hash, LocalFault, Name,
+    Outcome, PROTOCOL_VERSION, Parameters, SLOT_DURATION_US, Transaction, UsageWindow, Version,
+    encode, get_slot, state_key,
 };
-use meterchain_vm::{Engine, validate_module};
+use meterchain_vm::{Call, Engine, Execution, Host, validate_module};
 
 use super::scripted_source::ScriptedSource;
 
 /// Only sizes the block budget, which does not apply to single transactions.
 const CAPACITY_PER_SECOND: u64 = 6_000;
+
+/// Calls an export instead of the transaction's action.
+struct ExportRunner<'a>(&'a str);
+
+impl ContractRunner for ExportRunner<'_> {
+    fn run_call(&self, host: &mut dyn Host, call: Call<'_>) -> Result<Execution, LocalFault> {
+        Engine::shared().call(
+            host,
+            Call {
+                action: self.0,
+                ..call
+            },
+        )
+    }
+}
 
 pub struct Sandbox {
     state: State,
@@ -108,6 +126,35 @@ impl Sandbox {
         &mut self,
         request: protocol::Transaction,
     ) -> Result<protocol::Execution> {
+        self.run_with_runner(request, &Engine::shared())
+    }
+
+    /// Runs the function `export` of `contract`, whose name need not be a valid action name.
+    pub fn call_export(
+        &mut self,
+        contract: meterchain_sdk::Name,
+        export: &str,
+        args: Vec<u8>,
+    ) -> Result<protocol::Execution> {
+        let request = protocol::Transaction {
+            sender: contract,
+            contract,
+            action: "export".into(),
+            args,
+            max_cpu_us: None,
+            height: 1,
+            time_us: SLOT_DURATION_US,
+            seed: 0,
+            script: protocol::Script::default(),
+        };
+        self.run_with_runner(request, &ExportRunner(export))
+    }
+
+    fn run_with_runner(
+        &mut self,
+        request: protocol::Transaction,
+        runner: &dyn ContractRunner,
+    ) -> Result<protocol::Execution> {
         self.create_account(request.sender)?;
         self.extend_history(request.seed, request.height);
         self.transaction_count += 1;
@@ -134,7 +181,7 @@ impl Sandbox {
         let source = ScriptedSource::new(&transaction, request.script, request.time_us, seed);
         let environment = Environment {
             rules: self.epoch.get_rules()?,
-            runner: &Engine::shared(),
+            runner,
             epoch: &self.epoch,
             history: &self.history,
             height: request.height,
