@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use meterchain_client::ChainInfo;
+use meterchain_devnet::apply_leader_order;
 use meterchain_types::{
     EpochConfig, Name, Parameters, Producer, Rules, SystemAction, Version, compute_epoch_base,
 };
@@ -36,6 +37,9 @@ pub struct EpochChanges {
     /// Removes a producer
     #[arg(long = "remove-producer", value_name = "NAME")]
     removed_producers: Vec<Name>,
+    /// All producers in the order in which they lead, those of one region together [default: the current order, then new producers]
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    leader_order: Vec<Name>,
     #[command(flatten)]
     parameters: ParameterOptions,
     /// Activates new rules, and raises the block limits to those of a new chain; nodes that do not implement the rules stop
@@ -136,13 +140,13 @@ impl EpochChanges {
         for producer in added.iter().filter(|_| !chain.is_devnet) {
             meterchain_node::check_key_is_private(producer.name, &producer.public_key)?;
         }
-        producers.retain(|producer| {
-            added
-                .iter()
-                .all(|replacement| replacement.name != producer.name)
-        });
-        producers.extend(added);
-        producers.sort_by_key(|producer| producer.public_key);
+        for producer in added {
+            match producers.iter_mut().find(|old| old.name == producer.name) {
+                Some(old) => *old = producer,
+                None => producers.push(producer),
+            }
+        }
+        apply_leader_order(&mut producers, &self.leader_order, chain.protocol_version)?;
         let protocol_version = self.protocol_version.unwrap_or(chain.protocol_version);
         let mut parameters = chain.parameters.epoch.clone();
         if protocol_version > chain.protocol_version {

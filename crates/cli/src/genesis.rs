@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use meterchain_chain::Chain;
-use meterchain_devnet::create_balance_rows;
+use meterchain_devnet::{apply_leader_order, create_balance_rows};
 use meterchain_node::{NETWORK_KEY_FILE, check_key_is_private, load_genesis, write_key_file};
 use meterchain_platform::{SystemClock, WallClock, WorkerPool};
 use meterchain_state::State;
@@ -44,6 +44,9 @@ pub struct CreateOptions {
     /// The producers' records, from `key generate --producer NAME`
     #[arg(long = "producer", value_name = "FILE", required = true, num_args = 1..)]
     producer_files: Vec<PathBuf>,
+    /// All producers in the order in which they lead, those of one region together [default: the order of --producer]
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    leader_order: Vec<Name>,
     /// The public keys of the operator account, from `key generate`
     #[arg(long = "operator-key", value_name = "PUBLIC_KEY", required = true, num_args = 1..)]
     operator_keys: Vec<KeyText>,
@@ -170,16 +173,15 @@ impl CreateOptions {
             storage_quota_bytes: 0,
             can_deploy: false,
         };
+        let records = (self.producer_files.iter()).map(|path| ProducerRecord::load(path));
+        let mut producers: Vec<_> = records.collect::<Result<_, _>>()?;
+        apply_leader_order(&mut producers, &self.leader_order, PROTOCOL_VERSION)?;
         Ok(Genesis {
             version: Version,
             protocol_version: PROTOCOL_VERSION,
             is_devnet: false,
             slot: self.slot.unwrap_or_else(|| get_slot(SystemClock.now_us())),
-            producers: self
-                .producer_files
-                .iter()
-                .map(|path| ProducerRecord::load(path))
-                .collect::<Result<_, _>>()?,
+            producers,
             parameters: self.parameters.apply_changes(Parameters::default())?,
             accounts: std::iter::once(operator).chain(accounts).collect(),
             contracts: self.create_contracts(&rows)?,

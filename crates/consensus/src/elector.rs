@@ -16,7 +16,7 @@ pub(crate) struct EpochElector(pub Arc<EpochConfig>);
 impl Config<GatedScheme> for EpochElector {
     type Elector = Self;
 
-    /// The participants are the epoch's producers, in the same order.
+    /// The participants are the epoch's voters, in the same order.
     fn build(self, _participants: &Set<PublicKey>) -> Self {
         self
     }

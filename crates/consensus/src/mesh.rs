@@ -194,7 +194,7 @@ impl Mesh {
         }
         let private_key = get_private_key(&config.keys);
         let local_key = private_key.public_key();
-        // `Set` sorts by key bytes, as `EpochConfig` does, so both give a producer the same index.
+        // `Set` sorts by key bytes, as `EpochConfig::list_voters` does, so both give a producer the same index.
         let participants = Set::from_iter_dedup(peers.iter().map(|(key, _)| key.clone()));
         let scheme = ed25519::Scheme::signer(
             &get_vote_namespace(&config.chain_id),

@@ -49,7 +49,7 @@ impl<A: Application> EngineReporter<A> {
     }
 
     fn report_equivocation(&self, signer: Participant, view: u64) {
-        if let Some(producer) = self.epoch.producers.get(usize::from(signer)) {
+        if let Some(producer) = self.epoch.list_voters().get(usize::from(signer)) {
             tracing::warn!(producer = %producer.name, view, "received conflicting votes");
             self.application.report(Event::Equivocation {
                 producer: producer.name,
@@ -92,7 +92,7 @@ impl<A: Application> Reporter for EngineReporter<A> {
                     emit_event(NodeEvent::TurnSkipped {
                         reason: reason.into(),
                     });
-                    let producer = self.epoch.producers[leader].name;
+                    let producer = self.epoch.list_voters()[leader].name;
                     self.application
                         .report(Event::TurnSkipped { producer, reason });
                 }

@@ -155,7 +155,7 @@ impl ConsensusStatus {
         let Some((epoch, turns)) = self.state.lock().turns.clone() else {
             return Vec::new();
         };
-        let producers = epoch.producers.iter().enumerate();
+        let producers = epoch.list_voters().into_iter().enumerate();
         turns.update(|monitor, _| {
             producers
                 .map(|(index, producer)| (producer.name, inspect(monitor, index)))

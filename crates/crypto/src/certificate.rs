@@ -33,7 +33,7 @@ pub fn get_vote_namespace(chain_id: &Hash) -> Vec<u8> {
     [b"meterchain/vote/v1".as_slice(), &chain_id.0].concat()
 }
 
-/// Returns a quorum's certificate for `header`, given the keys of all `producers` in epoch order.
+/// Returns a quorum's certificate for `header`, given the keys of all `producers`.
 pub fn create_certificate(
     chain_id: &Hash,
     header: &SignedHeader,
@@ -47,8 +47,10 @@ pub fn create_certificate(
         block_id: header.id(),
         signatures: Vec::new(),
     };
+    let mut voters = Vec::from_iter(producers);
+    voters.sort_by_key(|keys| keys.signing_key().public_key());
     let signatures = (0..)
-        .zip(&producers[..get_quorum(producers.len())])
+        .zip(&voters[..get_quorum(producers.len())])
         .map(|(index, keys)| (index, sign_certificate(chain_id, &unsigned, keys)))
         .collect();
     Certificate {
@@ -97,15 +99,14 @@ pub fn verify_certificate(
     }
     let message = encode_finalize_message(chain_id, certificate);
     let mut verifier = batch::Verifier::new();
+    let voters = epoch.list_voters();
     for &(index, signature) in signatures {
-        let producer =
-            epoch
-                .producers
-                .get(usize::from(index))
-                .ok_or(CertificateError::UnknownSigner {
-                    index,
-                    producer_count,
-                })?;
+        let producer = voters
+            .get(usize::from(index))
+            .ok_or(CertificateError::UnknownSigner {
+                index,
+                producer_count,
+            })?;
         verifier.queue((producer.public_key.0.into(), signature.0.into(), &message));
     }
     // The batch coefficients depend on every input, so a forger cannot choose them.

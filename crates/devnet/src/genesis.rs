@@ -5,7 +5,7 @@ use meterchain_abi::Abi;
 use meterchain_crypto::{ProducerKeys, derive_devnet_key};
 use meterchain_types::{
     AccountKey, Genesis, GenesisAccount, GenesisContract, GenesisRow, Name, Parameters, Producer,
-    Version,
+    Rules, Version,
 };
 use rayon::prelude::*;
 use serde_json::json;
@@ -41,6 +41,8 @@ pub struct GenesisSettings {
     pub slot: u64,
     /// The protocol version of epoch 0.
     pub protocol_version: u32,
+    /// Every producer in the order in which they lead, or none for the order of their numbers.
+    pub leader_order: Vec<Name>,
     /// The block budget, in `arcade` transactions per second.
     pub capacity: u64,
     /// The accounts besides `operator` and `arcade`.
@@ -52,6 +54,37 @@ pub fn get_player_name(index: u32) -> Name {
     format!("player{index}")
         .parse()
         .expect("`player` and ten digits are a valid name")
+}
+
+/// Sorts `producers` as in `order`, which is empty or names each of them once. `protocol_version`
+/// is that of the rules that will read the list.
+pub fn apply_leader_order(
+    producers: &mut [Producer],
+    order: &[Name],
+    protocol_version: u32,
+) -> anyhow::Result<()> {
+    if order.is_empty() {
+        return Ok(());
+    }
+    ensure!(
+        Rules::find(protocol_version).is_none_or(|rules| rules.keeps_producer_order),
+        "--leader-order has no effect under protocol version {protocol_version}, in which producers lead in the order of their keys; upgrade the chain first"
+    );
+    for (index, name) in order.iter().enumerate() {
+        ensure!(
+            producers.iter().any(|producer| producer.name == *name),
+            "--leader-order names {name}, which is not a producer"
+        );
+        ensure!(
+            !order[..index].contains(name),
+            "--leader-order names {name} twice"
+        );
+    }
+    for Producer { name, .. } in &*producers {
+        ensure!(order.contains(name), "--leader-order omits producer {name}");
+    }
+    producers.sort_by_key(|producer| order.iter().position(|name| *name == producer.name));
+    Ok(())
 }
 
 pub(crate) fn create_genesis(
@@ -86,16 +119,18 @@ pub(crate) fn create_genesis(
         .iter()
         .map(|player| (player.name, player.balance))
         .chain([(full_balance_holder, u64::MAX)]);
+    let mut producers = Vec::from_iter(producer_names.iter().copied().map(create_producer));
+    apply_leader_order(
+        &mut producers,
+        &settings.leader_order,
+        settings.protocol_version,
+    )?;
     Ok(Genesis {
         version: Version,
         protocol_version: settings.protocol_version,
         is_devnet: true,
         slot: settings.slot,
-        producers: producer_names
-            .iter()
-            .copied()
-            .map(create_producer)
-            .collect(),
+        producers,
         parameters: Parameters::for_capacity(settings.capacity),
         accounts,
         contracts: vec![GenesisContract {

@@ -189,7 +189,7 @@ pub struct EpochConfig {
     pub activation_height: u64,
     /// The version of the rules.
     pub protocol_version: u32,
-    /// The voters, in ascending order of `public_key`.
+    /// The producers, in the order in which they lead.
     pub producers: Vec<Producer>,
     /// The limits and rates.
     pub parameters: Parameters,
@@ -227,19 +227,28 @@ impl EpochConfig {
         self.parameters.validate()
     }
 
-    /// Returns the index of the producer that leads `view`, `(epoch + view) mod n`, or `None` if
-    /// there is no producer. This is the one leader schedule; the consensus engine calls it too.
+    /// Returns the producers in ascending order of `public_key`. Votes name their signer by its index here.
+    pub fn list_voters(&self) -> Vec<&Producer> {
+        let mut voters = Vec::from_iter(&self.producers);
+        voters.sort_by_key(|producer| &producer.public_key);
+        voters
+    }
+
+    /// Returns the index in [`Self::list_voters`] of the producer that leads `view`.
     pub fn get_leader_index(&self, view: u64) -> Option<usize> {
+        let leader = self.get_leader(view)?;
+        let precedes_leader = |producer: &&Producer| producer.public_key < leader.public_key;
+        Some(self.producers.iter().filter(precedes_leader).count())
+    }
+
+    /// Returns the producer that leads `view`, `producers[(epoch + view) mod n]`, or `None` if there
+    /// is no producer. This is the one leader schedule; the consensus engine follows it too.
+    pub fn get_leader(&self, view: u64) -> Option<&Producer> {
         let producer_count = u128::try_from(self.producers.len()).ok()?;
         let index = u128::from(self.epoch)
             .checked_add(u128::from(view))?
             .checked_rem(producer_count)?;
-        usize::try_from(index).ok()
-    }
-
-    /// Returns the producer that leads `view`.
-    pub fn get_leader(&self, view: u64) -> Option<&Producer> {
-        self.producers.get(self.get_leader_index(view)?)
+        self.producers.get(usize::try_from(index).ok()?)
     }
 
     /// Returns the producer that signs with `public_key`.

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountKey, EpochConfig, Hash, Name, Parameters, Producer, Version, decimal};
+use crate::{AccountKey, EpochConfig, Hash, Name, Parameters, Producer, Rules, Version, decimal};
 
 /// The content of a genesis file. It holds no network address.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -18,7 +18,7 @@ pub struct Genesis {
     pub is_devnet: bool,
     /// The slot of the block at height 0.
     pub slot: u64,
-    /// The producers of epoch 0, in any order.
+    /// The producers of epoch 0. From protocol version 3 on, they lead in this order.
     pub producers: Vec<Producer>,
     /// The parameters of epoch 0.
     pub parameters: Parameters,
@@ -38,7 +38,9 @@ impl Genesis {
     /// Returns the configuration of epoch 0.
     pub fn create_epoch_config(&self) -> EpochConfig {
         let mut producers = self.producers.clone();
-        producers.sort_by_key(|producer| producer.public_key);
+        if Rules::find(self.protocol_version).is_some_and(|rules| !rules.keeps_producer_order) {
+            producers.sort_by_key(|producer| producer.public_key);
+        }
         EpochConfig {
             version: Version,
             epoch: 0,

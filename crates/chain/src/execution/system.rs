@@ -293,7 +293,9 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
         parameters: Parameters,
     ) -> Result<(), Halt> {
         let environment = self.host.environment;
-        producers.sort_by_key(|producer| producer.public_key);
+        if !environment.rules.keeps_producer_order {
+            producers.sort_by_key(|producer| producer.public_key);
+        }
         let epoch = environment
             .epoch
             .epoch

@@ -241,3 +241,26 @@ fn epoch_change_fails_once_its_base_has_changed() {
         (None, &original)
     );
 }
+
+#[test]
+fn only_version_3_keeps_the_operators_order_of_producers() {
+    for rules in [Rules::V2, Rules::V3] {
+        let mut genesis = meterchain_testkit::create_genesis(4, 1);
+        genesis.protocol_version = rules.version;
+        genesis
+            .producers
+            .sort_by_key(|producer| std::cmp::Reverse(producer.public_key));
+        let mut expected = genesis.producers.clone();
+        if rules == Rules::V2 {
+            expected.reverse();
+        }
+        let mut chain = TestChain::new(&genesis);
+        assert_eq!(chain.head.epoch.producers, expected);
+        let change = create_change(&chain, 0, genesis.producers);
+        chain.run_system_action("operator", &change);
+        let epoch = &chain.head.epoch;
+        assert_eq!((epoch.epoch, &epoch.producers), (1, &expected));
+        let voter = epoch.list_voters()[epoch.get_leader_index(0).unwrap()];
+        assert_eq!(*voter, expected[1]);
+    }
+}

@@ -9,7 +9,7 @@ use meterchain_devnet::{
     Player, Role, Topology, get_player_name,
 };
 use meterchain_platform::{SystemClock, WallClock};
-use meterchain_types::{PROTOCOL_VERSION, get_slot};
+use meterchain_types::{Name, PROTOCOL_VERSION, get_slot};
 
 use crate::account_file::{AccountFile, Column};
 
@@ -21,6 +21,9 @@ pub struct CreationOptions {
     /// The number of producers, p0... [default: 21]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     pub producers: Option<u16>,
+    /// All producers in the order in which they lead, those of one region together [default: p0,p1,...]
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    pub leader_order: Vec<Name>,
     /// The number of followers, f0... [default: 0]
     #[arg(long, value_name = "N")]
     pub followers: Option<u16>,
@@ -72,6 +75,7 @@ impl CreationOptions {
             &GenesisSettings {
                 slot,
                 protocol_version: self.protocol_version.unwrap_or(PROTOCOL_VERSION),
+                leader_order: self.leader_order.clone(),
                 capacity: self.capacity.unwrap_or(DEFAULT_CAPACITY),
                 players: self.list_players()?,
             },

@@ -47,7 +47,11 @@ pub async fn check_producers(
         "this build implements protocol versions up to {PROTOCOL_VERSION}, not {protocol_version}; schedule it with the new build, or use --force"
     );
     let is_upgrade = protocol_version > chain.protocol_version;
-    if producers == chain.producers && !is_upgrade {
+    let is_same_set = producers.len() == chain.producers.len()
+        && producers
+            .iter()
+            .all(|producer| chain.producers.contains(producer));
+    if is_same_set && !is_upgrade {
         return Ok(());
     }
     let nodes = list_statuses(network).await;

@@ -128,3 +128,33 @@ fn nodes_stop_at_an_unknown_protocol_version() {
         assert_eq!(restart.expect_failure(&message).exit_code, Some(3));
     }
 }
+
+#[test]
+fn producers_lead_in_the_order_that_the_operator_states() {
+    let devnet =
+        TestDevnet::start("--producers 4 --followers 1 --accounts 10 --leader-order p2,p0,p3,p1");
+    let check_leaders = |order: [&str; 4]| {
+        let first_height = devnet.get_height("f0") + 1;
+        devnet.wait_for_height("f0", first_height + 3);
+        for height in first_height..first_height + 4 {
+            let block = devnet.get_json("f0", &format!("/v1/blocks/{height}"));
+            let read_number = |field: &str| block["header"][field].as_u64().unwrap();
+            let index = (read_number("epoch") + read_number("view")) % 4;
+            assert_eq!(block["header"]["producer"], order[index as usize]);
+        }
+    };
+    check_leaders(["p2", "p0", "p3", "p1"]);
+    let schedule_order = |order: &str| {
+        devnet.run_command(&format!(
+            "epoch schedule --leader-order {order} --devnet net"
+        ))
+    };
+    schedule_order("p0,p1,p2").expect_failure("omits producer p3");
+    schedule_order("p0,p1,p2,p3,p0").expect_failure("names p0 twice");
+    schedule_order("p0,p1,p2,p4").expect_failure("p4, which is not a producer");
+    schedule_order("p3,p0,p1,p2").expect_success();
+    wait_until("epoch 1 starts", || {
+        devnet.get_json("f0", "/v1/chain")["epoch"] == 1
+    });
+    check_leaders(["p3", "p0", "p1", "p2"]);
+}

@@ -244,7 +244,7 @@ impl Turn {
             for channel in [Channel::Blocks, Channel::Transactions] {
                 self.blocks.send(
                     channel,
-                    &[self.epoch.producers[peer_index].name],
+                    &[self.epoch.list_voters()[peer_index].name],
                     bytes.clone().into(),
                 );
             }
@@ -263,7 +263,7 @@ impl Turn {
         for message in self.encode_stream(block) {
             self.blocks.send(
                 Channel::Blocks,
-                &[self.epoch.producers[peer_index].name],
+                &[self.epoch.list_voters()[peer_index].name],
                 message,
             );
         }

@@ -22,6 +22,8 @@ pub struct Rules {
     pub version: u32,
     /// The prices, limits and imports of contracts.
     pub engine: EngineRules,
+    /// Whether producers lead in the order in which the operator lists them, not in that of their keys.
+    pub keeps_producer_order: bool,
     /// The tree behind the state root.
     pub commitment: Commitment,
     /// The prices and limits of bytes, cold keys, compilation and rejections, if there are any.
@@ -46,6 +48,7 @@ impl Rules {
     pub const V1: &'static Self = &Self {
         version: 1,
         engine: EngineRules::V1,
+        keeps_producer_order: false,
         commitment: Commitment::Hashed,
         resources: None,
         has_transaction_options: false,
@@ -60,6 +63,7 @@ impl Rules {
     pub const V2: &'static Self = &Self {
         version: 2,
         engine: EngineRules::V2,
+        keeps_producer_order: false,
         commitment: Commitment::Ordered,
         resources: Some(ResourceRules::V2),
         has_transaction_options: true,
@@ -74,6 +78,7 @@ impl Rules {
     pub const V3: &'static Self = &Self {
         version: 3,
         engine: EngineRules::V3,
+        keeps_producer_order: true,
         resources: Some(ResourceRules::V3),
         system_action_count: 15,
         has_isolated_draws: true,

@@ -6,11 +6,16 @@ from audit.checker.formats import Epoch, Header, Reader, read_epoch_settings
 from audit.checker.report import Promise, Report
 from audit.record import Json
 
+# The first protocol version in which producers lead in the operator's order.
+LEADER_ORDER_VERSION = 3
+
 
 class EpochModel:
     def __init__(self, report: Report, genesis: Json) -> None:
         self.report = report
-        producers = sorted(genesis["producers"], key=lambda producer: producer["public_key"])
+        producers = genesis["producers"]
+        if genesis["protocol_version"] < LEADER_ORDER_VERSION:
+            producers = sorted(producers, key=lambda producer: producer["public_key"])
         names = [producer["name"] for producer in producers]
         self.current = Epoch(names, genesis["parameters"], genesis["protocol_version"])
         self.scheduled: Epoch | None = None
@@ -23,7 +28,10 @@ class EpochModel:
         return self.history[index - 1]
 
     def schedule_epoch(self, header: Header, reader: Reader) -> None:
-        self.scheduled = read_epoch_settings(reader, self.current.number + 1)
+        is_sorted_by_key = self.current.protocol_version < LEADER_ORDER_VERSION
+        self.scheduled = read_epoch_settings(
+            reader, self.current.number + 1, is_sorted_by_key=is_sorted_by_key
+        )
         self.scheduled.activation_height = max(self.scheduled.activation_height, header.height + 1)
 
     def finish_block(self, header: Header) -> None:

@@ -113,7 +113,7 @@ class Receipt:
 
 @dataclass
 class Epoch:
-    """`producers` holds the names in the order of their public keys."""
+    """`producers` holds the names in the order in which they lead."""
 
     producers: list[str]
     parameters: dict[str, int]
@@ -232,14 +232,15 @@ def read_receipt(reader: Reader) -> Receipt:
 
 def read_epoch(reader: Reader) -> Epoch:
     reader.read_version()
-    return read_epoch_settings(reader, number=reader.read_integer())
+    return read_epoch_settings(reader, number=reader.read_integer(), is_sorted_by_key=False)
 
 
-def read_epoch_settings(reader: Reader, number: int) -> Epoch:
+def read_epoch_settings(reader: Reader, number: int, *, is_sorted_by_key: bool = True) -> Epoch:
     """Reads the arguments of `schedule_epoch`, which are also the end of an `EpochConfig`."""
     activation_height, protocol_version = reader.read_integer(), reader.read_integer(4)
     producers = [(reader.read_name(), reader.read_fixed(64).hex()) for _ in reader.read_count()]
-    producers.sort(key=lambda producer: producer[1])
+    if is_sorted_by_key:
+        producers.sort(key=lambda producer: producer[1])
     return Epoch(
         producers=[name for name, _ in producers],
         parameters={name: reader.read_integer() for name in PARAMETER_NAMES},
