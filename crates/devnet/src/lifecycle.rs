@@ -181,7 +181,7 @@ impl Devnet {
                 node.data_directory = data_directory;
             }
         }
-        if self.manifest.nodes != previous_nodes {
+        if self.create_network_key()? || self.manifest.nodes != previous_nodes {
             self.update_node_files()?;
             self.save_manifest()?;
         }

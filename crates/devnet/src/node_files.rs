@@ -26,11 +26,7 @@ impl Devnet {
             (2 * core_count / self.nodes().len()).clamp(1, core_count.min(MAX_WORKER_THREADS));
         let worker_threads =
             worker_threads.or((!self.manifest.is_distributed).then_some(shared_threads));
-        let network_key_path = self.directory.join(NETWORK_KEY_FILE);
-        if !network_key_path.exists() {
-            let seed = derive_devnet_key(DEVNET_NETWORK_KEY_NAME).to_seed();
-            write_key_file(&network_key_path, &seed)?;
-        }
+        self.create_network_key()?;
         for (index, node) in self.nodes().iter().enumerate() {
             let node_directory = get_node_directory(&self.directory, &node.name);
             fs::create_dir_all(&node_directory)?;
@@ -56,6 +52,16 @@ impl Devnet {
         Ok(())
     }
 
+    /// Writes the network key unless it exists, and returns whether it was missing.
+    pub(crate) fn create_network_key(&self) -> anyhow::Result<bool> {
+        let path = self.directory.join(NETWORK_KEY_FILE);
+        let is_missing = !path.exists();
+        if is_missing {
+            write_key_file(&path, &derive_devnet_key(DEVNET_NETWORK_KEY_NAME).to_seed())?;
+        }
+        Ok(is_missing)
+    }
+
     /// Brings the configuration files in line with the manifest and keeps their other settings.
     pub(crate) fn update_node_files(&self) -> anyhow::Result<()> {
         for (index, node) in self.nodes().iter().enumerate() {
@@ -71,10 +77,7 @@ impl Devnet {
         let node = &self.nodes()[index];
         config.data_directory = node.data_directory.clone();
         config.api_address = self.get_listen_address(node.api_port);
-        config.relay = RelayConfig {
-            network_key_file: config.relay.network_key_file,
-            ..self.create_relay_config(index)
-        };
+        config.relay = self.create_relay_config(index);
         if node.role != Role::Follower {
             let peers = self.list_voters().map(|peer| {
                 Ok((
