@@ -4,12 +4,14 @@ use std::io;
 use std::sync::Arc;
 
 use meterchain_chain::ChainState;
+use meterchain_storage::TopicSource;
 use meterchain_types::{Block, FinalBlock};
 use tokio::net::TcpListener;
 
 use crate::config::ApiConfig;
 use crate::context::Context;
 use crate::services::Services;
+use crate::topic_source::HeadTopics;
 
 /// The HTTP interface of one node. Clones share it.
 #[derive(Clone)]
@@ -30,6 +32,14 @@ impl Api {
     pub fn publish_certified(&self, block: &Block) {
         let applied_height = self.0.get_head().chain_state.header.height;
         (self.0.delivery).queue_certified_block(block, applied_height);
+    }
+
+    /// Returns the topics of the events up to the last published block. It keeps that state in memory.
+    pub fn get_topic_source(&self) -> impl TopicSource + use<> {
+        HeadTopics {
+            context: self.0.clone(),
+            head: self.0.get_head(),
+        }
     }
 
     /// Sets whether the node has caught up and may answer from its state.

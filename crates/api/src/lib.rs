@@ -36,6 +36,7 @@ mod socket;
 mod submission;
 mod subscription;
 mod tls;
+mod topic_source;
 mod transaction_filter;
 mod transaction_tracker;
 mod trusted_proxies;

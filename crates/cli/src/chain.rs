@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use meterchain_node::{DataDirectory, NodeConfig, load_genesis};
 use serde_json::json;
 
@@ -22,7 +22,8 @@ pub enum ChainCommand {
     /// Lets a producer continue from its last block, after so many disks were lost that the chain halted
     ///
     /// First give every producer the newest blocks that any node or backup has. Final blocks above
-    /// --height are lost, and their heights are used again.
+    /// --height are lost, and their heights are used again. Such blocks in the node's archive are
+    /// marked as abandoned, so run it first on a node that writes to the archive, even a follower.
     Resume {
         /// The stopped node's TOML configuration
         #[arg(long, value_name = "FILE")]
@@ -36,16 +37,21 @@ pub enum ChainCommand {
 impl ChainCommand {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
-            Self::Create { config } => authorize_producer(&config, 0, output),
-            Self::Resume { config, height } => authorize_producer(&config, height, output),
+            Self::Create { config } => authorize_producer(&config, None, output),
+            Self::Resume { config, height } => authorize_producer(&config, Some(height), output),
         }
     }
 }
 
-fn authorize_producer(config_path: &Path, height: u64, output: Output) -> anyhow::Result<()> {
-    let config = NodeConfig::load(config_path)?;
+fn authorize_producer(
+    config_path: &Path,
+    resume_height: Option<u64>,
+    output: Output,
+) -> anyhow::Result<()> {
+    let (config, height) = (NodeConfig::load(config_path)?, resume_height.unwrap_or(0));
+    let writes_archive = (config.archive.as_ref()).is_some_and(|archive| !archive.read_only);
     ensure!(
-        config.producer.is_some(),
+        config.producer.is_some() || (resume_height.is_some() && writes_archive),
         "{} has no [producer] section; a follower needs no such step",
         config_path.display()
     );
@@ -62,12 +68,30 @@ fn authorize_producer(config_path: &Path, height: u64, output: Output) -> anyhow
     let epoch = header.map_or(0, |header| {
         header.epoch + u64::from(header.next_epoch.is_some())
     });
-    directory.authorize_voting(epoch)?;
-    output.print_result(
-        &json!({ "chain_id": chain_id, "final_height": height, "epoch": epoch }),
-        format!(
+    let abandoned_count = match resume_height {
+        Some(_) => history.abandon_archived_blocks().context(
+            "cannot mark the archive's later blocks as abandoned; if the archive is lost, remove [archive] from the configuration",
+        )?,
+        None => 0,
+    };
+    let mut text = format!(
+        "{} will follow chain {chain_id} after block {height}",
+        config.name
+    );
+    if config.producer.is_some() {
+        directory.authorize_voting(epoch)?;
+        text = format!(
             "{} will vote on chain {chain_id} after block {height}",
             config.name
-        ),
+        );
+    }
+    if abandoned_count > 0 {
+        text += &format!(
+            "\nthe archive has {abandoned_count} later final blocks, which are now abandoned; to keep them, start no node, delete the archive's abandoned/ and run `meterchain blocks import --from-archive`"
+        );
+    }
+    output.print_result(
+        &json!({ "chain_id": chain_id, "final_height": height, "epoch": epoch, "abandoned_block_count": abandoned_count }),
+        text,
     )
 }

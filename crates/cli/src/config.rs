@@ -243,13 +243,19 @@ fn list_notes(
 
 fn render_unit(config_path: &Path, user: Name) -> anyhow::Result<String> {
     let config = NodeConfig::load(config_path)?;
+    let mut writable_paths = quote_unit_path(&config.data_directory)?;
+    let archive = config.archive.filter(|archive| !archive.read_only);
+    if let Some(directory) = archive.and_then(|archive| archive.directory) {
+        // With the prefix, the node also starts while the archive's volume is not mounted.
+        writable_paths += &quote_unit_path(&directory)?.replacen('"', " \"-", 1);
+    }
     Ok(format!(
         include_str!("meterchain.service"),
         user = user,
         executable = quote_unit_path(&std::env::current_exe()?)?,
         // Only command arguments are subject to variable substitution.
         config = quote_unit_path(config_path)?.replace('$', "$$"),
-        data_directory = quote_unit_path(&config.data_directory)?,
+        writable_paths = writable_paths,
         upgrade_exit_code = crate::UPGRADE_REQUIRED_EXIT_CODE,
     ))
 }

@@ -15,6 +15,7 @@ mod epoch;
 mod export;
 mod files;
 mod genesis;
+mod history_range;
 mod key;
 mod lag;
 mod logging;

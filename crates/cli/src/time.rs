@@ -18,7 +18,7 @@ pub enum FutureTime {
 impl std::str::FromStr for FutureTime {
     type Err = anyhow::Error;
 
-    /// Parses a delay from now, such as `90min`, or a UTC time.
+    /// Parses a delay from now, such as `90min`, or a time with `Z` or an offset.
     fn from_str(text: &str) -> anyhow::Result<Self> {
         let convert_to_slots = |time: Duration| {
             ensure!(time <= MAX_TIME, "expected a time before the year 9999");
@@ -27,10 +27,10 @@ impl std::str::FromStr for FutureTime {
         if let Ok(delay) = humantime::parse_duration(text) {
             return convert_to_slots(delay).map(|slot_count| Self::Delay { slot_count });
         }
-        let time = humantime::parse_rfc3339(text)
-            .ok()
-            .context("expected a delay such as 2h, or a UTC time such as 2027-03-01T09:00:00Z")?;
-        convert_to_slots(time.duration_since(SystemTime::UNIX_EPOCH)?)
+        let time = (text.parse::<jiff::Timestamp>().ok()).context(
+            "expected a delay such as 2h, or a time with Z or an offset, such as 2027-03-01T09:00:00Z",
+        )?;
+        convert_to_slots(SystemTime::try_from(time)?.duration_since(SystemTime::UNIX_EPOCH)?)
             .map(|slot| Self::Absolute { slot })
     }
 }
@@ -61,10 +61,10 @@ pub enum PastTime {
 impl std::str::FromStr for PastTime {
     type Err = anyhow::Error;
 
-    /// Parses an age, such as `90min`, a UTC time, or a date, which stands for its start in UTC.
+    /// Parses an age, such as `90min`, a time, or a date, which stands for its start in UTC.
     fn from_str(text: &str) -> anyhow::Result<Self> {
         let time = (text.parse()).or_else(|_| format!("{text}T00:00:00Z").parse());
-        Ok(match time.ok().context("expected an age such as 2h, a date such as 2027-03-01, or a UTC time such as 2027-03-01T09:00:00Z")? {
+        Ok(match time.ok().context("expected an age such as 2h, a date such as 2027-03-01, or a time with Z or an offset, such as 2027-03-01T09:00:00+02:00")? {
             FutureTime::Delay { slot_count } => Self::Age { slot_count },
             FutureTime::Absolute { slot } => Self::Absolute { slot },
         })
@@ -112,6 +112,10 @@ mod tests {
             format_slot_time(parse_time_as_slot("2127-03-01T09:00:00Z").unwrap()),
             "2127-03-01T09:00:00Z"
         );
+        for text in ["2127-03-01T11:00:00+02:00", "2127-03-01 03:30-0530"] {
+            let slot = parse_time_as_slot(text).unwrap();
+            assert_eq!(format_slot_time(slot), "2127-03-01T09:00:00Z");
+        }
         assert_eq!(format_slot_time(u64::MAX), format!("slot {}", u64::MAX));
         for text in [
             "2127-03-01T09:00:00",

@@ -276,14 +276,13 @@ impl Client {
         self.get_json("/v1/chain").await
     }
 
-    /// Returns a page of `GET /v1/accounts/{name}/history?{query}`. If every node's history starts
+    /// Returns the page of a history at `path`. If every node's history starts
     /// within the page, it comes from the node with the lowest `first_height`.
-    pub async fn get_history_page(&self, name: Name, query: &str) -> Result<Value, ClientError> {
-        let path = format!("/v1/accounts/{name}/history?{query}");
+    pub async fn get_history_page(&self, path: &str) -> Result<Value, ClientError> {
         let get_first_height = |page: &Value| page["first_height"].as_u64().unwrap_or(0);
         let truncated_pages = Mutex::new(Vec::new());
         let get_complete_page = async |node: &NodeClient| {
-            let page: Value = node.get_json(&path).await?;
+            let page: Value = node.get_json(path).await?;
             if page["next_cursor"].is_string() || get_first_height(&page) == 0 {
                 return Ok(page);
             }

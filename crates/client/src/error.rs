@@ -60,7 +60,9 @@ impl ClientError {
     pub fn is_node_specific(&self) -> bool {
         match self {
             Self::Api { status, error } => {
-                *status >= 500 || error.retryable || error.code == "history_unavailable"
+                *status >= 500
+                    || error.retryable
+                    || ["history_unavailable", "state_unavailable"].contains(&error.code.as_ref())
             }
             _ => true,
         }

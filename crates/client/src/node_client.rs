@@ -308,7 +308,8 @@ impl NodeClient {
         }
     }
 
-    pub(crate) fn create_response_error(&self, reason: impl ToString) -> ClientError {
+    /// Returns the error for an unusable response, after which a client tries another node.
+    pub fn create_response_error(&self, reason: impl ToString) -> ClientError {
         ClientError::InvalidResponse {
             url: self.url.clone(),
             reason: reason.to_string(),

@@ -107,6 +107,20 @@ pub struct AccountHistory {
     pub transactions: Vec<HistoryEntry>,
 }
 
+/// The response of `GET /v1/history`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TopicHistory {
+    /// The height that the answer was read at.
+    pub height: u64,
+    /// The oldest block that the node stores. Another node may have earlier transactions.
+    pub first_height: u64,
+    /// The `cursor` of the next page. Null on the last page.
+    #[schema(required)]
+    pub next_cursor: Option<String>,
+    /// The transactions, newest first.
+    pub transactions: Vec<HistoryEntry>,
+}
+
 /// The response of `GET /v1/accounts/{name}/totals`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct AccountTotals {
@@ -124,7 +138,7 @@ pub struct AccountTotals {
     pub totals: Vec<ActionTotal>,
 }
 
-/// The totals of an account's transactions that call one action.
+/// The totals of the transactions that an account sent or sponsored, and that call one action.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ActionTotal {
     /// The contract.
@@ -139,8 +153,16 @@ pub struct ActionTotal {
     pub failed_count: u64,
     /// The number that were rejected, and not charged.
     pub rejected_count: u64,
-    /// The sum of their charges, including those that a sponsor paid.
+    /// The number of their calls after a draw that failed at the first attempt.
+    #[serde(default)]
+    #[schema(required)]
+    pub failed_call_count: u64,
+    /// The sum of the charges that the account paid, as their sender or as their sponsor.
     pub charged_us: u64,
+    /// The sum of the charges that a sponsor paid for the account.
+    #[serde(default)]
+    #[schema(required)]
+    pub sponsored_us: u64,
 }
 
 impl ActionTotal {
@@ -149,11 +171,13 @@ impl ActionTotal {
         self.executed_count += other.executed_count;
         self.failed_count += other.failed_count;
         self.rejected_count += other.rejected_count;
+        self.failed_call_count += other.failed_call_count;
         self.charged_us = self.charged_us.saturating_add(other.charged_us);
+        self.sponsored_us = self.sponsored_us.saturating_add(other.sponsored_us);
     }
 }
 
-/// A receipt with the sender's usage after it.
+/// A receipt with the payer's usage after it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct HistoryEntry {
     /// The receipt.
@@ -165,9 +189,12 @@ pub struct HistoryEntry {
     #[serde(with = "decimal")]
     #[schema(value_type = schema::Decimal)]
     pub scaled_usage_after: u128,
-    /// That usage in microseconds. Null for a rejection or a sponsored call, which the sender does not pay.
+    /// That usage in microseconds. Null for a rejection, and unless the history's account paid.
     #[schema(value_type = Option<schema::Decimal>, required)]
     pub used_us_after: Option<String>,
+    /// With the filter `topic`, the indexes of the `events` that match.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub matching_event_indexes: Vec<u32>,
 }
 
 /// A state key, its stored bytes and their Merkle path to a state root.

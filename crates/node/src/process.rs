@@ -121,7 +121,6 @@ async fn serve_node(
     let node = Node::open_chain(&context, config.clone(), chain_id, genesis, resources)?;
     let is_devnet = genesis.is_devnet;
     summary.store(&config);
-    archive::start_threads(&config, &history, &node.snapshots)?;
 
     let (metrics, refusal_metrics) = (node.metrics.clone(), node.metrics.clone());
     let (snapshots, turn_metrics) = (node.snapshots.clone(), node.metrics.clone());
@@ -139,7 +138,8 @@ async fn serve_node(
         producer_key,
         is_devnet,
     };
-    let api = Api::new(config.api, services, node.final_state().clone());
+    let api = Api::new(config.api.clone(), services, node.final_state().clone());
+    archive::start_threads(&config, &history, &node.snapshots, &api)?;
     let api_listener = TcpListener::bind(config.api_address)
         .await
         .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;

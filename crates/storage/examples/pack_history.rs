@@ -4,12 +4,28 @@
 
 use std::sync::Arc;
 
-use meterchain_storage::{DiskFileSystem, FileSystem, HistoryConfig, HistoryFilter, HistoryStore};
-use meterchain_types::FinalBlock;
+use meterchain_abi::Abi;
+use meterchain_storage::{
+    DiskFileSystem, FileSystem, HistoryConfig, HistoryFilter, HistoryStore, TopicSource,
+};
+use meterchain_testkit::ARCADE_CODE;
+use meterchain_types::{Event, FinalBlock, LocalFault};
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+struct ArcadeTopics(Abi);
+
+impl TopicSource for ArcadeTopics {
+    fn get_height(&self) -> u64 {
+        u64::MAX
+    }
+
+    fn list_topics(&self, _slot: u64, event: &Event) -> Result<Vec<String>, LocalFault> {
+        Ok(self.0.list_topics(event.name.as_str(), &event.data))
+    }
+}
 
 fn print_cpu_time(label: &str, item_count: usize, run: impl FnOnce()) {
     let read_clock =
@@ -20,7 +36,7 @@ fn print_cpu_time(label: &str, item_count: usize, run: impl FnOnce()) {
     println!("{label}: {cpu_us:.2} us");
 }
 
-fn measure_reads(label: &str, store: &HistoryStore, blocks: &[FinalBlock]) {
+fn measure_reads(label: &str, store: &HistoryStore, topics: &ArcadeTopics, blocks: &[FinalBlock]) {
     let entries = Vec::from_iter(blocks.iter().flat_map(|stored| stored.block.entries.iter()));
     print_cpu_time(
         &format!("{label}: raw blocks, per transaction"),
@@ -39,8 +55,20 @@ fn measure_reads(label: &str, store: &HistoryStore, blocks: &[FinalBlock]) {
     });
     print_cpu_time(&format!("{label}: page of 100"), samples.len(), || {
         for transaction in &samples {
-            (store.read_account_history(&transaction.sender, &HistoryFilter::default(), None, 100))
-                .unwrap();
+            let filter = HistoryFilter {
+                sender: Some(transaction.sender),
+                ..HistoryFilter::default()
+            };
+            (store.search_transactions(&filter, topics, None, 100)).unwrap();
+        }
+    });
+    print_cpu_time(&format!("{label}: page of a topic"), samples.len(), || {
+        for transaction in &samples {
+            let filter = HistoryFilter {
+                topic: Some(transaction.sender.to_string()),
+                ..HistoryFilter::default()
+            };
+            (store.search_transactions(&filter, topics, None, 100)).unwrap();
         }
     });
     for (height, expected) in (0..).zip(blocks) {
@@ -53,6 +81,7 @@ fn main() {
         .nth(1)
         .expect("the path of a copy of a history");
     let file_system = Arc::new(DiskFileSystem::open(path).unwrap());
+    let topics = &ArcadeTopics(Abi::from_wasm(ARCADE_CODE).unwrap());
     let config = HistoryConfig::default();
     let store = HistoryStore::open(file_system.clone(), config.clone()).unwrap();
     let final_height = store.get_final_height().unwrap().unwrap();
@@ -69,12 +98,12 @@ fn main() {
         store.get_stored_bytes() as f64 / count_entries(&blocks) as f64
     );
     blocks.truncate(blocks.len() - blocks.len() % config.pack_block_count as usize);
-    measure_reads("log", &store, &blocks);
+    measure_reads("log", &store, topics, &blocks);
 
     print_cpu_time(
         "pack_blocks, per transaction",
         count_entries(&blocks),
-        || while store.pack_blocks().unwrap() {},
+        || while store.pack_blocks_with_tags(topics).unwrap() {},
     );
     store.maintain(final_height).unwrap();
     let names = file_system.list_files().unwrap();
@@ -87,5 +116,5 @@ fn main() {
     );
     // The blocks of the last pack can still be in the log.
     blocks.truncate(blocks.len() - config.pack_block_count as usize);
-    measure_reads("packs", &store, &blocks);
+    measure_reads("packs", &store, topics, &blocks);
 }

@@ -87,13 +87,13 @@ export interface components {
       /** @description The totals of this page, ordered by contract and action. */
       totals: components["schemas"]["ActionTotal"][];
     };
-    /** @description The totals of an account's transactions that call one action. */
+    /** @description The totals of the transactions that an account sent or sponsored, and that call one action. */
     ActionTotal: {
       /** @description The action. */
       action: components["schemas"]["Name"];
       /**
        * Format: uint64
-       * @description The sum of their charges, including those that a sponsor paid.
+       * @description The sum of the charges that the account paid, as their sender or as their sponsor.
        */
       charged_us: number;
       /** @description The contract. */
@@ -105,6 +105,11 @@ export interface components {
       executed_count: number;
       /**
        * Format: uint64
+       * @description The number of their calls after a draw that failed at the first attempt.
+       */
+      failed_call_count: number;
+      /**
+       * Format: uint64
        * @description The number that failed, and were charged.
        */
       failed_count: number;
@@ -113,6 +118,11 @@ export interface components {
        * @description The number that were rejected, and not charged.
        */
       rejected_count: number;
+      /**
+       * Format: uint64
+       * @description The sum of the charges that a sponsor paid for the account.
+       */
+      sponsored_us: number;
     };
     /** @description The response of `GET /v1/blocks/{height}`, and the data of a stream's `block` event. */
     Block: components["schemas"]["BlockHeader"] & {
@@ -236,6 +246,40 @@ export interface components {
        */
       window_slots: number;
     };
+    /** @description A text message from a client. A binary message is one signed transaction. */
+    ClientMessage:
+      | {
+          /** @description At most 1,000 transaction ids. */
+          ids: components["schemas"]["Hash"][];
+          /** @enum {string} */
+          type: "watch";
+        }
+      | (components["schemas"]["SubscribeRequest"] & {
+          /** @enum {string} */
+          type: "subscribe";
+        })
+      | {
+          /**
+           * Format: int32
+           * @description The subscription's number.
+           */
+          subscription: number;
+          /** @enum {string} */
+          type: "unsubscribe";
+        }
+      | {
+          /** @enum {string} */
+          type: "get_status";
+        }
+      | {
+          /**
+           * Format: uint64
+           * @description A final height that the client has seen elsewhere.
+           */
+          height: number;
+          /** @enum {string} */
+          type: "set_min_height";
+        };
     /** @description The response of `GET /v1/contracts/{name}`. */
     ContractInfo: {
       code_hash: components["schemas"]["Hash"] | null;
@@ -401,8 +445,10 @@ export interface components {
     };
     /** @description Bytes in hex. */
     Hex: string;
-    /** @description A receipt with the sender's usage after it. */
+    /** @description A receipt with the payer's usage after it. */
     HistoryEntry: components["schemas"]["Receipt"] & {
+      /** @description With the filter `topic`, the indexes of the `events` that match. */
+      matching_event_indexes?: number[];
       /** @description The payer's stored usage after the transaction. */
       scaled_usage_after: components["schemas"]["Decimal"];
       /**
@@ -655,6 +701,7 @@ export interface components {
       can_ban: boolean;
       can_create_accounts: boolean;
       can_pause: boolean;
+      can_recover: boolean;
       max_allowance_us: components["schemas"]["Decimal"];
     };
     /** @description An account's delegated rights. */
@@ -701,6 +748,48 @@ export interface components {
     };
     /** @description A receipt in the form that the `receipts` parameter selects. */
     SelectedReceipt: components["schemas"]["Receipt"] | components["schemas"]["BriefReceipt"];
+    /** @description A message from the node. */
+    ServerMessage:
+      | (components["schemas"]["SocketStatus"] & {
+          /** @enum {string} */
+          type: "status";
+        })
+      | (components["schemas"]["TransactionResult"] & {
+          /** @enum {string} */
+          type: "result";
+        })
+      | (components["schemas"]["SubscriptionPosition"] & {
+          /** @enum {string} */
+          type: "subscribed";
+        })
+      | {
+          /** @description The block. */
+          block: components["schemas"]["Block"];
+          /**
+           * Format: int32
+           * @description The subscription's number.
+           */
+          subscription: number;
+          /** @enum {string} */
+          type: "block";
+        }
+      | {
+          /** @description Absent after `to_height` and after `unsubscribe`. */
+          error?: components["schemas"]["ErrorBody"];
+          /**
+           * Format: int32
+           * @description The subscription's number, which is free again.
+           */
+          subscription: number;
+          /** @enum {string} */
+          type: "unsubscribed";
+        }
+      | {
+          /** @description The cause. If it is `retryable`, connect to another node. */
+          error: components["schemas"]["ErrorBody"];
+          /** @enum {string} */
+          type: "closing";
+        };
     /** @description The actions of one contract, for a limited time. */
     Session: {
       contract: components["schemas"]["Name"];
@@ -750,6 +839,35 @@ export interface components {
       /** @description `unreachable`, `late_votes` or `failed_turns`. */
       reason: string;
     };
+    /** @description The node's chain and its progress. */
+    SocketStatus: {
+      /**
+       * Format: uint64
+       * @description The age of that block, by the node's monotonic clock.
+       */
+      age_ms: number;
+      /** @description The id that signatures cover. */
+      chain_id: components["schemas"]["Hash"];
+      /**
+       * Format: uint64
+       * @description The height of the latest block that the node has applied.
+       */
+      height: number;
+      /**
+       * Format: int32
+       * @description The version of the rules in force.
+       */
+      protocol_version: number;
+      /**
+       * Format: uint64
+       * @description The slot of that block.
+       */
+      slot: number;
+      /** @description Whether the node is stale or lags. It can be true only with `allow_stale=true`. */
+      stale: boolean;
+      /** @description The position of each open subscription. */
+      subscriptions: components["schemas"]["SubscriptionPosition"][];
+    };
     /** @description An account's offer to pay for other accounts' calls. */
     Sponsorship: {
       contract: components["schemas"]["Name"];
@@ -764,6 +882,63 @@ export interface components {
     SubmissionResults: {
       /** @description One result for each transaction, in request order. */
       results: components["schemas"]["TransactionResult"][];
+    };
+    /** @description The number, range and filter of a subscription. A receipt must match every filter that is set. */
+    SubscribeRequest: {
+      action?: components["schemas"]["Name"] | null;
+      contract?: components["schemas"]["Name"] | null;
+      event?: components["schemas"]["Name"] | null;
+      /**
+       * Format: uint64
+       * @description The first block. The default is the next final one.
+       */
+      from_height?: number | null;
+      receipts?: components["schemas"]["ReceiptDetail"] | null;
+      sender?: components["schemas"]["Name"] | null;
+      /** @description Omits the blocks that have no matching receipt. The default is false. */
+      skip_empty?: boolean | null;
+      /**
+       * Format: int32
+       * @description A number that no other open subscription of the connection has.
+       */
+      subscription: number;
+      /**
+       * Format: uint64
+       * @description The subscription ends after this block.
+       */
+      to_height?: number | null;
+      /** @description The value of any topic field of that event. */
+      topic?: string | null;
+    };
+    /** @description Where a subscription resumes. */
+    SubscriptionPosition: {
+      /**
+       * Format: uint64
+       * @description Every earlier block of the subscription has been sent or skipped.
+       */
+      next_height: number;
+      /**
+       * Format: int32
+       * @description The subscription's number.
+       */
+      subscription: number;
+    };
+    /** @description The response of `GET /v1/history`. */
+    TopicHistory: {
+      /**
+       * Format: uint64
+       * @description The oldest block that the node stores. Another node may have earlier transactions.
+       */
+      first_height: number;
+      /**
+       * Format: uint64
+       * @description The height that the answer was read at.
+       */
+      height: number;
+      /** @description The `cursor` of the next page. Null on the last page. */
+      next_cursor: string | null;
+      /** @description The transactions, newest first. */
+      transactions: components["schemas"]["HistoryEntry"][];
     };
     /** @description The status of one transaction. */
     TransactionResult: {

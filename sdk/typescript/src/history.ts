@@ -21,14 +21,22 @@ export function getFirstHeight(page: { first_height: number; next_cursor: string
   return page.next_cursor === null ? page.first_height : 0;
 }
 
+const SUMMED_FIELDS = [
+  "executed_count",
+  "failed_count",
+  "rejected_count",
+  "failed_call_count",
+  "charged_us",
+  "sponsored_us",
+] as const;
+
 /** Returns one total for each action, ordered by contract and action. */
 export function mergeTotals(totals: ActionTotal[]): ActionTotal[] {
   const sums = new Map<string, ActionTotal>();
   for (const total of totals) {
     const key = `${total.contract} ${total.action}`;
     const sum = { ...total };
-    for (const field of ["executed_count", "failed_count", "rejected_count", "charged_us"] as const)
-      sum[field] += sums.get(key)?.[field] ?? 0;
+    for (const field of SUMMED_FIELDS) sum[field] += sums.get(key)?.[field] ?? 0;
     sums.set(key, sum);
   }
   return [...sums].sort(([left], [right]) => (left < right ? -1 : 1)).map(([, sum]) => sum);

@@ -1,12 +1,20 @@
-//! The final transactions of one sender, and their totals.
+//! The final transactions of an account or a topic, and an account's totals.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use axum::response::Response;
-use meterchain_models::{AccountHistory, AccountTotals, ActionTotal, HistoryEntry, schema};
-use meterchain_storage::{AccountHistoryPage, HistoryCursor, HistoryFilter};
+use meterchain_abi::MAX_TOPIC_BYTES;
+use meterchain_models::{
+    AccountHistory, AccountTotals, ActionTotal, HistoryEntry, TopicHistory, schema,
+};
+use meterchain_state::StateReader;
+use meterchain_storage::{HistoryCursor, HistoryFilter, HistoryPage};
+use meterchain_types::state_key::{SPONSORED_USAGE_PREFIX, with_name_key};
 use meterchain_types::{Name, Outcome, PRECISION, SLOT_DURATION_US, get_block_time_us};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tokio::time::Instant;
 use utoipa::IntoParams;
 
 use super::accounts::load_account;
@@ -15,6 +23,10 @@ use crate::extract::{PageLimit, Path, Query};
 use crate::payload::Payload;
 use crate::receipts::ReceiptDecoder;
 use crate::request_scope::RequestScope;
+use crate::topic_source::HeadTopics;
+
+/// How long a request continues a search that has found nothing, before it returns a cursor.
+const EMPTY_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -30,15 +42,45 @@ pub struct HistoryOptions {
     from_time_us: Option<u64>,
     /// Only blocks before this time.
     to_time_us: Option<u64>,
-    /// Only transactions that call this contract.
+    /// Only transactions that call this contract, or with `topic` in which it emits the event.
     #[param(value_type = Option<schema::Name>)]
     contract: Option<Name>,
     /// Only transactions that call an action with this name.
     #[param(value_type = Option<schema::Name>)]
     action: Option<Name>,
+    /// Only transactions with an event that has this value in a topic field. `/v1/history` needs it.
+    #[param(max_length = 128, example = "player0")]
+    topic: Option<String>,
+    /// Only events with this name. It needs `topic`.
+    #[param(value_type = Option<schema::Name>)]
+    event: Option<Name>,
 }
 
-/// An account's transactions, newest first, with the usage after each charge
+impl HistoryOptions {
+    fn create_filter(&self, sender: Option<Name>) -> ApiResult<HistoryFilter> {
+        let get_first_slot = |time_us: u64| time_us.div_ceil(SLOT_DURATION_US);
+        match &self.topic {
+            None if sender.is_none() || self.event.is_some() => {
+                Err(ApiError::malformed("expected the parameter `topic`"))
+            }
+            Some(topic) if topic.len() > MAX_TOPIC_BYTES => Err(ApiError::malformed(format!(
+                "expected a `topic` of at most {MAX_TOPIC_BYTES} bytes"
+            ))),
+            topic => Ok(HistoryFilter {
+                slots: self.from_time_us.map_or(0, get_first_slot)
+                    ..self.to_time_us.map_or(u64::MAX, get_first_slot),
+                sender,
+                sponsor: None,
+                topic: topic.clone(),
+                event: self.event,
+                contract: self.contract,
+                action: self.action,
+            }),
+        }
+    }
+}
+
+/// The transactions that an account sent or sponsored, newest first, with the usage after each charge
 #[utoipa::path(
     get,
     path = "/v1/accounts/{name}/history",
@@ -52,10 +94,42 @@ pub async fn list_history(
     Query(options): Query<HistoryOptions>,
 ) -> ApiResult<Response> {
     let default_limit = PageLimit::default().0;
-    answer_with_page(scope, name, options, default_limit, describe_history).await
+    let describe = move |scope: &RequestScope, filter: &HistoryFilter, page: HistoryPage| {
+        Ok(AccountHistory {
+            name,
+            height: scope.get_height(),
+            first_height: scope.context.get_first_height()?,
+            next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
+            transactions: describe_entries(scope, filter, &page)?,
+        })
+    };
+    answer_with_page(scope, Some(name), options, default_limit, describe).await
 }
 
-/// The counts and charges of an account's transactions, by action. Add up the pages
+/// The transactions with an event that has a topic, newest first
+#[utoipa::path(
+    get,
+    path = "/v1/history",
+    operation_id = "listTopicHistory",
+    params(HistoryOptions),
+    responses((status = OK, body = TopicHistory))
+)]
+pub async fn list_topic_history(
+    scope: RequestScope,
+    Query(options): Query<HistoryOptions>,
+) -> ApiResult<Response> {
+    let describe = |scope: &RequestScope, filter: &HistoryFilter, page: HistoryPage| {
+        Ok(TopicHistory {
+            height: scope.get_height(),
+            first_height: scope.context.get_first_height()?,
+            next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
+            transactions: describe_entries(scope, filter, &page)?,
+        })
+    };
+    answer_with_page(scope, None, options, PageLimit::default().0, describe).await
+}
+
+/// The counts and charges of an account's transactions, by action. Add up the pages; one fails if the range is incomplete
 #[utoipa::path(
     get,
     path = "/v1/accounts/{name}/totals",
@@ -68,96 +142,120 @@ pub async fn get_totals(
     Path(name): Path<Name>,
     Query(options): Query<HistoryOptions>,
 ) -> ApiResult<Response> {
-    answer_with_page(scope, name, options, usize::MAX, describe_totals).await
+    let final_header = &scope.head.chain_state.header;
+    let next_time_us = get_block_time_us(final_header.slot + 1).unwrap_or(u64::MAX);
+    if let Some(time_us) = options.to_time_us.filter(|time_us| *time_us > next_time_us) {
+        let error = ApiError::not_found(format!(
+            "to_time_us {time_us} exceeds {next_time_us}, up to which blocks are final, so the totals can still change; omit it for the totals so far"
+        ));
+        let details = json!({ "final_height": final_header.height });
+        return Err(error.with_details(details).into_retryable());
+    }
+    let describe =
+        move |scope: &RequestScope, _: &HistoryFilter, page| describe_totals(scope, name, page);
+    answer_with_page(scope, Some(name), options, usize::MAX, describe).await
 }
 
-/// Searches the archive only if the local disk has no match, so recent pages never wait for it.
-async fn answer_with_page<T: Serialize + 'static>(
+/// Searches in steps, between which other clients get their turn, until one has a match. It reads
+/// the archive only if the local disk has none, so recent pages never wait for it.
+async fn answer_with_page<T: Serialize>(
     scope: RequestScope,
-    name: Name,
+    account: Option<Name>,
     options: HistoryOptions,
     default_limit: usize,
-    describe: fn(&RequestScope, Name, AccountHistoryPage) -> ApiResult<T>,
+    describe: impl Fn(&RequestScope, &HistoryFilter, HistoryPage) -> ApiResult<T>
+    + Copy
+    + Send
+    + 'static,
 ) -> ApiResult<Response> {
-    let cursor = options.cursor.map(|text| text.parse()).transpose();
-    // The history can be ahead of the head, whose state has the ABIs.
-    let head_cursor = HistoryCursor::before_block(scope.get_height() + 1);
-    let cursor = (cursor.map_err(|_| ApiError::invalid_cursor())?)
-        .map_or(head_cursor, |cursor| head_cursor.min(cursor));
+    let cursor = options.cursor.as_deref().map(str::parse).transpose();
+    let mut cursor: Option<HistoryCursor> = cursor.map_err(|_| ApiError::invalid_cursor())?;
+    let filter = options.create_filter(account)?;
     scope.head.check_caught_up()?;
-    let get_first_slot = |time_us: u64| time_us.div_ceil(SLOT_DURATION_US);
-    let filter = HistoryFilter {
-        slots: options.from_time_us.map_or(0, get_first_slot)
-            ..options.to_time_us.map_or(u64::MAX, get_first_slot),
-        contract: options.contract,
-        action: options.action,
-    };
     let limit = options.limit.map_or(default_limit, |limit| limit.0);
-
-    let local_filter = filter.clone();
-    let read_local = move |scope: &RequestScope| {
-        load_account(scope, &scope.pin_state(None)?, name)?;
-        let history = scope.context.services.history.without_archive();
-        let page = history.read_account_history(&name, &local_filter, Some(cursor), limit)?;
-        let archive_cursor = page.next_cursor.filter(|cursor| {
-            page.transactions.is_empty()
-                && (cursor.get_next_height())
-                    .is_some_and(|height| history.is_only_in_archive(height))
-        });
-        Ok(match archive_cursor {
-            Some(cursor) => Err(cursor),
-            None => {
-                let payload = Payload::from_json(&describe(scope, name, page)?);
-                Ok(payload.into_response(&scope.connection))
+    let deadline = Instant::now() + EMPTY_SEARCH_TIMEOUT;
+    loop {
+        let next_height = cursor.and_then(HistoryCursor::get_next_height);
+        let reads_archive = next_height.is_some_and(|height| scope.context.is_archived(height));
+        let mut filter = filter.clone();
+        let search = move |scope: &RequestScope| {
+            if let Some(name) = account {
+                filter.sponsor = has_been_sponsor(scope, name)?.then_some(name);
             }
-        })
-    };
-    match scope.clone().run_read(false, read_local).await? {
-        Ok(response) => Ok(response),
-        Err(cursor) => {
-            let read = move |scope: &RequestScope| {
-                let history = &scope.context.services.history;
-                let page = history.read_account_history(&name, &filter, Some(cursor), limit)?;
-                Ok(Payload::from_json(&describe(scope, name, page)?))
+            let history = match reads_archive {
+                true => scope.context.services.history.clone(),
+                false => scope.context.services.history.without_archive(),
             };
-            scope.read_stored_payload(true, read).await
+            let page = history.search_transactions(&filter, &get_topics(scope), cursor, limit)?;
+            Ok(match page.next_cursor {
+                Some(cursor) if page.transactions.is_empty() && Instant::now() < deadline => {
+                    Err(cursor)
+                }
+                _ => {
+                    let payload = Payload::from_json(&describe(scope, &filter, page)?);
+                    Ok(payload.into_response(&scope.connection))
+                }
+            })
+        };
+        match scope.clone().run_read(reads_archive, search).await? {
+            Ok(response) => return Ok(response),
+            Err(next_cursor) => cursor = Some(next_cursor),
         }
     }
 }
 
-fn describe_history(
+fn get_topics(scope: &RequestScope) -> HeadTopics {
+    HeadTopics {
+        context: scope.context.clone(),
+        head: scope.head.clone(),
+    }
+}
+
+/// The usage that a sponsor has paid stays in the state after its offer ends. The histories of all
+/// other accounts need no index of tags, which the packs of release 0.2.0 lack.
+fn has_been_sponsor(scope: &RequestScope, name: Name) -> ApiResult<bool> {
+    let account = load_account(scope, &scope.pin_state(None)?, name)?;
+    let head = &scope.head.chain_state;
+    let scan_usage = |prefix: &[u8]| head.state.scan(prefix, None, 1);
+    Ok(account.sponsorship.is_some()
+        || (head.header.get_rules()?.has_transaction_options
+            && !with_name_key(SPONSORED_USAGE_PREFIX, &name, scan_usage)?.is_empty()))
+}
+
+fn describe_entries(
     scope: &RequestScope,
-    name: Name,
-    page: AccountHistoryPage,
-) -> ApiResult<AccountHistory> {
+    filter: &HistoryFilter,
+    page: &HistoryPage,
+) -> ApiResult<Vec<HistoryEntry>> {
     let mut decoder = ReceiptDecoder::new(&scope.context.abis, &scope.head.chain_state);
-    let transactions = page.transactions.iter().map(|stored| {
+    let topics = get_topics(scope);
+    let entries = page.transactions.iter().map(|stored| {
         let receipt = &stored.entry.receipt;
         // A rejection stores no decay, so its `scaled_usage` belongs to an earlier slot.
-        let is_charged =
-            receipt.outcome() != Outcome::Rejected && stored.entry.transaction.get_payer() == name;
-        HistoryEntry {
+        let is_charged = receipt.outcome() != Outcome::Rejected
+            && Some(stored.entry.transaction.get_payer()) == filter.sender;
+        Ok(HistoryEntry {
             receipt: decoder.decode_receipt(stored.into()),
             time_us: get_block_time_us(stored.slot).unwrap_or(u64::MAX),
             scaled_usage_after: receipt.scaled_usage,
             used_us_after: is_charged
                 .then(|| receipt.scaled_usage.div_ceil(PRECISION.into()).to_string()),
-        }
+            matching_event_indexes: filter.find_events(stored, &topics)?,
+        })
     });
-    Ok(AccountHistory {
-        name,
-        height: scope.get_height(),
-        first_height: scope.context.get_first_height()?,
-        next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
-        transactions: transactions.collect(),
-    })
+    entries.collect()
 }
 
 fn describe_totals(
     scope: &RequestScope,
     name: Name,
-    page: AccountHistoryPage,
+    page: HistoryPage,
 ) -> ApiResult<AccountTotals> {
+    let first_height = scope.context.get_first_height()?;
+    if page.is_truncated {
+        let subject = "the start of the range, so the totals would be incomplete";
+        return Err(ApiError::history_unavailable(subject, first_height));
+    }
     let mut totals = BTreeMap::new();
     for stored in &page.transactions {
         let (transaction, receipt) = (&stored.entry.transaction, &stored.entry.receipt);
@@ -168,19 +266,26 @@ fn describe_totals(
             executed_count: 0,
             failed_count: 0,
             rejected_count: 0,
+            failed_call_count: 0,
             charged_us: 0,
+            sponsored_us: 0,
         });
         *match receipt.outcome() {
             Outcome::Executed => &mut total.executed_count,
             Outcome::Failed => &mut total.failed_count,
             Outcome::Rejected => &mut total.rejected_count,
         } += 1;
-        total.charged_us = total.charged_us.saturating_add(receipt.charged_us());
+        total.failed_call_count += receipt.iter_failed_calls().count() as u64;
+        let sum_us = match transaction.get_payer() == name {
+            true => &mut total.charged_us,
+            false => &mut total.sponsored_us,
+        };
+        *sum_us = sum_us.saturating_add(receipt.charged_us());
     }
     Ok(AccountTotals {
         name,
         height: scope.get_height(),
-        first_height: scope.context.get_first_height()?,
+        first_height,
         next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
         totals: totals.into_values().collect(),
     })

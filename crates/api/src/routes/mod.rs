@@ -60,6 +60,7 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(accounts::get_account))
         .routes(routes!(account_history::list_history))
         .routes(routes!(account_history::get_totals))
+        .routes(routes!(account_history::list_topic_history))
         .routes(routes!(contracts::get_contract))
         .routes(routes!(contracts::get_abi))
         .routes(routes!(contracts::get_code))

@@ -1,6 +1,7 @@
 //! Snapshots of the final state, for backups and for comparing nodes.
 
 use axum::response::Response;
+use meterchain_storage::HistoryStore;
 use meterchain_storage::archive::Archive;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -85,11 +86,10 @@ pub async fn get_archived_manifest(
     scope: RequestScope,
     Query(options): Query<ArchivedManifestOptions>,
 ) -> ApiResult<Response> {
-    read_archive(scope, move |archive| {
-        let height = archive.find_snapshot(options.max_height.unwrap_or(u64::MAX))?;
-        let height =
-            height.ok_or_else(|| ApiError::not_found("the archive has no such snapshot"))?;
-        Ok(archive.read_snapshot_object(height, None)?)
+    read_archive(scope, move |history, _| {
+        let snapshot = history.find_archived_snapshot(options.max_height.unwrap_or(u64::MAX))?;
+        (snapshot.map(|(_, bytes)| bytes))
+            .ok_or_else(|| ApiError::not_found("the archive has no such snapshot"))
     })
     .await
 }
@@ -106,7 +106,7 @@ pub async fn get_archived_part(
     scope: RequestScope,
     Path((height, index)): Path<(u64, u32)>,
 ) -> ApiResult<Response> {
-    read_archive(scope, move |archive| {
+    read_archive(scope, move |_, archive| {
         Ok(archive.read_snapshot_object(height, Some(index))?)
     })
     .await
@@ -114,13 +114,15 @@ pub async fn get_archived_part(
 
 async fn read_archive(
     scope: RequestScope,
-    read: impl FnOnce(&Archive) -> ApiResult<bytes::Bytes> + Send + 'static,
+    read: impl FnOnce(&HistoryStore, &Archive) -> ApiResult<bytes::Bytes> + Send + 'static,
 ) -> ApiResult<Response> {
     scope.check_admin_access()?;
     let read = |scope: &RequestScope| {
-        let archive = scope.context.services.history.get_archive();
-        let archive = archive.ok_or_else(|| ApiError::not_found("this node has no archive"))?;
-        Ok(Payload::new(OCTET_STREAM, read(archive)?))
+        let history = &scope.context.services.history;
+        let archive = history
+            .get_archive()
+            .ok_or_else(|| ApiError::not_found("this node has no archive"))?;
+        Ok(Payload::new(OCTET_STREAM, read(history, archive)?))
     };
     scope.read_stored_payload(true, read).await
 }

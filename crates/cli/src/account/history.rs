@@ -1,39 +1,48 @@
-//! `account history`: an account's transactions, or their totals.
+//! `account history`: the transactions of an account or a topic, or an account's totals.
 
 use std::collections::BTreeMap;
 
+use anyhow::Context;
 use meterchain_client::{AccountTotals, ActionTotal};
 use meterchain_types::{Name, SLOT_DURATION_US};
 use serde_json::Value;
 
+use crate::history_range::{check_range_start, encode_query, wait_for_range_end};
 use crate::options::{Network, NetworkOptions};
 use crate::output::{Output, format_table};
 use crate::time::{PastTime, format_slot_time};
 
 #[derive(clap::Args)]
 pub struct HistoryOptions {
-    /// The account
-    name: Name,
+    /// The account that sent or sponsored the transactions
+    #[arg(required_unless_present = "topic")]
+    name: Option<Name>,
     /// The number of transactions on a page
     #[arg(long, value_name = "N", default_value_t = 20, value_parser = clap::value_parser!(u16).range(1..=1_000))]
     limit: u16,
     /// Continues after the page that returned this cursor
     #[arg(long)]
     cursor: Option<String>,
-    /// Only blocks from this time on: a UTC time or date, or an age such as 2h
+    /// Only blocks from this time on: a time, a date in UTC, or an age such as 2h
     #[arg(long, value_name = "TIME")]
     from: Option<PastTime>,
     /// Only blocks before this time
     #[arg(long, value_name = "TIME")]
     to: Option<PastTime>,
-    /// Only transactions that call this contract
+    /// Only transactions with an event that has this value in a topic field, such as a player's name
+    #[arg(long, value_name = "VALUE")]
+    topic: Option<String>,
+    /// Only events with this name
+    #[arg(long, value_name = "NAME", requires = "topic")]
+    event: Option<Name>,
+    /// Only transactions that call this contract, or with --topic in which it emits the event
     #[arg(long)]
     contract: Option<Name>,
     /// Only transactions that call this action
     #[arg(long)]
     action: Option<Name>,
     /// Adds up all matching transactions by action, instead of listing a page
-    #[arg(long, conflicts_with_all = ["limit", "cursor"])]
+    #[arg(long, requires = "name", conflicts_with_all = ["limit", "cursor"])]
     totals: bool,
     #[command(flatten)]
     network: NetworkOptions,
@@ -50,21 +59,24 @@ impl HistoryOptions {
             ("to_time_us", self.to.map(format_time)),
             ("contract", self.contract.map(|name| name.to_string())),
             ("action", self.action.map(|name| name.to_string())),
+            ("topic", self.topic),
+            ("event", self.event.map(|name| name.to_string())),
         ];
         let create_query = |limit: Option<usize>, cursor: Option<String>| {
             let paging = [
                 ("limit", limit.map(|limit| limit.to_string())),
                 ("cursor", cursor),
             ];
-            let pairs = paging.iter().chain(&filters);
-            form_urlencoded::Serializer::new(String::new())
-                .extend_pairs(pairs.filter_map(|(name, value)| Some((name, value.as_ref()?))))
-                .finish()
+            encode_query(paging.iter().chain(&filters))
         };
-        if self.totals {
+        if let Some(name) = self.name.filter(|_| self.totals) {
+            if let Some(time) = self.to {
+                wait_for_range_end(&network, time.resolve_slot(current_slot)).await?;
+            }
             return print_totals(
                 &network,
-                self.name,
+                name,
+                self.from.map(|time| time.resolve_slot(current_slot)),
                 |cursor| create_query(None, cursor),
                 output,
             )
@@ -75,7 +87,11 @@ impl HistoryOptions {
         let (mut receipts, mut cursor) = (Vec::new(), self.cursor);
         let mut page = loop {
             let query = create_query(Some(usize::from(self.limit) - receipts.len()), cursor);
-            let mut page = match network.client.get_history_page(self.name, &query).await {
+            let path = match self.name {
+                Some(name) => format!("/v1/accounts/{name}/history?{query}"),
+                None => format!("/v1/history?{query}"),
+            };
+            let mut page = match network.client.get_history_page(&path).await {
                 Ok(page) => page,
                 Err(error) if receipts.is_empty() => return Err(error.into()),
                 Err(error) => anyhow::bail!(
@@ -97,8 +113,10 @@ impl HistoryOptions {
             [
                 "TIME",
                 "HEIGHT",
+                "SENDER",
                 "ACTION",
                 "RESULT",
+                "PAYER",
                 "CHARGED US",
                 "USED US AFTER",
                 "ID",
@@ -126,13 +144,15 @@ fn describe_history_start(first_height: u64) -> String {
 async fn print_totals(
     network: &Network,
     name: Name,
+    start_slot: Option<u64>,
     create_query: impl Fn(Option<String>) -> String,
     output: Output,
 ) -> anyhow::Result<()> {
     let (mut totals, mut cursor, mut height) = (BTreeMap::<_, ActionTotal>::new(), None, None);
     let mut result = loop {
         let path = format!("/v1/accounts/{name}/totals?{}", create_query(cursor));
-        let mut page: AccountTotals = network.client.get_json(&path).await?;
+        let mut page: AccountTotals = (network.client.request_with_retries(|node| node.get_json(&path)).await)
+            .context("the totals are incomplete; add a node with earlier blocks to --url, or pass a later --from")?;
         page.height = *height.get_or_insert(page.height);
         for total in page.totals.drain(..) {
             (totals.entry((total.contract, total.action)))
@@ -144,6 +164,8 @@ async fn print_totals(
             break page;
         }
     };
+    // A node of release 0.2.0 returns incomplete totals instead of failing.
+    check_range_start(network, result.first_height, start_slot).await?;
     result.totals = totals.into_values().collect();
     let rows = result.totals.iter().map(|total| {
         [
@@ -151,21 +173,42 @@ async fn print_totals(
             total.executed_count.to_string(),
             total.failed_count.to_string(),
             total.rejected_count.to_string(),
+            total.failed_call_count.to_string(),
             total.charged_us.to_string(),
+            total.sponsored_us.to_string(),
         ]
     });
     let text = format_table(
-        ["ACTION", "EXECUTED", "FAILED", "REJECTED", "CHARGED US"],
+        [
+            "ACTION",
+            "EXECUTED",
+            "FAILED",
+            "REJECTED",
+            "FAILED CALLS",
+            "CHARGED US",
+            "SPONSORED US",
+        ],
         rows,
-    ) + &describe_history_start(result.first_height);
+    );
     output.print_result(&network.mark_staleness(serde_json::to_value(result)?), text)
 }
 
-fn format_history_row(receipt: &Value) -> [String; 7] {
+fn format_history_row(receipt: &Value) -> [String; 9] {
     let get_field = |name: &str| match &receipt[name] {
         Value::Null => "-".to_owned(),
         Value::String(text) => text.clone(),
         value => value.to_string(),
+    };
+    let select_field = |name, fallback| {
+        get_field(if receipt[name].is_null() {
+            fallback
+        } else {
+            name
+        })
+    };
+    let result = match receipt["failed_calls"].as_array().map_or(0, Vec::len) {
+        0 => select_field("error_code", "outcome"),
+        count => format!("{}, failed calls: {count}", get_field("outcome")),
     };
     [
         receipt["slot"]
@@ -173,12 +216,10 @@ fn format_history_row(receipt: &Value) -> [String; 7] {
             .map(format_slot_time)
             .unwrap_or_default(),
         get_field("height"),
+        get_field("sender"),
         format!("{}.{}", get_field("contract"), get_field("action")),
-        get_field(if receipt["error_code"].is_null() {
-            "outcome"
-        } else {
-            "error_code"
-        }),
+        result,
+        select_field("sponsor", "sender"),
         get_field("charged_us"),
         get_field("used_us_after"),
         get_field("id"),

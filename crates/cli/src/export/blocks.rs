@@ -4,15 +4,22 @@ use std::ops::Range;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
+use meterchain_client::NodeClient;
 use meterchain_types::{Name, get_block_time_us};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::spool::ColumnType::{self, Text, Time, Unsigned};
 use super::spool::{Column, Spool};
+use crate::history_range::{
+    check_range_start, download_block, download_slot, encode_query, find_first_height,
+    wait_for_range_end,
+};
 use crate::options::Network;
 use crate::time::PastTime;
 
 const PREFETCHED_BLOCK_COUNT: usize = 8;
+/// A search by topic lists the newest first, so the matches of this many blocks are held in memory.
+const SEARCHED_BLOCK_COUNT: u64 = 256;
 
 const RECEIPT_COLUMNS: &[(&str, ColumnType)] = &[
     ("height", Unsigned),
@@ -28,6 +35,8 @@ const RECEIPT_COLUMNS: &[(&str, ColumnType)] = &[
     ("fuel", Unsigned),
     ("args", Text),
     ("return_value", Text),
+    ("sponsor", Text),
+    ("failed_call_count", Unsigned),
 ];
 
 const EVENT_COLUMNS: &[(&str, ColumnType)] = &[
@@ -38,6 +47,7 @@ const EVENT_COLUMNS: &[(&str, ColumnType)] = &[
     ("contract", Text),
     ("name", Text),
     ("data", Text),
+    ("sponsor", Text),
 ];
 
 #[derive(Clone, Copy)]
@@ -48,13 +58,13 @@ pub enum Subject {
 
 #[derive(clap::Args, serde::Serialize)]
 pub struct BlockSelection {
-    /// The first height [default: the oldest that the node has]
+    /// The first height [default: 0]
     #[arg(long, value_name = "HEIGHT", conflicts_with = "from")]
     from_height: Option<u64>,
     /// The last height [default: the final height]
     #[arg(long, value_name = "HEIGHT", conflicts_with = "to")]
     to_height: Option<u64>,
-    /// Only blocks from this time on: a UTC time or date, or an age such as 2h
+    /// Only blocks from this time on: a time, a date in UTC, or an age such as 2h
     #[arg(long, value_name = "TIME")]
     from: Option<PastTime>,
     /// Only blocks before this time
@@ -63,12 +73,21 @@ pub struct BlockSelection {
     /// Only the transactions of this account
     #[arg(long, value_name = "ACCOUNT")]
     sender: Option<Name>,
-    /// Only transactions that call this contract, or events that it emits
+    /// Only transactions that call this contract; for events and with --topic, the contract that emits
     #[arg(long)]
     contract: Option<Name>,
     /// Only transactions that call this action, or their events
     #[arg(long)]
     action: Option<Name>,
+    /// Only the transactions that name this sponsor
+    #[arg(long, value_name = "ACCOUNT")]
+    sponsor: Option<Name>,
+    /// Only events that have this value in a topic field, or their transactions
+    #[arg(long, value_name = "VALUE")]
+    topic: Option<String>,
+    /// Only events with this name, or their transactions
+    #[arg(long, value_name = "NAME", requires = "topic")]
+    event: Option<Name>,
 }
 
 impl BlockSelection {
@@ -92,97 +111,160 @@ impl BlockSelection {
             Some(heights) => heights,
             None => self.resolve_heights(network).await?,
         };
-        let mut blocks = stream::iter(heights.clone())
-            .map(|height| download_block(network, height, "full"))
-            .buffered(PREFETCHED_BLOCK_COUNT);
-        while let Some(block) = blocks.next().await {
-            let (block, mut rows) = (block?, Vec::new());
-            let time_us = Value::from(block["slot"].as_u64().and_then(get_block_time_us));
-            for receipt in block["transactions"]
-                .as_array()
-                .context("a block has no receipts")?
-            {
-                let items = match subject {
-                    Subject::Receipts => std::slice::from_ref(receipt),
-                    Subject::Events => receipt["events"].as_array().map_or(&[][..], Vec::as_slice),
-                };
-                for item in items.iter().filter(|item| self.matches(receipt, item)) {
-                    rows.push(Vec::from_iter(columns.iter().map(|(name, _)| {
-                        match *name {
-                            "time" => time_us.clone(),
-                            "height" | "id" | "sender" => receipt[name].clone(),
-                            // Bytes that do not match the ABI are in hex.
-                            name => item
-                                .get(format!("{name}_hex"))
-                                .unwrap_or(&item[name])
-                                .clone(),
-                        }
-                    })));
-                }
+        let step = (self.topic.as_ref()).map_or(1, |_| SEARCHED_BLOCK_COUNT);
+        let end_height = heights.end;
+        let mut batches = stream::iter(heights.clone().step_by(step as usize))
+            .map(|height| self.download_receipts(network, height..end_height.min(height + step)))
+            .buffered(if step == 1 { PREFETCHED_BLOCK_COUNT } else { 1 });
+        while let Some(receipts) = batches.next().await {
+            let mut rows = Vec::new();
+            for receipt in &receipts? {
+                let items = self.select_items(subject, receipt);
+                rows.extend(items.iter().map(|item| create_row(columns, receipt, item)));
             }
-            heights.start += 1;
+            heights.start = end_height.min(heights.start + step);
             spool.append_rows(rows, &heights)?;
         }
         spool.save_progress()
     }
 
-    fn matches(&self, receipt: &Value, item: &Value) -> bool {
-        [
-            (self.sender, &receipt["sender"]),
-            (self.contract, &item["contract"]),
-            (self.action, &receipt["action"]),
-        ]
-        .iter()
-        .all(|(expected, actual)| expected.is_none_or(|name| **actual == name.as_str()))
+    /// Returns the receipts of one block, or with a topic those of `heights` that have it.
+    async fn download_receipts(
+        &self,
+        network: &Network,
+        heights: Range<u64>,
+    ) -> anyhow::Result<Vec<Value>> {
+        if self.topic.is_none() {
+            let mut block = download_block(network, heights.start, "full").await?;
+            return Ok(serde_json::from_value(block["transactions"].take())?);
+        }
+        let time_us = get_block_time_us(download_slot(network, heights.start).await?);
+        let filters = [
+            ("topic", self.topic.clone()),
+            ("event", self.event.map(|name| name.to_string())),
+            ("contract", self.contract.map(|name| name.to_string())),
+            ("action", self.action.map(|name| name.to_string())),
+            ("from_time_us", time_us.map(|time_us| time_us.to_string())),
+        ];
+        let (mut receipts, mut cursor) = (Vec::new(), Some(format!("{}-0", heights.end)));
+        while cursor.is_some() {
+            let paging = [("limit", Some("1000".to_owned())), ("cursor", cursor)];
+            let path = format!(
+                "/v1/history?{}",
+                encode_query(filters.iter().chain(&paging))
+            );
+            let get_complete_page = async |node: &NodeClient| {
+                let page: Value = node.get_json(&path).await?;
+                let is_complete = page["first_height"].as_u64() <= Some(heights.start)
+                    && page["height"].as_u64() >= Some(heights.end - 1);
+                (is_complete.then_some(page))
+                    .ok_or_else(|| node.create_response_error("it lacks some of those blocks"))
+            };
+            let mut page = (network
+                .client
+                .request_with_retries(&get_complete_page)
+                .await)
+                .with_context(|| {
+                    format!("no node searches the heights {heights:?}; the same command resumes")
+                })?;
+            receipts.extend(serde_json::from_value::<Vec<Value>>(
+                page["transactions"].take(),
+            )?);
+            cursor = page["next_cursor"].as_str().map(str::to_owned);
+        }
+        receipts.reverse();
+        Ok(receipts)
+    }
+
+    /// Returns the selected events of `receipt`, or itself and its calls after a draw.
+    fn select_items<'a>(&self, subject: Subject, receipt: &'a Value) -> Vec<&'a Value> {
+        let is_equal = |expected: Option<Name>, actual: &Value| {
+            expected.is_none_or(|name| *actual == name.as_str())
+        };
+        if !is_equal(self.sender, &receipt["sender"])
+            || !is_equal(self.sponsor, &receipt["sponsor"])
+        {
+            return Vec::new();
+        }
+        let list_field = |name: &str| receipt[name].as_array().into_iter().flatten();
+        let has_action = |item: &Value| is_equal(self.action, &item["action"]);
+        let has_contract = |item: &Value| is_equal(self.contract, &item["contract"]);
+        match (subject, &self.topic) {
+            (Subject::Receipts, Some(_)) => {
+                Vec::from_iter([receipt].into_iter().chain(list_field("calls")))
+            }
+            (Subject::Receipts, None) => ([receipt].into_iter().chain(list_field("calls")))
+                .filter(|item| has_contract(item) && has_action(item))
+                .collect(),
+            (Subject::Events, Some(_)) => list_field("matching_event_indexes")
+                .filter_map(|index| receipt["events"].get(index.as_u64()? as usize))
+                .collect(),
+            (Subject::Events, None) => list_field("events")
+                .filter(|event| has_contract(event) && has_action(receipt))
+                .collect(),
+        }
     }
 
     async fn resolve_heights(&self, network: &Network) -> anyhow::Result<Range<u64>> {
-        let status = network.select_node().await?;
-        let (stored, current_slot) = (
-            status.first_height..status.final_height + 1,
-            network.client.get_current_slot(),
+        let current_slot = network.client.get_current_slot();
+        let [start_slot, end_slot] =
+            [self.from, self.to].map(|time| time.map(|time| time.resolve_slot(current_slot)));
+        // An open range ends at the final block, so its start must not be after that.
+        let status = wait_for_range_end(network, end_slot.or(start_slot).unwrap_or(0)).await?;
+        ensure!(
+            status.ready || end_slot.or(self.to_height).is_some(),
+            "no node is up to date, so the blocks after height {0} may be missing; pass --to-height {0} to end there",
+            status.final_height
         );
-        let mut heights = self.from_height.unwrap_or(stored.start)
-            ..self
-                .to_height
-                .map_or(stored.end, |height| height.saturating_add(1));
-        if let Some(time) = self.from {
-            heights.start =
-                find_height(network, stored.clone(), time.resolve_slot(current_slot)).await?;
+        let stored = find_first_height(network, &status).await..status.final_height + 1;
+        // Each block has its own slot, so no earlier block needs to be read.
+        let find_by_slot = |slot: u64| {
+            let block_count = status.final_slot.saturating_sub(slot);
+            let min_height = stored
+                .start
+                .max(status.final_height.saturating_sub(block_count));
+            find_height(network, min_height..stored.end, slot)
+        };
+        let mut heights = self.from_height.unwrap_or(0)
+            ..(self.to_height).map_or(stored.end, |height| height.saturating_add(1));
+        if let Some(slot) = end_slot {
+            heights.end = find_by_slot(slot).await?;
         }
-        if let Some(time) = self.to {
-            heights.end =
-                find_height(network, stored.clone(), time.resolve_slot(current_slot)).await?;
+        if let Some(slot) = start_slot {
+            heights.start = find_by_slot(slot).await?;
+        }
+        if heights.start < stored.start || (start_slot.is_some() && heights.start == stored.start) {
+            check_range_start(network, stored.start, start_slot).await?;
         }
         ensure!(
             heights.start <= heights.end && heights.end <= stored.end,
             "expected a range that starts before its end and ends by the final height {}, got heights {heights:?}",
             status.final_height
         );
-        if self.from_height.is_none() && heights.start == stored.start && stored.start > 0 {
-            tracing::warn!(
-                "the node's history starts at height {}; earlier blocks are left out",
-                stored.start
-            );
-        }
         Ok(heights)
     }
 }
 
-async fn download_block(network: &Network, height: u64, detail: &str) -> anyhow::Result<Value> {
-    let path = format!("/v1/blocks/{height}?receipts={detail}");
-    (network
-        .client
-        .request_with_retries(|node| node.get_json(&path))
-        .await)
-        .with_context(|| format!("no node provides block {height}; the same command resumes"))
+/// Returns the row of `item`, which is `receipt`, one of its calls after a draw or one of its events.
+fn create_row(columns: &[(&str, ColumnType)], receipt: &Value, item: &Value) -> Vec<Value> {
+    let get_cell = |name: &str| match name {
+        "time" => receipt["slot"].as_u64().and_then(get_block_time_us).into(),
+        "height" | "sender" | "sponsor" => receipt[name].clone(),
+        "id" => item.get(name).unwrap_or(&receipt[name]).clone(),
+        "failed_call_count" => item["failed_calls"].as_array().map_or(0, Vec::len).into(),
+        // The transaction pays for its calls.
+        "cpu_us" | "charged_us" => item.get(name).cloned().unwrap_or(json!(0)),
+        // Bytes that do not match the ABI are in hex.
+        _ => (item.get(format!("{name}_hex")).unwrap_or(&item[name])).clone(),
+    };
+    Vec::from_iter(columns.iter().map(|(name, _)| get_cell(name)))
 }
 
 /// Returns the first of `heights` whose block has at least `slot`, or their end.
 async fn find_height(network: &Network, mut heights: Range<u64>, slot: u64) -> anyhow::Result<u64> {
     while !heights.is_empty() {
         let middle = heights.start.midpoint(heights.end);
-        match download_block(network, middle, "none").await?["slot"].as_u64() >= Some(slot) {
+        match download_slot(network, middle).await? >= slot {
             true => heights.end = middle,
             false => heights.start = middle + 1,
         }

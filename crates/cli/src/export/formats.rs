@@ -1,6 +1,7 @@
 //! Converts downloaded rows to CSV or Parquet.
 
 use std::fs::File;
+use std::io::{BufWriter, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -67,31 +68,43 @@ fn protect_text(text: String) -> String {
     }
 }
 
+/// Returns `text` as a cell. Quotes tell it from a null, and keep a semicolon from starting a cell
+/// where that is the separator. PostgreSQL cannot store the character U+0000.
+fn quote_text(text: String) -> String {
+    let text = protect_text(text.replace('\0', "\u{fffd}"));
+    format!("\"{}\"", text.replace('"', "\"\""))
+}
+
+fn format_cell(column_type: ColumnType, value: &Value) -> String {
+    match (column_type, value.as_u64()) {
+        (ColumnType::Time, Some(time_us)) => {
+            let time = SystemTime::UNIX_EPOCH + Duration::from_micros(time_us);
+            humantime::format_rfc3339_millis(time).to_string()
+        }
+        _ => match format_text(value) {
+            None => String::new(),
+            Some(text) if value.is_number() || value.is_boolean() => text,
+            // After an upgrade of the contract, a cell can have another type than its column.
+            Some(text) if column_type != ColumnType::Text && is_integer(&text) => text,
+            Some(text) => quote_text(text),
+        },
+    }
+}
+
+fn is_integer(text: &str) -> bool {
+    text.parse::<i128>().is_ok() || text.parse::<u128>().is_ok()
+}
+
 fn write_csv(spool: &Spool, file: &File) -> anyhow::Result<usize> {
-    // Quotes keep a semicolon from starting a cell where it is the separator.
-    let mut writer = csv::WriterBuilder::new()
-        .quote_style(csv::QuoteStyle::NonNumeric)
-        .from_writer(file);
-    let columns = spool.get_columns();
-    writer.write_record(
-        columns
-            .iter()
-            .map(|column| protect_text(column.name.clone())),
-    )?;
+    // The writer of the `csv` crate cannot quote an empty text and leave a null bare.
+    let (mut writer, columns) = (BufWriter::new(file), spool.get_columns());
+    let names = columns.iter().map(|column| quote_text(column.name.clone()));
+    writeln!(writer, "{}", Vec::from_iter(names).join(","))?;
     let mut row_count = 0;
     for row in spool.read_rows()? {
-        let format_cell =
-            |(column, value): (&Column, &Value)| match (column.column_type, value.as_u64()) {
-                (ColumnType::Time, Some(time_us)) => {
-                    let time = SystemTime::UNIX_EPOCH + Duration::from_micros(time_us);
-                    humantime::format_rfc3339_millis(time).to_string()
-                }
-                (ColumnType::Text, _) if !value.is_number() => {
-                    format_text(value).map(protect_text).unwrap_or_default()
-                }
-                _ => format_text(value).unwrap_or_default(),
-            };
-        writer.write_record(columns.iter().zip(&row?).map(format_cell))?;
+        let cells = (columns.iter().zip(row?))
+            .map(|(column, value)| format_cell(column.column_type, &value));
+        writeln!(writer, "{}", Vec::from_iter(cells).join(","))?;
         row_count += 1;
     }
     writer.flush()?;
@@ -105,7 +118,9 @@ fn write_parquet(spool: &Spool, file: &File) -> anyhow::Result<usize> {
             ColumnType::Signed => (PhysicalType::INT64, ConvertedType::INT_64),
             ColumnType::Time => (PhysicalType::INT64, ConvertedType::TIMESTAMP_MICROS),
             ColumnType::Boolean => (PhysicalType::BOOLEAN, ConvertedType::NONE),
-            ColumnType::Text => (PhysicalType::BYTE_ARRAY, ConvertedType::UTF8),
+            ColumnType::Text | ColumnType::WideInteger => {
+                (PhysicalType::BYTE_ARRAY, ConvertedType::UTF8)
+            }
         };
         Type::primitive_type_builder(&column.name, physical_type)
             .with_repetition(Repetition::OPTIONAL)
@@ -129,7 +144,7 @@ fn write_parquet(spool: &Spool, file: &File) -> anyhow::Result<usize> {
             let cells = group.iter().map(|row| &row[index]);
             match column.column_type {
                 ColumnType::Boolean => write_column::<BoolType>(writer, cells.map(Value::as_bool)),
-                ColumnType::Text => write_column::<ByteArrayType>(
+                ColumnType::Text | ColumnType::WideInteger => write_column::<ByteArrayType>(
                     writer,
                     cells.map(|value| Some(format_text(value)?.into_bytes().into())),
                 ),
@@ -163,6 +178,23 @@ fn write_column<T: DataType>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn cells_tell_numbers_nulls_and_text_apart() {
+        let max = u128::MAX.to_string();
+        for (column_type, value, expected) in [
+            (ColumnType::WideInteger, Value::from(&*max), &*max),
+            (ColumnType::WideInteger, "-5".into(), "-5"),
+            (ColumnType::Unsigned, Value::Null, ""),
+            (ColumnType::Unsigned, "=1".into(), "\"'=1\""),
+            (ColumnType::Text, Value::Null, ""),
+            (ColumnType::Text, "".into(), "\"\""),
+            (ColumnType::Text, "5".into(), "\"'5\""),
+            (ColumnType::Text, "a\";\0".into(), "\"a\"\";\u{fffd}\""),
+        ] {
+            assert_eq!(format_cell(column_type, &value), expected);
+        }
+    }
 
     #[test]
     fn text_that_a_spreadsheet_would_interpret_gets_an_apostrophe() {

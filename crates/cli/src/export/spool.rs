@@ -20,6 +20,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 pub enum ColumnType {
     Unsigned,
     Signed,
+    /// An integer of more than 64 bits, which is text in Parquet.
+    WideInteger,
     Boolean,
     /// Microseconds since the Unix epoch.
     Time,
@@ -109,6 +111,17 @@ impl Spool {
         self.progress.columns = columns;
     }
 
+    /// Drops all rows and the position.
+    pub fn clear_rows(&mut self) -> anyhow::Result<()> {
+        self.progress = Progress {
+            query: self.progress.query.take(),
+            ..Progress::default()
+        };
+        self.unsaved_rows.clear();
+        self.store_progress()?;
+        Ok(self.rows.set_len(0)?)
+    }
+
     /// Adds `rows`, after which the download continues at `position`.
     pub fn append_rows(
         &mut self,
@@ -136,6 +149,10 @@ impl Spool {
         self.rows.write_all(&frame)?;
         self.rows.sync_data()?;
         self.progress.byte_count += frame.len() as u64;
+        self.store_progress()
+    }
+
+    fn store_progress(&mut self) -> anyhow::Result<()> {
         let mut temporary = tempfile::NamedTempFile::new_in(&self.directory)?;
         temporary.write_all(&serde_json::to_vec(&self.progress)?)?;
         temporary.as_file().sync_data()?;

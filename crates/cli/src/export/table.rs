@@ -2,6 +2,7 @@
 
 use anyhow::Context;
 use meterchain_abi::Type;
+use meterchain_client::ClientError;
 use meterchain_types::Name;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -41,13 +42,30 @@ fn get_column_type(value_type: &Type) -> ColumnType {
         Type::Bool => ColumnType::Boolean,
         Type::U8 | Type::U16 | Type::U32 | Type::U64 => ColumnType::Unsigned,
         Type::I8 | Type::I16 | Type::I32 | Type::I64 => ColumnType::Signed,
+        Type::U128 | Type::I128 => ColumnType::WideInteger,
         Type::Option(inner) => get_column_type(inner),
         _ => ColumnType::Text,
     }
 }
 
+fn is_state_unavailable(error: &ClientError) -> bool {
+    error.code() == Some("state_unavailable")
+}
+
 impl TableSelection {
+    /// Starts again at the latest height, once, if no node keeps the height of the rows so far.
     pub async fn download_rows(&self, network: &Network, spool: &mut Spool) -> anyhow::Result<()> {
+        match self.download_pages(network, spool).await {
+            Err(error) if error.downcast_ref().is_some_and(is_state_unavailable) => {
+                tracing::warn!("no node keeps the export's height any longer, so it starts again");
+                spool.clear_rows()?;
+                self.download_pages(network, spool).await
+            }
+            result => result,
+        }
+    }
+
+    async fn download_pages(&self, network: &Network, spool: &mut Spool) -> anyhow::Result<()> {
         let abi = network.get_abi(self.contract).await?;
         let table = abi.get_table(&self.table)?;
         // Each column's name is the path of its value in a row of the API.
@@ -99,7 +117,7 @@ impl TableSelection {
                 }
             }
             let page: Page = (network.client.request_with_retries(|node| node.get_json(&path)).await)
-                .context("cannot read the next rows; the same command resumes within ten minutes of the export's start, and an export with --allow-mixed-heights at any time")?;
+                .context("cannot read the next rows; the same command resumes, and a table that takes more than ten minutes needs --allow-mixed-heights")?;
             let rows = page.rows.into_iter().map(|mut row| {
                 row["height"] = page.position.height.into();
                 Vec::from_iter(

@@ -215,6 +215,58 @@ fn an_s3_archive_keeps_history_available_and_never_stalls_the_node() {
 }
 
 #[test]
+fn a_recovery_below_the_archive_leaves_one_history() {
+    let workspace = Workspace::new();
+    workspace.run_json(
+        "devnet backfill --dir net --producers 1 --followers 1 --accounts 20 --worker-threads 2 --blocks 250",
+    );
+    let devnet = TestDevnet::from_workspace(workspace);
+    std::fs::create_dir(devnet.get_path("archive")).unwrap();
+    for name in ["p0", "f0"] {
+        devnet.edit_config(name, |config| {
+            config.archive = Some(ArchiveConfig {
+                directory: Some(devnet.get_path("archive")),
+                read_only: name == "f0",
+                snapshot_interval_blocks: 2.try_into().ok(),
+                ..ArchiveConfig::default()
+            });
+        });
+    }
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 262);
+    let is_archived = || read_metric(&devnet, "unarchived_blocks") < 100.0;
+    wait_until("the archive has two packs", is_archived);
+    let abandoned = devnet.get_json("p0", "/v1/blocks/255");
+    devnet.run_json("blocks export --devnet net --to-height 245 --output backup.blocks");
+
+    devnet.wipe_node("p0");
+    devnet.run_json("blocks import --config net/nodes/p0/config.toml backup.blocks");
+    let result = devnet.run_json("chain resume --config net/nodes/p0/config.toml --height 245");
+    assert!(result["abandoned_block_count"].as_u64() >= Some(10));
+    let import = "blocks import --config net/nodes/f0/config.toml --from-archive";
+    assert_eq!(devnet.run_json(import)["final_height"], 245);
+
+    // The abandoned snapshots now have heights that the new pack holds.
+    devnet.edit_config("p0", |config| {
+        config.archive.as_mut().unwrap().snapshot_interval_blocks = None;
+    });
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 257);
+    wait_until("the archive has the new pack", is_archived);
+    let block = devnet.get_json("p0", "/v1/blocks/255");
+    assert_ne!(block["id"], abandoned["id"]);
+    devnet.wipe_node("f0");
+    devnet.run_verb("start f0");
+    devnet.wait_for_height("f0", 260);
+    assert_eq!(devnet.get_json("f0", "/v1/blocks/255"), block);
+    let log = devnet.read_file("net/nodes/f0/node.log");
+    assert!(log.contains("it is of an abandoned branch"), "{log}");
+    let node = NodeClient::new(&devnet.get_url("p0")).unwrap();
+    let snapshot = RUNTIME.block_on(node.get_bytes("/v1/archive/snapshots"));
+    assert_eq!(snapshot.unwrap_err().code(), Some("not_found"));
+}
+
+#[test]
 fn an_s3_archive_needs_an_explicit_endpoint_and_credentials() {
     let workspace = Workspace::new();
     workspace.write_file("credentials", CREDENTIALS);
@@ -227,6 +279,19 @@ fn an_s3_archive_needs_an_explicit_endpoint_and_credentials() {
     let open_archive =
         |config: &ArchiveConfig| config.open_archive(meterchain_types::Hash::ZERO).map(drop);
     open_archive(&complete).unwrap();
+    for (bucket, is_valid) in [("s3://history/", true), ("history/old", false), ("", false)] {
+        let config = ArchiveConfig {
+            bucket: Some(bucket.to_owned()),
+            ..complete.clone()
+        };
+        assert_eq!(open_archive(&config).is_ok(), is_valid, "{bucket}");
+    }
+    let with_password = ArchiveConfig {
+        endpoint: Some("http://user:secret@127.0.0.1:1".to_owned()),
+        ..complete.clone()
+    };
+    let message = open_archive(&with_password).unwrap_err().to_string();
+    assert!(!message.contains("secret"), "{message}");
     let (mut without_endpoint, mut without_credentials) = (complete.clone(), complete);
     (
         without_endpoint.endpoint,

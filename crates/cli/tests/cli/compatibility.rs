@@ -107,6 +107,7 @@ fn archived_packs_serve_the_receipts_that_the_release_returned() {
             ..ArchiveConfig::default()
         });
     });
+    devnet.edit_config("p0", |config| config.archive = None);
     devnet.run_verb("start p0 f0");
     let results = Vec::from_iter(
         devnet
@@ -121,6 +122,22 @@ fn archived_packs_serve_the_receipts_that_the_release_returned() {
         for expected in &results {
             let path = format!("/v1/transactions/{}", expected["id"].as_str().unwrap());
             assert_contains(&devnet.get_json(name, &path), expected);
+        }
+        // The release indexed no sponsors.
+        let paid_us: u64 = (results.iter().map(|result| &result["receipt"]))
+            .filter(|receipt| receipt["sponsor"] == "market")
+            .map(|receipt| receipt["charged_us"].as_u64().unwrap())
+            .sum();
+        for (account, expected) in [("market", [10, paid_us, 0]), ("player0", [10, 0, paid_us])] {
+            let url = devnet.get_url(name);
+            let totals = devnet.run_json(&format!(
+                "account history {account} --contract market --totals --url {url}"
+            ));
+            let get_field = |name| totals["totals"][0][name].as_u64().unwrap();
+            assert_eq!(
+                ["executed_count", "charged_us", "sponsored_us"].map(get_field),
+                expected
+            );
         }
     }
     let log = devnet.read_file("net/nodes/f0/node.log");

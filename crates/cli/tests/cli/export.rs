@@ -7,7 +7,7 @@ use parquet::record::{Row, RowAccessor};
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::support::{TestDevnet, Workspace, create_request};
+use crate::support::{TestDevnet, Workspace, create_request, get_json};
 
 fn read_csv(devnet: &TestDevnet, name: &str) -> Vec<Vec<String>> {
     let mut builder = csv::ReaderBuilder::new();
@@ -98,6 +98,20 @@ fn exports_match_the_api_and_resume_after_sigkill() {
         export_rows("events --contract other --output none.parquet"),
         0
     );
+    let events = read_csv(&devnet, "events.csv");
+    let winner = &events[1][3];
+    let expected = Vec::from_iter(events.iter().filter(|row| row[3] == *winner).cloned());
+    export_rows(&format!("events --topic {winner} --output topic.csv"));
+    assert_eq!(read_csv(&devnet, "topic.csv")[1..], expected);
+    let history = devnet.run_json(&format!("account history --topic {winner} --devnet net"));
+    let ids = (history["transactions"].as_array().unwrap().iter()).map(|entry| &entry["id"]);
+    assert!(ids.rev().eq(expected.iter().map(|row| &row[2])));
+    assert_eq!(
+        export_rows(&format!(
+            "events --topic {winner} --event other --output other.csv"
+        )),
+        0
+    );
 
     let (sender, from, to) = (&rows[2_001][3], &rows[1_001][1], &rows[3_001][1]);
     let is_selected = |row: &&Vec<String>| row[3] == *sender && (from..to).contains(&&row[1]);
@@ -143,4 +157,101 @@ fn exports_match_the_api_and_resume_after_sigkill() {
         read_csv(&devnet, "players.csv")[0][..3],
         ["height", "key", "value.score"]
     );
+}
+
+#[test]
+fn exports_and_totals_are_complete_or_fail() {
+    let workspace = Workspace::new();
+    workspace.run_json(
+        "devnet backfill --dir net --producers 1 --followers 1 --accounts 10 --worker-threads 2 --blocks 300",
+    );
+    let devnet = TestDevnet::from_workspace(workspace);
+    devnet.edit_config("f0", |config| {
+        config.storage.snapshot_sync_min_height = Some(10)
+    });
+    for name in ["p0", "f0"] {
+        devnet.run_verb(&format!("start {name}"));
+        devnet.wait_for_height(name, 301);
+    }
+    let [complete, pruned] = ["p0", "f0"].map(|name| devnet.get_url(name));
+    let first_height = devnet.get_json("f0", "/v1/status")["first_height"].take();
+    assert!(first_height.as_u64() >= Some(300));
+
+    for (index, range) in ["", "--from 1h", "--from 1h --to 0s"].iter().enumerate() {
+        let export = format!("export receipts --action roll {range} --output {index}.csv");
+        let totals = format!("account history player0 --action roll --totals {range}");
+        for command in [&export, &totals] {
+            (devnet.run_command(&format!("{command} --url {pruned}")))
+                .expect_failure(&format!("height {first_height}"));
+        }
+        let result = devnet.run_json(&format!("{export} --url {pruned},{complete}"));
+        assert_eq!(result["row_count"], 300);
+        let rows = read_csv(&devnet, &format!("{index}.csv"));
+        let result = devnet.run_json(&format!("{totals} --url {pruned},{complete}"));
+        assert_eq!(
+            result["totals"][0]["executed_count"],
+            rows.iter().filter(|row| row[3] == "player0").count()
+        );
+    }
+    for command in [
+        "export receipts --output future.csv",
+        "account history player0 --totals",
+    ] {
+        (devnet.run_command(&format!(
+            "{command} --to 2127-01-01T00:00:00+02:00 --url {complete}"
+        )))
+        .expect_failure("are not final yet");
+    }
+    let path = format!("/v1/accounts/player0/totals?to_time_us={}", u64::MAX);
+    assert!(get_json(&complete, &path).unwrap_err().is_transient());
+
+    // A sponsor that has ended its offer still accounts for what it paid.
+    let run_json = |command: &str| devnet.run_json(&format!("{command} --url {complete}"));
+    run_json("account sponsor player1 --contract arcade --player-allowance-us 10000");
+    let receipt =
+        run_json("contract call arcade buy_chest --sender player0 --sponsor player1")["receipt"]
+            .take();
+    run_json("account end-sponsorship player1");
+    let history = run_json("account history player1 --action buy_chest");
+    assert_eq!(history["transactions"][0]["id"], receipt["id"]);
+    run_json("export receipts --sponsor player1 --from 1h --output sponsored.csv");
+    let rows = read_csv(&devnet, "sponsored.csv");
+    assert_eq!(rows.len(), 2);
+    assert_eq!([&rows[0][13], &rows[1][13]], ["sponsor", "player1"]);
+}
+
+#[test]
+fn a_table_export_starts_again_when_no_node_keeps_its_height() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 1500");
+    devnet.wait_for_height("p0", 12);
+    let export = "export table arcade balances --devnet net --output";
+    devnet.run_json(&format!("{export} expected.csv"));
+    // A follower that starts from a snapshot has no earlier state, like a node that has restarted.
+    devnet.wipe_node("f0");
+    devnet.edit_config("f0", |config| {
+        config.storage.snapshot_sync_min_height = Some(1)
+    });
+    devnet.run_verb("start f0");
+    devnet.wait_for_height("f0", 12);
+    let page = devnet.get_json("p0", "/v1/contracts/arcade/tables/balances/rows?limit=1");
+    let selection =
+        json!({ "contract": "arcade", "table": "balances", "allow_mixed_heights": false });
+    let progress = json!({
+        "query": { "chain_id": devnet.get_json("p0", "/v1/status")["chain_id"], "query": { "table": selection } },
+        "columns": [],
+        "position": { "height": 0, "next_cursor": page["next_cursor"] },
+        "byte_count": 0,
+        "row_count": 1,
+    });
+    std::fs::create_dir(devnet.get_path("actual.csv.partial")).unwrap();
+    devnet.write_file("actual.csv.partial/progress.json", progress.to_string());
+
+    let output = devnet.run_command(&format!(
+        "{export} actual.csv --url {}",
+        devnet.get_url("f0")
+    ));
+    assert!(output.expect_success().stderr.contains("starts again"));
+    let [actual, expected] = ["actual.csv", "expected.csv"]
+        .map(|name| Vec::from_iter(read_csv(&devnet, name).iter().map(|row| row[1..].to_vec())));
+    assert_eq!(actual, expected);
 }

@@ -1,6 +1,6 @@
 use meterchain_client::{Client, ClientError};
 use meterchain_platform::{SystemClock, WallClock};
-use meterchain_types::{Hash, Name, get_slot};
+use meterchain_types::{Hash, get_slot};
 use serde_json::Value;
 
 use crate::mock_node::{MockNode, Script};
@@ -77,7 +77,10 @@ async fn history_comes_from_the_node_with_the_earliest_blocks() {
             first_height,
             ..Script::default()
         };
-        let page = client.get_history_page(Name::OPERATOR, "").await.unwrap();
+        let page = client
+            .get_history_page("/v1/accounts/operator/history?")
+            .await
+            .unwrap();
         assert_eq!(page["first_height"], first_height);
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use meterchain_chain::Chain;
 use meterchain_network::SnapshotPolicy;
 use meterchain_platform::{Clocks, WorkerPool};
@@ -12,7 +12,7 @@ use meterchain_storage::snapshot::{
     Manifest, SnapshotImport, SnapshotVerifier, TrustAnchor, resume_installation,
 };
 use meterchain_storage::{HistoryStore, StateStore};
-use meterchain_types::{Genesis, SignedHeader, decode, get_slot};
+use meterchain_types::{Genesis, Hash, SignedHeader, decode, get_slot};
 use tracing::{info, warn};
 
 use crate::files::load_genesis;
@@ -21,6 +21,8 @@ use crate::{DataDirectory, NodeConfig};
 
 /// A node that is less than an hour behind starts without asking the archive.
 const MIN_LAG_SLOTS: u64 = 7_200;
+/// A chain of this age has a snapshot in its archive, unless its first upload is still running.
+const SNAPSHOT_AGE_SLOTS: u64 = 4 * MIN_LAG_SLOTS;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many snapshots are tried, from the latest on, before replaying from genesis.
 const MAX_SNAPSHOT_ATTEMPTS: usize = 3;
@@ -46,7 +48,18 @@ pub(crate) fn catch_up_at_startup(
             let genesis = &load_genesis(&config.genesis_file)?;
             check_availability(archive_config.open_archive(genesis.compute_chain_id())?)?;
             let chain = Chain::new(genesis.compute_chain_id(), WorkerPool::new(thread_count)?);
-            let (_, header) = import_from_archive(config, genesis, directory, chain)?;
+            let stores = directory.open_stores(config)?;
+            install_latest_snapshot(config, genesis, &stores.0, &stores.1)?;
+            if stores.0.get_final_height()?.unwrap_or(0) == 0
+                && config.get_snapshot_policy(0) != SnapshotPolicy::Never
+                && current_slot > genesis.slot + SNAPSHOT_AGE_SLOTS
+            {
+                info!(
+                    "the archive has no usable snapshot, so the node asks its peers for one; without peers, run `meterchain blocks import --from-archive`"
+                );
+                return Ok(());
+            }
+            let header = import_blocks(chain, genesis, stores.0, stores.1)?;
             info!(height = header.height, "caught up with the archive");
         }
         Ok(())
@@ -59,7 +72,7 @@ pub(crate) fn catch_up_at_startup(
 /// A network file system can block forever, so the request runs on a thread that may never end.
 fn check_availability(archive: Archive) -> anyhow::Result<()> {
     let (sender, receiver) = mpsc::channel();
-    std::thread::Builder::new().spawn(move || drop(sender.send(archive.find_snapshot(0))))?;
+    std::thread::Builder::new().spawn(move || drop(sender.send(archive.list_snapshots(0))))?;
     let answer = receiver.recv_timeout(PROBE_TIMEOUT);
     answer.with_context(|| format!("it does not answer within {PROBE_TIMEOUT:?}"))??;
     Ok(())
@@ -76,50 +89,97 @@ pub fn import_from_archive(
     chain: Chain,
 ) -> anyhow::Result<(u64, SignedHeader)> {
     let (history, state_store) = directory.open_stores(config)?;
-    let archive = (history.get_archive()).context("the configuration has no [archive] section")?;
     let initial_height = history.get_final_height()?.unwrap_or(0);
-    if config.get_snapshot_policy(initial_height) != SnapshotPolicy::Never {
-        // A new import discards the staged state, which an interrupted installation still needs.
-        resume_installation(&history, &state_store)?;
-        let (mut max_height, mut attempt_count) = (u64::MAX, 0);
-        while attempt_count < MAX_SNAPSHOT_ATTEMPTS
-            && let Some(height) = archive.find_snapshot(max_height)?
-            && height > initial_height
-        {
-            max_height = height - 1;
-            // A snapshot ahead of the archived blocks would leave a gap in the node's history.
-            if !history.has_archived_block(height)? {
-                continue;
-            }
-            attempt_count += 1;
-            match install_snapshot(archive, height, genesis, &history, &state_store) {
-                Ok(()) => break,
-                Err(error) => warn!(height, "cannot use the archive's snapshot: {error:#}"),
-            }
-        }
-    }
-    let mut importer = BlockImporter::new(chain, genesis, history.clone(), state_store)?;
-    let mut import_blocks = || {
-        while history.visit_archived_blocks(importer.get_height() + 1, |block| {
-            importer.import_block(block)
-        })? {}
-        anyhow::Ok(())
-    };
-    let result = import_blocks();
-    let header = importer.finish()?;
-    result.with_context(|| format!("the import ended at height {}", header.height))?;
+    install_latest_snapshot(config, genesis, &history, &state_store)?;
+    let header = import_blocks(chain, genesis, history, state_store)?;
     Ok((initial_height, header))
 }
 
-fn install_snapshot(
-    archive: &Archive,
-    height: u64,
+fn import_blocks(
+    chain: Chain,
+    genesis: &Genesis,
+    history: HistoryStore,
+    state_store: StateStore,
+) -> anyhow::Result<SignedHeader> {
+    let mut importer = BlockImporter::new(chain, genesis, history.clone(), state_store)?;
+    let mut import_branch = || {
+        let height = importer.get_height();
+        let branch = history.follow_archived_branch(height, read_block_id(&history, height)?)?;
+        history.visit_archived_blocks(height + 1, branch.last_height, |block| {
+            importer.import_block(block)
+        })?;
+        branch
+            .damage
+            .map_or(anyhow::Ok(()), |fault| Err(fault.into()))
+    };
+    let result = import_branch();
+    let header = importer.finish()?;
+    result.with_context(|| format!("the import ended at height {}", header.height))?;
+    Ok(header)
+}
+
+fn read_block_id(history: &HistoryStore, height: u64) -> anyhow::Result<Hash> {
+    let header = history.read_header(height)?;
+    Ok(header.context("the final block is not stored")?.id())
+}
+
+/// Installs a snapshot if the node may replace its history, and if archived blocks lead to it.
+fn install_latest_snapshot(
+    config: &NodeConfig,
     genesis: &Genesis,
     history: &HistoryStore,
     state_store: &StateStore,
 ) -> anyhow::Result<()> {
-    info!(height, "installing a snapshot from the archive");
+    let archive = (history.get_archive()).context("the configuration has no [archive] section")?;
+    let final_height = history.get_final_height()?.unwrap_or(0);
+    if config.get_snapshot_policy(final_height) == SnapshotPolicy::Never {
+        return Ok(());
+    }
+    // A new import discards the staged state, which an interrupted installation still needs.
+    resume_installation(history, state_store)?;
+    // Every branch descends from genesis.
+    let max_height = match final_height {
+        0 => u64::MAX,
+        height => {
+            let id = read_block_id(history, height)?;
+            history.follow_archived_branch(height, id)?.last_height
+        }
+    };
+    let mut attempt_count = 0;
+    for height in archive.list_snapshots(max_height)? {
+        if height <= final_height || attempt_count == MAX_SNAPSHOT_ATTEMPTS {
+            break;
+        }
+        let result = match history.find_archived_id(height) {
+            // A snapshot ahead of the archived blocks can be of a branch that a recovery abandons.
+            Ok(None) => continue,
+            Ok(Some(id)) => install_snapshot(archive, (height, id), genesis, history, state_store),
+            Err(fault) => Err(fault.into()),
+        };
+        match result {
+            Ok(()) => break,
+            Err(error) => warn!(height, "cannot use the archive's snapshot: {error:#}"),
+        }
+        attempt_count += 1;
+    }
+    Ok(())
+}
+
+fn install_snapshot(
+    archive: &Archive,
+    (height, block_id): (u64, Hash),
+    genesis: &Genesis,
+    history: &HistoryStore,
+    state_store: &StateStore,
+) -> anyhow::Result<()> {
     let manifest: Manifest = decode(&archive.read_snapshot_object(height, None)?)?;
+    ensure!(
+        manifest.header().id() == block_id,
+        "it is of an abandoned branch: its block has id {}, and the archived one {block_id}",
+        manifest.header().id()
+    );
+    history.follow_archived_branch(height, block_id)?;
+    info!(height, "installing a snapshot from the archive");
     let part_count = manifest.count_parts() as u32;
     let verifier = SnapshotVerifier::new(manifest, &TrustAnchor::from_genesis(genesis))?;
     let mut import = SnapshotImport::begin(verifier, state_store)?;

@@ -8,6 +8,7 @@ mod snapshots;
 use std::io;
 use std::time::{Duration, Instant};
 
+use meterchain_api::Api;
 use meterchain_platform::lower_thread_priority;
 use meterchain_storage::HistoryStore;
 
@@ -19,17 +20,24 @@ use crate::{NodeConfig, SnapshotServer};
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause after a failure doubles up to this.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
-const START_REFRESH_INTERVAL: Duration = Duration::from_secs(600);
+/// The pause between searches for the archive's first block, once that is genesis.
+const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(600);
+/// Until then, the pause is this multiple of a search's duration, which grows with a directory.
+const REFRESH_INTERVAL_FACTOR: u32 = 100;
+const BRANCH_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Starts the threads, which run until the process exits.
 pub(crate) fn start_threads(
     config: &NodeConfig,
     history: &HistoryStore,
     server: &SnapshotServer,
+    api: &Api,
 ) -> io::Result<()> {
-    let packed_history = history.clone();
+    let (packed_history, api) = (history.clone(), api.clone());
     start_thread("packer", "cannot compress blocks", move || {
-        Ok(packed_history.pack_blocks()?)
+        let topics = api.get_topic_source();
+        Ok(packed_history.pack_blocks_with_tags(&topics)?
+            || packed_history.index_pack_tags(&topics)?)
     })?;
     let (Some(config), Some(archive)) = (&config.archive, history.get_archive()) else {
         return Ok(());
@@ -41,16 +49,32 @@ pub(crate) fn start_threads(
             "cannot archive a snapshot",
             move || archiver.archive_snapshot_if_due().map(|()| false),
         )?;
+        let history = history.clone();
+        start_thread("archiver", "cannot write to the archive", move || {
+            Ok(history.archive_pack()?)
+        })?;
     }
-    let (history, mut refresh_time) = (history.clone(), Instant::now());
-    start_thread("archiver", "cannot use the archive", move || {
-        // A damaged first pack fails the refresh, and this node may have the copy that repairs it.
-        let has_worked = history.archive_pack()?;
-        if !has_worked && Instant::now() >= refresh_time {
-            history.refresh_archive_start()?;
-            refresh_time = Instant::now() + START_REFRESH_INTERVAL;
-        }
-        Ok(has_worked)
+    let (history, mut refresh_time, mut check_time) =
+        (history.clone(), Instant::now(), Instant::now());
+    start_thread("archive_reader", "cannot use the archive", move || {
+        let now = Instant::now();
+        // Each step is attempted even if another one fails.
+        let refresh = (now >= refresh_time).then(|| {
+            let interval = match history.refresh_archive_start()? {
+                true => MAX_REFRESH_INTERVAL,
+                false => (now.elapsed() * REFRESH_INTERVAL_FACTOR).min(MAX_REFRESH_INTERVAL),
+            };
+            refresh_time = now + interval;
+            anyhow::Ok(())
+        });
+        let check = (now >= check_time).then(|| {
+            check_time = now + BRANCH_CHECK_INTERVAL;
+            history.check_archive_branch()
+        });
+        let has_linked = history.link_archived_pack()?;
+        refresh.transpose()?;
+        check.transpose()?;
+        Ok(has_linked)
     })
 }
 

@@ -75,11 +75,10 @@ impl SnapshotArchiver {
     }
 
     fn find_due_height(&self) -> anyhow::Result<u64> {
-        let latest_height = self.archive.find_snapshot(u64::MAX)?;
-        let manifest = latest_height.map(|height| self.archive.read_snapshot_object(height, None));
-        // A damaged manifest must not prevent later snapshots.
-        let state_bytes = (manifest.transpose()?)
-            .and_then(|bytes| decode::<Manifest>(&bytes).ok()?.verify_subtrees().ok())
+        let latest = self.history.find_archived_snapshot(u64::MAX)?;
+        let latest_height = (latest.as_ref()).map(|(manifest, _)| manifest.header().height);
+        let state_bytes = latest
+            .and_then(|(manifest, _)| manifest.verify_subtrees().ok())
             .map_or(0, |summary| summary.byte_count as u64);
         let interval = (state_bytes / STATE_BYTES_PER_BLOCK).max(self.min_interval_blocks);
         let distance = interval as f64 * (1.0 + self.delay_share);

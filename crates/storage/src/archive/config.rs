@@ -24,7 +24,7 @@ pub struct ArchiveConfig {
     pub bucket: Option<String>,
     /// The region that requests are signed for. The default is `us-east-1`.
     pub region: Option<String>,
-    /// A file with the access key id, white space and the secret key.
+    /// A file with the access key id and the secret key, bare or as `AWS_ACCESS_KEY_ID=` lines.
     pub credentials_file: Option<PathBuf>,
     /// Reads the archive, and prunes as a node without one does.
     pub read_only: bool,

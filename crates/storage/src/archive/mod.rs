@@ -2,6 +2,7 @@
 //! snapshots of a chain. All calls block, and must not run on a thread of an async runtime.
 
 mod config;
+mod credentials;
 mod directory;
 mod object_file;
 mod s3;
@@ -34,6 +35,8 @@ pub enum WriteMode {
 /// How much a read of an object fetches ahead.
 #[derive(Clone, Copy)]
 pub(crate) enum ReadPattern {
+    /// A few small parts, such as two headers.
+    Sparse,
     Random,
     Sequential,
 }
@@ -90,12 +93,16 @@ impl Archive {
         self.error_count.fetch_add(1, Ordering::Relaxed);
     }
 
-    /// Returns the height of the latest complete snapshot at or below `max_height`.
-    pub fn find_snapshot(&self, max_height: u64) -> Result<Option<u64>, LocalFault> {
-        let names = (self.store).list_names(&self.qualify_key(MANIFEST_PREFIX), usize::MAX);
+    /// Returns the heights of the complete snapshots up to `max_height`, latest first. They can be
+    /// of an abandoned branch.
+    pub fn list_snapshots(&self, max_height: u64) -> Result<Vec<u64>, LocalFault> {
+        let names = self.list_names(MANIFEST_PREFIX, usize::MAX);
         let names = names.map_err(|error| self.report_error("list", MANIFEST_PREFIX, error))?;
-        let heights = names.iter().filter_map(|name| name.parse().ok());
-        Ok(heights.filter(|height| *height <= max_height).max())
+        let parse_height = |name: &String| {
+            let height = name.parse().ok().filter(|height| *height <= max_height)?;
+            (format!("{MANIFEST_PREFIX}{name}") == get_snapshot_key(height, None)).then_some(height)
+        };
+        Ok(names.iter().rev().filter_map(parse_height).collect())
     }
 
     /// Returns the unverified part `index` of the snapshot at `height`, or with `None` its manifest.
@@ -145,15 +152,15 @@ impl Archive {
         &self,
         key: &str,
         file: Arc<dyn File>,
+        length: u64,
         mode: WriteMode,
     ) -> io::Result<()> {
-        let length = file.get_length()?;
         let content = Box::new(FileReader::new(file, length));
         (self.store).write_object(&self.qualify_key(key), content, length, mode)
     }
 
-    pub(crate) fn find_first_name(&self, prefix: &str) -> io::Result<Option<String>> {
-        Ok(self.store.list_names(&self.qualify_key(prefix), 1)?.pop())
+    pub(crate) fn list_names(&self, prefix: &str, limit: usize) -> io::Result<Vec<String>> {
+        self.store.list_names(&self.qualify_key(prefix), limit)
     }
 
     fn qualify_key(&self, key: &str) -> String {

@@ -26,6 +26,7 @@ impl ObjectFile {
             store,
             key,
             page_bytes: match pattern {
+                ReadPattern::Sparse => 16 << 10,
                 ReadPattern::Random => 128 << 10,
                 ReadPattern::Sequential => 2 << 20,
             },

@@ -15,6 +15,7 @@ use reqwest::{StatusCode, Url, redirect};
 use rusty_s3::actions::ListObjectsV2;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 
+use super::credentials::parse_credentials;
 use super::{ObjectStore, WriteMode};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -30,7 +31,7 @@ pub struct S3Store {
     bucket: Bucket,
     credentials: Credentials,
     /// Created by the first request, because that cannot happen on a thread of an async runtime.
-    client: OnceLock<reqwest::Result<Client>>,
+    client: OnceLock<Client>,
 }
 
 impl S3Store {
@@ -40,13 +41,20 @@ impl S3Store {
         region: &str,
         credentials_file: &Path,
     ) -> io::Result<Self> {
+        // The endpoint can hold a password, so no error repeats it.
         let describe_endpoint = |cause: &dyn std::fmt::Display| {
             io::Error::other(format!(
-                "invalid archive.endpoint {endpoint:?}, expected a URL such as http://store:9000: {cause}"
+                "invalid archive.endpoint, expected a URL such as http://store:9000: {cause}"
             ))
         };
         let url = Url::parse(endpoint).map_err(|error| describe_endpoint(&error))?;
-        let bucket = Bucket::new(url, UrlStyle::Path, bucket.to_owned(), region.to_owned())
+        if !url.username().is_empty() || url.password().is_some() {
+            return Err(describe_endpoint(
+                &"it has a user name or a password; the key belongs in archive.credentials_file",
+            ));
+        }
+        let bucket = parse_bucket_name(bucket)?.to_owned();
+        let bucket = Bucket::new(url, UrlStyle::Path, bucket, region.to_owned())
             .map_err(|error| describe_endpoint(&error))?;
         let describe_file = |cause: &dyn std::fmt::Display| {
             let path = credentials_file.display();
@@ -56,33 +64,43 @@ impl S3Store {
         };
         let text =
             std::fs::read_to_string(credentials_file).map_err(|error| describe_file(&error))?;
-        let [key_id, secret] = Vec::from_iter(text.split_whitespace())[..] else {
-            return Err(describe_file(
-                &"expected the access key id and the secret key, separated by white space",
-            ));
-        };
         Ok(Self {
             bucket,
-            credentials: Credentials::new(key_id, secret),
+            credentials: parse_credentials(&text).map_err(|cause| describe_file(&cause))?,
             client: OnceLock::new(),
         })
     }
 
+    /// A failure is not kept, because it can be temporary, as a lack of file descriptors is.
     fn get_client(&self) -> io::Result<&Client> {
-        let client = self.client.get_or_init(|| {
-            let builder = Client::builder()
-                .no_proxy()
-                .redirect(redirect::Policy::none())
-                .connect_timeout(CONNECT_TIMEOUT)
-                .timeout(READ_TIMEOUT);
-            // Loading certificates fails on a machine that has none.
-            match self.bucket.base_url().scheme() {
-                "https" => builder.build(),
-                _ => builder.tls_certs_only([]).build(),
-            }
-        });
-        (client.as_ref()).map_err(|error| io::Error::other(describe_causes(error)))
+        if let Some(client) = self.client.get() {
+            return Ok(client);
+        }
+        let builder = Client::builder()
+            .no_proxy()
+            .redirect(redirect::Policy::none())
+            .connect_timeout(CONNECT_TIMEOUT)
+            .timeout(READ_TIMEOUT);
+        // Loading certificates fails on a machine that has none.
+        let client = match self.bucket.base_url().scheme() {
+            "https" => builder.build(),
+            _ => builder.tls_certs_only([]).build(),
+        };
+        let client = client.map_err(|error| io::Error::other(describe_causes(&error)))?;
+        Ok(self.client.get_or_init(|| client))
     }
+}
+
+/// Accepts `name` and `s3://name/`.
+fn parse_bucket_name(text: &str) -> io::Result<&str> {
+    let name = (text.strip_prefix("s3://").unwrap_or(text)).trim_end_matches('/');
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b".-_".contains(&byte);
+    if !name.starts_with(char::is_alphanumeric) || !name.bytes().all(is_allowed) {
+        return Err(io::Error::other(
+            "invalid archive.bucket, expected a name of letters, digits, dots and hyphens, without a host or a path",
+        ));
+    }
+    Ok(name)
 }
 
 fn describe_causes(error: &dyn std::error::Error) -> String {

@@ -82,6 +82,13 @@ impl MemoryFileSystem {
             operation_count.map(|count| faults.operation_count + count);
     }
 
+    /// Does what a failed sync does on Linux: unsynced writes stay readable, but no sync stores them.
+    pub fn discard_dirty_pages(&self) {
+        for file in self.directory.lock().current.values() {
+            file.contents.lock().dirty_ranges.clear();
+        }
+    }
+
     /// Returns the number of mutating operations so far, syncs included.
     pub fn get_operation_count(&self) -> u64 {
         self.faults.lock().operation_count

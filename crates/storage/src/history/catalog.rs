@@ -166,14 +166,18 @@ impl Catalog {
             + self.packs.byte_count
     }
 
+    /// Returns the segment of `height`, which must be in the log.
+    pub fn get_segment(&self, height: u64) -> &Segment {
+        let is_earlier = |segment: &Arc<Segment>| segment.get_heights().end <= height;
+        &self.segments[self.segments.partition_point(is_earlier)]
+    }
+
     /// Returns the log file and the row of the final block at `height`.
     pub fn locate_block(&self, height: u64) -> Result<Option<(RecordFile, BlockRow)>> {
         if !self.get_heights().contains(&height) {
             return Ok(None);
         }
-        let segment = &self.segments[self
-            .segments
-            .partition_point(|segment| segment.get_heights().end <= height)];
+        let segment = self.get_segment(height);
         Ok(Some((
             segment.open_log()?,
             segment.read_rows(height..height + 1)?[0],

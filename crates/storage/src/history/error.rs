@@ -34,6 +34,8 @@ pub(super) enum HistoryError {
     },
     #[error("cannot compress blocks: {0}")]
     Compression(io::Error),
+    #[error("cannot read the topics of an event: {0}")]
+    Topics(LocalFault),
     #[error("archive: {0}")]
     Archive(String),
     #[error("record size {byte_count} exceeds the maximum of 4 GiB")]

@@ -121,7 +121,8 @@ impl SegmentLog {
         }
     }
 
-    /// Drops the torn tail and syncs the rest: after SIGKILL, readable does not imply durable.
+    /// Drops the torn tail, and makes the rest durable. After a failed sync, Linux keeps the pages
+    /// readable but no longer writes them, so those that no sync has confirmed are written again.
     pub fn truncate_tail(&mut self) -> Result<()> {
         let dropped_bytes = self.file.get_length()? - self.length;
         if dropped_bytes > 0 {
@@ -134,6 +135,8 @@ impl SegmentLog {
         }
         self.pending_blocks
             .retain(|_, block| block.kind == RecordKind::Candidate);
+        (self.file).rewrite_range(self.header.synced_length..self.length)?;
+        self.file.write_file_header(&self.header)?;
         self.sync()
     }
 

@@ -1,10 +1,12 @@
-//! The durable block log, with indexes by height, transaction id and sender.
+//! The durable block log, with indexes by height, transaction id, sender, sponsor and topic.
 //!
 //! Blocks move from the log into compressed packs, and from there into an archive if the node has
 //! one; `docs/storage.md` describes the files. Locks are taken in the
 //! order `maintenance`, `writer`, `readers`, `catalog`.
 
-mod account_history;
+mod abandoned;
+mod archive_import;
+mod archive_link;
 mod archiving;
 mod base;
 mod block_index;
@@ -13,12 +15,15 @@ mod error;
 mod index_file;
 mod log;
 mod pack;
+mod pack_ids;
 mod pack_range;
 mod packing;
 mod read;
 mod record;
 mod retention;
+mod search;
 mod segment;
+mod tags;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -28,14 +33,17 @@ use meterchain_types::{Block, FinalBlock, Hash, LocalFault};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use serde::{Deserialize, Serialize};
 
-pub use self::account_history::{AccountHistoryPage, HistoryCursor, HistoryFilter, InvalidCursor};
-use self::archiving::ArchiveLink;
+pub use self::archive_import::ArchivedBranch;
+use self::archive_link::ArchiveLink;
 use self::catalog::Catalog;
 use self::error::HistoryError;
 use self::log::SegmentLog;
 use self::packing::PackCache;
 pub use self::read::StoredTransaction;
+pub use self::search::{HistoryCursor, HistoryFilter, HistoryPage, InvalidCursor};
 use self::segment::Segment;
+use self::tags::LogTags;
+pub use self::tags::TopicSource;
 use crate::archive::Archive;
 use crate::file_system::FileSystem;
 
@@ -84,6 +92,9 @@ struct Shared {
     /// The height of the last state checkpoint that `maintain` was told of.
     checkpoint_height: AtomicU64,
     local_packs: PackCache,
+    log_tags: LogTags,
+    /// The local packs from this height on have been checked for an index of tags.
+    tagged_height: AtomicU64,
     archive: Option<ArchiveLink>,
 }
 
@@ -132,6 +143,8 @@ impl HistoryStore {
                 catalog: Mutex::new(Arc::new(catalog)),
                 checkpoint_height: AtomicU64::new(0),
                 local_packs: PackCache::default(),
+                log_tags: LogTags::default(),
+                tagged_height: AtomicU64::new(u64::MAX),
                 archive: archive.map(ArchiveLink::new),
             }),
             false,

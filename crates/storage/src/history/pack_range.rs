@@ -17,7 +17,8 @@ pub(super) fn get_pack_name(start_height: u64) -> String {
 }
 
 pub(super) fn parse_pack_name(name: &str) -> Option<u64> {
-    name.strip_suffix(SUFFIX)?.parse().ok()
+    let height = name.strip_suffix(SUFFIX)?.parse().ok()?;
+    (name == get_pack_name(height)).then_some(height)
 }
 
 /// The content of the file `packs`. The range ends at or after the start of the block log.

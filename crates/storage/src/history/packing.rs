@@ -7,11 +7,11 @@ use std::sync::Arc;
 use meterchain_types::LocalFault;
 use parking_lot::Mutex;
 
-use super::HistoryStore;
 use super::error::{HistoryError, Result};
 use super::pack::{Pack, write_pack};
 use super::pack_range::get_pack_name;
 use super::record::{RecordFile, TEMPORARY_SUFFIX};
+use super::{HistoryStore, TopicSource};
 
 /// More than the packs of one transaction lifetime, which status requests search.
 const CACHED_PACK_COUNT: usize = 8;
@@ -54,12 +54,31 @@ impl HistoryStore {
     /// Compresses the oldest range of final blocks that has no pack, and returns whether there was
     /// one. [`Self::maintain`] then removes their log. Call it from one background thread; a failure
     /// leaves the history as it was.
+    ///
+    /// The pack gets no index of tags until [`Self::index_pack_tags`] adds it.
     pub fn pack_blocks(&self) -> std::result::Result<bool, LocalFault> {
+        self.pack_next_range(None)
+    }
+
+    /// Like [`Self::pack_blocks`], with an index of tags. It waits until `source` knows the blocks.
+    pub fn pack_blocks_with_tags(
+        &self,
+        source: &dyn TopicSource,
+    ) -> std::result::Result<bool, LocalFault> {
+        self.pack_next_range(Some(source))
+    }
+
+    fn pack_next_range(
+        &self,
+        source: Option<&dyn TopicSource>,
+    ) -> std::result::Result<bool, LocalFault> {
         let (file_system, config) = (&*self.0.file_system, &self.0.config);
         let catalog = self.get_catalog();
         let start_height = catalog.packs.heights.end;
         let heights = start_height..self.get_pack_heights(start_height).end;
-        if heights.end > catalog.get_heights().end {
+        if heights.end > catalog.get_heights().end
+            || source.is_some_and(|source| source.get_height() < heights.end - 1)
+        {
             return Ok(false);
         }
         let name = get_pack_name(self.get_pack_heights(start_height).start);
@@ -78,7 +97,7 @@ impl HistoryStore {
             (self.read_logged_block(height)?).ok_or(HistoryError::HeightUnavailable { height })
         };
         let result = RecordFile::create_atomically(file_system, &name, |file| {
-            write_pack(file, heights.clone(), read_block)
+            write_pack(file, heights.clone(), read_block, source)
         });
         if result.is_err() {
             (file_system.remove_file(&format!("{name}{TEMPORARY_SUFFIX}"))).ok();
@@ -131,24 +150,32 @@ impl HistoryStore {
         }
         match self.get_archive_link() {
             Some(link) if self.is_only_in_archive(height) => {
-                let start_height = self.get_pack_heights(height).start;
-                link.read_pack(start_height, height, read).map(Some)
+                self.read_archived_pack(link, height, read).map(Some)
             }
             _ => Ok(None),
         }
     }
 
-    /// Returns the first of the packed `heights` in the first pack whose last block has at least
-    /// `slot`, or their end.
+    /// Returns the first of `heights` in the first range of a pack whose last block has at least
+    /// `slot`, or their end. It reads no pack that is more than twice as old as the result.
     pub(super) fn find_pack_by_slot(&self, mut heights: Range<u64>, slot: u64) -> Result<u64> {
+        let mut distance = 1u64;
         while !heights.is_empty() {
-            let middle = heights.start.midpoint(heights.end);
-            let pack_heights = self.get_pack_heights(middle);
-            match self.read_pack(middle, |pack| Ok(pack.header.last_slot))? {
-                Some(last_slot) if last_slot >= slot => {
-                    heights.end = pack_heights.start.max(heights.start);
-                }
-                _ => heights.start = pack_heights.end.min(heights.end),
+            let height =
+                (heights.start.midpoint(heights.end)).max(heights.end.saturating_sub(distance));
+            distance = distance
+                .saturating_mul(2)
+                .max(self.0.config.pack_block_count);
+            let pack_heights = self.get_pack_heights(height);
+            let end_height = pack_heights.end.min(heights.end);
+            let last_slot =
+                match self.read_catalog(|catalog| catalog.read_header(end_height - 1))? {
+                    Some(header) => Some(header.slot),
+                    None => self.read_pack(end_height - 1, |pack| Ok(pack.header.last_slot))?,
+                };
+            match last_slot >= Some(slot) {
+                true => heights.end = pack_heights.start.max(heights.start),
+                false => heights.start = end_height,
             }
         }
         Ok(heights.start)

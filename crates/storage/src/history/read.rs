@@ -177,7 +177,7 @@ impl HistoryStore {
     pub(super) fn get_start_for_slot(&self, slot: u64) -> Option<HistoryStart> {
         let local = self.get_catalog().get_local_start()?;
         let archived = (self.get_archive_link().filter(|_| !local.covers_slot(slot)))
-            .and_then(|link| link.get_start());
+            .map(|link| link.get_start());
         Some(archived.map_or(local, |archived| archived.min(local)))
     }
 

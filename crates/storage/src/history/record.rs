@@ -75,6 +75,10 @@ impl RecordFile {
         }
     }
 
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
     pub fn get_handle(&self) -> Arc<dyn File> {
         self.file.clone()
     }
@@ -86,6 +90,18 @@ impl RecordFile {
         Ok(Self::new(name, file))
     }
 
+    /// Creates the empty file `name`, and replaces one that a failed attempt has left.
+    pub fn create_temporary(file_system: &dyn FileSystem, name: &str) -> Result<Self> {
+        let file = match file_system.create_file(name) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                (file_system.remove_file(name)).and_then(|()| file_system.create_file(name))
+            }
+            file => file,
+        };
+        let file = file.map_err(HistoryError::wrap_io("create", name))?;
+        Ok(Self::new(name, file))
+    }
+
     /// Creates or replaces the file `name` with what `write` stores. After a crash, the file is
     /// either complete or unchanged.
     pub fn create_atomically<T>(
@@ -94,10 +110,8 @@ impl RecordFile {
         write: impl FnOnce(&Self) -> Result<T>,
     ) -> Result<T> {
         let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
-        let file = file_system
-            .create_file(&temporary_name)
-            .map_err(HistoryError::wrap_io("create", &temporary_name))?;
-        let file = Self::new(name, file);
+        let file = Self::create_temporary(file_system, &temporary_name)?;
+        let file = Self::new(name, file.file);
         let output = write(&file)?;
         file.sync()?;
         file_system
@@ -123,6 +137,17 @@ impl RecordFile {
         self.file
             .sync()
             .map_err(HistoryError::wrap_io("sync", &self.name))
+    }
+
+    /// Writes the bytes in `range` again, so that the next sync stores them.
+    pub fn rewrite_range(&self, range: Range<u64>) -> Result<()> {
+        const STEP_BYTES: u64 = 1 << 20;
+        for offset in range.clone().step_by(STEP_BYTES as usize) {
+            let bytes = self.read_bytes(offset, STEP_BYTES.min(range.end - offset) as usize)?;
+            (self.file.write_at(offset, &bytes))
+                .map_err(HistoryError::wrap_io("write", &self.name))?;
+        }
+        Ok(())
     }
 
     /// Builds the error for corrupt data at `offset`.

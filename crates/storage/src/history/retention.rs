@@ -14,6 +14,7 @@ use super::catalog::Catalog;
 use super::error::{self, HistoryError};
 use super::index_file::get_index_name;
 use super::log::{SegmentLog, check_certificate, get_log_name};
+use super::pack_ids::{PACK_IDS_FILE_NAME, PackIds};
 use super::pack_range::{PackRange, get_pack_name};
 use super::segment::Segment;
 
@@ -51,6 +52,9 @@ impl HistoryStore {
             }
             .into());
         }
+        // The replaced history can be of an abandoned branch.
+        self.remove_file(PACK_IDS_FILE_NAME)?;
+        (file_system.sync_directory()).map_err(HistoryError::wrap_io("sync", "."))?;
         let first_segment_number = writer.log.number + 1;
         let base = Base {
             first_segment_number,
@@ -77,6 +81,8 @@ impl HistoryStore {
             segments: vec![Arc::new(segment)],
         });
         drop(writer);
+        self.0.log_tags.clear();
+        self.0.archive.iter().for_each(|link| link.reset_links());
         Ok(self.remove_unlisted_files(&previous)?)
     }
 
@@ -128,7 +134,13 @@ impl HistoryStore {
         let previous = self.get_catalog();
         let mut packs = previous.packs.clone();
         let oldest = self.open_local_pack(packs.heights.start)?;
-        packs.byte_count = packs.byte_count.saturating_sub(oldest.get_length());
+        packs.byte_count = packs.byte_count.saturating_sub(oldest.file.get_length()?);
+        if self.0.archive.is_some() {
+            // The id can be found again in the archive, so a full disk does not prevent the removal.
+            PackIds::open_or_create(&*self.0.file_system, self.0.config.pack_block_count)
+                .and_then(|ids| ids.write_id(oldest.header.heights.end, oldest.read_last_id()?))
+                .ok();
+        }
         packs.heights.start = oldest.header.heights.end;
         if !packs.heights.is_empty() {
             packs.first_slot = self.open_local_pack(packs.heights.start)?.header.first_slot;

@@ -16,7 +16,7 @@ use meterchain_types::{
 use parking_lot::Mutex;
 
 use self::chunk::{MaskedEntry, Predictor, decode_chunk};
-pub(super) use self::writer::write_pack;
+pub(super) use self::writer::{append_tags, write_pack};
 use super::block_index::{Table, compute_key};
 use super::error::{HistoryError, Result};
 use super::read::StoredTransaction;
@@ -79,6 +79,8 @@ pub(super) struct Pack {
     pub file: RecordFile,
     directory: OnceLock<Directory>,
     keys: OnceLock<Vec<u8>>,
+    /// The index of tags, and the empty record that ends it. Both follow [`PackHeader::headers`].
+    tags: OnceLock<Option<[RecordLocation; 2]>>,
     last_chunk: Mutex<Option<Arc<Chunk>>>,
 }
 
@@ -89,12 +91,30 @@ impl Pack {
             file,
             directory: OnceLock::new(),
             keys: OnceLock::new(),
+            tags: OnceLock::new(),
             last_chunk: Mutex::default(),
         })
     }
 
-    pub fn get_length(&self) -> u64 {
-        self.header.headers.get_end()
+    pub fn get_length(&self) -> Result<u64> {
+        let last_record = self.locate_tags()?.map(|[_, end]| end);
+        Ok(last_record.unwrap_or(self.header.headers).get_end())
+    }
+
+    pub fn has_tags(&self) -> Result<bool> {
+        Ok(self.locate_tags()?.is_some())
+    }
+
+    /// Returns the id of the last block, which commits to all others.
+    pub fn read_last_id(&self) -> Result<Hash> {
+        Ok(self.read_header(self.header.heights.end - 1)?.0.id())
+    }
+
+    /// Returns all ordinals, and loads what reading all entries needs.
+    pub fn prepare_scan(&self) -> Result<Range<u32>> {
+        load_once(&self.keys, || self.file.read_payload(self.header.keys))?;
+        let last_block = self.load_directory()?.blocks.last();
+        Ok(0..last_block.map_or(0, |block| block.ordinals.end))
     }
 
     pub fn read_header(&self, height: u64) -> Result<(SignedHeader, Option<Certificate>)> {
@@ -109,7 +129,7 @@ impl Pack {
     pub fn read_block(&self, height: u64) -> Result<FinalBlock> {
         let (block, (header, certificate)) =
             (self.locate_block(height)?, self.read_header(height)?);
-        load_once(&self.keys, || self.file.read_payload(self.header.keys))?;
+        self.prepare_scan()?;
         let entries = (block.ordinals.clone())
             .map(|ordinal| Ok(self.read_entry(block, ordinal)?.1))
             .collect::<Result<_>>()?;
@@ -136,6 +156,31 @@ impl Pack {
             Table::ById => self.header.by_id,
             Table::BySender => self.header.by_sender,
         };
+        self.search_index(location, value)
+    }
+
+    /// Returns the ascending ordinals of the entries that may have `tag`, or `None` without an index.
+    pub fn find_tagged_ordinals(&self, tag: &[u8]) -> Result<Option<Vec<u32>>> {
+        (self.locate_tags()?)
+            .map(|[index, _]| self.search_index(index, tag))
+            .transpose()
+    }
+
+    fn locate_tags(&self) -> Result<Option<[RecordLocation; 2]>> {
+        let read_next = |previous: RecordLocation| -> Result<_> {
+            Ok(self.file.read_record_header(previous.get_end())?.1)
+        };
+        let locate_records = || {
+            let index = read_next(self.header.headers);
+            match index.and_then(|index| Ok([index, read_next(index)?])) {
+                Err(HistoryError::Corrupt { .. }) => Ok(None),
+                records => records.map(Some),
+            }
+        };
+        load_once(&self.tags, locate_records).copied()
+    }
+
+    fn search_index(&self, location: RecordLocation, value: &[u8]) -> Result<Vec<u32>> {
         let key = compute_key(value);
         let start = 4 * get_bucket(key);
         let bucket = self.file.read_value(location, start..start + 8)?;
@@ -171,6 +216,7 @@ impl Pack {
         let header = &self.header;
         (self.list_entry_records()?)
             .chain([header.by_id, header.by_sender, header.headers])
+            .chain(self.locate_tags()?.into_iter().flatten())
             .try_for_each(|location| self.file.read_payload(location).map(drop))
     }
 
@@ -205,6 +251,9 @@ impl Pack {
             {
                 return Err(self.report_corruption("an index does not match the blocks"));
             }
+        }
+        if let Some([index, _]) = self.locate_tags()? {
+            self.file.read_payload(index)?;
         }
         Ok(None)
     }

@@ -3,13 +3,14 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use meterchain_types::{FinalBlock, PublicKey, encode, encode_into, get_encoded_length};
+use meterchain_types::{Block, FinalBlock, PublicKey, encode, encode_into, get_encoded_length};
 
 use super::chunk::{MaskedEntry, Predictor, create_compressor, decode_chunk, encode_chunk};
-use super::{BUCKET_COUNT, Directory, PackHeader, PackedBlock, get_bucket};
+use super::{BUCKET_COUNT, Directory, Pack, PackHeader, PackedBlock, get_bucket};
 use crate::history::block_index::compute_key;
 use crate::history::error::{HistoryError, Result};
 use crate::history::record::{RecordFile, RecordKind, RecordLocation};
+use crate::history::tags::{TopicSource, list_tag_keys};
 
 /// A chunk ends at either limit. Reading one transaction decodes one chunk.
 const CHUNK_ENTRY_COUNT: usize = 128;
@@ -34,10 +35,12 @@ struct PackWriter<'a> {
 }
 
 /// Writes the blocks of `heights`, which must not be empty, and returns the header and the file length.
+/// With a `source`, the pack gets an index of tags.
 pub fn write_pack(
     file: &RecordFile,
     heights: Range<u64>,
     read_block: impl Fn(u64) -> Result<FinalBlock>,
+    source: Option<&dyn TopicSource>,
 ) -> Result<(PackHeader, u64)> {
     let mut writer = PackWriter {
         file,
@@ -53,10 +56,60 @@ pub fn write_pack(
         by_sender: Vec::new(),
         headers: Vec::new(),
     };
+    let mut tags = source.map(TagWriter::new);
     for height in heights.clone() {
-        writer.add_block(&read_block(height)?)?;
+        let block = read_block(height)?;
+        writer.add_block(&block)?;
+        (tags.iter_mut()).try_for_each(|tags| tags.add_block(&block.block))?;
     }
-    writer.finish(heights)
+    let (header, length) = writer.finish(heights)?;
+    let length = tags.map_or(Ok(length), |tags| tags.finish(file, length))?;
+    Ok((header, length))
+}
+
+/// Durably adds the index of tags to `pack`, which has none, and returns its size.
+pub fn append_tags(pack: &Pack, source: &dyn TopicSource) -> Result<u64> {
+    let (mut tags, offset) = (TagWriter::new(source), pack.get_length()?);
+    for height in pack.header.heights.clone() {
+        tags.add_block(&pack.read_block(height)?.block)?;
+    }
+    let length = tags.finish(&pack.file, offset)?;
+    pack.file.sync()?;
+    Ok(length - offset)
+}
+
+struct TagWriter<'a> {
+    source: &'a dyn TopicSource,
+    next_ordinal: u32,
+    postings: Vec<(u32, u32)>,
+}
+
+impl<'a> TagWriter<'a> {
+    fn new(source: &'a dyn TopicSource) -> Self {
+        Self {
+            source,
+            next_ordinal: 0,
+            postings: Vec::new(),
+        }
+    }
+
+    fn add_block(&mut self, block: &Block) -> Result<()> {
+        for entry in block.entries.iter() {
+            let keys = list_tag_keys(self.source, block.header.slot, entry)?;
+            (self.postings).extend(keys.into_iter().map(|key| (key, self.next_ordinal)));
+            self.next_ordinal += 1;
+        }
+        Ok(())
+    }
+
+    /// Writes the index at `offset`, and returns the file length. The empty record at its end is
+    /// written after a sync, so an index that has it is whole.
+    fn finish(self, file: &RecordFile, offset: u64) -> Result<u64> {
+        let index = file.write_record(offset, RecordKind::Table, &encode_index(self.postings))?;
+        file.sync()?;
+        let end = file.write_record(index.get_end(), RecordKind::Table, &[])?;
+        Ok(end.get_end())
+    }
 }
 
 impl PackWriter<'_> {

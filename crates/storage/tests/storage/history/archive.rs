@@ -21,10 +21,11 @@ enum Fault {
 }
 
 #[derive(Default)]
-struct MemoryStore {
-    objects: Mutex<BTreeMap<String, Vec<u8>>>,
+pub struct MemoryStore {
+    pub objects: Mutex<BTreeMap<String, Vec<u8>>>,
     fault: Mutex<Option<Fault>>,
     write_count: Mutex<usize>,
+    pub read_bytes: Mutex<usize>,
 }
 
 impl MemoryStore {
@@ -41,11 +42,9 @@ impl ObjectStore for MemoryStore {
         self.check_availability()?;
         let objects = self.objects.lock();
         let bytes = objects.get(key).ok_or(io::ErrorKind::NotFound)?.iter();
-        Ok(bytes
-            .take(range.end as usize)
-            .skip(range.start as usize)
-            .copied()
-            .collect())
+        let bytes = bytes.take(range.end as usize).skip(range.start as usize);
+        *self.read_bytes.lock() += bytes.len();
+        Ok(bytes.copied().collect())
     }
 
     fn write_object(
@@ -81,7 +80,7 @@ impl ObjectStore for MemoryStore {
     }
 }
 
-fn open_node(
+pub fn open_node(
     file_system: &MemoryFileSystem,
     objects: &Arc<MemoryStore>,
     segment_bytes: u64,
@@ -96,7 +95,7 @@ fn open_node(
 }
 
 /// Appends and packs the blocks of `chain` that `store` lacks.
-fn extend_history(store: &HistoryStore, chain: &[FinalBlock]) -> Result<(), LocalFault> {
+pub fn extend_history(store: &HistoryStore, chain: &[FinalBlock]) -> Result<(), LocalFault> {
     let next_height = store.get_final_height()?.map_or(0, |height| height + 1);
     for blocks in chain[next_height as usize..].chunks(1) {
         store.append_final(blocks)?;
@@ -105,18 +104,18 @@ fn extend_history(store: &HistoryStore, chain: &[FinalBlock]) -> Result<(), Loca
     pack_history(store)
 }
 
-fn archive_history(store: &HistoryStore) -> Result<(), LocalFault> {
+pub fn archive_history(store: &HistoryStore) -> Result<(), LocalFault> {
     while store.archive_pack()? {}
     Ok(())
 }
 
-fn create_node(objects: &Arc<MemoryStore>, chain: &[FinalBlock]) -> HistoryStore {
+pub fn create_node(objects: &Arc<MemoryStore>, chain: &[FinalBlock]) -> HistoryStore {
     let store = open_node(&MemoryFileSystem::default(), objects, 10_000).unwrap();
     extend_history(&store, chain).unwrap();
     store
 }
 
-fn expect_whole_chain(store: &HistoryStore, chain: &[FinalBlock]) {
+pub fn expect_whole_chain(store: &HistoryStore, chain: &[FinalBlock]) {
     assert_eq!(store.with_archive().get_first_height(), Ok(Some(0)));
     compare_with_chain(&store.with_archive(), chain).unwrap();
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meterchain_storage::{
-    HistoryConfig, HistoryFilter, HistoryStore, MemoryFileSystem, StoredTransaction,
+    HistoryConfig, HistoryFilter, HistoryStore, MemoryFileSystem, StoredTransaction, TopicSource,
 };
 use meterchain_types::*;
 
@@ -286,13 +286,37 @@ pub fn compare_with_chain(store: &HistoryStore, chain: &[FinalBlock]) -> Result<
     Ok(())
 }
 
+/// Knows the blocks up to its height. The data of an event lists its topics, separated by commas.
+pub struct ListedTopics(pub u64);
+
+pub const ALL_TOPICS: &ListedTopics = &ListedTopics(u64::MAX);
+
+impl TopicSource for ListedTopics {
+    fn get_height(&self) -> u64 {
+        self.0
+    }
+
+    fn list_topics(&self, _slot: u64, event: &Event) -> Result<Vec<String>, LocalFault> {
+        let text = std::str::from_utf8(&event.data).unwrap();
+        Ok(text.split(',').map(str::to_owned).collect())
+    }
+}
+
+pub fn create_sender_filter(sender: Name) -> HistoryFilter {
+    HistoryFilter {
+        sender: Some(sender),
+        ..HistoryFilter::default()
+    }
+}
+
 pub fn read_all_pages(
     store: &HistoryStore,
     sender: &Name,
 ) -> Result<Vec<StoredTransaction>, LocalFault> {
     let (mut transactions, mut cursor) = (Vec::new(), None);
     loop {
-        let page = store.read_account_history(sender, &HistoryFilter::default(), cursor, 5)?;
+        let page =
+            store.search_transactions(&create_sender_filter(*sender), ALL_TOPICS, cursor, 5)?;
         assert!(
             page.transactions.len() == 5
                 || (page.transactions.len() < 5 && page.next_cursor.is_none())

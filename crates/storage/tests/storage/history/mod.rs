@@ -1,8 +1,10 @@
 //! Tests of the block log and its indexes.
 
 mod archive;
+mod branches;
 mod fixture;
 mod packs;
 mod reads;
 mod recovery;
 mod retention;
+mod tags;

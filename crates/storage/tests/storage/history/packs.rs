@@ -10,7 +10,8 @@ fn packed_history_gives_the_same_answers_and_cursors_as_the_log() {
     let chain = create_chain(70);
     let (file_system, store) = create_store(&chain, &create_config());
     let read_page = |cursor| {
-        (store.read_account_history(&get_sender(0), &HistoryFilter::default(), cursor, 60)).unwrap()
+        (store.search_transactions(&create_sender_filter(get_sender(0)), ALL_TOPICS, cursor, 60))
+            .unwrap()
     };
     let first_page = read_page(None);
     let (second_page, log_bytes) = (read_page(first_page.next_cursor), store.get_stored_bytes());
@@ -61,6 +62,7 @@ fn filters_select_the_same_transactions_in_packs_and_in_the_log() {
             slots: draw_slot()..draw_slot(),
             contract: [None, "arcade".parse().ok(), "other".parse().ok()][rng.random_range(0..3)],
             action: [None, "roll".parse().ok(), "other".parse().ok()][rng.random_range(0..3)],
+            ..create_sender_filter(get_sender(1))
         };
         let mut expected = list_transactions(&chain);
         expected.reverse();
@@ -75,7 +77,7 @@ fn filters_select_the_same_transactions_in_packs_and_in_the_log() {
         });
         let (mut actual, mut cursor) = (Vec::new(), None);
         loop {
-            let page = (store.read_account_history(&get_sender(1), &filter, cursor, 7)).unwrap();
+            let page = (store.search_transactions(&filter, ALL_TOPICS, cursor, 7)).unwrap();
             actual.extend(page.transactions);
             cursor = page.next_cursor;
             if cursor.is_none() {

@@ -258,3 +258,40 @@ fn a_restart_does_not_read_sealed_logs() {
             .contains("0000000000.log at offset")
     );
 }
+
+#[test]
+fn a_tail_whose_sync_failed_is_written_again_before_it_counts() {
+    let chain = create_chain(6);
+    let config = HistoryConfig {
+        segment_bytes: u64::MAX / 4,
+        ..create_config()
+    };
+    for operation_count in 0..8 {
+        let (file_system, store) = create_store(&chain[..5], &config);
+        file_system.fail_after(Some(operation_count));
+        store.append_final(&chain[5..]).ok();
+        file_system.discard_dirty_pages();
+        file_system.fail_after(None);
+        let final_height = open_store(&file_system, &config)
+            .unwrap()
+            .get_final_height();
+        file_system.crash(operation_count);
+        let store = open_store(&file_system, &config).unwrap();
+        assert_eq!(store.get_final_height(), final_height);
+        compare_with_chain(&store, &chain).unwrap();
+    }
+}
+
+#[test]
+fn packing_continues_after_a_failure_at_any_operation() {
+    let chain = create_chain(14);
+    for operation_count in 0..60 {
+        let (file_system, store) = create_store(&chain, &create_config());
+        file_system.fail_after(Some(operation_count));
+        while store.pack_blocks() == Ok(true) {}
+        file_system.fail_after(None);
+        pack_history(&store).unwrap();
+        file_system.open_file("000000000008.pack").unwrap();
+        compare_with_chain(&store, &chain).unwrap();
+    }
+}

@@ -1,0 +1,29 @@
+//! Gives the history the topics of events.
+
+use std::sync::Arc;
+
+use meterchain_storage::TopicSource;
+use meterchain_types::{Event, LocalFault};
+
+use crate::context::Context;
+use crate::final_head::FinalHead;
+
+/// The topics by the deployments in the state of `head`, which keeps all earlier ones.
+pub struct HeadTopics {
+    pub context: Arc<Context>,
+    pub head: Arc<FinalHead>,
+}
+
+impl TopicSource for HeadTopics {
+    fn get_height(&self) -> u64 {
+        self.head.chain_state.header.height
+    }
+
+    fn list_topics(&self, slot: u64, event: &Event) -> Result<Vec<String>, LocalFault> {
+        let abi =
+            (self.context.abis).load_receipt_abi(&self.head.chain_state, event.contract, slot)?;
+        Ok(abi.map_or_else(Vec::new, |abi| {
+            abi.list_topics(event.name.as_str(), &event.data)
+        }))
+    }
+}

@@ -1,0 +1,88 @@
+//! Checks that the nodes have a whole range of the history, so that no answer is silently cut.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use meterchain_client::NodeStatus;
+use serde_json::Value;
+
+use crate::options::Network;
+use crate::time::format_slot_time;
+
+/// A range that ends about now becomes final within this time.
+const FINALITY_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Covers the error of the estimate of the chain's time.
+const CLOCK_TOLERANCE_SLOTS: u64 = 4;
+
+/// Selects a node after whose final block no block can precede `end_slot`, and returns its status.
+pub async fn wait_for_range_end(network: &Network, end_slot: u64) -> anyhow::Result<NodeStatus> {
+    let deadline = Instant::now() + FINALITY_TIMEOUT;
+    loop {
+        let status = network.select_node().await?;
+        if end_slot <= status.final_slot + 1 {
+            return Ok(status);
+        }
+        ensure!(
+            end_slot <= network.client.get_current_slot() + CLOCK_TOLERANCE_SLOTS
+                && Instant::now() < deadline,
+            "the range ends at {}, but the blocks after {} are not final yet; omit --to for the blocks so far",
+            format_slot_time(end_slot),
+            format_slot_time(status.final_slot)
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns the height of the oldest block that any node has.
+pub async fn find_first_height(network: &Network, selected: &NodeStatus) -> u64 {
+    if selected.first_height == 0 {
+        return 0;
+    }
+    let requests = (network.client.nodes().iter()).map(|node| node.get_json("/v1/status"));
+    let statuses: Vec<Result<NodeStatus, _>> = futures::future::join_all(requests).await;
+    (statuses.into_iter().flatten())
+        .map(|status| status.first_height)
+        .fold(selected.first_height, u64::min)
+}
+
+/// Fails unless a history from `first_height` on has every block from `start_slot` on, by default genesis.
+pub async fn check_range_start(
+    network: &Network,
+    first_height: u64,
+    start_slot: Option<u64>,
+) -> anyhow::Result<()> {
+    if first_height > 0 {
+        let first_slot = download_slot(network, first_height).await?;
+        ensure!(
+            start_slot >= Some(first_slot),
+            "the range needs blocks before height {first_height}, of {}, and no node has them; add such a node to --url, or start the range later",
+            format_slot_time(first_slot)
+        );
+    }
+    Ok(())
+}
+
+/// Returns the slot of the block at `height`.
+pub async fn download_slot(network: &Network, height: u64) -> anyhow::Result<u64> {
+    let slot = download_block(network, height, "none").await?["slot"].as_u64();
+    slot.with_context(|| format!("block {height} has no slot"))
+}
+
+/// Returns the block at `height` with receipts of `detail`, from any node that has it.
+pub async fn download_block(network: &Network, height: u64, detail: &str) -> anyhow::Result<Value> {
+    let path = format!("/v1/blocks/{height}?receipts={detail}");
+    (network
+        .client
+        .request_with_retries(|node| node.get_json(&path))
+        .await)
+        .with_context(|| format!("no node provides block {height}; the same command resumes"))
+}
+
+/// Returns `pairs` that have a value as the query of a URL.
+pub fn encode_query<'a>(pairs: impl IntoIterator<Item = &'a (&'a str, Option<String>)>) -> String {
+    let pairs = (pairs.into_iter()).filter_map(|(name, value)| Some((name, value.as_ref()?)));
+    form_urlencoded::Serializer::new(String::new())
+        .extend_pairs(pairs)
+        .finish()
+}

@@ -1,0 +1,319 @@
+//! Reads of the archive. A pack is used only if a chain of parent ids leads to it from the local history.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use meterchain_types::{Hash, LocalFault, MAX_LIFETIME_SLOTS};
+use parking_lot::Mutex;
+
+use super::HistoryStore;
+use super::catalog::HistoryStart;
+use super::error::{HistoryError, Result};
+use super::pack::Pack;
+use super::pack_ids::PackIds;
+use super::pack_range::{get_pack_name, parse_pack_name};
+use super::packing::PackCache;
+use super::record::RecordFile;
+use crate::archive::{Archive, ReadPattern};
+
+pub(super) const PACK_PREFIX: &str = "blocks/";
+/// Packs that lack their first blocks and found their key taken. Each is named after its first block.
+pub(super) const PARTIAL_PREFIX: &str = "partial-blocks/";
+/// The most packs that one read links. [`HistoryStore::link_archived_pack`] links the older ones.
+const MAX_LINKED_PACKS_PER_READ: u64 = 32;
+/// The size of the first listing, which is enough unless foreign objects fill it.
+const FIRST_NAME_COUNT: usize = 100;
+
+/// What a history knows about its archive. None of it is stored.
+pub(super) struct ArchiveLink {
+    pub archive: Archive,
+    /// `None` until a listing has found a pack.
+    start: Mutex<Option<HistoryStart>>,
+    /// The local packs below this height have been found in the archive or written to it.
+    pub uploaded_height: AtomicU64,
+    /// [`PackIds`] has the id of each archived pack from the block before this height on.
+    linked_height: AtomicU64,
+    /// Only linked packs.
+    pub packs: PackCache,
+}
+
+pub(super) fn get_key(prefix: &str, height: u64) -> String {
+    format!("{prefix}{}", get_pack_name(height))
+}
+
+impl ArchiveLink {
+    pub fn new(archive: Archive) -> Self {
+        Self {
+            archive,
+            start: Mutex::default(),
+            uploaded_height: AtomicU64::new(0),
+            linked_height: AtomicU64::new(u64::MAX),
+            packs: PackCache::default(),
+        }
+    }
+
+    /// An archive without a known pack is assumed to start at genesis, so that a request fails
+    /// instead of being told that its blocks do not exist.
+    pub fn get_start(&self) -> HistoryStart {
+        self.start.lock().unwrap_or_default()
+    }
+
+    /// Lowers a known start to `pack`, which the archive has.
+    pub fn record_pack(&self, pack: &Pack) {
+        let (start, mut known_start) = (HistoryStart::of_pack(pack), self.start.lock());
+        *known_start = known_start.map(|known| known.min(start));
+    }
+
+    /// Forgets what was linked to a history that a snapshot has replaced.
+    pub fn reset_links(&self) {
+        self.linked_height.store(u64::MAX, Ordering::Relaxed);
+        self.packs.clear();
+    }
+
+    /// Opens the pack at `key`, which must end where `heights` do. It is not linked.
+    pub fn open_pack(&self, key: &str, heights: &Range<u64>, pattern: ReadPattern) -> Result<Pack> {
+        let pack = Pack::open(RecordFile::new(key, self.archive.open_object(key, pattern)))?;
+        let actual = &pack.header.heights;
+        if actual.end != heights.end || !heights.contains(&actual.start) {
+            let reason = format!("it has heights {actual:?}, expected {heights:?}");
+            return Err(pack.file.report_corruption(0, reason));
+        }
+        Ok(pack)
+    }
+
+    /// Returns the heights after which the first `limit` objects below `prefix` are named.
+    pub fn list_heights(&self, prefix: &str, limit: usize) -> Result<Vec<u64>> {
+        let names = self.archive.list_names(prefix, limit);
+        let names = names.map_err(HistoryError::wrap_io("list", prefix))?;
+        Ok(Vec::from_iter(
+            names.iter().filter_map(|name| parse_pack_name(name)),
+        ))
+    }
+
+    /// Opens the most complete pack of `heights` whose last block has the id `last_id`.
+    pub fn open_matching_pack(
+        &self,
+        heights: &Range<u64>,
+        last_id: Hash,
+        pattern: ReadPattern,
+    ) -> Result<Pack> {
+        let open_key = |key: String| {
+            let pack = self.open_pack(&key, heights, pattern)?;
+            match pack.read_last_id()? {
+                id if id == last_id => Ok(pack),
+                id => Err(HistoryError::Archive(format!(
+                    "{key} is not of this node's chain: its block {} has id {id}, expected {last_id}",
+                    heights.end - 1
+                ))),
+            }
+        };
+        let pack = open_key(get_key(PACK_PREFIX, heights.start));
+        let first_height = match &pack {
+            Ok(pack) => pack.header.heights.start,
+            Err(HistoryError::MissingFile { .. } | HistoryError::Io { .. }) => heights.start,
+            Err(_) => heights.end,
+        };
+        if first_height > heights.start {
+            for height in self.list_heights(PARTIAL_PREFIX, usize::MAX)? {
+                if (heights.start..first_height).contains(&height)
+                    && let result @ (Ok(_) | Err(HistoryError::Io { .. })) =
+                        open_key(get_key(PARTIAL_PREFIX, height))
+                {
+                    return result;
+                }
+            }
+        }
+        pack
+    }
+
+    /// Counts `error`. Damage in the archive is no corruption of this node's data.
+    pub fn report_error(&self, error: HistoryError) -> HistoryError {
+        self.archive.record_error();
+        HistoryError::Archive(match error {
+            HistoryError::Corrupt {
+                file_name,
+                offset,
+                reason,
+            } => format!("{file_name} is damaged at offset {offset}: {reason}"),
+            HistoryError::MissingFile { file_name } => format!("{file_name} is missing"),
+            HistoryError::Io {
+                operation,
+                file_name,
+                source,
+            } => format!("cannot {operation} {file_name}: {source}"),
+            HistoryError::Archive(message) => message,
+            error => error.to_string(),
+        })
+    }
+}
+
+impl HistoryStore {
+    /// Returns a handle whose reads continue in the archive below the local history. Such reads
+    /// can take seconds or fail, so consensus and replay must not use it.
+    pub fn with_archive(&self) -> Self {
+        Self(self.0.clone(), true)
+    }
+
+    /// Returns a handle that reads only the local disk, as the one that `open` returns does.
+    pub fn without_archive(&self) -> Self {
+        Self(self.0.clone(), false)
+    }
+
+    /// Returns the node's archive.
+    pub fn get_archive(&self) -> Option<&Archive> {
+        Some(&self.0.archive.as_ref()?.archive)
+    }
+
+    /// Returns whether `height` precedes the local history and is expected in the archive.
+    pub fn is_only_in_archive(&self, height: u64) -> bool {
+        (self.0.archive.as_ref()).is_some_and(|link| link.get_start().height <= height)
+            && height < self.get_catalog().get_local_heights().start
+    }
+
+    /// Returns whether finding a transaction with `expiry_slot` can read the archive.
+    pub fn searches_archive(&self, expiry_slot: u64) -> bool {
+        let start = self.get_start_for_slot(expiry_slot.saturating_sub(MAX_LIFETIME_SLOTS));
+        start.is_some_and(|start| self.is_only_in_archive(start.height))
+    }
+
+    /// Asks the archive for its first block, and returns whether that is genesis. Otherwise other
+    /// nodes can add earlier blocks at any time.
+    pub fn refresh_archive_start(&self) -> std::result::Result<bool, LocalFault> {
+        let Some(link) = &self.0.archive else {
+            return Ok(true);
+        };
+        let start = (self.find_archive_start(link)).map_err(|error| link.report_error(error))?;
+        *link.start.lock() = start;
+        Ok(start.is_some_and(|start| start.height == 0))
+    }
+
+    fn find_archive_start(&self, link: &ArchiveLink) -> Result<Option<HistoryStart>> {
+        let find_first_height = |limit| -> Result<_> {
+            let mut heights = link.list_heights(PACK_PREFIX, limit)?.into_iter();
+            Ok(heights.find(|height| self.get_pack_heights(*height).start == *height))
+        };
+        let first_height = match find_first_height(FIRST_NAME_COUNT)? {
+            None => find_first_height(usize::MAX)?,
+            height => height,
+        };
+        let Some(heights) = first_height.map(|height| self.get_pack_heights(height)) else {
+            return Ok(None);
+        };
+        let key = get_key(PACK_PREFIX, heights.start);
+        let mut pack = link.open_pack(&key, &heights, ReadPattern::Sparse)?;
+        if pack.header.heights.start > heights.start {
+            pack = link.open_matching_pack(&heights, pack.read_last_id()?, ReadPattern::Sparse)?;
+        }
+        Ok(Some(HistoryStart::of_pack(&pack)))
+    }
+
+    /// Links the newest archived pack that is not linked yet, and returns whether there was one.
+    /// Call it from one background thread.
+    pub fn link_archived_pack(&self) -> std::result::Result<bool, LocalFault> {
+        let Some(link) = &self.0.archive else {
+            return Ok(false);
+        };
+        let (local_heights, linked_height) = (
+            self.get_catalog().get_local_heights(),
+            link.linked_height.load(Ordering::Relaxed),
+        );
+        let start = *link.start.lock();
+        let Some(height) = (linked_height.min(local_heights.start).checked_sub(1))
+            .filter(|height| start.is_some_and(|start| start.height <= *height))
+        else {
+            return Ok(false);
+        };
+        let (heights, ids) = (self.get_pack_heights(height), self.open_pack_ids()?);
+        if heights.end > local_heights.end {
+            return Ok(false);
+        }
+        if ids.read_id(heights.start)?.is_none() {
+            let pack = self.open_linked_pack(link, &heights, ReadPattern::Sparse);
+            pack.map_err(|error| link.report_error(error))?;
+        }
+        let ordering = Ordering::Relaxed;
+        // This fails if a snapshot has reset the links meanwhile.
+        (link.linked_height)
+            .compare_exchange(linked_height, heights.start, ordering, ordering)
+            .ok();
+        Ok(true)
+    }
+
+    /// Runs `read` on the archived pack of `height`.
+    pub(super) fn read_archived_pack<T>(
+        &self,
+        link: &ArchiveLink,
+        height: u64,
+        read: impl FnOnce(&Pack) -> Result<T>,
+    ) -> Result<T> {
+        let heights = self.get_pack_heights(height);
+        let open_pack = || self.open_linked_pack(link, &heights, ReadPattern::Random);
+        (link.packs.read_pack(height, open_pack, read)).map_err(|error| link.report_error(error))
+    }
+
+    /// Follows the parent ids from the nearest known one down to the pack of `heights`.
+    fn open_linked_pack(
+        &self,
+        link: &ArchiveLink,
+        heights: &Range<u64>,
+        pattern: ReadPattern,
+    ) -> Result<Pack> {
+        let (ids, block_count) = (self.open_pack_ids()?, self.0.config.pack_block_count);
+        let mut end_heights =
+            (0..MAX_LINKED_PACKS_PER_READ).map(|index| heights.end + index * block_count);
+        let (mut end_height, mut last_id) = loop {
+            let Some(end_height) = end_heights.next() else {
+                return Err(HistoryError::Archive(format!(
+                    "blocks {heights:?} are not linked to this node's chain yet"
+                )));
+            };
+            if let Some(id) = self.find_id_before(&ids, end_height)? {
+                break (end_height, id);
+            }
+        };
+        loop {
+            let current = end_height - block_count..end_height;
+            let is_last = current == *heights;
+            let pattern = if is_last {
+                pattern
+            } else {
+                ReadPattern::Sparse
+            };
+            let pack = link.open_matching_pack(&current, last_id, pattern)?;
+            if !is_last || pack.header.heights == current {
+                (end_height, last_id) =
+                    (current.start, pack.read_header(current.start)?.0.parent_id);
+                ids.write_id(end_height, last_id)?;
+            }
+            if is_last {
+                return Ok(pack);
+            }
+        }
+    }
+
+    /// Returns the id of this chain's block before `height`, if the local disk has it.
+    fn find_id_before(&self, ids: &PackIds, height: u64) -> Result<Option<Hash>> {
+        let local = self.without_archive();
+        if let Some(header) = local.find_header(height - 1)? {
+            return Ok(Some(header.id()));
+        }
+        match local.find_header(height)? {
+            Some(header) => Ok(Some(header.parent_id)),
+            None => ids.read_id(height),
+        }
+    }
+
+    fn open_pack_ids(&self) -> Result<PackIds> {
+        let (file_system, block_count) = (&*self.0.file_system, self.0.config.pack_block_count);
+        PackIds::open(file_system, block_count).or_else(|_| {
+            // A snapshot removes the file and replaces the history under this lock.
+            let _maintenance = self.0.maintenance.lock();
+            PackIds::open_or_create(file_system, block_count)
+        })
+    }
+
+    /// Returns the archive if this handle reads it.
+    pub(super) fn get_archive_link(&self) -> Option<&ArchiveLink> {
+        self.0.archive.as_ref().filter(|_| self.1)
+    }
+}

@@ -1,0 +1,364 @@
+//! Paged searches for the transactions of a sender, a sponsor or a topic.
+
+use std::fmt;
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::ops::Range;
+use std::str::FromStr;
+
+use meterchain_types::{LocalFault, Name, get_encoded_length};
+
+use super::HistoryStore;
+use super::block_index::Table;
+use super::catalog::{Catalog, HistoryStart};
+use super::error::{HistoryError, Result};
+use super::pack::Pack;
+use super::read::{StoredTransaction, read_transaction};
+use super::tags::{TopicSource, get_sponsor_tag};
+
+/// The cost of one indexed entry or local index, relative to an entry that is read in sequence.
+const READ_COST: usize = 16;
+const ARCHIVED_PACK_COST: usize = 32 * READ_COST;
+/// Bounds the work for one page.
+const MAX_COST_PER_PAGE: usize = 4096 * READ_COST;
+/// Bounds the memory for one page when entries are large, as deployments are.
+const MAX_BYTES_PER_PAGE: usize = 8 << 20;
+const BYTES_PER_COST: usize = 1 << 10;
+
+/// A position in the chain; the next page holds what precedes it. It is valid at every node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HistoryCursor {
+    height: u64,
+    /// The start of an entry within the encoded block.
+    offset: u32,
+}
+
+/// Text that is not a [`HistoryCursor`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid cursor: expected the next_cursor of an earlier page, such as 1200-4096")]
+pub struct InvalidCursor;
+
+impl fmt::Display for HistoryCursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.height, self.offset)
+    }
+}
+
+impl FromStr for HistoryCursor {
+    type Err = InvalidCursor;
+
+    fn from_str(text: &str) -> std::result::Result<Self, InvalidCursor> {
+        match text
+            .split_once('-')
+            .map(|(height, offset)| (height.parse(), offset.parse()))
+        {
+            Some((Ok(height), Ok(offset))) => Ok(Self { height, offset }),
+            _ => Err(InvalidCursor),
+        }
+    }
+}
+
+impl HistoryCursor {
+    /// Returns the position before the first entry of the block at `height`.
+    pub fn before_block(height: u64) -> Self {
+        Self { height, offset: 0 }
+    }
+
+    /// Returns the height of the newest block that the next page can include.
+    pub fn get_next_height(self) -> Option<u64> {
+        self.height.checked_sub((self.offset == 0).into())
+    }
+}
+
+/// Selects transactions. It needs a `sender`, a `sponsor` or a `topic`.
+#[derive(Clone, Debug)]
+pub struct HistoryFilter {
+    /// The slots of their blocks.
+    pub slots: Range<u64>,
+    /// Their sender. With `sponsor`, a transaction has to match only one of the two.
+    pub sender: Option<Name>,
+    /// The sponsor that they name.
+    pub sponsor: Option<Name>,
+    /// A topic of one of their events.
+    pub topic: Option<String>,
+    /// The name of that event.
+    pub event: Option<Name>,
+    /// The contract that emits that event, or without a `topic` the one that they call.
+    pub contract: Option<Name>,
+    /// The action that they call.
+    pub action: Option<Name>,
+}
+
+impl Default for HistoryFilter {
+    fn default() -> Self {
+        Self {
+            slots: 0..u64::MAX,
+            sender: None,
+            sponsor: None,
+            topic: None,
+            event: None,
+            contract: None,
+            action: None,
+        }
+    }
+}
+
+impl HistoryFilter {
+    fn matches(&self, stored: &StoredTransaction, source: &dyn TopicSource) -> Result<bool> {
+        let transaction = &stored.entry.transaction;
+        let has_account = self.sender.or(self.sponsor).is_none()
+            || self.sender == Some(transaction.sender)
+            || (self.sponsor).is_some_and(|name| transaction.options.sponsor == Some(name));
+        if !has_account
+            || !self.slots.contains(&stored.slot)
+            || self.action.is_some_and(|name| name != transaction.action)
+        {
+            return Ok(false);
+        }
+        Ok(match self.topic {
+            None => self
+                .contract
+                .is_none_or(|name| name == transaction.contract),
+            Some(_) => !(self
+                .find_events(stored, source)
+                .map_err(HistoryError::Topics)?)
+            .is_empty(),
+        })
+    }
+
+    /// Returns the indexes of the events of `stored` that match `topic`, `event` and `contract`.
+    pub fn find_events(
+        &self,
+        stored: &StoredTransaction,
+        source: &dyn TopicSource,
+    ) -> std::result::Result<Vec<u32>, LocalFault> {
+        let mut indexes = Vec::new();
+        for (index, event) in (0..).zip(&stored.entry.receipt.events) {
+            if let Some(topic) = &self.topic
+                && self.contract.is_none_or(|name| name == event.contract)
+                && self.event.is_none_or(|name| name == event.name)
+                && source.list_topics(stored.slot, event)?.contains(topic)
+            {
+                indexes.push(index);
+            }
+        }
+        Ok(indexes)
+    }
+}
+
+/// One page of final transactions.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HistoryPage {
+    /// The transactions, newest first.
+    pub transactions: Vec<StoredTransaction>,
+    /// `None` if no earlier stored transaction can match. A short page can still have a cursor.
+    pub next_cursor: Option<HistoryCursor>,
+    /// Whether the stored history starts within the page, after the filter's first slot.
+    pub is_truncated: bool,
+}
+
+/// A search from `cursor` towards genesis. `Break` ends the page.
+struct Scan<'a> {
+    filter: &'a HistoryFilter,
+    source: &'a dyn TopicSource,
+    /// Every match is found under this sender or under this tag.
+    sender: Option<Name>,
+    tag: Option<Vec<u8>>,
+    limit: usize,
+    /// Everything from here on has been searched.
+    cursor: HistoryCursor,
+    transactions: Vec<StoredTransaction>,
+    byte_count: usize,
+    cost: usize,
+    is_complete: bool,
+}
+
+type Flow = Result<ControlFlow<()>>;
+
+impl Scan<'_> {
+    /// Takes the entry at `offset`, unless an earlier page has covered it.
+    fn visit_entry(&mut self, offset: u32, stored: StoredTransaction, cost: usize) -> Flow {
+        let height = stored.height;
+        let position = HistoryCursor { height, offset };
+        if position >= self.cursor {
+            return Ok(Continue(()));
+        }
+        self.is_complete = stored.slot < self.filter.slots.start;
+        let is_match = self.filter.matches(&stored, self.source)?;
+        // A full page ends at the next match, so that its cursor does not lead to an empty page.
+        let is_full =
+            self.transactions.len() >= self.limit || self.byte_count >= MAX_BYTES_PER_PAGE;
+        if self.is_complete || (is_match && is_full) || self.cost >= MAX_COST_PER_PAGE {
+            // The cursor then does not depend on where this node's files begin.
+            self.cursor = HistoryCursor {
+                height,
+                offset: offset + 1,
+            };
+            return Ok(Break(()));
+        }
+        let byte_count = get_encoded_length(&stored.entry);
+        self.cursor = position;
+        self.cost += cost + byte_count / BYTES_PER_COST;
+        if is_match {
+            self.byte_count += byte_count;
+            self.transactions.push(stored);
+        }
+        Ok(Continue(()))
+    }
+
+    /// Moves the cursor to the `start` of a searched range, whose index had `cost`.
+    fn finish_range(&mut self, start: HistoryStart, cost: usize) -> ControlFlow<()> {
+        self.cursor = self.cursor.min(HistoryCursor::before_block(start.height));
+        self.cost += cost;
+        self.is_complete = start.covers_slot(self.filter.slots.start);
+        match self.is_complete || self.cost >= MAX_COST_PER_PAGE {
+            true => Break(()),
+            false => Continue(()),
+        }
+    }
+
+    /// Searches the segment of `last_height` from there down to its start or to a local pack.
+    fn search_log(&mut self, history: &HistoryStore, catalog: &Catalog, last_height: u64) -> Flow {
+        let segment = catalog.get_segment(last_height);
+        let segment_height = segment.get_heights().start;
+        let first_height = match catalog.packs.heights.end {
+            end if end <= last_height => end.max(segment_height),
+            _ => segment_height,
+        };
+        let by_sender = self.sender.map(|sender| segment.find_by_sender(&sender));
+        let by_sender = by_sender.transpose()?.unwrap_or_default();
+        let rows = segment.read_rows(first_height..last_height + 1)?;
+        self.cost += READ_COST;
+        for (index, row) in rows.iter().enumerate().rev() {
+            let (height, slot) = (first_height + index as u64, row.slot);
+            let block_index = (height - segment_height) as u32;
+            let find_start =
+                |index| by_sender.partition_point(|posting| posting.block_index < index);
+            let mut postings =
+                by_sender[find_start(block_index)..find_start(block_index + 1)].to_vec();
+            let mut cost = 0;
+            if let Some(tag) = &self.tag {
+                let (tagged, entry_count) =
+                    history.find_logged_tags(catalog, self.source, height, tag)?;
+                postings.extend(tagged);
+                postings.sort_by_key(|posting| posting.range.start);
+                cost = 1 + entry_count;
+            }
+            for mut posting in postings.into_iter().rev() {
+                let offset = posting.range.start;
+                posting.block_index = block_index;
+                if (HistoryCursor { height, offset }) < self.cursor && slot < self.filter.slots.end
+                {
+                    let stored = read_transaction(segment, &posting)?;
+                    if self.visit_entry(offset, stored, READ_COST)?.is_break() {
+                        return Ok(Break(()));
+                    }
+                }
+            }
+            if (self.finish_range(HistoryStart { height, slot }, cost)).is_break() {
+                return Ok(Break(()));
+            }
+        }
+        Ok(Continue(()))
+    }
+
+    fn search_pack(&mut self, pack: &Pack, pack_cost: usize) -> Flow {
+        let tagged = match &self.tag {
+            Some(tag) => pack.find_tagged_ordinals(tag)?,
+            None => Some(Vec::new()),
+        };
+        let (ordinals, entry_cost) = match tagged {
+            Some(mut ordinals) => {
+                if let Some(sender) = self.sender {
+                    ordinals.extend(pack.find_ordinals(Table::BySender, sender.as_bytes())?);
+                }
+                ordinals.sort_unstable();
+                ordinals.dedup();
+                (ordinals, READ_COST)
+            }
+            None => (Vec::from_iter(pack.prepare_scan()?), 1),
+        };
+        for ordinal in ordinals.into_iter().rev() {
+            let (height, slot) = pack.locate_entry(ordinal)?;
+            if HistoryCursor::before_block(height) < self.cursor && slot < self.filter.slots.end {
+                let (offset, stored) = pack.read_transaction(ordinal)?;
+                if self.visit_entry(offset, stored, entry_cost)?.is_break() {
+                    return Ok(Break(()));
+                }
+            }
+        }
+        Ok(self.finish_range(HistoryStart::of_pack(pack), pack_cost))
+    }
+}
+
+impl HistoryStore {
+    /// Returns up to `limit` transactions that match `filter` and precede `cursor`, or the newest ones
+    /// that `source` knows. A handle that does not read the archive ends its page where that begins.
+    pub fn search_transactions(
+        &self,
+        filter: &HistoryFilter,
+        source: &dyn TopicSource,
+        cursor: Option<HistoryCursor>,
+        limit: usize,
+    ) -> std::result::Result<HistoryPage, LocalFault> {
+        let (sender, tag) = match &filter.topic {
+            Some(topic) => (topic.parse().ok(), Some(topic.as_bytes().to_vec())),
+            None => (filter.sender, filter.sponsor.as_ref().map(get_sponsor_tag)),
+        };
+        let end_height = self.get_catalog().get_heights().end;
+        let end =
+            HistoryCursor::before_block(end_height.min(source.get_height().saturating_add(1)));
+        let mut scan = Scan {
+            filter,
+            source,
+            sender,
+            tag,
+            limit,
+            cursor: cursor.map_or(end, |cursor| cursor.min(end)),
+            transactions: Vec::new(),
+            byte_count: 0,
+            cost: 0,
+            is_complete: false,
+        };
+        self.run_scan(&mut scan)?;
+        let is_stored = |height: &u64| {
+            *height >= self.get_catalog().get_local_heights().start
+                || self.is_only_in_archive(*height)
+        };
+        let next_height = scan.cursor.get_next_height().filter(|_| !scan.is_complete);
+        Ok(HistoryPage {
+            transactions: scan.transactions,
+            next_cursor: next_height.filter(is_stored).map(|_| scan.cursor),
+            is_truncated: next_height.is_some_and(|height| !is_stored(&height)),
+        })
+    }
+
+    fn run_scan(&self, scan: &mut Scan) -> Result<()> {
+        let end_slot = scan.filter.slots.end;
+        if end_slot < u64::MAX
+            && let Some(next_height) = scan.cursor.get_next_height()
+            && let Some(start) = self.get_start_for_slot(end_slot)
+        {
+            let height = self.find_pack_by_slot(start.height..next_height + 1, end_slot)?;
+            let end = HistoryCursor::before_block(self.get_pack_heights(height).end);
+            scan.cursor = scan.cursor.min(end);
+        }
+        while let Some(height) = scan.cursor.get_next_height() {
+            let mut flow = self.read_catalog(|catalog| {
+                let is_only_in_log = catalog.get_heights().contains(&height)
+                    && !catalog.packs.heights.contains(&height);
+                (is_only_in_log.then(|| scan.search_log(self, catalog, height))).transpose()
+            })?;
+            if flow.is_none() {
+                let pack_cost = match self.is_only_in_archive(height) {
+                    true => ARCHIVED_PACK_COST,
+                    false => READ_COST,
+                };
+                flow = self.read_pack(height, |pack| scan.search_pack(pack, pack_cost))?;
+            }
+            if flow != Some(Continue(())) {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

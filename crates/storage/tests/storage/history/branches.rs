@@ -1,0 +1,223 @@
+//! Archives that hold an abandoned branch, foreign objects or partial packs.
+
+use std::sync::Arc;
+
+use meterchain_storage::archive::Archive;
+use meterchain_storage::{HistoryStore, MemoryFileSystem};
+use meterchain_types::{Block, FinalBlock, Hash, Signature, SignedHeader};
+
+use super::archive::*;
+use super::fixture::*;
+
+/// Continues the first `kept_count` blocks of `chain` after all its slots, as a recovery does.
+fn resume_chain(chain: &[FinalBlock], kept_count: usize, block_count: usize) -> Vec<FinalBlock> {
+    let mut branch = chain[..kept_count].to_vec();
+    while branch.len() < block_count {
+        let height = branch.len() as u64;
+        let slot = get_block_slot(height + chain.len() as u64);
+        let entries = vec![create_entry(get_sender(height), slot, height)];
+        let mut next = create_block(branch.last(), entries.clone());
+        let mut header = next.block.header.header().clone();
+        header.slot = slot;
+        next.block = Block::new(SignedHeader::new(header, Signature::ZERO), entries);
+        next.certificate.as_mut().unwrap().block_id = next.block.id();
+        branch.push(next);
+    }
+    branch
+}
+
+/// Returns a read-only node that starts from a snapshot of the block at `height`.
+fn create_reader(objects: &Arc<MemoryStore>, chain: &[FinalBlock], height: usize) -> HistoryStore {
+    let archive = Archive::new(objects.clone(), Hash::ZERO, false);
+    let file_system = Arc::new(MemoryFileSystem::default());
+    let store = HistoryStore::open_with_archive(file_system, create_config(), Some(archive));
+    let store = store.unwrap();
+    install_snapshot(&store, &chain[..=height]).unwrap();
+    extend_history(&store, chain).unwrap();
+    store.refresh_archive_start().unwrap();
+    store.with_archive()
+}
+
+fn create_late_writer(
+    objects: &Arc<MemoryStore>,
+    chain: &[FinalBlock],
+    height: usize,
+) -> HistoryStore {
+    let store = open_node(&MemoryFileSystem::default(), objects, 10_000).unwrap();
+    install_snapshot(&store, &chain[..=height]).unwrap();
+    extend_history(&store, chain).unwrap();
+    store
+}
+
+fn get_key(name: &str) -> String {
+    format!("{}/{name}", Hash::ZERO)
+}
+
+fn follow_from_genesis(store: &HistoryStore, chain: &[FinalBlock]) -> u64 {
+    let branch = store.follow_archived_branch(0, chain[0].block.id());
+    branch.unwrap().last_height
+}
+
+#[test]
+fn no_block_or_absence_comes_from_a_pack_that_does_not_link() {
+    let (abandoned_objects, abandoned) = (Arc::<MemoryStore>::default(), create_chain(24));
+    archive_history(&create_node(&abandoned_objects, &abandoned)).unwrap();
+    let chain = resume_chain(&abandoned, 6, 40);
+    for name in ["04", "08", "20"].map(|height| format!("blocks/0000000000{height}.pack")) {
+        let (objects, key) = (Arc::<MemoryStore>::default(), get_key(&name));
+        archive_history(&create_node(&objects, &chain)).unwrap();
+        let bytes = abandoned_objects.objects.lock()[&key].clone();
+        objects.objects.lock().insert(key, bytes);
+
+        let reader = create_reader(&objects, &chain, 34);
+        let mut error_count = 0;
+        for (height, expected) in (0..).zip(&chain) {
+            match reader.read_block(height) {
+                Ok(block) => assert_eq!(block.as_ref(), Some(expected)),
+                Err(_) => error_count += 1,
+            }
+        }
+        assert!((8..=24).contains(&error_count), "{error_count}");
+        for stored in list_transactions(&chain) {
+            let result = reader.find_transaction(&stored.entry.transaction.id());
+            assert!(result.is_err() || result == Ok(Some(stored)));
+        }
+        for stored in list_transactions(&abandoned[6..]) {
+            let result = reader.find_transaction(&stored.entry.transaction.id());
+            assert!(!matches!(result, Ok(Some(_))));
+        }
+        let link_packs = || std::iter::repeat_with(|| reader.link_archived_pack());
+        let error = link_packs().find(|result| *result != Ok(true)).unwrap();
+        assert!(
+            error
+                .unwrap_err()
+                .to_string()
+                .contains("not of this node's chain")
+        );
+        reader
+            .follow_archived_branch(0, chain[0].block.id())
+            .unwrap_err();
+
+        // A writer that still has those blocks repairs the archive.
+        archive_history(&create_node(&objects, &chain)).unwrap();
+        compare_with_chain(&reader, &chain).unwrap();
+    }
+}
+
+#[test]
+fn a_recovery_hides_the_abandoned_blocks_from_imports_and_keeps_them() {
+    let abandoned = create_chain(24);
+    // The recovered node has all blocks or starts from a snapshot, and is or is not told of the recovery.
+    for (kept_count, first_height, is_told) in [
+        (7, 0, true),
+        (7, 5, true),
+        (8, 0, true),
+        (7, 0, false),
+        (8, 0, false),
+    ] {
+        let objects = Arc::<MemoryStore>::default();
+        archive_history(&create_node(&objects, &abandoned)).unwrap();
+        let old_objects = objects.objects.lock().clone();
+        let chain = resume_chain(&abandoned, kept_count, 40);
+        let writer = create_late_writer(&objects, &chain[..kept_count], first_height);
+        if is_told {
+            let reader = create_reader(&objects, &chain[..kept_count], 3);
+            reader.abandon_archived_blocks().unwrap_err();
+            for store in [&writer, &writer, &reader] {
+                assert_eq!(store.abandon_archived_blocks(), Ok(24 - kept_count as u64));
+            }
+        } else {
+            writer.check_archive_branch().unwrap();
+            assert_eq!(follow_from_genesis(&writer, &chain), 23);
+            writer
+                .append_final(&chain[kept_count..=kept_count])
+                .unwrap();
+            let reader = create_reader(&objects, &chain[..=kept_count], 3);
+            reader.check_archive_branch().unwrap_err();
+            writer.check_archive_branch().unwrap();
+        }
+        assert_eq!(follow_from_genesis(&writer, &chain), kept_count as u64 - 1);
+        assert_eq!(writer.find_archived_id(6), Ok(Some(chain[6].block.id())));
+        assert_eq!(writer.find_archived_id(kept_count as u64), Ok(None));
+        assert_eq!(writer.find_archived_id(20), Ok(None));
+
+        extend_history(&writer, &chain).unwrap();
+        archive_history(&writer).unwrap();
+        assert_eq!(follow_from_genesis(&writer, &chain), 39);
+        expect_whole_chain(&create_reader(&objects, &chain, 34), &chain);
+        let objects = objects.objects.lock();
+        assert!((old_objects.values()).all(|old| objects.values().any(|bytes| bytes == old)));
+    }
+}
+
+#[test]
+fn a_writer_on_an_abandoned_branch_changes_nothing() {
+    let (objects, abandoned) = (Arc::<MemoryStore>::default(), create_chain(24));
+    archive_history(&create_node(&objects, &resume_chain(&abandoned, 6, 40))).unwrap();
+    let expected = objects.objects.lock().clone();
+    let writer = create_node(&objects, &abandoned);
+    archive_history(&writer).unwrap_err();
+    writer.check_archive_branch().unwrap_err();
+    assert_eq!(*objects.objects.lock(), expected);
+}
+
+#[test]
+fn an_empty_archive_and_foreign_objects_do_not_shorten_the_history() {
+    let (objects, chain) = (Arc::<MemoryStore>::default(), create_chain(40));
+    let names = [
+        ".DS_Store",
+        "0.pack",
+        "000000000000 (1).pack",
+        "000000000001.pack",
+    ];
+    let names =
+        (names.map(str::to_owned).into_iter()).chain((0..200).map(|index| format!("-{index}")));
+    for name in names {
+        let key = get_key(&format!("blocks/{name}"));
+        objects.objects.lock().insert(key, b"foreign".to_vec());
+    }
+    let reader = create_reader(&objects, &chain, 34);
+    reader.read_block(5).unwrap_err();
+    read_all_pages(&reader, &get_sender(0)).unwrap_err();
+    archive_history(&create_node(&objects, &chain)).unwrap();
+    expect_whole_chain(&reader, &chain);
+    assert_eq!(reader.refresh_archive_start(), Ok(true));
+    expect_whole_chain(&reader, &chain);
+}
+
+#[test]
+fn a_partial_pack_never_replaces_the_object_at_its_key() {
+    let (objects, chain) = (Arc::<MemoryStore>::default(), create_chain(40));
+    let key = get_key("blocks/000000000008.pack");
+    archive_history(&create_late_writer(&objects, &chain, 11)).unwrap();
+    let expected = objects.objects.lock()[&key].clone();
+    let writer = create_late_writer(&objects, &chain, 9);
+    archive_history(&writer).unwrap();
+    assert!(writer.get_first_height().unwrap() > Some(12));
+    assert_eq!(objects.objects.lock()[&key], expected);
+    let reader = create_reader(&objects, &chain, 34);
+    assert_eq!(reader.get_first_height(), Ok(Some(9)));
+    compare_with_chain(&reader, &chain).unwrap();
+}
+
+#[test]
+fn links_reach_any_depth_and_survive_a_restart() {
+    let (objects, chain) = (Arc::<MemoryStore>::default(), create_chain(200));
+    archive_history(&create_node(&objects, &chain)).unwrap();
+    let file_system = MemoryFileSystem::default();
+    let open_reader = || {
+        open_node(&file_system, &objects, 10_000)
+            .unwrap()
+            .with_archive()
+    };
+    let reader = open_reader();
+    install_snapshot(&reader, &chain).unwrap();
+    let error = reader.read_block(1).unwrap_err().to_string();
+    assert!(error.contains("not linked"), "{error}");
+    let recent = list_transactions(&chain[180..181]).remove(0);
+    let result = reader.find_transaction(&recent.entry.transaction.id());
+    assert_eq!(result, Ok(Some(recent)));
+    reader.refresh_archive_start().unwrap();
+    while reader.link_archived_pack().unwrap() {}
+    assert_eq!(open_reader().read_block(1), Ok(Some(chain[1].clone())));
+}
