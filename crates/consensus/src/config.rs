@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use meterchain_crypto::ProducerKeys;
+use meterchain_leader::timing::{CERTIFICATION_TIMEOUT, LEADER_TIMEOUT};
 use meterchain_platform::{Clocks, PeerFilter};
 use meterchain_types::{Hash, Name};
 use serde::{Deserialize, Serialize};
@@ -50,8 +51,8 @@ pub struct Timeouts {
 impl Default for Timeouts {
     fn default() -> Self {
         Self {
-            leader_ms: 850,
-            certification_ms: 1_500,
+            leader_ms: LEADER_TIMEOUT.as_millis() as u64,
+            certification_ms: CERTIFICATION_TIMEOUT.as_millis() as u64,
             retry_ms: 500,
             skip_ms: 2_000,
         }

@@ -210,6 +210,11 @@ impl<A: Application> ControlActor<A> {
             } => {
                 self.status
                     .record_clock_reply(&key, request_time_us, wall_time_us, now_us);
+                if let Some(peer) = self.participants.position(&key) {
+                    let request_time = UNIX_EPOCH + Duration::from_micros(request_time_us);
+                    self.turns
+                        .update(|monitor, now| monitor.record_reply(peer, request_time, now));
+                }
             }
             _ if epoch != self.sender.epoch => {}
             Body::Beacon { view, elapsed_ms } => {

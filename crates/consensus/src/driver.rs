@@ -257,15 +257,16 @@ impl<A: Application> Driver<A> {
             (None, Some(anchor_id)) => Floor::Genesis(sha256::Digest(anchor_id.0)),
             (None, None) => return Err(ConsensusError::MissingAnchor(epoch)),
         };
+        let control = ControlSender {
+            epoch,
+            sender: self.mesh.control.sender.clone(),
+        };
         let automaton = EngineAutomaton::new(
             context.child("automaton"),
             self.application.clone(),
             turns.clone(),
             BeaconSender {
-                control: ControlSender {
-                    epoch,
-                    sender: self.mesh.control.sender.clone(),
-                },
+                control: control.clone(),
                 wall_clock: self.mesh.status.get_corrected_clock(),
             },
             observe_through,
@@ -317,6 +318,7 @@ impl<A: Application> Driver<A> {
             inner: context.child("engine"),
             layer: ViewTimerLayer {
                 turns,
+                control,
                 is_voter: false,
             },
         };

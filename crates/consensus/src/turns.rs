@@ -11,8 +11,9 @@ mod tests;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{SystemTime, UNIX_EPOCH};
 
+use commonware_p2p::Recipients;
 use commonware_runtime::{Blob, BlobVersion, Clock, Error, Storage};
 use futures::future::{BoxFuture, FutureExt};
 use parking_lot::Mutex;
@@ -21,6 +22,7 @@ use tokio::sync::Notify;
 pub(crate) use self::beacon::BeaconSender;
 pub(crate) use self::monitor::{Expiry, TurnMonitor};
 pub use self::reputation::{ProducerReport, SkipReason};
+use crate::control::{Body, ControlSender};
 use crate::layered_context::ContextLayer;
 
 /// The monitor of the current epoch, with the clock on which it measures. Clones share it.
@@ -59,13 +61,23 @@ impl Turns {
     }
 
     /// Returns at `deadline`, or as soon as the monitor ends the current view.
-    async fn wait_for_timeout(self, deadline: SystemTime) {
+    async fn wait_for_timeout(self, control: ControlSender, deadline: SystemTime) {
         loop {
             let expiry = self.monitor.lock().get_expiry();
             let now = (self.read_clock)();
             match expiry {
-                Some(Expiry { time, reason }) if time <= now => {
+                Some(Expiry {
+                    time,
+                    reason: Some(reason),
+                }) if time <= now => {
                     return self.monitor.lock().expire(reason);
+                }
+                Some(Expiry { time, reason: None }) if time <= now => {
+                    self.monitor.lock().start_probe(now);
+                    let elapsed = now.duration_since(UNIX_EPOCH).unwrap_or_default();
+                    let request_time_us = elapsed.as_nanos().div_ceil(1_000) as u64;
+                    control.send(&Recipients::All, Body::ClockRequest { request_time_us });
+                    continue;
                 }
                 _ if deadline <= now => return,
                 _ => {}
@@ -84,6 +96,7 @@ impl Turns {
 #[derive(Clone)]
 pub(crate) struct ViewTimerLayer {
     pub turns: Turns,
+    pub control: ControlSender,
     pub is_voter: bool,
 }
 
@@ -92,14 +105,17 @@ impl ContextLayer for ViewTimerLayer {
 
     fn create_child(&self, label: &'static str) -> Self {
         Self {
-            turns: self.turns.clone(),
             is_voter: label == "voter",
+            ..self.clone()
         }
     }
 
     fn sleep_until(&self, inner: &impl Clock, deadline: SystemTime) -> BoxFuture<'static, ()> {
         if self.is_voter {
-            self.turns.clone().wait_for_timeout(deadline).boxed()
+            self.turns
+                .clone()
+                .wait_for_timeout(self.control.clone(), deadline)
+                .boxed()
         } else {
             inner.sleep_until(deadline).boxed()
         }

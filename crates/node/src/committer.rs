@@ -60,9 +60,9 @@ impl Committer {
                 self.history.store_candidate(&block)?;
                 self.ledger.send(LedgerMessage::CandidateStored(block.id()));
                 let elapsed = self.feedback.timers.get_uptime() - start_time;
-                let mut storage = *self.feedback.storage.lock();
+                let mut storage = self.feedback.capacity.lock().storage;
                 storage.record_stored_block(elapsed, || get_encoded_length(&block));
-                *self.feedback.storage.lock() = storage;
+                self.feedback.capacity.lock().storage = storage;
             }
             Commit::Final(blocks) => self.commit_final(blocks)?,
             Commit::Snapshot { snapshot, reply } => {
@@ -78,10 +78,7 @@ impl Committer {
         for (final_block, state) in blocks.iter().zip(states) {
             self.publish_final(final_block, state);
             let backlog = compute_checkpoint_backlog(&self.state_store);
-            self.feedback
-                .storage
-                .lock()
-                .record_checkpoint_backlog(backlog);
+            (self.feedback.capacity.lock().storage).record_checkpoint_backlog(backlog);
             limit_unstored_bytes(&self.state_store)?;
             report_progress();
         }

@@ -6,9 +6,7 @@ use std::time::{Duration, SystemTime};
 use commonware_runtime::Clock;
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
-
-/// A reading of the monotonic clock: the time since a [`TimerSource`] was created.
-pub(crate) type Uptime = Duration;
+pub(crate) use meterchain_leader::timing::Uptime;
 
 trait DynamicClock: Send + Sync {
     fn read_time(&self) -> SystemTime;

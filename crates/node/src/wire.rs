@@ -6,12 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use meterchain_consensus::ViewContext;
 use meterchain_crypto::SecretKey;
+use meterchain_leader::capacity::{StorageBudget, VoterReport};
 use meterchain_types::{
     BlockContext, BlockEntry, BlockHeader, Certificate, DecodeError, Hash, Signature, SignedHeader,
     TransactionId, Version, decode, encode, get_encoded_length,
 };
-
-use crate::StorageBudget;
 
 /// Encodes `message` behind the wire format's version tag.
 pub fn encode_message(message: &impl BorshSerialize) -> Bytes {
@@ -69,13 +68,15 @@ pub enum BlockMessage {
 }
 
 /// Paces and repairs a stream. It affects no verdict.
+///
+/// A node of release 0.2.0 drops the last two kinds, and is paced by the first three.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum FlowMessage {
     /// Precedes a stream, and is answered at once.
     Probe,
     /// Gives the leader the round-trip time, and what the voter's disk can take.
     ProbeReply(StorageBudget),
-    /// The voter's progress.
+    /// The progress of a voter that has not been asked for reports.
     Replayed {
         /// How many chunks it has replayed, or [`Self::WHOLE_BLOCK`].
         chunk_count: u32,
@@ -85,6 +86,10 @@ pub enum FlowMessage {
         /// The missing chunks.
         indexes: Vec<u32>,
     },
+    /// Precedes a stream, and asks for a report at once and as the voter replays.
+    ReportRequest,
+    /// The voter's progress and capacity.
+    Report(VoterReport),
 }
 
 impl FlowMessage {

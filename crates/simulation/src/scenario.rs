@@ -132,7 +132,7 @@ pub struct Scenario {
     pub duration_ms: u64,
     /// Clients add transfers to the regular traffic to keep this many transactions pending.
     pub backlog_count: usize,
-    /// A steady load whose latency is reported. It goes to the machines that no fault names.
+    /// A steady load whose latency is reported. It goes to the machines that no fault names, if any.
     pub transfers_per_second: u64,
     /// The time that a healthy machine takes to execute or replay one transaction.
     pub transaction_time_us: u64,
@@ -160,7 +160,7 @@ impl Scenario {
             backlog_count: 0,
             transfers_per_second: 0,
             transaction_time_us: 0,
-            capacity_per_second: 6_000,
+            capacity_per_second: Parameters::DEFAULT_CAPACITY,
             faults: Vec::new(),
         }
     }

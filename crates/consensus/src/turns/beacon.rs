@@ -6,15 +6,11 @@ use std::time::Duration;
 
 use commonware_p2p::Recipients;
 use commonware_runtime::Clock;
+use meterchain_leader::timing::{BEACON_INTERVAL, MAX_LATE_BUILD_TIME, SLOT};
 use meterchain_platform::WallClock;
 use meterchain_types::SLOT_DURATION_US;
 
 use crate::control::{Body, ControlSender};
-
-const BEACON_INTERVAL: Duration = Duration::from_millis(25);
-/// A turn that starts less than this before a slot ends may seal after that slot's end: its parent
-/// may be early, or it may follow a skipped view.
-const MIN_TURN_US: u64 = 220_000;
 
 #[derive(Clone)]
 pub(crate) struct BeaconSender {
@@ -26,10 +22,12 @@ impl BeaconSender {
     /// A leader that is late with its seal falls silent, like one that has stopped.
     pub async fn send_beacons(self, clock: Arc<impl Clock>, view: u64) -> Infallible {
         let (start_time, now_us) = (clock.current(), self.wall_clock.now_us());
-        let earliest_end_us = now_us.saturating_add(MIN_TURN_US);
-        let turn_us = MIN_TURN_US + (SLOT_DURATION_US - earliest_end_us % SLOT_DURATION_US);
+        // A turn that starts shortly before a slot ends may seal after it, or be for the next slot.
+        let earliest_end_us = now_us.saturating_add(MAX_LATE_BUILD_TIME.as_micros() as u64);
+        let turn_time =
+            MAX_LATE_BUILD_TIME + SLOT - Duration::from_micros(earliest_end_us % SLOT_DURATION_US);
         let mut elapsed = Duration::ZERO;
-        while elapsed < Duration::from_micros(turn_us) {
+        while elapsed < turn_time {
             clock.sleep(BEACON_INTERVAL).await;
             elapsed = clock
                 .current()

@@ -1,31 +1,28 @@
 //! Decides when this producer stops waiting for the leader of the current view.
 //!
 //! A leader sends beacons while it builds. Each names the time since its turn began, so the age of
-//! the latest one exposes a late start, a slow link and a stopped process alike.
+//! the latest one exposes a late start, a slow link and a stopped process alike. So does a
+//! network that has just become slower, so a voter first measures a fresh round trip to a quorum.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use meterchain_crypto::get_quorum;
+use meterchain_leader::timing::{BEACON_AGE_MARGIN, COSTLY_VIEW_DURATION, LATE_VOTE_DELAY};
 use meterchain_types::EpochConfig;
 
 use super::reputation::{ProducerReport, Reputation, SkipReason};
 
-/// The limit of a beacon's age is this plus twice the age that is typical of the other leaders.
-const BEACON_AGE_MARGIN: Duration = Duration::from_millis(70);
-/// A vote is late if it arrives this long after the notarization. It exceeds a round trip between regions.
-const LATE_VOTE_DELAY: Duration = Duration::from_millis(200);
-/// A view that is nullified later than this leaves the next leader too little of the slot.
-const COSTLY_VIEW_DURATION: Duration = Duration::from_millis(300);
 /// Messages are kept for this many views on either side of the current one.
 const VIEW_WINDOW: u64 = 16;
 
-/// When and why the current view ends, unless the leader makes progress first.
+/// When and why the current view ends, unless the leader makes progress first. Without a reason,
+/// a probe is due instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Expiry {
     pub time: SystemTime,
-    pub reason: SkipReason,
+    pub reason: Option<SkipReason>,
 }
 
 /// What has arrived for one view. Producers are named by their index in the epoch.
@@ -37,6 +34,13 @@ struct ViewRecord {
     are_votes_rated: bool,
     /// Whether the block is this producer's own, and too small.
     is_block_small: bool,
+}
+
+/// A request to all peers, made while the leader was overdue.
+struct Probe {
+    start_time: SystemTime,
+    /// The peers that have answered.
+    peers: BTreeSet<usize>,
 }
 
 struct Turn {
@@ -51,6 +55,7 @@ struct Turn {
     beacon_time: Option<SystemTime>,
     beacon_age_limit: Duration,
     max_beacon_age: Duration,
+    probe: Option<Probe>,
     expiry_reason: Option<SkipReason>,
 }
 
@@ -107,6 +112,7 @@ impl TurnMonitor {
             beacon_time: (leader != self.own_index).then_some(now),
             beacon_age_limit: BEACON_AGE_MARGIN + 2 * self.reputation.get_typical_beacon_age(),
             max_beacon_age: Duration::ZERO,
+            probe: None,
             expiry_reason: None,
         });
     }
@@ -218,7 +224,7 @@ impl TurnMonitor {
         let expire_now = |reason| {
             Some(Expiry {
                 time: turn.entry_time,
-                reason,
+                reason: Some(reason),
             })
         };
         if self.is_quorum_lost(turn) {
@@ -227,10 +233,43 @@ impl TurnMonitor {
         if let Some(reason) = turn.skip_reason {
             return expire_now(reason);
         }
-        Some(Expiry {
-            time: turn.beacon_time.filter(|_| turn.may_expire)? + turn.beacon_age_limit,
-            reason: SkipReason::Silent,
-        })
+        let beacon_time = turn.beacon_time.filter(|_| turn.may_expire)?;
+        match &turn.probe {
+            Some(probe) if probe.peers.len() + 1 < get_quorum(self.is_reachable.len()) => None,
+            Some(probe) if probe.start_time > beacon_time + BEACON_AGE_MARGIN => Some(Expiry {
+                time: beacon_time + turn.beacon_age_limit,
+                reason: Some(SkipReason::Silent),
+            }),
+            // The answers of an unchanged network arrive about when the limit is reached.
+            _ => Some(Expiry {
+                time: beacon_time + (BEACON_AGE_MARGIN + turn.beacon_age_limit) / 2,
+                reason: None,
+            }),
+        }
+    }
+
+    /// Records that a probe is sent `now`.
+    pub fn start_probe(&mut self, now: SystemTime) {
+        if let Some(turn) = &mut self.turn {
+            turn.probe = Some(Probe {
+                start_time: now,
+                peers: BTreeSet::new(),
+            });
+        }
+    }
+
+    /// Records a peer's answer to a request that was sent at `request_time`. Each answer up to a
+    /// quorum raises the limit of a beacon's age by what that round trip explains.
+    pub fn record_reply(&mut self, peer: usize, request_time: SystemTime, now: SystemTime) {
+        if let Some(turn) = &mut self.turn
+            && let Some(probe) = &mut turn.probe
+            && probe.peers.len() + 1 < get_quorum(self.is_reachable.len())
+            && request_time >= probe.start_time
+            && probe.peers.insert(peer)
+        {
+            let round_trip = now.duration_since(probe.start_time).unwrap_or_default();
+            turn.beacon_age_limit = (turn.beacon_age_limit).max(BEACON_AGE_MARGIN + 2 * round_trip);
+        }
     }
 
     /// Records that the engine's timer fires now, for the `reason` of [`Self::get_expiry`].

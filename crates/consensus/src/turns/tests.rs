@@ -1,3 +1,4 @@
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -76,17 +77,23 @@ impl Fixture {
         self.enter_next_view();
     }
 
-    /// Returns the milliseconds until the view ends early, and the reason.
-    fn get_expiry(&self) -> Option<(u128, SkipReason)> {
-        let expiry = self.monitor.get_expiry()?;
-        Some((
-            expiry
-                .time
-                .duration_since(self.now)
-                .unwrap_or_default()
-                .as_millis(),
-            expiry.reason,
-        ))
+    /// Returns the milliseconds until the view ends early, and the reason, if the probe that comes
+    /// first is answered at once.
+    fn get_expiry(&mut self) -> Option<(u128, SkipReason)> {
+        let mut expiry = self.monitor.get_expiry()?;
+        if expiry.reason.is_none() {
+            self.answer_probe(expiry.time, 0..14, 0);
+            expiry = self.monitor.get_expiry()?;
+        }
+        let delay = expiry.time.duration_since(self.now).unwrap_or_default();
+        Some((delay.as_millis(), expiry.reason?))
+    }
+
+    fn answer_probe(&mut self, time: SystemTime, peers: Range<usize>, round_trip_ms: u64) {
+        self.monitor.start_probe(time);
+        for peer in peers {
+            (self.monitor).record_reply(peer, time, time + Duration::from_millis(round_trip_ms));
+        }
     }
 
     fn wait_and_nullify(&mut self) {
@@ -128,6 +135,19 @@ fn view_ends_when_beacons_stop_or_fall_behind_but_not_after_the_proposal() {
     fixture.enter_next_view();
     fixture.send_beacons(4, 55);
     assert_eq!(fixture.get_expiry(), Some((0, SkipReason::Silent)));
+}
+
+#[test]
+fn silent_leader_gets_the_time_that_a_fresh_round_trip_to_a_quorum_explains() {
+    let mut fixture = Fixture::new();
+    let probe_time = fixture.monitor.get_expiry().unwrap().time;
+    fixture.answer_probe(probe_time, 1..14, 2);
+    assert_eq!(fixture.monitor.get_expiry(), None);
+    for (peer, round_trip_ms) in [(14, 160), (15, 5_000)] {
+        let time = probe_time + Duration::from_millis(round_trip_ms);
+        fixture.monitor.record_reply(peer, probe_time, time);
+        assert_eq!(fixture.get_expiry(), Some((390, SkipReason::Silent)));
+    }
 }
 
 #[test]

@@ -55,6 +55,8 @@ pub(crate) struct Forwarder {
     head_height: u64,
     /// The leader's limit for the transactions that were admitted before it became the target.
     credit_limit: u64,
+    /// How many of the pool's transactions were final when the target changed.
+    included_count: u64,
     /// How many transactions the pool had admitted when the target or the resend period changed.
     earlier_admitted_count: u64,
     resends: Option<Offers>,
@@ -75,6 +77,7 @@ impl Forwarder {
             heavy_quota: HeavyQuota::new(),
             head_height: 0,
             credit_limit: 0,
+            included_count: 0,
             earlier_admitted_count: 0,
             resends: None,
             unsent: Vec::new(),
@@ -202,7 +205,10 @@ impl Forwarder {
         if target != self.target {
             self.target = target;
             self.offers = Offers::new(u64::MAX);
-            self.credit_limit = INITIAL_CREDIT;
+            // What recent blocks took from this node needs no round trip for credit.
+            let included_count = self.mempool.get_included_count();
+            let previous_count = std::mem::replace(&mut self.included_count, included_count);
+            self.credit_limit = INITIAL_CREDIT + (included_count - previous_count);
             self.earlier_admitted_count = admitted_count;
             self.resends = None;
             self.unsent.clear();

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use meterchain_leader::scheduler::{Batch, BlockRoom, Candidate, ExecutedBatch, Scheduler};
 use meterchain_mempool::{Cursor, Lane, Mempool};
 use meterchain_types::{Name, SignedTransaction, TransactionId};
+use tokio::sync::watch;
 
-use super::{INITIAL_CREDIT, Inbox};
+use super::{BATCH_TRANSACTION_COUNT, INITIAL_CREDIT, Inbox};
 use crate::wire::{ForwardMessage, Round};
 
 /// How many transactions of each lane one step takes from the mempool.
@@ -26,6 +27,9 @@ pub(crate) struct TransactionSource {
     round: Round,
     own_name: Name,
     mempool: Mempool,
+    /// How many transactions the mempool has admitted, now and at the last collection.
+    admissions: watch::Receiver<u64>,
+    collected_count: u64,
     inbox: Inbox,
     cursors: [Cursor; Lane::ALL.len()],
     scheduler: Scheduler,
@@ -38,6 +42,8 @@ impl TransactionSource {
             round,
             own_name,
             scheduler: Scheduler::new(mempool.get_cost_ledger()),
+            admissions: mempool.subscribe(),
+            collected_count: 0,
             mempool,
             inbox,
             cursors: Lane::ALL.map(Cursor::new),
@@ -83,6 +89,7 @@ impl TransactionSource {
         is_busy: bool,
         is_on_branch: impl Fn(&TransactionId) -> bool,
     ) {
+        self.collected_count = *self.admissions.borrow();
         let builder_count = self.scheduler.get_queued_count(Lane::Light);
         for (lane, count) in Lane::ALL.into_iter().zip(LOCAL_COUNTS) {
             self.take_local(lane, count, &is_on_branch);
@@ -98,9 +105,10 @@ impl TransactionSource {
         self.scheduler.get_queued_count(Lane::Light)
     }
 
-    /// Returns whether many forwarded transactions wait to be collected.
+    /// Returns whether many transactions wait to be collected.
     pub fn has_waiting_arrivals(&self) -> bool {
         self.inbox.has_backlog(self.round)
+            || *self.admissions.borrow() >= self.collected_count + BATCH_TRANSACTION_COUNT as u64
     }
 
     /// Returns correctly signed transactions to run now, if there are any.

@@ -18,12 +18,13 @@ use std::time::Duration;
 
 use meterchain_chain::{BlockError, BlockReplayer, Chain, ChainState, VerifiedEntries};
 use meterchain_consensus::{Channel, Event};
+use meterchain_leader::timing::Now;
 use meterchain_mempool::Mempool;
 use meterchain_network::{Network, NetworkStatus};
 use meterchain_platform::{Clocks, NodeEvent, emit_event, report_progress};
 use meterchain_storage::HistoryStore;
 use meterchain_storage::snapshot::StagedSnapshot;
-use meterchain_types::{Block, Certificate, Hash, LocalFault, Name, get_block_time_us};
+use meterchain_types::{Block, Certificate, Hash, LocalFault, Name};
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{debug, warn};
 
@@ -32,7 +33,7 @@ pub(crate) use self::cancellation::ViewTracker;
 use self::fork_choice::{
     Conflict, Finalization, ForkChoice, HeaderReader, ReplayTask, create_divergence,
 };
-use self::proposer::{Build, DeclineReason, Proposer, ProposerAction, RecentBlockSizes};
+use self::proposer::{Build, DeclineReason, Proposer, ProposerAction};
 use self::replay::{ReplayResult, Replays};
 use crate::committer::Commit;
 use crate::evidence::Divergence;
@@ -43,7 +44,7 @@ use crate::peers::Mesh;
 use crate::progress::Progress;
 use crate::recovery::RecoveredChain;
 use crate::signature_stage::VerifiedRange;
-use crate::stream::{StreamEvent, StreamFeedback};
+use crate::stream::{ReplayedChunk, StreamEvent, StreamFeedback};
 use crate::timer::{Timer, TimerSource, Uptime};
 use crate::wire::{BlockMessage, BlockPart, FlowMessage, Round, encode_message};
 
@@ -69,19 +70,6 @@ impl From<Box<Conflict>> for LedgerStop {
     fn from(conflict: Box<Conflict>) -> Self {
         Self::Conflict(conflict)
     }
-}
-
-/// One reading of both clocks. The wall clock selects slots and may jump; deadlines use `uptime`.
-#[derive(Clone, Copy)]
-struct Now {
-    uptime: Uptime,
-    wall_us: u64,
-}
-
-/// Returns how far the block time of `slot` is ahead of `wall_us`.
-fn get_time_until_slot(slot: u64, wall_us: u64) -> Duration {
-    let block_time_us = get_block_time_us(slot).unwrap_or(u64::MAX);
-    Duration::from_micros(block_time_us.saturating_sub(wall_us))
 }
 
 pub(crate) struct LedgerServices {
@@ -128,7 +116,6 @@ pub(crate) struct Ledger {
     block_sync: BlockSync,
     replays: Replays,
     build: Option<Build>,
-    block_sizes: RecentBlockSizes,
     views: ViewTracker,
 }
 
@@ -142,7 +129,6 @@ impl Ledger {
             block_sync: BlockSync::new(recovered.candidate_ids),
             replays: Replays::new(services.chain.clone()),
             build: None,
-            block_sizes: RecentBlockSizes::default(),
             views,
             services,
         }
@@ -153,6 +139,8 @@ impl Ledger {
         loop {
             report_progress();
             let deadline = self.run_ready_work().await?;
+            // A simulation charges a step's time, and runs the other tasks, only between two polls.
+            commonware_runtime::reschedule().await;
             self.services.timers.set_deadline(&mut timer, deadline);
             tokio::select! {
                 biased;
@@ -337,36 +325,13 @@ impl Ledger {
                     let build = self.build.as_mut().expect(HAS_BUILD);
                     let time = build.execute_step(seal_time)?;
                     let now = self.services.timers.get_uptime();
-                    self.proposer.schedule_step(time);
-                    if self.proposer.can_postpone_seal(now) && build.is_behind() {
-                        self.proposer.postpone_seal(now);
-                    }
+                    (self.proposer).finish_step(time, now, || build.is_behind());
                     break;
                 }
                 ProposerAction::Seal(reply) => {
-                    let (block, state, backlog_count) =
-                        self.build.take().expect(HAS_BUILD).seal()?;
-                    // A turn after a skipped view may have been short.
-                    if block.header.view == block.header.parent_view + 1
-                        && self
-                            .block_sizes
-                            .is_block_small(block.entries.len(), backlog_count)
-                        && let Some(mesh) = &self.services.mesh
-                    {
-                        warn!(
-                            entry_count = block.entries.len(),
-                            backlog_count,
-                            "this producer cannot keep up as a leader, and declines its next turns"
-                        );
-                        mesh.status.report_small_block(block.header.view);
-                    }
+                    let build = self.build.take().expect(HAS_BUILD);
+                    let (block, state) = build.seal(&self.services)?;
                     let _ = reply.send(block.id());
-                    debug!(
-                        height = block.header.height,
-                        view = block.header.view,
-                        entry_count = block.entries.len(),
-                        "sealed a block"
-                    );
                     self.accept_block(block, state).await;
                     return Ok(true);
                 }
@@ -406,7 +371,11 @@ impl Ledger {
         };
         match result {
             ReplayResult::Valid(state) => {
-                self.acknowledge_chunks(Round::of_header(header), FlowMessage::WHOLE_BLOCK);
+                let chunk = ReplayedChunk {
+                    chunk_count: FlowMessage::WHOLE_BLOCK,
+                    entry_count: task.block.entries.len(),
+                };
+                self.report_replay(Round::of_header(header), chunk);
                 self.accept_block(task.block, state).await;
             }
             ReplayResult::Invalid(error) => {
@@ -434,13 +403,16 @@ impl Ledger {
             return Ok(false);
         };
         let is_cancelled = self.views.watch_replay(round, &*self.services.clocks.cpu);
-        if let Some(chunk_count) = self.replays.replay_chunk(round, parent, &is_cancelled)? {
-            self.acknowledge_chunks(round, chunk_count);
+        let start_time = self.services.timers.get_uptime();
+        if let Some((chunk, billed_us)) = self.replays.replay_chunk(round, parent, &is_cancelled)? {
+            let elapsed = self.services.timers.get_uptime() - start_time;
+            (self.services.feedback.capacity.lock().replay_rate).record_replay(elapsed, billed_us);
+            self.report_replay(round, chunk);
         }
         Ok(true)
     }
 
-    fn acknowledge_chunks(&self, round: Round, chunk_count: u32) {
+    fn report_replay(&self, round: Round, chunk: ReplayedChunk) {
         if let Some(mesh) = &self.services.mesh
             && let Some(leader) = self
                 .fork_choice
@@ -448,8 +420,7 @@ impl Ledger {
                 .epoch
                 .get_leader(round.view)
         {
-            let message = BlockMessage::Flow(round, FlowMessage::Replayed { chunk_count });
-            mesh.send_message(Channel::Blocks, &[leader.name], &message);
+            (self.services.feedback).record_replay(mesh, leader.name, round, chunk);
         }
     }
 
@@ -525,10 +496,6 @@ impl Ledger {
     }
 
     async fn commit_final_blocks(&mut self, finalization: Finalization) {
-        for (final_block, _) in &finalization.blocks {
-            self.block_sizes
-                .record_block(final_block.block.entries.len());
-        }
         for depth in finalization.abandoned_depths {
             self.services.metrics.record_fork_switch(depth);
         }

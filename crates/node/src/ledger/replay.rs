@@ -8,6 +8,7 @@ use meterchain_types::{Block, Hash, LocalFault};
 
 use super::fork_choice::ForkChoice;
 use crate::progress::Progress;
+use crate::stream::ReplayedChunk;
 use crate::wire::{Round, StreamPosition};
 
 pub(super) enum ReplayResult {
@@ -153,23 +154,35 @@ impl Replays {
             })
     }
 
-    /// Replays the next chunk of a ready stream, and returns how many have been replayed. A stream
-    /// that fails or is cancelled is dropped.
+    /// Replays the next chunk of a ready stream, and returns it with the sum of its bills. A
+    /// stream that fails or is cancelled is dropped.
     pub fn replay_chunk(
         &mut self,
         round: Round,
         parent: &ChainState,
         is_cancelled: &dyn Fn() -> bool,
-    ) -> Result<Option<u32>, LocalFault> {
+    ) -> Result<Option<(ReplayedChunk, u64)>, LocalFault> {
         let Some(mut stream) = self.open.remove(&round) else {
             return Ok(None);
         };
+        let entries = stream
+            .backlog
+            .front()
+            .into_iter()
+            .flat_map(|chunk| chunk.iter());
+        let billed_us = entries.fold(0, |sum: u64, entry| {
+            sum.saturating_add(entry.receipt.cpu_us)
+        });
         match stream.replay_chunks(&self.chain, parent, 1, is_cancelled) {
             Ok(Some(replayer)) => {
                 stream.replayer = Some(replayer);
-                let replayed_count = stream.chunk_count - stream.backlog.len() as u32;
+                let waiting_count: usize = stream.backlog.iter().map(|chunk| chunk.len()).sum();
+                let chunk = ReplayedChunk {
+                    chunk_count: stream.chunk_count - stream.backlog.len() as u32,
+                    entry_count: stream.entry_count - waiting_count,
+                };
                 self.open.insert(round, stream);
-                Ok(Some(replayed_count))
+                Ok(Some((chunk, billed_us)))
             }
             Ok(None) | Err(BlockError::Invalid(_)) => Ok(None),
             Err(BlockError::Fault(fault)) => Err(fault),

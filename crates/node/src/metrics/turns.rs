@@ -1,17 +1,22 @@
-//! Whose turns this producer skips, and why.
+//! What bounds this producer's blocks, and whose turns it skips.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use meterchain_api::SkippedProducer;
 use meterchain_consensus::{ProducerReport, SkipReason};
+use meterchain_leader::turn::BlockLimit;
 use meterchain_types::Name;
 use parking_lot::Mutex;
-use prometheus::{GaugeVec, IntCounterVec};
+use prometheus::{Gauge, GaugeVec, Histogram, IntCounterVec};
 
 use super::registry::Registry;
 
 #[derive(Clone)]
 pub(crate) struct TurnMetrics {
+    led_blocks: IntCounterVec,
+    execution_seconds: Histogram,
+    quorum_slowdown: Gauge,
     skipped_turns: IntCounterVec,
     skipped_producers: GaugeVec,
     late_votes: GaugeVec,
@@ -21,6 +26,20 @@ pub(crate) struct TurnMetrics {
 impl TurnMetrics {
     pub(super) fn new(registry: &Registry) -> Self {
         Self {
+            led_blocks: registry.add_counters(
+                "led_blocks_total",
+                &["limit"],
+                "Blocks that this producer built, by what kept them from being larger",
+            ),
+            execution_seconds: registry.add_histogram(
+                "turn_execution_seconds",
+                &[0.05, 0.1, 0.2, 0.3, 0.35, 0.4, 0.45],
+                "Time for which this producer executed transactions in one of its turns",
+            ),
+            quorum_slowdown: registry.add_gauge(
+                "quorum_slowdown",
+                "A quorum's replay time over this producer's execution time, in its last turn",
+            ),
             skipped_turns: registry.add_counters(
                 "skipped_turns_total",
                 &["producer", "reason"],
@@ -38,6 +57,14 @@ impl TurnMetrics {
             ),
             reports: Arc::default(),
         }
+    }
+
+    pub fn record_led_block(&self, limit: BlockLimit, execution_time: Duration, slowdown: f64) {
+        self.led_blocks
+            .with_label_values(&[<&str>::from(limit)])
+            .inc();
+        self.execution_seconds.observe(execution_time.as_secs_f64());
+        self.quorum_slowdown.set(slowdown);
     }
 
     pub fn record_skipped_turn(&self, producer: Name, reason: SkipReason) {

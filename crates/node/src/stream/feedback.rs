@@ -1,18 +1,20 @@
-//! The state that a producer's outgoing stream shares with the task that receives the voters' replies.
+//! Carries the voters' reports and repair requests to the leader of a stream.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use meterchain_consensus::Channel;
+use meterchain_crypto::get_quorum;
+use meterchain_leader::capacity::{Capacity, StreamMeter, StreamProgress, VoterReport};
 use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::Name;
 use parking_lot::Mutex;
 use tracing::debug;
 
-use super::flow_control::FlowControl;
 use crate::peers::Mesh;
-use crate::storage_budget::StorageBudget;
-use crate::timer::TimerSource;
+use crate::timer::{TimerSource, Uptime};
 use crate::wire::{BlockMessage, FlowMessage, Round};
 
 /// A relayed chunk is relayed again by each voter that gets it, so two repairs reach everyone.
@@ -22,41 +24,134 @@ const MAX_REPAIR_COUNT: u8 = 2;
 #[derive(Clone)]
 pub(crate) struct StreamFeedback {
     pub timers: TimerSource,
-    /// This node's own budget, which the committer maintains.
-    pub storage: Arc<Mutex<StorageBudget>>,
-    pub(super) flow: Arc<Mutex<FlowControl>>,
-    sent: Arc<Mutex<SentChunks>>,
+    pub capacity: Arc<Mutex<Capacity>>,
+    own_stream: Arc<Mutex<OwnStream>>,
+    /// The latest stream on which each leader has requested reports.
+    meters: Arc<Mutex<BTreeMap<Name, (Round, StreamMeter)>>>,
 }
 
-/// The encoded chunks of this node's latest stream, each with its number of repairs.
+/// This node's latest stream.
 #[derive(Default)]
-struct SentChunks {
+struct OwnStream {
     round: Round,
-    chunks: Vec<(Bytes, u8)>,
+    request_time: Uptime,
+    chunks: Vec<SentChunk>,
+    reporting_voters: BTreeSet<Name>,
+    /// The round-trip times of the voters that have answered a probe.
+    round_trips: BTreeMap<Name, Duration>,
+}
+
+struct SentChunk {
+    message: Bytes,
+    /// The entries of the stream through this chunk.
+    entry_count: usize,
+    repair_count: u8,
+}
+
+/// A voter's position in a stream after it has replayed a chunk.
+pub(crate) struct ReplayedChunk {
+    pub chunk_count: u32,
+    pub entry_count: usize,
 }
 
 impl StreamFeedback {
     pub fn new(timers: TimerSource) -> Self {
         Self {
             timers,
-            storage: Arc::default(),
-            flow: Arc::default(),
-            sent: Arc::default(),
+            capacity: Arc::default(),
+            own_stream: Arc::default(),
+            meters: Arc::default(),
         }
     }
 
-    /// Returns what the disks of this node and of a quorum can take from one block.
-    pub fn get_storage_budget(&self) -> StorageBudget {
-        let quorum_budget = self.flow.lock().get_storage_budget();
-        self.storage.lock().intersect(quorum_budget)
+    /// Starts or restarts this node's draft for `round`, and asks `peers` for reports.
+    pub fn begin_stream(&self, mesh: &Mesh, round: Round, peers: &[Name]) {
+        let mut stream = self.own_stream.lock();
+        if stream.round != round {
+            let mut silent_peers = peers.to_vec();
+            silent_peers.retain(|peer| !stream.reporting_voters.contains(peer));
+            *stream = OwnStream {
+                round,
+                request_time: self.timers.get_uptime(),
+                ..OwnStream::default()
+            };
+            send_flow_message(mesh, peers, round, FlowMessage::ReportRequest);
+            send_flow_message(mesh, &silent_peers, round, FlowMessage::Probe);
+        }
+        let mut voters = peers.to_vec();
+        voters.retain(|peer| mesh.status.is_peer_active(peer));
+        let required_count = get_quorum(peers.len() + 1) - 1;
+        (self.capacity.lock()).begin_stream(&voters, required_count, stream.request_time);
     }
 
-    pub(super) fn retain_chunk(&self, round: Round, message: Bytes) {
-        let mut sent = self.sent.lock();
-        if std::mem::replace(&mut sent.round, round) != round {
-            sent.chunks.clear();
+    /// Keeps a chunk for repairs. The stream has `entry_count` entries after it.
+    pub(super) fn retain_chunk(&self, round: Round, message: Bytes, entry_count: usize) {
+        let mut stream = self.own_stream.lock();
+        if stream.round == round {
+            stream.chunks.push(SentChunk {
+                message,
+                entry_count,
+                repair_count: 0,
+            });
         }
-        sent.chunks.push((message, 0));
+    }
+
+    /// Records that the first `entry_count` entries of another leader's stream have arrived.
+    pub(super) fn record_arrival(
+        &self,
+        mesh: &Mesh,
+        leader: Name,
+        round: Round,
+        entry_count: usize,
+    ) {
+        self.update_meter(mesh, leader, round, |meter, now| {
+            meter.record_arrival(entry_count as u64, now)
+        });
+    }
+
+    /// Records this node's progress in another leader's stream.
+    pub fn record_replay(&self, mesh: &Mesh, leader: Name, round: Round, chunk: ReplayedChunk) {
+        let ReplayedChunk {
+            chunk_count,
+            entry_count,
+        } = chunk;
+        if !self.update_meter(mesh, leader, round, |meter, now| {
+            meter.record_replay(entry_count as u64, now)
+        }) {
+            send_flow_message(
+                mesh,
+                &[leader],
+                round,
+                FlowMessage::Replayed { chunk_count },
+            );
+        }
+    }
+
+    /// Sends the report that `update` returns. Returns false if `leader` has not requested any.
+    fn update_meter(
+        &self,
+        mesh: &Mesh,
+        leader: Name,
+        round: Round,
+        update: impl FnOnce(&mut StreamMeter, Uptime) -> Option<StreamProgress>,
+    ) -> bool {
+        let progress = match self.meters.lock().get_mut(&leader) {
+            Some((requested_round, meter)) if *requested_round == round => {
+                update(meter, self.timers.get_uptime())
+            }
+            _ => return false,
+        };
+        if let Some(progress) = progress {
+            let capacity = self.capacity.lock();
+            let report = VoterReport {
+                progress,
+                replay_rate: capacity.replay_rate,
+                storage: capacity.storage,
+            };
+            drop(capacity);
+            send_flow_message(mesh, &[leader], round, FlowMessage::Report(report));
+        }
+        true
     }
 
     pub(super) fn handle_message(
@@ -67,31 +162,61 @@ impl StreamFeedback {
         message: FlowMessage,
     ) {
         let now = self.timers.get_uptime();
+        let mut stream = self.own_stream.lock();
         match message {
+            FlowMessage::ReportRequest => {
+                self.meters
+                    .lock()
+                    .insert(peer, (round, StreamMeter::new(now)));
+                self.update_meter(mesh, peer, round, |_, _| Some(StreamProgress::default()));
+            }
             FlowMessage::Probe => {
-                let reply = FlowMessage::ProbeReply(*self.storage.lock());
-                mesh.send_message(Channel::Blocks, &[peer], &BlockMessage::Flow(round, reply));
+                let reply = FlowMessage::ProbeReply(self.capacity.lock().storage);
+                send_flow_message(mesh, &[peer], round, reply);
+            }
+            _ if round != stream.round => {}
+            FlowMessage::Report(report) => {
+                stream.reporting_voters.insert(peer);
+                self.capacity.lock().record_report(peer, report);
             }
             FlowMessage::ProbeReply(storage) => {
-                (self.flow.lock()).record_probe_reply(peer, round, storage, now);
+                let round_trip = now.saturating_sub(stream.request_time);
+                stream.round_trips.insert(peer, round_trip);
+                self.capacity.lock().record_storage(peer, storage);
             }
             FlowMessage::Replayed { chunk_count } => {
-                (self.flow.lock()).record_acknowledgment(peer, round, chunk_count, now);
+                if let Some(round_trip) = stream.round_trips.get(&peer)
+                    && let Some(chunk) = stream.chunks.iter().take(chunk_count as usize).next_back()
+                {
+                    let time = now.saturating_sub(*round_trip);
+                    (self.capacity.lock()).record_acknowledgment(
+                        peer,
+                        chunk.entry_count as u64,
+                        time,
+                    );
+                }
             }
             FlowMessage::Repair { indexes } => {
-                let mut sent = self.sent.lock();
                 for index in indexes {
-                    if sent.round == round
-                        && let Some((message, repair_count)) = sent.chunks.get_mut(index as usize)
-                        && *repair_count < MAX_REPAIR_COUNT
+                    if let Some(chunk) = stream.chunks.get_mut(index as usize)
+                        && chunk.repair_count < MAX_REPAIR_COUNT
                     {
                         debug!(view = round.view, index, %peer, "repaired a chunk");
                         emit_event(NodeEvent::ChunkRepaired);
-                        *repair_count += 1;
-                        mesh.sender.send(Channel::Blocks, &[peer], message.clone());
+                        chunk.repair_count += 1;
+                        mesh.sender
+                            .send(Channel::Blocks, &[peer], chunk.message.clone());
                     }
                 }
             }
         }
     }
+}
+
+fn send_flow_message(mesh: &Mesh, recipients: &[Name], round: Round, message: FlowMessage) {
+    mesh.send_message(
+        Channel::Blocks,
+        recipients,
+        &BlockMessage::Flow(round, message),
+    );
 }

@@ -23,7 +23,7 @@ use crate::progress::{Progress, VIEW_WINDOW};
 use crate::timer::Timer;
 use crate::wire::{BlockMessage, Chunk, FlowMessage, Round, StreamPosition, decode_message};
 
-/// How long a chunk may be overtaken before it is requested, besides the time for a relay's hop.
+/// How long a chunk may be overtaken before it is requested.
 const REPAIR_DELAY: Duration = Duration::from_millis(50);
 const MAX_REPAIR_CHUNK_COUNT: usize = 16;
 
@@ -149,7 +149,17 @@ impl StreamReceiver {
             self.network.publish_stream(bytes);
         }
         let is_replayable = (self.progress.borrow()).is_position_relevant(assembly.get_position());
+        let round = assembly.get_position().round();
+        let leader =
+            (self.progress.borrow().epoch.get_leader(round.view)).map(|leader| leader.name);
         while let Some(event) = assembly.poll_event() {
+            if let Some((mesh, leader)) = self.mesh.as_ref().zip(leader)
+                && let StreamEvent::Entries {
+                    offset, entries, ..
+                } = &event
+            {
+                (self.feedback).record_arrival(mesh, leader, round, offset + entries.len());
+            }
             // Without the events, the ledger replays the sealed block whole, or fetches it.
             if is_replayable {
                 let _ = self.events.try_send(event);
@@ -167,8 +177,7 @@ impl StreamReceiver {
         });
         self.gaps = gaps.take(MAX_REPAIR_CHUNK_COUNT).collect();
         if !self.gaps.is_empty() {
-            let delay = REPAIR_DELAY + self.feedback.flow.lock().get_transit_time() / 2;
-            self.repair_timer = self.feedback.timers.start(delay);
+            self.repair_timer = self.feedback.timers.start(REPAIR_DELAY);
         }
     }
 

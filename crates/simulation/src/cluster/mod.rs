@@ -332,7 +332,10 @@ impl<'a> Cluster<'a> {
                 .iter()
                 .all(|scheduled| !scheduled.machine_indexes.contains(index))
         });
-        let index = healthy_machines.choose(&mut self.context).unwrap();
+        let index = (healthy_machines.choose(&mut self.context)).unwrap_or_else(|| {
+            self.context
+                .random_range(self.scenario.list_honest_machines())
+        });
         let transfer = self.generator.generate_transfer(final_slot);
         let time_us = self.machines[index].get_true_time_us();
         self.checker

@@ -2,6 +2,7 @@
 //! promises by itself, so these tests assert that the intended paths were reached.
 
 mod byzantine_producers;
+mod capacity;
 mod degraded_producers;
 mod faults;
 mod followers;

@@ -3,15 +3,12 @@
 use std::time::Duration;
 
 use meterchain_consensus::ViewContext;
+use meterchain_leader::timing::{EARLY_VOTE_TIME, get_time_until_slot};
 use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::SignedHeader;
 
 use super::tree::{BlockTree, Verdict};
-use crate::ledger::get_time_until_slot;
 use crate::mailbox::{Query, Question};
-
-/// A producer votes once its clock is at most this far before the block time.
-const EARLY_VOTE_US: u64 = 100_000;
 
 pub(super) enum Answer {
     Known(bool),
@@ -41,12 +38,12 @@ pub(super) fn evaluate_query(
     match &query.question {
         Question::IsEpochBoundary => Answer::Known(header.next_epoch.is_some()),
         Question::Verify(view) if !is_built_for(header, view) => Answer::Known(false),
-        Question::Verify(_) if is_valid => match get_time_until_slot(header.slot, now_us)
-            .checked_sub(Duration::from_micros(EARLY_VOTE_US))
-        {
-            Some(delay) if !delay.is_zero() => Answer::AwaitingClock(delay),
-            _ => Answer::Known(true),
-        },
+        Question::Verify(_) if is_valid => {
+            match get_time_until_slot(header.slot, now_us).checked_sub(EARLY_VOTE_TIME) {
+                Some(delay) if !delay.is_zero() => Answer::AwaitingClock(delay),
+                _ => Answer::Known(true),
+            }
+        }
         Question::Certify(_) if is_valid && is_durable => {
             emit_event(NodeEvent::BlockCertified {
                 block_id: query.block_id.0,

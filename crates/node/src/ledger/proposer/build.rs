@@ -1,27 +1,42 @@
 //! The block that a leader is building: executes transactions and streams the entries.
 
+use std::time::Duration;
+
 use meterchain_chain::{BlockBuilder, ChainState};
+use meterchain_leader::capacity::{Allowance, Step};
 use meterchain_leader::scheduler::BlockRoom;
+use meterchain_leader::timing::STEP_TIME;
+use meterchain_leader::turn::{BlockLimit, HashingSchedule, SizeLimits, compute_pause};
 use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::{Block, BlockContext, LocalFault, Name};
-use tracing::debug;
+use tracing::{debug, warn};
 
 use super::BuildPlan;
-use super::policy::{BuildPolicy, POLL_INTERVAL, StepLimit};
 use crate::forwarding::TransactionSource;
 use crate::ledger::LedgerServices;
 use crate::peers::Mesh;
-use crate::stream::StreamSender;
+use crate::stream::{StreamFeedback, StreamSender};
 use crate::timer::{TimerSource, Uptime};
 use crate::wire::{ChunkSigner, Round, StreamPosition};
+
+/// How often a pausing leader checks whether a backlog has formed.
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(in crate::ledger) struct Build {
     round: Round,
     builder: BlockBuilder,
     stream: StreamSender,
     source: TransactionSource,
-    policy: BuildPolicy,
+    feedback: StreamFeedback,
     timers: TimerSource,
+    limits: SizeLimits,
+    hashing: HashingSchedule,
+    /// The stream after the last step that added entries.
+    totals: Step,
+    /// The time spent in the builder's execution.
+    execution_time: Duration,
+    /// Whether the quorum's lag has held back a step since the draft.
+    has_waited: bool,
     /// Whether the last step ended with transactions waiting.
     has_backlog: bool,
     /// When the next step is due unless a backlog forms earlier.
@@ -51,15 +66,17 @@ impl Build {
         let clocks = services.clocks.clone();
         let builder = BlockBuilder::new(&services.chain, parent, context, &mesh.keys, clocks)?;
         let own_name = mesh.get_own_name(&parent.epoch).unwrap_or(Name::SYSTEM);
+        let peers = mesh.list_peers(&parent.epoch);
+        services.feedback.begin_stream(mesh, round, &peers);
         Ok(Self {
             round,
-            policy: BuildPolicy::new(builder.get_usage(), services.feedback.get_storage_budget()),
+            limits: SizeLimits::new(builder.get_usage()),
             builder,
             stream: StreamSender::new(
                 round,
                 ChunkSigner::new(services.chain.id(), position),
                 mesh.clone(),
-                mesh.list_peers(&parent.epoch),
+                peers,
                 services.network.clone(),
                 services.feedback.clone(),
             ),
@@ -70,6 +87,11 @@ impl Build {
                 services.inbox.clone(),
             ),
             timers: services.timers.clone(),
+            feedback: services.feedback.clone(),
+            hashing: HashingSchedule::default(),
+            totals: Step::default(),
+            execution_time: Duration::ZERO,
+            has_waited: false,
             has_backlog: false,
             pause_end_time: Uptime::ZERO,
         })
@@ -86,8 +108,9 @@ impl Build {
 
     /// Sends the chunks so far, and later ones at once.
     pub fn publish(&mut self) {
+        (self.feedback.capacity.lock()).publish_stream(self.timers.get_uptime());
         self.stream.release_chunks();
-        self.pause_end_time = Uptime::ZERO;
+        (self.pause_end_time, self.has_waited) = (Uptime::ZERO, false);
     }
 
     /// Executes and streams transactions for a bounded time. Returns when the next step is due.
@@ -96,37 +119,54 @@ impl Build {
         if start_time < self.pause_end_time.min(seal_time) && !self.has_waiting_arrivals() {
             return Ok(self.pause_end_time.min(start_time + POLL_INTERVAL));
         }
-        let Some(allowance) = self.stream.get_step_allowance() else {
-            return Ok(start_time + POLL_INTERVAL);
+        let time_until_seal = seal_time.saturating_sub(start_time);
+        let allowance = {
+            let capacity = self.feedback.capacity.lock();
+            self.limits.update(&capacity);
+            capacity.get_allowance(start_time, time_until_seal)
         };
-        let limit =
-            (self.policy).plan_step(start_time, seal_time, self.builder.get_usage(), allowance);
-        let first_index = self.builder.get_entries().len();
+        let end_time = match allowance {
+            Allowance::Execute(time) => start_time + time.min(time_until_seal.max(STEP_TIME / 2)),
+            Allowance::Wait(time) => {
+                self.has_waited = true;
+                return Ok(start_time + time);
+            }
+        };
         if !self.is_full() {
             self.source
                 .collect_arrivals(self.has_backlog, |id| self.builder.contains(id));
         }
-        let mut has_backlog = false;
-        while !has_backlog && self.execute_batch(seal_time, limit)? {
-            has_backlog = limit.is_reached(self.timers.get_uptime(), self.builder.get_usage());
+        self.has_backlog = false;
+        while !self.has_backlog && self.execute_batch(seal_time, end_time)? {
+            self.has_backlog = self.timers.get_uptime() >= end_time;
         }
-        let entries = &self.builder.get_entries()[first_index..];
-        let entry_count = entries.len();
-        self.stream.send_entries(entries);
+        let entries = self.builder.get_entries();
+        (self.stream).send_entries(&entries[self.totals.entry_count as usize..]);
         self.source.answer_holders();
-        self.stream
-            .finish_step(self.timers.get_uptime() - start_time);
         self.limit_unhashed_writes(seal_time)?;
-        self.has_backlog = has_backlog;
-        if has_backlog || self.has_waiting_arrivals() {
-            self.policy.record_backlog();
-            self.pause_end_time = start_time;
-            return Ok(start_time);
-        }
-        let time_until_seal = seal_time.saturating_sub(start_time);
-        self.pause_end_time =
-            start_time + self.policy.compute_interval(entry_count, time_until_seal);
+        self.record_step(start_time);
+        self.pause_end_time = match self.has_backlog || self.has_waiting_arrivals() {
+            true => start_time,
+            false => start_time + compute_pause(time_until_seal),
+        };
         Ok(self.pause_end_time.min(start_time + POLL_INTERVAL))
+    }
+
+    /// Tells the capacity estimate about the entries of the step that began at `start_time`.
+    fn record_step(&mut self, start_time: Uptime) {
+        let (entry_count, end_time) = (
+            self.builder.get_entries().len() as u64,
+            self.timers.get_uptime(),
+        );
+        if entry_count > self.totals.entry_count {
+            self.totals = Step {
+                entry_count,
+                byte_count: self.limits.get_used_bytes(self.builder.get_usage()),
+                cost: self.totals.cost + (end_time - start_time),
+                end_time,
+            };
+            self.feedback.capacity.lock().record_step(self.totals);
+        }
     }
 
     fn has_waiting_arrivals(&self) -> bool {
@@ -136,33 +176,33 @@ impl Build {
     /// Returns whether more is waiting than the arrivals of the last few milliseconds.
     pub fn is_behind(&mut self) -> bool {
         const MIN_BACKLOG_COUNT: usize = 32;
-        self.has_backlog && !self.is_full() || self.count_backlog() >= MIN_BACKLOG_COUNT
-    }
-
-    /// Returns the number of waiting transactions for which the block has room.
-    fn count_backlog(&mut self) -> usize {
         if self.is_full() {
-            return 0;
+            return false;
         }
         self.source
             .collect_arrivals(self.has_backlog, |id| self.builder.contains(id));
-        self.source.get_backlog_count()
+        self.has_backlog || self.source.get_backlog_count() >= MIN_BACKLOG_COUNT
     }
 
     fn is_full(&self) -> bool {
-        self.builder.is_full() || self.policy.is_block_full(self.builder.get_usage())
+        self.find_size_limit().is_some()
     }
 
-    /// Executes what the source selects, but starts nothing past `limit`. Returns false if there
+    fn find_size_limit(&self) -> Option<BlockLimit> {
+        (self.builder.is_full().then_some(BlockLimit::Budget))
+            .or_else(|| self.limits.find_reached(self.builder.get_usage()))
+    }
+
+    /// Executes what the source selects, but starts nothing past `end_time`. Returns false if there
     /// is nothing to execute now.
-    fn execute_batch(&mut self, seal_time: Uptime, limit: StepLimit) -> Result<bool, LocalFault> {
+    fn execute_batch(&mut self, seal_time: Uptime, end_time: Uptime) -> Result<bool, LocalFault> {
         if self.is_full() {
             return Ok(false);
         }
         let usage = self.builder.get_usage();
         let room = BlockRoom {
             time_until_seal: seal_time.saturating_sub(self.timers.get_uptime()),
-            used_share: self.policy.compute_used_share(usage),
+            used_share: self.limits.compute_used_share(usage),
             remaining_fuel: usage.remaining_fuel,
             remaining_bytes: usage.remaining_bytes,
         };
@@ -172,50 +212,58 @@ impl Build {
         else {
             return Ok(false);
         };
+        let start_time = self.timers.get_uptime();
         let executed = batch.execute(&mut self.builder, room.time_until_seal, |usage| {
             emit_event(NodeEvent::TransactionsExecuted { count: 1 });
-            self.policy.is_block_full(usage) || limit.is_reached(self.timers.get_uptime(), usage)
+            self.limits.find_reached(usage).is_some() || self.timers.get_uptime() >= end_time
         })?;
-        let used_share = self.policy.compute_used_share(self.builder.get_usage());
+        // The closure runs between transactions, so it has not counted the last one.
+        emit_event(NodeEvent::TransactionsExecuted { count: 1 });
+        self.execution_time += self.timers.get_uptime() - start_time;
+        let used_share = self.limits.compute_used_share(self.builder.get_usage());
         self.source.settle_batch(executed, used_share);
         Ok(true)
     }
 
     fn limit_unhashed_writes(&mut self, seal_time: Uptime) -> Result<(), LocalFault> {
-        let write_count = self.builder.get_usage().unhashed_write_count as u64;
+        let write_count = self.builder.get_usage().unhashed_write_count;
         let start_time = self.timers.get_uptime();
-        if self
-            .policy
-            .poll_hashing(write_count, seal_time.saturating_sub(start_time))
-        {
+        if (self.hashing).poll_hashing(write_count, seal_time.saturating_sub(start_time)) {
             self.stream.announce_root();
             self.builder.start_root()?;
-            let elapsed = self.timers.get_uptime() - start_time;
-            self.policy.record_hashing_wait(elapsed);
-            self.stream.finish_step(elapsed);
+            (self.hashing).record_wait(self.timers.get_uptime() - start_time);
         }
         Ok(())
     }
 
-    /// Takes the latest arrivals unless others are waiting, and ends the stream. Returns the block
-    /// and the backlog that it left.
-    pub fn seal(mut self) -> Result<(Block, ChainState, usize), LocalFault> {
+    /// Takes the latest arrivals unless others are waiting, and ends the stream.
+    pub fn seal(mut self, services: &LedgerServices) -> Result<(Block, ChainState), LocalFault> {
         if !self.has_backlog {
             self.execute_step(self.timers.get_uptime())?;
         }
-        let backlog_count = self.count_backlog();
+        let limit = match self.find_size_limit() {
+            Some(limit) => limit,
+            None if !self.is_behind() => BlockLimit::Traffic,
+            None if self.has_waited => BlockLimit::Replay,
+            None => BlockLimit::Execution,
+        };
         self.stream.announce_root();
-        let (start_time, window) = (self.timers.get_uptime(), self.stream.get_window());
         let (block, state) = self.builder.seal()?;
-        let elapsed = self.timers.get_uptime() - start_time;
-        debug!(
-            view = self.round.view,
-            ?window,
-            ?elapsed,
-            "computed the header"
-        );
-        self.stream.send_seal(block.header.clone(), elapsed);
+        self.stream.send_seal(block.header.clone());
         self.source.close();
-        Ok((block, state, backlog_count))
+        let slowdown = self.feedback.capacity.lock().get_quorum_slowdown();
+        let (view, entry_count) = (self.round.view, block.entries.len());
+        debug!(height = block.header.height, view, entry_count, ?limit, ?self.execution_time, slowdown, "sealed a block");
+        (services.metrics.turns).record_led_block(limit, self.execution_time, slowdown);
+        if limit.is_leader_too_slow(slowdown)
+            && let Some(mesh) = &services.mesh
+        {
+            warn!(
+                entry_count,
+                "this producer cannot keep up as a leader, and declines its next turns"
+            );
+            mesh.status.report_small_block(view);
+        }
+        Ok((block, state))
     }
 }

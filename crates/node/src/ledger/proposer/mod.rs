@@ -5,26 +5,18 @@
 //! draw, and each view still has at most one published block.
 
 mod build;
-mod policy;
 #[cfg(test)]
 mod tests;
 
-use std::time::Duration;
-
-use meterchain_chain::ChainState;
 use meterchain_consensus::ViewContext;
-use meterchain_types::{Hash, PublicKey, get_slot};
+use meterchain_leader::timing::{Now, PARENT_TIMEOUT};
+use meterchain_leader::turn::Schedule;
+use meterchain_types::{Hash, PublicKey};
 use tokio::sync::oneshot;
 
 pub(super) use self::build::Build;
-pub(super) use self::policy::RecentBlockSizes;
-use self::policy::{
-    MAX_BUILD_TIME, MAX_DRAFT_TIME, MAX_RECOVERY_TIME, MIN_INTERVAL, MIN_RECOVERY_TIME,
-    PARENT_TIMEOUT,
-};
 use super::block_sync::SyncStatus;
 use super::fork_choice::ForkChoice;
-use super::{Now, get_time_until_slot};
 use crate::timer::Uptime;
 use crate::wire::Round;
 
@@ -49,7 +41,7 @@ pub(super) enum ProposerAction {
     /// Replace it with an unpublished one.
     Start(BuildPlan),
     Publish(BuildPlan),
-    /// Execute one step, and pass the result to [`Proposer::schedule_step`].
+    /// Execute one step, and pass the result to [`Proposer::finish_step`].
     Step {
         seal_time: Uptime,
     },
@@ -69,22 +61,18 @@ struct Turn {
     parent_deadline: Uptime,
 }
 
-struct Schedule {
-    plan: BuildPlan,
-    next_step_time: Uptime,
-    /// No step starts at or after this time.
-    end_time: Uptime,
-    seal_time: Uptime,
-    /// A backlog postpones the seal until this time at the latest.
-    latest_seal_time: Uptime,
+/// A block in progress that is not published.
+struct Draft {
+    view: ViewContext,
+    schedule: Schedule,
 }
 
 #[derive(Default)]
 enum State {
     #[default]
     Idle,
-    Drafting(Schedule),
-    AwaitingParent(Turn, Option<Schedule>),
+    Drafting(Draft),
+    AwaitingParent(Turn, Option<Draft>),
     Building(Turn, Schedule),
 }
 
@@ -127,21 +115,22 @@ impl Proposer {
         }
     }
 
-    pub fn schedule_step(&mut self, time: Uptime) {
-        if let State::Drafting(schedule) | State::Building(_, schedule) = &mut self.state {
-            schedule.next_step_time = time;
-        }
-    }
-
-    /// Returns whether the seal is due before another step, and a backlog may postpone it.
-    pub fn can_postpone_seal(&self, now: Uptime) -> bool {
-        matches!(&self.state, State::Building(_, schedule) if schedule.get_postponed_time(now) > schedule.seal_time)
-    }
-
-    pub fn postpone_seal(&mut self, now: Uptime) {
-        if let State::Building(_, schedule) = &mut self.state {
-            schedule.seal_time = schedule.seal_time.max(schedule.get_postponed_time(now));
-            schedule.end_time = schedule.seal_time;
+    /// Takes the time of the next step. `is_behind` returns whether transactions are waiting.
+    pub fn finish_step(
+        &mut self,
+        next_step_time: Uptime,
+        now: Uptime,
+        is_behind: impl FnOnce() -> bool,
+    ) {
+        match &mut self.state {
+            State::Drafting(draft) => draft.schedule.next_step_time = next_step_time,
+            State::Building(_, schedule) => {
+                schedule.next_step_time = next_step_time;
+                if schedule.can_postpone_seal(now) && is_behind() {
+                    schedule.postpone_seal(now);
+                }
+            }
+            State::Idle | State::AwaitingParent(..) => {}
         }
     }
 
@@ -149,11 +138,11 @@ impl Proposer {
     pub fn get_deadline(&self, now: Uptime) -> Option<Uptime> {
         match &self.state {
             State::Idle => None,
-            State::Drafting(draft) => {
-                (draft.next_step_time.max(now) < draft.end_time).then_some(draft.next_step_time)
-            }
+            State::Drafting(Draft { schedule, .. }) => (schedule.next_step_time.max(now)
+                < schedule.seal_time)
+                .then_some(schedule.next_step_time),
             State::AwaitingParent(turn, _) => Some(turn.parent_deadline),
-            State::Building(_, schedule) => Some(schedule.next_step_time.min(schedule.end_time)),
+            State::Building(_, schedule) => Some(schedule.next_step_time.min(schedule.seal_time)),
         }
     }
 
@@ -173,11 +162,11 @@ impl Proposer {
             State::AwaitingParent(turn, draft) => {
                 poll_parent(turn, draft, fork_choice, sync_status, now)
             }
-            State::Building(turn, schedule) if now.uptime >= schedule.end_time => {
+            State::Building(turn, schedule) if now.uptime >= schedule.seal_time => {
                 (State::Idle, Some(ProposerAction::Seal(turn.reply)))
             }
             State::Building(turn, schedule) => {
-                let action = schedule.poll_step(now);
+                let action = poll_step(&schedule, now);
                 (State::Building(turn, schedule), action)
             }
         };
@@ -186,26 +175,28 @@ impl Proposer {
 
     fn poll_draft(
         &self,
-        draft: Option<Schedule>,
+        draft: Option<Draft>,
         fork_choice: &ForkChoice,
         now: Now,
     ) -> (State, Option<ProposerAction>) {
         match (draft, self.predict_turn(fork_choice)) {
-            (Some(draft), Some(view)) if draft.plan.view == view => {
-                let action = draft.poll_step(now);
+            (Some(draft), Some(view)) if draft.view == view => {
+                let action = poll_step(&draft.schedule, now);
                 (State::Drafting(draft), action)
             }
             (_, Some(view)) => {
-                let mut draft = Schedule::new(view, fork_choice.get_head(), now);
-                draft.end_time = now.uptime + MAX_DRAFT_TIME;
-                let action = ProposerAction::Start(draft.plan);
-                (State::Drafting(draft), Some(action))
+                let schedule = Schedule::new(fork_choice.get_head().header.slot, now);
+                let action = ProposerAction::Start(BuildPlan {
+                    view,
+                    slot: schedule.slot,
+                });
+                (State::Drafting(Draft { view, schedule }), Some(action))
             }
             // The engine enters a view shortly before it grants it.
             (Some(mut draft), None)
-                if Round::of_view(&draft.plan.view) >= fork_choice.get_entered_round() =>
+                if Round::of_view(&draft.view) >= fork_choice.get_entered_round() =>
             {
-                draft.end_time = Uptime::ZERO;
+                draft.schedule.seal_time = Uptime::ZERO;
                 (State::Drafting(draft), None)
             }
             (draft, None) => (State::Idle, draft.map(|_| ProposerAction::Discard)),
@@ -235,7 +226,7 @@ impl Proposer {
 /// answer slowly every leader would decline.
 fn poll_parent(
     turn: Turn,
-    draft: Option<Schedule>,
+    draft: Option<Draft>,
     fork_choice: &ForkChoice,
     sync_status: SyncStatus,
     now: Now,
@@ -255,50 +246,33 @@ fn poll_parent(
         }
         return (State::AwaitingParent(turn, draft), None);
     };
-    let schedule = Schedule::new(view, parent, now);
-    let plan = schedule.plan;
-    if draft.is_some_and(|draft| draft.plan == plan) {
-        let action = ProposerAction::Publish(plan);
-        (State::Building(turn, schedule), Some(action))
+    let schedule = Schedule::new(parent.header.slot, now);
+    // A late draft keeps its slot. Another slot has another seed, so a transaction that delays the
+    // grant after a draw would get a second one.
+    if let Some(draft) =
+        draft.filter(|draft| draft.view == view && draft.schedule.slot <= schedule.slot)
+    {
+        let slot = draft.schedule.slot;
+        let action = ProposerAction::Publish(BuildPlan { view, slot });
+        (
+            State::Building(turn, Schedule::for_slot(slot, now)),
+            Some(action),
+        )
     } else {
-        let action = ProposerAction::Start(plan);
-        (State::AwaitingParent(turn, Some(schedule)), Some(action))
+        let action = ProposerAction::Start(BuildPlan {
+            view,
+            slot: schedule.slot,
+        });
+        (
+            State::AwaitingParent(turn, Some(Draft { view, schedule })),
+            Some(action),
+        )
     }
 }
 
-impl Schedule {
-    /// Schedules a child of `parent` for the next slot boundary. After a skipped view it fills the
-    /// slot that has just been missed, whose transactions would otherwise wait for a second one.
-    fn new(view: ViewContext, parent: &ChainState, now: Now) -> Self {
-        let mut slot = parent.header.slot.max(get_slot(now.wall_us)) + 1;
-        let mut build_time = get_time_until_slot(slot, now.wall_us).min(MAX_BUILD_TIME);
-        let mut max_build_time = build_time;
-        if view.view > view.parent_view + 1 {
-            if slot > parent.header.slot + 1 && build_time > MAX_RECOVERY_TIME + MIN_RECOVERY_TIME {
-                (slot, build_time) = (slot - 1, Duration::ZERO);
-            }
-            build_time = build_time.max(MIN_RECOVERY_TIME);
-            max_build_time = build_time.max(MAX_RECOVERY_TIME);
-        }
-        let seal_time = now.uptime + build_time;
-        Self {
-            plan: BuildPlan { view, slot },
-            next_step_time: now.uptime,
-            end_time: seal_time,
-            latest_seal_time: now.uptime + max_build_time,
-            seal_time,
-        }
-    }
-
-    fn get_postponed_time(&self, now: Uptime) -> Uptime {
-        self.latest_seal_time.min(now + MIN_INTERVAL)
-    }
-
-    fn poll_step(&self, now: Now) -> Option<ProposerAction> {
-        // Steps shorten toward the seal, which would slow a backlog that may postpone it.
-        let seal_time = self.latest_seal_time;
-        (self.next_step_time..self.end_time)
-            .contains(&now.uptime)
-            .then_some(ProposerAction::Step { seal_time })
-    }
+fn poll_step(schedule: &Schedule, now: Now) -> Option<ProposerAction> {
+    let seal_time = schedule.seal_time;
+    (schedule.next_step_time..seal_time)
+        .contains(&now.uptime)
+        .then_some(ProposerAction::Step { seal_time })
 }

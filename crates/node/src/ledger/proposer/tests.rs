@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use meterchain_chain::ChainState;
 use meterchain_testkit::TestChain;
 use meterchain_types::{Block, get_block_time_us};
 use oneshot::error::TryRecvError;
@@ -69,7 +70,8 @@ impl Fixture {
                     ProposerAction::Declined(_, reason) => format!("{reason:?}"),
                     ProposerAction::Step { .. } => {
                         let next_time = self.now.uptime + Duration::from_millis(200);
-                        self.proposer.schedule_step(next_time);
+                        self.proposer
+                            .finish_step(next_time, self.now.uptime, || false);
                         "step".into()
                     }
                     _ => "discard".into(),
@@ -92,21 +94,35 @@ fn draft_is_published_with_the_turn_and_sealed_on_the_slot_boundary() {
     let mut fixture = Fixture::new();
     assert!(fixture.run_for(10).is_empty());
     fixture.accept_parent();
-    assert_eq!(fixture.run_for(240), ["start 10", "step 10"]);
+    assert_eq!(fixture.run_for(240), ["start 10", "step 10", "step 210"]);
     let _receiver = fixture.begin_turn(1);
     let expected = ["publish 250", "step 250", "step 450", "seal 480"];
     assert_eq!(fixture.run_for(1_000), expected);
 }
 
 #[test]
-fn draft_for_another_parent_or_slot_is_never_published() {
-    for (parent_view, delay_ms) in [(0, 50), (1, 500)] {
+fn draft_for_another_parent_or_a_later_slot_is_never_published() {
+    for (parent_view, clock_jump_us) in [(0, 0), (1, 2_000_000)] {
+        let mut fixture = Fixture::new();
+        fixture.now.wall_us += clock_jump_us;
+        fixture.accept_parent();
+        fixture.run_for(50);
+        fixture.now.wall_us -= clock_jump_us;
+        let _receiver = fixture.begin_turn(parent_view);
+        assert_eq!(fixture.run_for(0), ["start 50", "publish 50", "step 50"]);
+    }
+}
+
+#[test]
+fn draft_whose_turn_begins_after_its_slot_keeps_that_slot() {
+    for delay_ms in [500, 900] {
         let mut fixture = Fixture::new();
         fixture.accept_parent();
         fixture.run_for(delay_ms);
-        let _receiver = fixture.begin_turn(parent_view);
-        let expected = ["start", "publish", "step"].map(|name| format!("{name} {delay_ms}"));
-        assert_eq!(fixture.run_for(0), expected);
+        let _receiver = fixture.begin_turn(1);
+        let expected = [("publish", 0), ("step", 0), ("seal", 50)]
+            .map(|(name, time_ms)| format!("{name} {}", delay_ms + time_ms));
+        assert_eq!(fixture.run_for(1_000), expected);
     }
 }
 
@@ -183,12 +199,8 @@ fn turn_after_a_skipped_view_fills_the_missed_slot_until_the_backlog_is_gone() {
                     let pause = Duration::from_millis(if time_ms < backlog_ms { 0 } else { 20 });
                     let start_time = fixture.now.uptime;
                     time_ms += 10;
-                    fixture.proposer.schedule_step(start_time + pause);
-                    if pause.is_zero() {
-                        fixture
-                            .proposer
-                            .postpone_seal(Duration::from_millis(time_ms));
-                    }
+                    let now = Duration::from_millis(time_ms);
+                    (fixture.proposer).finish_step(start_time + pause, now, || pause.is_zero());
                 }
                 Some(ProposerAction::Seal(_)) => break,
                 Some(_) => {}

@@ -5,11 +5,11 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meterchain_types::MAX_BLOCK_BYTES;
 
-/// A block must be on disk before the next view starts, so this much of the next slot is lost.
-const TARGET_STORE_TIME: Duration = Duration::from_millis(120);
+use crate::timing::STORE_TIME;
+
 /// The limits never fall below twice what 4,000 `arcade` transactions a second need. A disk that is
 /// slow for such blocks is bound by its latency, which smaller ones would not help.
-const MIN_BYTE_COUNT: u64 = 1 << 20;
+pub(super) const MIN_BYTE_COUNT: u64 = 1 << 20;
 const MIN_KEY_COUNT: u64 = 6_144;
 /// The limit on keys when checkpoints have just begun to fall behind.
 const MAX_KEY_COUNT: u64 = 131_072;
@@ -35,7 +35,7 @@ impl Default for StorageBudget {
 
 impl StorageBudget {
     /// Returns the lower of each limit, but no less than its minimum, since `other` may be a lie.
-    pub(crate) fn intersect(self, other: Self) -> Self {
+    pub(super) fn intersect(self, other: Self) -> Self {
         Self {
             byte_count: self.byte_count.min(other.byte_count).max(MIN_BYTE_COUNT),
             key_count: self.key_count.min(other.key_count).max(MIN_KEY_COUNT),
@@ -43,13 +43,9 @@ impl StorageBudget {
     }
 
     /// Adapts to a block that took `elapsed` to store. `count_bytes` returns its size.
-    pub(crate) fn record_stored_block(
-        &mut self,
-        elapsed: Duration,
-        count_bytes: impl FnOnce() -> usize,
-    ) {
+    pub fn record_stored_block(&mut self, elapsed: Duration, count_bytes: impl FnOnce() -> usize) {
         let limit = self.byte_count.min(MAX_BLOCK_BYTES) as f64;
-        let ratio = TARGET_STORE_TIME.div_duration_f64(elapsed);
+        let ratio = STORE_TIME.div_duration_f64(elapsed);
         // One slow sync of a small block says little about the disk's bandwidth.
         let adapted = match ratio {
             ..1.0 => (count_bytes() as f64 * ratio).max(limit / 4.0).min(limit),
@@ -60,7 +56,7 @@ impl StorageBudget {
 
     /// Adapts to the state that waits for a checkpoint. `backlog` is 0 while checkpoints keep up, and
     /// 1 when replay has to wait for them.
-    pub(crate) fn record_checkpoint_backlog(&mut self, backlog: f64) {
+    pub fn record_checkpoint_backlog(&mut self, backlog: f64) {
         let range = MIN_KEY_COUNT as f64 / MAX_KEY_COUNT as f64;
         self.key_count = match backlog {
             ..=0.0 => u64::MAX,

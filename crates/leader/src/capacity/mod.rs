@@ -1,0 +1,272 @@
+//! Keeps a leader from building more than a quorum can replay, receive and store.
+//!
+//! The leader models each voter as a queue that receives every step when it is sent and replays it
+//! at that voter's speed. The voter's reports correct the speed and the length of the queue. The
+//! leader never waits for a report, so time in transit delays corrections but lowers no estimate.
+//! `journal/capacity-estimate.md` has the measurements.
+
+mod report;
+mod storage;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meterchain_types::Name;
+
+pub use self::report::{ReplayRate, StreamMeter, StreamProgress, VoterReport};
+pub use self::storage::StorageBudget;
+use crate::timing::{MAX_LAG, MAX_TRANSIT_GROWTH, SEAL_LAG, SLOT, STEP_TIME, Uptime};
+
+/// What the leader may do next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Allowance {
+    /// Execute for at most this long.
+    Execute(Duration),
+    /// Ask again after this long, when the quorum is expected to have caught up.
+    Wait(Duration),
+}
+
+/// A stream after one of its steps.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Step {
+    /// The entries so far.
+    pub entry_count: u64,
+    /// Their encoded size.
+    pub byte_count: u64,
+    /// The time that the leader took to execute them.
+    pub cost: Duration,
+    /// When the step ended.
+    pub end_time: Uptime,
+}
+
+struct Voter {
+    report: VoterReport,
+    /// The block size that the link to it carried in earlier streams, and in this one.
+    link_bytes: (u64, u64),
+}
+
+impl Default for Voter {
+    fn default() -> Self {
+        Self {
+            report: VoterReport::default(),
+            link_bytes: (u64::MAX, u64::MAX),
+        }
+    }
+}
+
+/// This node's latest stream, and what it knows of its own capacity and that of each voter.
+#[derive(Default)]
+pub struct Capacity {
+    /// This node's speed on other leaders' blocks.
+    pub replay_rate: ReplayRate,
+    /// What this node's disk can take.
+    pub storage: StorageBudget,
+    voters: BTreeMap<Name, Voter>,
+    /// How many voters complete a quorum.
+    required_count: usize,
+    request_time: Uptime,
+    /// `None` while the stream is a draft.
+    publish_time: Option<Uptime>,
+    steps: Vec<Step>,
+}
+
+impl Capacity {
+    /// Starts a draft whose block needs `required_count` of `voters`, and which asks them for
+    /// reports at `request_time`. A voter that has never reported counts as equal to this node.
+    pub fn begin_stream(&mut self, voters: &[Name], required_count: usize, request_time: Uptime) {
+        let mut previous = std::mem::take(&mut self.voters);
+        for name in voters {
+            let mut voter = previous.remove(name).unwrap_or_else(|| {
+                let mut voter = Voter::default();
+                voter.report.replay_rate = self.replay_rate;
+                voter
+            });
+            let link_bytes = voter.link_bytes.1.saturating_add(voter.link_bytes.1 / 4);
+            voter.link_bytes = (link_bytes, link_bytes);
+            voter.report.progress = StreamProgress::default();
+            self.voters.insert(*name, voter);
+        }
+        (self.required_count, self.request_time) = (required_count, request_time);
+        self.publish_time = None;
+        self.steps.clear();
+    }
+
+    /// Notes that the steps so far leave the node, and that later ones do when they end.
+    pub fn publish_stream(&mut self, now: Uptime) {
+        self.publish_time = Some(now);
+    }
+
+    /// Records a step that added entries.
+    pub fn record_step(&mut self, step: Step) {
+        self.steps.push(step);
+    }
+
+    /// Records a report on the current stream, unless a later one has overtaken it.
+    pub fn record_report(&mut self, name: Name, report: VoterReport) {
+        let link_bytes = self.measure_link(&report.progress);
+        if let Some(voter) = self.voters.get_mut(&name)
+            && report.progress.time_us >= voter.report.progress.time_us
+        {
+            voter.report = report;
+            voter.link_bytes.1 = link_bytes.unwrap_or(voter.link_bytes.0);
+        }
+    }
+
+    /// Derives the report of a voter that only acknowledges entries, as release 0.2.0 does. It had
+    /// replayed `entry_count` of them at `time`, which excludes a round trip.
+    pub fn record_acknowledgment(&mut self, name: Name, entry_count: u64, time: Uptime) {
+        let step = self.get_totals(self.count_steps(entry_count));
+        let convert = |time: Uptime| time.saturating_sub(self.request_time).as_micros() as u64;
+        let (time_us, arrival_us) = (convert(time), convert(self.get_send_time(&step, time)));
+        if let Some(Voter { report, .. }) = self.voters.get_mut(&name)
+            && entry_count > report.progress.replayed_count
+        {
+            let start_us = report.progress.time_us.max(arrival_us);
+            report.progress = StreamProgress {
+                time_us: time_us.max(start_us),
+                received_count: entry_count,
+                arrival_us,
+                replayed_count: entry_count,
+                busy_us: (report.progress.busy_us).saturating_add(time_us.saturating_sub(start_us)),
+                start_us,
+            };
+        }
+    }
+
+    /// Records what the disk of a voter that sends no reports can take.
+    pub fn record_storage(&mut self, name: Name, storage: StorageBudget) {
+        if let Some(voter) = self.voters.get_mut(&name) {
+            voter.report.storage = storage;
+        }
+    }
+
+    /// Returns how long the next step may execute, if the seal is `time_until_seal` away.
+    ///
+    /// The allowed lag shrinks toward the seal, because what remains then delays the next leader.
+    pub fn get_allowance(&self, now: Uptime, time_until_seal: Duration) -> Allowance {
+        let max_lag = MAX_LAG.min(SEAL_LAG + time_until_seal / 2).as_secs_f64();
+        let step_time = STEP_TIME.as_secs_f64();
+        // A negative value is the time until that voter has room for a step of its own time.
+        let allowance = self.select_quorum_value(f64::INFINITY, |voter| {
+            let free_time = max_lag - self.predict_lag(voter, now);
+            match free_time < step_time {
+                true => free_time - step_time,
+                false => free_time / self.estimate_slowdown(voter),
+            }
+        });
+        // The first steps are short, so that little is at stake before the first report.
+        let max_time = STEP_TIME.min(STEP_TIME / 4 + self.get_totals(usize::MAX).cost / 2);
+        match allowance {
+            0.0.. => Allowance::Execute(Duration::from_secs_f64(
+                allowance.min(max_time.as_secs_f64()),
+            )),
+            _ => Allowance::Wait(Duration::from_secs_f64((-allowance).min(step_time))),
+        }
+    }
+
+    /// Returns the time in which a quorum replays what this node executes in one unit of time.
+    pub fn get_quorum_slowdown(&self) -> f64 {
+        -self.select_quorum_value(-1.0, |voter| -self.estimate_slowdown(voter))
+    }
+
+    /// Returns what the disks of this node and of a quorum can take from one block.
+    pub fn get_storage_budget(&self) -> StorageBudget {
+        self.storage.intersect(StorageBudget {
+            byte_count: self.select_quorum_count(|voter| voter.report.storage.byte_count),
+            key_count: self.select_quorum_count(|voter| voter.report.storage.key_count),
+        })
+    }
+
+    /// Returns the block size that the links to a quorum carry in one slot.
+    pub fn get_link_bytes(&self) -> u64 {
+        (self.select_quorum_count(|voter| voter.link_bytes.1)).max(storage::MIN_BYTE_COUNT)
+    }
+
+    /// Returns the bytes per slot that have reached a voter, if they queued on the way.
+    fn measure_link(&self, progress: &StreamProgress) -> Option<u64> {
+        let publish_time = self.publish_time?;
+        let step = self.get_totals(self.count_steps(progress.received_count));
+        // The arrival, less the time in transit that the request had.
+        let arrival_time =
+            (self.request_time).saturating_add(Duration::from_micros(progress.arrival_us));
+        (arrival_time > step.end_time.max(publish_time) + MAX_TRANSIT_GROWTH).then(|| {
+            let slot_count = (arrival_time - publish_time).div_duration_f64(SLOT - SEAL_LAG);
+            (step.byte_count as f64 / slot_count) as u64
+        })
+    }
+
+    /// Returns the time in which `voter` replays what this node executes in one unit of time. The
+    /// rates on recent blocks count as a fraction of a step.
+    fn estimate_slowdown(&self, voter: &Voter) -> f64 {
+        let VoterReport {
+            progress,
+            replay_rate,
+            ..
+        } = voter.report;
+        let prior_time = STEP_TIME.as_secs_f64() / 4.0;
+        let prior_cost =
+            prior_time * self.replay_rate.get_time_ratio() / replay_rate.get_time_ratio();
+        let divide = |busy_us: u64, step_count: usize| {
+            let cost = self.get_totals(step_count).cost.as_secs_f64();
+            (busy_us as f64 / 1e6 + prior_time) / (cost + prior_cost)
+        };
+        let step_count = self.count_steps(progress.replayed_count);
+        // An unfinished step is taken to be half done, which exposes a very slow voter early.
+        let unfinished_us =
+            (progress.busy_us).saturating_add(progress.get_current_us().saturating_mul(2));
+        divide(progress.busy_us, step_count).max(divide(unfinished_us, step_count + 1))
+    }
+
+    /// Returns the seconds that `voter` will still need when a step that is sent `now` reaches it.
+    fn predict_lag(&self, voter: &Voter, now: Uptime) -> f64 {
+        let (progress, slowdown) = (&voter.report.progress, self.estimate_slowdown(voter));
+        let received_count = self.count_steps(progress.received_count);
+        let mut previous = self.get_totals(received_count);
+        let replayed = self.get_totals(self.count_steps(progress.replayed_count));
+        let unreplayed = previous.cost.saturating_sub(replayed.cost).as_secs_f64();
+        let report_age = progress.time_us.saturating_sub(progress.arrival_us) as f64 / 1e6;
+        let mut idle_time = match received_count {
+            0 => 0.0,
+            _ => {
+                self.get_send_time(&previous, now).as_secs_f64()
+                    + report_age
+                    + (slowdown * unreplayed - progress.get_current_us() as f64 / 1e6).max(0.0)
+            }
+        };
+        for step in &self.steps[received_count..] {
+            idle_time = idle_time.max(self.get_send_time(step, now).as_secs_f64())
+                + slowdown * step.cost.saturating_sub(previous.cost).as_secs_f64();
+            previous = *step;
+        }
+        (idle_time - now.as_secs_f64()).max(0.0)
+    }
+
+    /// Returns how many steps lie within the first `entry_count` entries.
+    fn count_steps(&self, entry_count: u64) -> usize {
+        (self.steps).partition_point(|step| step.entry_count <= entry_count)
+    }
+
+    /// Returns the stream after `step_count` steps, or after all if it has fewer.
+    fn get_totals(&self, step_count: usize) -> Step {
+        let steps = &self.steps[..step_count.min(self.steps.len())];
+        steps.last().copied().unwrap_or_default()
+    }
+
+    fn get_send_time(&self, step: &Step, now: Uptime) -> Uptime {
+        step.end_time.max(self.publish_time.unwrap_or(now))
+    }
+
+    /// Returns the highest value that enough voters for a quorum reach, or `default` without voters.
+    fn select_quorum_value(&self, default: f64, get_value: impl Fn(&Voter) -> f64) -> f64 {
+        let mut values: Vec<f64> = self.voters.values().map(get_value).collect();
+        values.sort_unstable_by(|left, right| right.total_cmp(left));
+        values.truncate(self.required_count);
+        values.pop().unwrap_or(default)
+    }
+
+    fn select_quorum_count(&self, get_count: impl Fn(&Voter) -> u64) -> u64 {
+        self.select_quorum_value(f64::INFINITY, |voter| get_count(voter) as f64) as u64
+    }
+}

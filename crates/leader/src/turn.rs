@@ -1,0 +1,221 @@
+//! When a leader executes, hashes and seals, and which limit bound its block.
+
+use std::time::Duration;
+
+use meterchain_chain::BlockUsage;
+use meterchain_types::get_slot;
+
+use crate::capacity::{Capacity, StorageBudget};
+use crate::timing::{
+    MAX_BUILD_TIME, MAX_LATE_BUILD_TIME, MAX_PAUSE, MIN_BUILD_TIME, Now, SEAL_LAG, STEP_TIME,
+    Uptime, get_time_until_slot,
+};
+
+/// More than 2,000 `arcade` transactions make, so that a usual block is not hashed early in its slot.
+const MAX_UNHASHED_WRITE_COUNT: usize = 6_144;
+/// Fewer writes are not worth a chunk.
+const MIN_UNHASHED_WRITE_COUNT: usize = 512;
+
+/// The slot of a block, and the times of its steps and its seal.
+#[derive(Clone, Copy, Debug)]
+pub struct Schedule {
+    /// The block's slot.
+    pub slot: u64,
+    /// When the next step is due.
+    pub next_step_time: Uptime,
+    /// No step starts at or after this time.
+    pub seal_time: Uptime,
+    /// A backlog postpones the seal until this time at the latest.
+    pub latest_seal_time: Uptime,
+}
+
+impl Schedule {
+    /// Schedules the child of a block in `parent_slot` for the next slot boundary. A leader that
+    /// starts shortly after a slot without a block fills that slot, whose transactions would
+    /// otherwise wait for a second one.
+    pub fn new(parent_slot: u64, now: Now) -> Self {
+        let slot = parent_slot.max(get_slot(now.wall_us)) + 1;
+        let is_filling = slot > parent_slot + 1
+            && get_time_until_slot(slot, now.wall_us) > MAX_LATE_BUILD_TIME + MIN_BUILD_TIME;
+        Self::for_slot(slot - u64::from(is_filling), now)
+    }
+
+    /// Schedules a block in `slot`, which may have ended.
+    pub fn for_slot(slot: u64, now: Now) -> Self {
+        let build_time = get_time_until_slot(slot, now.wall_us).min(MAX_BUILD_TIME);
+        Self {
+            slot,
+            next_step_time: now.uptime,
+            seal_time: now.uptime + build_time.max(MIN_BUILD_TIME),
+            latest_seal_time: now.uptime + build_time.max(MAX_LATE_BUILD_TIME),
+        }
+    }
+
+    /// Returns whether the seal is due within a step, and a backlog may postpone it.
+    pub fn can_postpone_seal(&self, now: Uptime) -> bool {
+        self.latest_seal_time.min(now + STEP_TIME) > self.seal_time
+    }
+
+    /// Makes room for one more step.
+    pub fn postpone_seal(&mut self, now: Uptime) {
+        self.seal_time = (now + STEP_TIME).clamp(self.seal_time, self.latest_seal_time);
+    }
+}
+
+/// What kept a block from being larger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum BlockLimit {
+    /// No transactions were left waiting.
+    Traffic,
+    /// The leader executed until the seal.
+    Execution,
+    /// The leader waited for a quorum to replay.
+    Replay,
+    /// The bandwidth to a quorum.
+    Link,
+    /// The rate at which the leader or a quorum stores blocks.
+    BlockLog,
+    /// The rate at which the leader or a quorum stores changed state.
+    Checkpoints,
+    /// The budget of the validity rules.
+    Budget,
+}
+
+impl BlockLimit {
+    /// Returns whether the leader should leave its next turns to others: it left transactions
+    /// waiting, and a quorum, whose time relative to the leader's is `quorum_slowdown`, would have
+    /// executed twice as many. Such a block is on time, so no voter objects.
+    pub fn is_leader_too_slow(self, quorum_slowdown: f64) -> bool {
+        self == Self::Execution && quorum_slowdown < 0.5
+    }
+}
+
+/// The size at which a block is full, besides the validity rules' budget.
+pub struct SizeLimits {
+    initial_usage: BlockUsage,
+    storage: StorageBudget,
+    link_bytes: u64,
+}
+
+impl SizeLimits {
+    /// Starts without limits. `initial_usage` is that of the empty block.
+    pub fn new(initial_usage: BlockUsage) -> Self {
+        Self {
+            initial_usage,
+            storage: StorageBudget::default(),
+            link_bytes: u64::MAX,
+        }
+    }
+
+    /// Takes the limits from the latest reports.
+    pub fn update(&mut self, capacity: &Capacity) {
+        (self.storage, self.link_bytes) =
+            (capacity.get_storage_budget(), capacity.get_link_bytes());
+    }
+
+    /// Returns the limit that a block at `usage` has reached.
+    pub fn find_reached(&self, usage: BlockUsage) -> Option<BlockLimit> {
+        match self.get_used_bytes(usage) {
+            _ if usage.written_key_count >= self.storage.key_count => Some(BlockLimit::Checkpoints),
+            bytes if bytes >= self.storage.byte_count => Some(BlockLimit::BlockLog),
+            bytes => (bytes >= self.link_bytes).then_some(BlockLimit::Link),
+        }
+    }
+
+    /// Returns the largest used fraction of any of the block's budgets.
+    pub fn compute_used_share(&self, usage: BlockUsage) -> f64 {
+        let divide = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
+        let initial = self.initial_usage;
+        let byte_limit = (initial.remaining_bytes)
+            .min(self.storage.byte_count)
+            .min(self.link_bytes);
+        (1.0 - divide(usage.remaining_fuel, initial.remaining_fuel))
+            .max(divide(self.get_used_bytes(usage), byte_limit))
+            .max(divide(usage.written_key_count, self.storage.key_count))
+    }
+
+    /// Returns the encoded size of the entries of a block at `usage`.
+    pub fn get_used_bytes(&self, usage: BlockUsage) -> u64 {
+        self.initial_usage.remaining_bytes - usage.remaining_bytes
+    }
+}
+
+/// Returns the pause after a step that left no backlog. A new backlog ends it early.
+///
+/// Every chunk costs each node a signature check, several thread wake-ups and cold caches, so
+/// chunks should be few. Only the last one delays finality, so pauses shorten toward the seal.
+pub fn compute_pause(time_until_seal: Duration) -> Duration {
+    (time_until_seal * 2 / 5).clamp(STEP_TIME, MAX_PAUSE)
+}
+
+/// Decides when the writes so far are hashed in the background.
+///
+/// A write to a row on disk costs far more to hash than to execute. Hashing such writes during the
+/// slot makes the block smaller instead of late.
+pub struct HashingSchedule {
+    max_write_count: usize,
+    is_seal_near: bool,
+}
+
+impl Default for HashingSchedule {
+    fn default() -> Self {
+        Self {
+            max_write_count: MAX_UNHASHED_WRITE_COUNT,
+            is_seal_near: false,
+        }
+    }
+}
+
+impl HashingSchedule {
+    /// Returns whether to hash `write_count` writes: when they are many, and once shortly before
+    /// the seal, to leave it few.
+    pub fn poll_hashing(&mut self, write_count: usize, time_until_seal: Duration) -> bool {
+        let is_final =
+            time_until_seal < SEAL_LAG && !std::mem::replace(&mut self.is_seal_near, true);
+        !time_until_seal.is_zero()
+            && (write_count > self.max_write_count
+                || is_final && write_count > MIN_UNHASHED_WRITE_COUNT)
+    }
+
+    /// Takes the time for which the leader had to wait until the previous hashing had finished.
+    pub fn record_wait(&mut self, elapsed: Duration) {
+        if elapsed > SEAL_LAG / 2 {
+            self.max_write_count = (self.max_write_count / 2).max(MIN_UNHASHED_WRITE_COUNT);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn light_load_takes_few_steps_and_ends_with_a_short_one() {
+        let (mut remaining, mut pauses) = (Duration::from_millis(470), Vec::new());
+        while !remaining.is_zero() {
+            pauses.push(compute_pause(remaining).min(remaining));
+            remaining -= *pauses.last().unwrap();
+        }
+        assert!(
+            pauses.len() <= 12 && *pauses.last().unwrap() <= STEP_TIME,
+            "{pauses:?}"
+        );
+    }
+
+    #[test]
+    fn writes_are_hashed_when_many_and_once_before_the_seal() {
+        let mut schedule = HashingSchedule::default();
+        let results = [
+            (4_000, 300),
+            (7_000, 200),
+            (4_000, 35),
+            (4_000, 20),
+            (7_000, 0),
+        ]
+        .map(|(write_count, ms)| schedule.poll_hashing(write_count, Duration::from_millis(ms)));
+        assert_eq!(results, [false, true, true, false, false]);
+        schedule.record_wait(SEAL_LAG);
+        assert!(schedule.poll_hashing(4_000, Duration::from_millis(10)));
+    }
+}
