@@ -176,9 +176,10 @@ impl OpenBlock {
             chain,
             context,
             parent,
+            rules,
             ..
         } = &*self.shared;
-        compute_seed_input(&chain.id, context, &parent.header.seed())
+        compute_seed_input(rules, &chain.id, context, &parent.header.seed())
     }
 
     /// The part of R2 that [`SharedBlock::check_transaction`] leaves to the committing thread.

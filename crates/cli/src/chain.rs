@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use meterchain_metering::compute_resume_gap;
 use meterchain_node::{DataDirectory, NodeConfig, load_genesis};
+use meterchain_platform::Clocks;
 use serde_json::json;
 
 use crate::output::Output;
@@ -43,6 +45,7 @@ impl ChainCommand {
     }
 }
 
+/// `resume_height` is `None` for a new chain.
 fn authorize_producer(
     config_path: &Path,
     resume_height: Option<u64>,
@@ -65,8 +68,9 @@ fn authorize_producer(
         config.data_directory.display()
     );
     let header = history.read_header(height)?;
-    let epoch = header.map_or(0, |header| {
-        header.epoch + u64::from(header.next_epoch.is_some())
+    let (epoch, parent_view) = header.map_or((0, 0), |header| match header.next_epoch {
+        Some(_) => (header.epoch + 1, 0),
+        None => (header.epoch, header.view),
     });
     let abandoned_count = match resume_height {
         Some(_) => history.abandon_archived_blocks().context(
@@ -79,7 +83,9 @@ fn authorize_producer(
         config.name
     );
     if config.producer.is_some() {
-        directory.authorize_voting(epoch)?;
+        let now_us = Clocks::system().wall.now_us();
+        let skip_through = resume_height.map_or(0, |_| parent_view + compute_resume_gap(now_us));
+        directory.authorize_voting(epoch, skip_through)?;
         text = format!(
             "{} will vote on chain {chain_id} after block {height}",
             config.name

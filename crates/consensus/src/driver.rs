@@ -149,6 +149,10 @@ impl<A: Application> Driver<A> {
             poller.poll_after_start(&self.chain_status, is_launch).await
         };
         let limits = derive_limits(&poll, observed_view);
+        // Only a resumed chain has a record that is further ahead than the poll.
+        if observed_view > VoteLimits::from_poll(&poll).observe_through {
+            turns.update(|monitor, _| monitor.skip_through(observed_view));
+        }
         if disk_state == DiskState::Intact {
             record.store(epoch, limits.observe_through).await?;
         }

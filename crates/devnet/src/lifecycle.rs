@@ -83,7 +83,7 @@ impl Devnet {
         if node.role == Role::Follower {
             return Ok(());
         }
-        DataDirectory::open(&node.data_directory, &self.chain_id())?.authorize_voting(0)
+        DataDirectory::open(&node.data_directory, &self.chain_id())?.authorize_voting(0, 0)
     }
 
     fn list_names(&self) -> Vec<String> {

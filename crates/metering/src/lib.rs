@@ -21,7 +21,7 @@ mod watchdog;
 pub mod window;
 
 pub use band::FuelBand;
-pub use random::{compute_seed_input, derive_draw, find_wrong_draw};
+pub use random::{compute_resume_gap, compute_seed_input, derive_draw, find_wrong_draw};
 pub use recorder::{Recorder, RecorderConfig, compute_max_run_us};
 pub use replayer::{InvalidReceipt, Replayer};
 pub use source::{Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange, TimeStop};

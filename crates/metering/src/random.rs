@@ -1,15 +1,37 @@
 //! The derivation of seeds and random bytes.
 
-use meterchain_types::{BlockContext, Hash, Input, TransactionId};
+use meterchain_types::{BlockContext, Hash, Input, Rules, TransactionId};
+
+/// A block whose view is more than this above its parent's follows a resumption or a long outage.
+const MAX_ORDINARY_VIEW_GAP: u64 = 32;
 
 /// Returns the VRF input for the seed of the block at `context`.
 ///
-/// It excludes the slot and the block's contents, which the producer could vary to choose a seed.
-pub fn compute_seed_input(chain_id: &Hash, context: &BlockContext, parent_seed: &Hash) -> Hash {
-    Hash::of_value(
-        "meterchain/vrf-input/v1",
-        &(chain_id, context.epoch, context.view, parent_seed),
-    )
+/// It excludes the block's contents and, in a running chain, the slot, which the producer could vary
+/// to choose a seed. After a resumption the slot is what no abandoned block can share.
+pub fn compute_seed_input(
+    rules: &Rules,
+    chain_id: &Hash,
+    context: &BlockContext,
+    parent_seed: &Hash,
+) -> Hash {
+    let position = (chain_id, context.epoch, context.view, parent_seed);
+    let view_gap = context.view.saturating_sub(context.parent_view);
+    if rules.has_slot_in_resumed_seed && view_gap > MAX_ORDINARY_VIEW_GAP {
+        return Hash::of_value("meterchain/resumed-vrf-input/v1", &(position, context.slot));
+    }
+    Hash::of_value("meterchain/vrf-input/v1", &position)
+}
+
+/// Returns how many views a chain that is resumed at `time_us` must skip after its last block.
+///
+/// A lost block with the same parent and view would have the same seed, and so could all later ones.
+/// The gap exceeds that of a running chain. It also changes with the time, for a chain that is resumed
+/// twice from one block under rules that leave the slot out of the seed.
+pub fn compute_resume_gap(time_us: u64) -> u64 {
+    const STEP_US: u64 = 4_000_000;
+    const STEP_COUNT: u64 = 256;
+    (time_us / STEP_US % STEP_COUNT).saturating_add(2 * MAX_ORDINARY_VIEW_GAP)
 }
 
 /// Yields the 32-byte blocks of one draw.

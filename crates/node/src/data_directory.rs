@@ -107,13 +107,15 @@ impl DataDirectory {
 
     /// Lets this node vote from `epoch` on, without the confirmation of other producers. It is the
     /// operator's declaration that the node has signed nothing that this directory does not know.
-    pub fn authorize_voting(&self, epoch: u64) -> anyhow::Result<()> {
+    /// The node votes for no block up to the view `skip_through`.
+    pub fn authorize_voting(&self, epoch: u64, skip_through: u64) -> anyhow::Result<()> {
         Self::accept_move(&self.path)?;
         let config = runtime::Config::new().with_storage_directory(self.get_consensus_path());
         // The runtime cannot start on a thread of another runtime.
         let authorize = move || {
-            runtime::Runner::new(config)
-                .start(|context| async move { authorize_voting(&context, epoch).await })
+            runtime::Runner::new(config).start(|context| async move {
+                authorize_voting(&context, epoch, skip_through).await
+            })
         };
         let result = std::thread::spawn(authorize).join();
         Ok(result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)

@@ -178,7 +178,7 @@ impl NodeProcess {
         let task = context.spawn(|context| async move {
             if is_authorization_pending.load(Ordering::Relaxed) {
                 let epoch = node.final_state().epoch.epoch;
-                authorize_voting(&context.child("operator"), epoch)
+                authorize_voting(&context.child("operator"), epoch, 0)
                     .await
                     .unwrap();
                 is_authorization_pending.store(false, Ordering::Relaxed);

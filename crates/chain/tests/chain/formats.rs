@@ -94,6 +94,7 @@ fn transactions_blocks_and_certificates_are_stable() {
     assert_golden(
         "seed_input",
         compute_seed_input(
+            Rules::V1,
             &chain.chain.id(),
             &header.context(),
             &chain.head.header.seed(),

@@ -414,6 +414,7 @@ fn r8_seed_proof_is_the_leaders_for_this_view_and_parent() {
     ] {
         let verdict = check_edited(&chain, &block, |header, _| {
             header.seed_proof = keys.prove_seed(&compute_seed_input(
+                meterchain_types::Rules::LATEST,
                 &chain.chain.id(),
                 &BlockContext {
                     view,

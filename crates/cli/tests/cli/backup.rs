@@ -1,6 +1,8 @@
 //! The procedures of `docs/backup.md`.
 
-use crate::support::TestDevnet;
+use meterchain_types::PROTOCOL_VERSION;
+
+use crate::support::{TestDevnet, wait_until};
 
 #[test]
 fn whole_network_recovers_from_backups() {
@@ -131,4 +133,53 @@ fn unusable_backups_are_refused_and_change_nothing() {
     devnet
         .run_command("snapshot export --devnet net --output good.snapshot")
         .expect_failure("already exists");
+}
+
+/// An epoch's first block has the same view on both branches unless the resumption skips views.
+fn check_resumed_seeds(protocol_version: u32) {
+    let devnet = TestDevnet::start(&format!(
+        "--producers 4 --accounts 1 --protocol-version {protocol_version}"
+    ));
+    devnet.run_json("epoch schedule --set deployment_delay_slots=3 --devnet net");
+    wait_until("epoch 1 starts", || {
+        devnet.get_json("p0", "/v1/chain")["epoch"] == 1
+    });
+    let epoch = devnet.get_json("p0", "/v1/epochs/1");
+    let first_height = epoch["activation_height"].as_u64().unwrap();
+    let list_seeds = || {
+        devnet.wait_for_height("p0", first_height + 4);
+        Vec::from_iter((first_height..first_height + 4).map(|height| {
+            let block = devnet.get_json("p0", &format!("/v1/blocks/{height}"));
+            block["seed"].as_str().unwrap().to_owned()
+        }))
+    };
+    let published_seeds = list_seeds();
+    let last_height = first_height - 1;
+    devnet.run_json(&format!(
+        "blocks export --devnet net --to-height {last_height} --output backup.blocks"
+    ));
+
+    for node_name in ["p0", "p1", "p2", "p3"] {
+        devnet.wipe_node(node_name);
+    }
+    // The other two producers have empty disks, and follow the nullify votes of these.
+    for node_name in ["p0", "p1"] {
+        let config = format!("--config net/nodes/{node_name}/config.toml");
+        devnet.run_json(&format!("blocks import {config} backup.blocks"));
+        devnet.run_json(&format!("chain resume {config} --height {last_height}"));
+    }
+    devnet.run_verb("up --detach");
+    for seed in list_seeds() {
+        assert!(!published_seeds.contains(&seed), "seed {seed} repeats");
+    }
+}
+
+#[test]
+fn resumed_chain_repeats_no_seed() {
+    check_resumed_seeds(PROTOCOL_VERSION);
+}
+
+#[test]
+fn resumed_chain_of_version_2_repeats_no_seed() {
+    check_resumed_seeds(2);
 }

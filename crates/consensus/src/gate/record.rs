@@ -76,11 +76,14 @@ impl VotingRecord {
 
 /// Declares that the disk of `context` holds everything that its producer has signed in `epoch` and
 /// later. Only an operator can know this: when a chain is created, or resumed beyond the fault bound.
+///
+/// The producer nullifies every view of `epoch` up to `skip_through` at once.
 pub async fn authorize_voting(
     context: &impl RuntimeContext,
     epoch: u64,
+    skip_through: u64,
 ) -> Result<(), ConsensusError> {
-    write_entry(open_store(context, epoch).await?, (epoch, 0)).await?;
+    write_entry(open_store(context, epoch).await?, (epoch, skip_through)).await?;
     Ok(())
 }
 

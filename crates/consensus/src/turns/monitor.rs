@@ -69,6 +69,8 @@ pub(crate) struct TurnMonitor {
     turn: Option<Turn>,
     /// The views that this producer has ended early since the last finalization.
     expiry_count: usize,
+    /// Every view up to this one ends at once.
+    last_skipped_view: u64,
 }
 
 impl TurnMonitor {
@@ -81,10 +83,16 @@ impl TurnMonitor {
             views: BTreeMap::new(),
             turn: None,
             expiry_count: 0,
+            last_skipped_view: 0,
             epoch,
             own_index,
             fault_bound,
         }
+    }
+
+    /// Ends every view up to `view` at once, whoever leads it.
+    pub fn skip_through(&mut self, view: u64) {
+        self.last_skipped_view = view;
     }
 
     pub fn set_reachable(&mut self, index: usize, is_reachable: bool) {
@@ -227,6 +235,9 @@ impl TurnMonitor {
                 reason: Some(reason),
             })
         };
+        if turn.view <= self.last_skipped_view {
+            return expire_now(SkipReason::Declined);
+        }
         if self.is_quorum_lost(turn) {
             return expire_now(SkipReason::PeerVotes);
         }

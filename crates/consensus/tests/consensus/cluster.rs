@@ -226,7 +226,7 @@ impl Cluster {
     pub fn authorize_producer(&self, index: usize) {
         let config = runtime::Config::new().with_storage_directory(self.directories[index].path());
         runtime::Runner::new(config)
-            .start(|context| async move { authorize_voting(&context, 0).await })
+            .start(|context| async move { authorize_voting(&context, 0, 0).await })
             .unwrap();
     }
 

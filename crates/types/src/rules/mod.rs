@@ -41,6 +41,8 @@ pub struct Rules {
     pub has_sponsored_unpaid: bool,
     /// Whether a role can have `can_recover`.
     pub has_account_recovery: bool,
+    /// Whether the seed of a block after many skipped views depends on its slot.
+    pub has_slot_in_resumed_seed: bool,
 }
 
 impl Rules {
@@ -57,6 +59,7 @@ impl Rules {
         has_isolated_draws: false,
         has_sponsored_unpaid: false,
         has_account_recovery: false,
+        has_slot_in_resumed_seed: false,
     };
 
     /// Protocol version 2. It is released, so no value may change.
@@ -72,6 +75,7 @@ impl Rules {
         has_isolated_draws: false,
         has_sponsored_unpaid: false,
         has_account_recovery: false,
+        has_slot_in_resumed_seed: false,
     };
 
     /// Protocol version 3.
@@ -84,6 +88,7 @@ impl Rules {
         has_isolated_draws: true,
         has_sponsored_unpaid: true,
         has_account_recovery: true,
+        has_slot_in_resumed_seed: true,
         ..*Self::V2
     };
 
