@@ -266,3 +266,16 @@ tests:
           - exp_labels: { severity: warning, job: meterchain, instance: faulty }
             exp_annotations:
               summary: Ten minutes of blocks are not in the archive, so the node cannot prune them.
+  - interval: 30s
+    input_series:
+      - series: meterchain_failed_calls_total{job="meterchain",instance="healthy"}
+        values: 3x20
+      - series: meterchain_failed_calls_total{job="meterchain",instance="faulty"}
+        values: 3x9 4x10
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: MeterchainCallsFailing
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: A call after a draw failed, so a prize may be unpaid. `meterchain tx list-owed` lists what is owed.

@@ -85,6 +85,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A busy producer bills most transactions at the ceiling. It is too slow for the fuel rates.
+      - alert: MeterchainCallsFailing
+        expr: increase(meterchain_failed_calls_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: A call after a draw failed, so a prize may be unpaid. `meterchain tx list-owed` lists what is owed.
       - alert: MeterchainDiskFilling
         expr: predict_linear(meterchain_disk_available_bytes[1h], 24 * 3600) < 0
         for: 5m

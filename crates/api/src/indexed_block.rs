@@ -123,7 +123,11 @@ pub fn estimate_entry_bytes(
     let event_bytes: usize = (receipt.events.iter())
         .map(|event| size_of_val(event) + event.data.len())
         .sum();
+    let call_bytes: usize = (receipt.calls.iter())
+        .map(|receipt| ENTRY_OVERHEAD_BYTES + receipt.call.args.len())
+        .sum();
     2 * transaction.args.len()
+        + call_bytes
         + receipt.return_value.len()
         + size_of_val(&receipt.inputs[..])
         + event_bytes

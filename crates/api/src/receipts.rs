@@ -6,7 +6,9 @@ use meterchain_models::{
     self as models, BriefReceipt, ErrorDetails, JsonText, ReceiptDetail, RecordedInput,
     SelectedReceipt,
 };
-use meterchain_types::{Block, BlockEntry, ErrorCode, Input, Name, SystemAction};
+use meterchain_types::{
+    Block, BlockEntry, CallId, DeferredCall, ErrorCode, Event, Input, Name, SystemAction,
+};
 use serde_json::value::{RawValue, to_raw_value};
 
 use crate::abi_cache::AbiCache;
@@ -103,6 +105,7 @@ impl<'a> ReceiptDecoder<'a> {
                 error_code: receipt.error_code.map(|code| code.as_str().into()),
                 cpu_us: receipt.cpu_us,
                 charged_us: receipt.charged_us(),
+                failed_call_count: receipt.iter_failed_calls().count(),
             })),
             ReceiptDetail::None => None,
         }
@@ -137,17 +140,14 @@ impl<'a> ReceiptDecoder<'a> {
             [] => (None, None),
             bytes => self.decode_bytes(abi.as_deref(), action, bytes, Abi::write_return_value),
         };
-        let events = receipt.events.iter().map(|event| {
-            let abi = self.abis.find_receipt_abi(self.head, event.contract, slot);
-            let (data, data_hex) =
-                self.decode_bytes(abi.as_deref(), event.name, &event.data, Abi::write_event);
-            models::Event {
-                contract: event.contract,
-                name: event.name,
-                data,
-                data_hex,
-            }
-        });
+        let final_entry = FinalEntry {
+            height,
+            slot,
+            entry,
+        };
+        let calls = (0..=u8::MAX)
+            .map_while(|index| self.decode_call(final_entry, index))
+            .collect();
         models::Receipt {
             id: transaction.id(),
             height,
@@ -168,7 +168,8 @@ impl<'a> ReceiptDecoder<'a> {
             args_hex,
             return_value,
             return_value_hex,
-            events: events.collect(),
+            events: self.decode_events(&receipt.events, slot),
+            calls,
             error_details: receipt
                 .error_code
                 .and_then(|code| self.describe_error(code, slot)),
@@ -181,6 +182,58 @@ impl<'a> ReceiptDecoder<'a> {
             })),
             inputs: receipt.inputs.iter().map(describe_input).collect(),
         }
+    }
+
+    /// Returns the receipt of the entry's call `index`, if it has that many calls after a draw.
+    pub fn decode_call(
+        &mut self,
+        FinalEntry { slot, entry, .. }: FinalEntry<'_>,
+        index: u8,
+    ) -> Option<models::CallReceipt> {
+        let (_, receipt, events) = entry.receipt.iter_calls().nth(index.into())?;
+        let id = CallId::new(entry.transaction.id(), index);
+        Some(models::CallReceipt {
+            call: self.summarize_call(id, &receipt.call, receipt.error_code, slot),
+            outcome: receipt.outcome(),
+            fuel: receipt.fuel,
+            events: self.decode_events(events, slot),
+        })
+    }
+
+    pub fn summarize_call(
+        &mut self,
+        id: CallId,
+        call: &DeferredCall,
+        error_code: Option<ErrorCode>,
+        slot: u64,
+    ) -> models::CallSummary {
+        let abi = self.abis.find_receipt_abi(self.head, call.contract, slot);
+        let (args, args_hex) =
+            self.decode_bytes(abi.as_deref(), call.action, &call.args, Abi::write_args);
+        models::CallSummary {
+            id,
+            contract: call.contract,
+            action: call.action,
+            args,
+            args_hex,
+            error_code: error_code.map(|code| code.as_str().into()),
+            error_details: error_code.and_then(|code| self.describe_error(code, slot)),
+        }
+    }
+
+    fn decode_events(&mut self, events: &[Event], slot: u64) -> Vec<models::Event> {
+        let decode_event = |event: &Event| {
+            let abi = self.abis.find_receipt_abi(self.head, event.contract, slot);
+            let (data, data_hex) =
+                self.decode_bytes(abi.as_deref(), event.name, &event.data, Abi::write_event);
+            models::Event {
+                contract: event.contract,
+                name: event.name,
+                data,
+                data_hex,
+            }
+        };
+        events.iter().map(decode_event).collect()
     }
 
     fn describe_error(&self, error_code: ErrorCode, slot: u64) -> Option<ErrorDetails> {

@@ -71,11 +71,15 @@ pub fn describe_receipt(receipt: &Value) -> anyhow::Result<String> {
     );
     let failed_calls = receipt["failed_calls"].as_array().into_iter().flatten();
     lines.extend(failed_calls.filter_map(|call| {
-        Some(format!(
-            "call {} after the draw failed with {}",
-            call["index"],
+        let index = call["index"].as_u64()?;
+        let line = format!(
+            "call {index} after the draw failed with {}",
             describe_error(call)?
-        ))
+        );
+        Some(match receipt["calls"][index as usize]["id"].as_str() {
+            Some(id) => format!("{line}; it is owed until `meterchain tx retry {id}` succeeds"),
+            None => line,
+        })
     }));
     Ok(lines.join("\n"))
 }

@@ -1,5 +1,6 @@
 //! A client for the HTTP API. [`NodeClient`] talks to one node, and [`Client`] fails over between several.
 
+mod calls;
 mod client;
 mod consistency;
 mod error;
@@ -10,6 +11,7 @@ mod submission;
 
 pub use client::{Client, DEFAULT_LIFETIME_SLOTS};
 pub use error::ClientError;
+pub use meterchain_models::{CallInfo, CallReceipt, OwedCall};
 pub use models::{
     AccountInfo, AccountTotals, ActionTotal, ApiError, ChainInfo, ContractInfo, CpuUsage,
     Deployment, HeaderPage, HeaderSummary, NodeStatus, ReceiptSummary, RoleInfo, Simulation,

@@ -6,6 +6,7 @@
 
 mod account;
 mod block;
+mod call;
 mod contract;
 mod error;
 mod node;
@@ -16,6 +17,7 @@ mod transaction;
 
 pub use account::*;
 pub use block::*;
+pub use call::*;
 pub use contract::*;
 pub use error::*;
 pub use node::*;

@@ -7,7 +7,7 @@ use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 use utoipa::ToSchema;
 
-use crate::schema;
+use crate::{CallReceipt, schema};
 
 /// The `receipts` query parameter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -51,6 +51,14 @@ pub struct BriefReceipt {
     pub cpu_us: u64,
     /// What entered the usage window; 0 for a rejection.
     pub charged_us: u64,
+    /// How many of its calls after a draw did not execute. Absent if there is none.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    #[schema(required = false)]
+    pub failed_call_count: usize,
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 /// A final transaction, decoded with the ABI that was active in its slot.
@@ -121,9 +129,12 @@ pub struct Receipt {
     /// The calls after a draw that failed. Absent if there is none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failed_calls: Vec<FailedCall>,
+    /// Every call after a draw, from protocol version 3 on. Absent if there is none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub calls: Vec<CallReceipt>,
 }
 
-/// A call after a draw that failed. Only its own effects were dropped.
+/// A call after a draw that failed. It wrote nothing, and from protocol version 3 on it stays owed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct FailedCall {
     /// Its zero-based index among the calls after the draw.

@@ -14,6 +14,11 @@ pub struct Name(String);
 #[schema(pattern = "^[0-9a-fA-F]{64}$")]
 pub struct Hash(String);
 
+/// The id of a call after a draw: its transaction's id, then its index as one byte.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[schema(pattern = "^[0-9a-fA-F]{66}$")]
+pub struct CallId(String);
+
 /// Bytes in hex.
 #[derive(Serialize, Deserialize, ToSchema)]
 #[schema(pattern = "^([0-9a-fA-F]{2})*$")]

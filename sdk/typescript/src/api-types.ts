@@ -191,6 +191,8 @@ export interface components {
       cpu_us: number;
       /** @description Null if the transaction executed. */
       error_code: string | null;
+      /** @description How many of its calls after a draw did not execute. Absent if there is none. */
+      failed_call_count?: number;
       /**
        * Format: uint64
        * @description The height of the transaction's block.
@@ -200,6 +202,56 @@ export interface components {
       id?: components["schemas"]["Hash"];
       /** @description The effect on the state. */
       outcome: components["schemas"]["Outcome"];
+    };
+    /** @description The id of a call after a draw: its transaction's id, then its index as one byte. */
+    CallId: string;
+    /** @description The status of a call after a draw. */
+    CallInfo: {
+      /** @description The contract that drew and made the call. */
+      debtor: components["schemas"]["Name"];
+      /**
+       * Format: uint64
+       * @description The height of that transaction's block.
+       */
+      height: number;
+      /** @description The call's id. */
+      id: components["schemas"]["CallId"];
+      /** @description Whether no attempt has succeeded so far. */
+      is_owed: boolean;
+      receipt: components["schemas"]["CallReceipt"] | null;
+      /** @description That transaction's sender. */
+      sender: components["schemas"]["Name"];
+      /** @description The transaction that drew. */
+      transaction_id: components["schemas"]["Hash"];
+    };
+    /** @description The receipt of a call's first attempt. It has no bill, because the transaction that drew pays. */
+    CallReceipt: components["schemas"]["CallSummary"] & {
+      /** @description Its events, which are among the transaction's too. */
+      events: components["schemas"]["Event"][];
+      /**
+       * Format: uint64
+       * @description Its part of the transaction's fuel.
+       */
+      fuel: number;
+      /** @description The effect on the state. */
+      outcome: components["schemas"]["Outcome"];
+    };
+    /** @description A call after a draw, with the result of its first attempt. */
+    CallSummary: {
+      /** @description The called action. */
+      action: components["schemas"]["Name"];
+      /** @description The arguments. Null if `args_hex` is present. */
+      args: unknown;
+      /** @description The bytes of arguments that do not match the ABI. */
+      args_hex?: components["schemas"]["Hex"];
+      /** @description The called contract. */
+      contract: components["schemas"]["Name"];
+      /** @description Null if the first attempt executed. Otherwise it wrote nothing, and the call became owed. */
+      error_code: string | null;
+      /** @description Present for `aborted`. */
+      error_details?: components["schemas"]["ErrorDetails"];
+      /** @description The call's id. */
+      id: components["schemas"]["CallId"];
     };
     /** @description The response of `GET /v1/chain`. */
     ChainInfo: {
@@ -399,7 +451,7 @@ export interface components {
       /** @description The event's name. */
       name: components["schemas"]["Name"];
     };
-    /** @description A call after a draw that failed. Only its own effects were dropped. */
+    /** @description A call after a draw that failed. It wrote nothing, and from protocol version 3 on it stays owed. */
     FailedCall: {
       /** @description Why it failed. */
       error_code: string;
@@ -521,6 +573,29 @@ export interface components {
      * @enum {string}
      */
     Outcome: "executed" | "failed" | "rejected";
+    /** @description A call after a draw that has not succeeded yet. Anyone can send `system.retry_call` for it. */
+    OwedCall: components["schemas"]["CallSummary"] & {
+      /** @description The contract that drew and made the call. */
+      debtor: components["schemas"]["Name"];
+      /**
+       * Format: uint64
+       * @description The height of the block of the transaction that drew.
+       */
+      height: number;
+      /** @description That transaction's sender. */
+      sender: components["schemas"]["Name"];
+    };
+    /** @description Owed calls in order of id. With a filter, a page can be short or empty and still have a cursor. */
+    OwedCallPage: {
+      /** @description The calls. */
+      calls: components["schemas"]["OwedCall"][];
+      /**
+       * Format: uint64
+       * @description The height of the state that was read.
+       */
+      height: number;
+      next_cursor: components["schemas"]["CallId"] | null;
+    };
     /** @description The limits and rates that the operator can change between epochs. */
     Parameters: {
       /** Format: uint64 */
@@ -598,6 +673,8 @@ export interface components {
       args: unknown;
       /** @description The bytes of arguments that do not match the ABI. */
       args_hex?: components["schemas"]["Hex"];
+      /** @description Every call after a draw, from protocol version 3 on. Absent if there is none. */
+      calls?: components["schemas"]["CallReceipt"][];
       /**
        * Format: uint64
        * @description What entered the usage window; 0 for a rejection.

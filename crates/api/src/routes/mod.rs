@@ -3,6 +3,7 @@
 mod account_history;
 mod accounts;
 mod blocks;
+mod calls;
 mod contracts;
 mod epochs;
 mod metrics;
@@ -47,6 +48,8 @@ fn list_routes() -> OpenApiRouter {
         .routes(routes!(epochs::list_producers))
         .routes(routes!(transactions::submit_transactions))
         .routes(routes!(transactions::get_transaction))
+        .routes(routes!(calls::get_call))
+        .routes(routes!(calls::list_owed))
         .routes(routes!(simulate::simulate_transaction))
         .routes(routes!(blocks::list_headers))
         .routes(routes!(blocks::get_block))

@@ -27,8 +27,8 @@ pub enum ChangeCommand {
     RemoveKey(Change<RemovedKey>),
     /// Replaces all keys, which ends all sessions; the account signs
     RotateKeys(Change<KeyList>),
-    /// Replaces all keys of an account that has lost them; the operator signs
-    Recover(Change<KeyList>),
+    /// Replaces all keys of an account that has lost them; the operator or an account with the right signs
+    Recover(Change<Recovery>),
 }
 
 #[derive(clap::Args)]
@@ -46,6 +46,15 @@ pub struct Creation {
     /// The CPU allowance per 24 hours
     #[arg(long, value_name = "N")]
     allowance_us: u64,
+    /// The account that signs
+    #[arg(long, value_name = "NAME", default_value = "operator")]
+    sender: Name,
+    #[command(flatten)]
+    keys: KeyList,
+}
+
+#[derive(clap::Args)]
+pub struct Recovery {
     /// The account that signs
     #[arg(long, value_name = "NAME", default_value = "operator")]
     sender: Name,
@@ -113,8 +122,13 @@ impl ChangeCommand {
             Self::AllowDeploy(change) => (Name::OPERATOR, change.to_action()),
             Self::AddSessionKey(change) => (change.name, change.to_action(network).await?),
             Self::RemoveKey(change) => (change.name, change.to_action()),
-            Self::RotateKeys(change) => (change.name, change.to_action(network).await?),
-            Self::Recover(change) => (Name::OPERATOR, change.to_action(network).await?),
+            Self::RotateKeys(Change { name, details, .. }) => {
+                (*name, details.to_action(*name, network).await?)
+            }
+            Self::Recover(Change { name, details, .. }) => (
+                details.sender,
+                details.keys.to_action(*name, network).await?,
+            ),
         };
         submit
             .execute_call(
@@ -229,27 +243,25 @@ impl Change<RemovedKey> {
     }
 }
 
-impl Change<KeyList> {
-    async fn to_action(&self, network: &Network) -> anyhow::Result<SystemAction> {
+impl KeyList {
+    async fn to_action(&self, name: Name, network: &Network) -> anyhow::Result<SystemAction> {
         let is_devnet = network.is_devnet().await?;
-        let (keys, threshold) = self.details.resolve_keys(self.name, is_devnet)?;
-        if self.name == Name::OPERATOR {
-            let current_keys = network.get_account(self.name).await?.keys;
-            for key in &self.details.public_keys {
+        let (keys, threshold) = self.resolve_keys(name, is_devnet)?;
+        if name == Name::OPERATOR {
+            let current_keys = network.get_account(name).await?.keys;
+            for key in &self.public_keys {
                 if !current_keys.contains(&AccountKey::full(key.unverified_key)) {
                     key.verify_possession()?;
                 }
             }
         }
         Ok(SystemAction::SetKeys {
-            account: self.name,
+            account: name,
             keys,
             threshold,
         })
     }
-}
 
-impl KeyList {
     fn resolve_keys(&self, name: Name, is_devnet: bool) -> anyhow::Result<(Vec<AccountKey>, u8)> {
         let requested = self
             .public_keys

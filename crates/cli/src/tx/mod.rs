@@ -1,6 +1,7 @@
 //! `meterchain tx`: signing, sending and inspecting transactions.
 
 mod json_lines;
+mod owed_calls;
 mod replay;
 mod send;
 mod sign;
@@ -9,7 +10,7 @@ use std::path::PathBuf;
 
 use meterchain_crypto::SecretKey;
 use meterchain_node::read_key_file;
-use meterchain_types::TransactionId;
+use meterchain_types::{CallId, TransactionId};
 
 use crate::options::NetworkOptions;
 use crate::output::{Output, print_json};
@@ -24,11 +25,16 @@ pub enum TxCommand {
     Send(NetworkOptions),
     /// Prints a transaction's status and receipt
     Get {
-        /// The transaction id
-        id: TransactionId,
+        /// The id of a transaction, or of a call after a draw
+        #[arg(value_name = "ID", value_parser = parse_lookup_path)]
+        path: String,
         #[command(flatten)]
         network: NetworkOptions,
     },
+    /// Lists the calls after a draw that failed and are still owed
+    ListOwed(owed_calls::ListOptions),
+    /// Runs an owed call again; any account can sign
+    Retry(owed_calls::RetryOptions),
     /// Shows a transaction file that `--prepare` wrote; needs no network
     Show {
         /// The transaction file
@@ -59,6 +65,15 @@ pub enum TxCommand {
     Replay(replay::ReplayOptions),
 }
 
+/// Returns the API path of the transaction or the call whose id is `text`.
+fn parse_lookup_path(text: &str) -> Result<String, &'static str> {
+    match (text.parse::<TransactionId>(), text.parse::<CallId>()) {
+        (Ok(id), _) => Ok(format!("/v1/transactions/{id}")),
+        (_, Ok(id)) => Ok(format!("/v1/calls/{id}")),
+        _ => Err("expected the 64 hex digits of a transaction id, or the 66 of a call id"),
+    }
+}
+
 impl TxCommand {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
@@ -67,9 +82,10 @@ impl TxCommand {
             Self::Send(network) => {
                 send::send_transactions(&network.connect().await?.client, output).await
             }
-            Self::Get { id, network } => {
+            Self::ListOwed(options) => options.run(output).await,
+            Self::Retry(options) => options.run(output).await,
+            Self::Get { path, network } => {
                 let network = network.connect().await?;
-                let path = format!("/v1/transactions/{id}");
                 print_json(&network.mark_staleness(network.client.get_json(&path).await?))
             }
             Self::Show { path } => PreparedTransaction::load(&path)?.print_summary(output),

@@ -2,7 +2,7 @@
 
 use meterchain_chain::ChainState;
 use meterchain_metering::FuelBand;
-use meterchain_types::{Block, Outcome, get_block_time_us};
+use meterchain_types::{Block, BlockEntry, Name, Outcome, get_block_time_us};
 use prometheus::{Histogram, IntCounter, IntCounterVec};
 
 use super::registry::Registry;
@@ -16,6 +16,8 @@ pub(crate) struct BlockMetrics {
     billed_us: IntCounterVec,
     billed_fuel: IntCounterVec,
     clamped_bills: IntCounterVec,
+    failed_calls: IntCounter,
+    settled_calls: IntCounter,
 }
 
 impl BlockMetrics {
@@ -47,6 +49,12 @@ impl BlockMetrics {
                 &["producer", "bound"],
                 "Charged bills at the floor or the ceiling of the fuel band",
             ),
+            failed_calls: registry.add_counter(
+                "failed_calls_total",
+                "Calls after a draw whose first attempt failed or was rejected",
+            ),
+            settled_calls: registry
+                .add_counter("settled_calls_total", "Owed calls that a retry executed"),
         }
     }
 
@@ -74,7 +82,20 @@ impl BlockMetrics {
         });
         let [billed_us, billed_fuel] = [&self.billed_us, &self.billed_fuel]
             .map(|counters| counters.with_label_values(&[producer]).local());
-        for receipt in block.entries.iter().map(|entry| &entry.receipt) {
+        for BlockEntry {
+            transaction,
+            receipt,
+        } in block.entries.iter()
+        {
+            receipt
+                .iter_failed_calls()
+                .for_each(|_| self.failed_calls.inc());
+            if transaction.contract == Name::SYSTEM
+                && transaction.runs_contract()
+                && receipt.error_code.is_none()
+            {
+                self.settled_calls.inc();
+            }
             match receipt.outcome() {
                 Outcome::Executed => executed.inc(),
                 Outcome::Failed => failed.inc(),

@@ -1,0 +1,72 @@
+//! Listing and retrying the calls after a draw that failed.
+
+use meterchain_client::OwedCall;
+use meterchain_types::{CallId, Name, SystemAction};
+
+use crate::options::NetworkOptions;
+use crate::output::Output;
+use crate::submit::{Call, Checks, SubmitOptions};
+
+#[derive(clap::Args)]
+pub struct ListOptions {
+    /// Only the calls that this contract owes
+    #[arg(long, value_name = "NAME")]
+    debtor: Option<Name>,
+    /// Only the calls of this account's transactions
+    #[arg(long, value_name = "NAME")]
+    sender: Option<Name>,
+    #[command(flatten)]
+    network: NetworkOptions,
+}
+
+#[derive(clap::Args)]
+pub struct RetryOptions {
+    /// The call's id, from `tx list-owed` or a receipt
+    id: CallId,
+    /// The account that signs and pays for the attempt
+    #[arg(long, value_name = "NAME")]
+    sender: Name,
+    #[command(flatten)]
+    submit: SubmitOptions,
+}
+
+fn describe_call(
+    OwedCall {
+        call,
+        height,
+        sender,
+        debtor,
+    }: &OwedCall,
+) -> String {
+    let args = (call.args.as_ref()).map_or(call.args_hex.as_deref(), |args| Some(args.0.get()));
+    format!(
+        "{}\n  {debtor} owes {}.{} {} for {sender}; at height {height} it ended with {}",
+        call.id,
+        call.contract,
+        call.action,
+        args.unwrap_or_default(),
+        call.error_code.as_deref().unwrap_or_default(),
+    )
+}
+
+impl ListOptions {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let client = self.network.connect().await?.client;
+        let calls = client.list_owed_calls(self.debtor, self.sender).await?;
+        let text = match calls.is_empty() {
+            true => "no call is owed".to_owned(),
+            false => Vec::from_iter(calls.iter().map(describe_call)).join("\n"),
+        };
+        output.print_result(&calls, text)
+    }
+}
+
+impl RetryOptions {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let network = self.submit.network.connect().await?;
+        let call = Call::system(self.sender, &SystemAction::RetryCall { id: self.id });
+        (self.submit)
+            .execute_call(&network, call, Checks::default(), output)
+            .await
+    }
+}
