@@ -1,18 +1,14 @@
 //! Verifies final blocks and snapshots from outside the network, and stores them in a stopped node.
 
-use std::time::{Duration, Instant};
-
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use meterchain_chain::{Chain, ChainState};
-use meterchain_crypto::verify_header;
 use meterchain_platform::WorkerPool;
 use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{FinalBlock, Genesis, SignedHeader, get_encoded_length};
 
-use crate::maintenance::limit_unstored_bytes;
 use crate::recovery::recover_final_state;
+use crate::sync::FinalBlockApplier;
 
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 /// Imported blocks are synced once they reach this size.
 const BATCH_BYTES: usize = 16 << 20;
 
@@ -30,38 +26,14 @@ pub fn run_on_worker_stack<T: Send>(
     })
 }
 
-/// Checks every rule for `block`, and its certificate if it has one.
-pub fn apply_final_block(
-    chain: &Chain,
-    parent: &ChainState,
-    FinalBlock { block, certificate }: &FinalBlock,
-    checks_signatures: bool,
-) -> anyhow::Result<ChainState> {
-    ensure!(
-        certificate.is_some() || block.header.next_epoch.is_none(),
-        "it ends epoch {} without a certificate of that epoch",
-        block.header.epoch
-    );
-    verify_header(
-        &chain.id(),
-        &parent.epoch,
-        &block.header,
-        certificate.as_ref(),
-    )?;
-    Ok(chain.replay_block(parent, block, checks_signatures)?)
-}
-
 /// Replays blocks, and stores each only after it has verified a certificate that covers it.
 pub struct BlockImporter {
-    chain: Chain,
+    applier: FinalBlockApplier,
     history: HistoryStore,
-    state_store: StateStore,
-    head: ChainState,
     /// The last block with a certificate, and the number of blocks in `batch` up to it.
     certified: (ChainState, usize),
     batch: Vec<FinalBlock>,
     batch_bytes: usize,
-    checkpointed_at: Instant,
 }
 
 impl BlockImporter {
@@ -74,20 +46,17 @@ impl BlockImporter {
     ) -> anyhow::Result<Self> {
         let head = recover_final_state(&chain, genesis, &history, &state_store)?;
         Ok(Self {
-            chain,
-            history,
-            state_store,
             certified: (head.clone(), 0),
-            head,
+            applier: FinalBlockApplier::new(chain, state_store, head),
+            history,
             batch: Vec::new(),
             batch_bytes: 0,
-            checkpointed_at: Instant::now(),
         })
     }
 
     /// Returns the height of the last replayed block, which may still lack a certificate.
     pub fn get_height(&self) -> u64 {
-        self.head.header.height
+        self.applier.get_head().header.height
     }
 
     /// Returns whether a certificate covers every replayed block.
@@ -111,19 +80,17 @@ impl BlockImporter {
             height == next_height,
             "its next block has height {height}, but the node needs block {next_height}"
         );
-        self.head = apply_final_block(&self.chain, &self.head, &block, true)
-            .with_context(|| format!("block {height} does not verify"))?;
+        self.applier.apply_block(&block, true)?;
         if block.certificate.is_some() {
-            self.certified = (self.head.clone(), self.batch.len() + 1);
+            self.certified = (self.applier.get_head().clone(), self.batch.len() + 1);
         }
         self.batch_bytes += get_encoded_length(&block);
         self.batch.push(block);
-        let is_due = self.checkpointed_at.elapsed() >= CHECKPOINT_INTERVAL;
+        let is_due = self.applier.is_checkpoint_due();
         if self.is_certified() && (is_due || self.batch_bytes >= BATCH_BYTES) {
             self.store_certified_blocks()?;
             if is_due {
-                self.write_checkpoint()?;
-                tracing::info!("imported up to height {height}");
+                self.maintain_history()?;
             }
         }
         Ok(())
@@ -132,7 +99,8 @@ impl BlockImporter {
     /// Stores the certified blocks with a checkpoint, and returns the last of them.
     pub fn finish(mut self) -> anyhow::Result<SignedHeader> {
         self.store_certified_blocks()?;
-        self.write_checkpoint()?;
+        self.applier.write_checkpoint()?;
+        self.maintain_history()?;
         Ok(SignedHeader::clone(&self.certified.0.header))
     }
 
@@ -143,22 +111,20 @@ impl BlockImporter {
             self.history.append_final(&self.batch[..*block_count])?;
             self.batch.drain(..std::mem::take(block_count));
             self.batch_bytes = 0;
-            self.state_store.finalize(&state.header, &state.state);
-            limit_unstored_bytes(&self.state_store)?;
+            self.applier.store_state(state)?;
         }
         Ok(())
     }
 
-    /// Also packs and archives, so that a long import needs no more disk than a running node.
-    fn write_checkpoint(&mut self) -> anyhow::Result<()> {
-        self.state_store.checkpoint()?;
+    /// Packs and archives after a checkpoint, so that a long import needs no more disk than a
+    /// running node.
+    fn maintain_history(&mut self) -> anyhow::Result<()> {
         while self.history.pack_blocks()? {}
         self.history.maintain(self.certified.0.header.height)?;
         while (self.history.archive_pack())
             .inspect_err(|error| tracing::warn!(%error, "cannot archive blocks"))
             .unwrap_or(false)
         {}
-        self.checkpointed_at = Instant::now();
         Ok(())
     }
 }

@@ -3,21 +3,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use meterchain_chain::{BlockError, Chain, ChainState, RecentHistory};
-use meterchain_platform::report_progress;
+use meterchain_chain::{Chain, ChainState, RecentHistory};
 use meterchain_state::State;
 use meterchain_storage::snapshot::resume_installation;
 use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{FinalBlock, Genesis, Hash, LocalFault, SignedHeader};
 use tracing::{info, warn};
 
-use crate::maintenance::limit_unstored_bytes;
+use crate::sync::FinalBlockApplier;
 
 /// How many final headers stay known, for a consensus engine that asks about them late.
 pub(crate) const FINAL_HEADER_COUNT: usize = 32;
-
-/// A long replay checkpoints at this interval, which lets it resume.
-const CHECKPOINT_BLOCK_COUNT: u64 = 256;
 
 pub(crate) struct RecoveredChain {
     pub state: ChainState,
@@ -54,7 +50,7 @@ pub fn recover_final_state(
     state_store: &StateStore,
 ) -> anyhow::Result<ChainState> {
     resume_installation(history, state_store)?;
-    let mut state = match state_store.load_checkpoint()? {
+    let state = match state_store.load_checkpoint()? {
         Some((header, state)) => restore_checkpoint(history, header, state)?,
         None => {
             let (block, state) = chain.create_genesis(genesis, state_store.get_empty_state())?;
@@ -78,16 +74,15 @@ pub fn recover_final_state(
         checkpoint_height = state.header.height,
         final_height, "replaying the block log"
     );
-    for height in state.header.height + 1..=final_height {
-        state = replay_stored_block(chain, history, &state, height)?;
-        state_store.finalize(&state.header, &state.state);
-        limit_unstored_bytes(state_store)?;
-        report_progress();
-        if height % CHECKPOINT_BLOCK_COUNT == 0 {
-            state_store.checkpoint()?;
-        }
+    let heights = state.header.height + 1..=final_height;
+    let mut applier = FinalBlockApplier::new(chain.clone(), state_store.clone(), state);
+    for height in heights {
+        let stored = (history.read_block(height)?)
+            .ok_or_else(|| LocalFault::Corruption(format!("the block log lacks block {height}")))?;
+        applier.apply_stored_block(&stored.block)?;
+        applier.store_state(&applier.get_head().clone())?;
     }
-    Ok(state)
+    Ok(applier.get_head().clone())
 }
 
 /// Joins the stored `state` of the block `header` with its recent history.
@@ -108,24 +103,4 @@ pub(crate) fn restore_checkpoint(
     let (seeds, ids) = history.read_recent_history(&header)?;
     let recent_history = RecentHistory::restore(&header, seeds, ids.into_iter())?;
     ChainState::restore(header, state, recent_history)
-}
-
-fn replay_stored_block(
-    chain: &Chain,
-    history: &HistoryStore,
-    parent: &ChainState,
-    height: u64,
-) -> Result<ChainState, LocalFault> {
-    let stored = history
-        .read_block(height)?
-        .ok_or_else(|| LocalFault::Corruption(format!("the block log lacks block {height}")))?;
-    // The signatures were verified before the block was stored.
-    chain
-        .replay_block(parent, &stored.block, false)
-        .map_err(|error| match error {
-            BlockError::Fault(fault) => fault,
-            BlockError::Invalid(error) => {
-                LocalFault::Corruption(format!("stored block {height} does not replay: {error}"))
-            }
-        })
 }

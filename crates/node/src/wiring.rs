@@ -27,7 +27,6 @@ use crate::maintenance::run_checkpoints;
 use crate::metrics::{NodeMetrics, StatusSampler};
 use crate::peers::Mesh;
 use crate::progress::Progress;
-use crate::readiness::{StatusPublisher, create_local_status, find_epoch_start};
 use crate::recovery::RecoveredChain;
 use crate::rejoin::{forward_conflicts, publish_chain_status};
 use crate::relay_host::RelayHost;
@@ -35,6 +34,7 @@ use crate::resources::{NodeListener, NodeResources};
 use crate::signature_stage::{SignatureStage, VerifiedRange};
 use crate::snapshots::{SnapshotImporter, SnapshotRequests, SnapshotServer, SnapshotWriter};
 use crate::stream::{StreamEvent, StreamFeedback, StreamReceiver};
+use crate::sync::{StatusPublisher, create_local_status, find_epoch_start};
 use crate::task_set::TaskSet;
 use crate::wire::Round;
 

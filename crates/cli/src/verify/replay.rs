@@ -3,13 +3,12 @@
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::pin::pin;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::StreamExt;
 use meterchain_chain::{Chain, ChainState};
 use meterchain_client::{Client, HeaderSummary};
-use meterchain_node::apply_final_block;
+use meterchain_node::FinalBlockApplier;
 use meterchain_platform::WorkerPool;
 use meterchain_storage::StateStore;
 use meterchain_types::{Block, FinalBlock, Genesis, SignedHeader};
@@ -18,8 +17,6 @@ use tokio::sync::mpsc;
 use crate::backup::{SnapshotSource, load_chain_state};
 use crate::replay::{PREFETCHED_BLOCK_COUNT, ScratchStore, create_chain, download_blocks};
 
-/// The state is written to a temporary directory this often, so that it can outgrow memory.
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_SNAPSHOT_ATTEMPTS: usize = 3;
 
 #[derive(Default)]
@@ -132,16 +129,17 @@ async fn load_archived_state(
 
 fn apply_blocks(
     chain: &Chain,
-    mut head: ChainState,
+    head: ChainState,
     store: StateStore,
     heights: RangeInclusive<u64>,
     inspect_block: impl BlockInspector,
     mut blocks: mpsc::Receiver<anyhow::Result<FinalBlock>>,
 ) -> anyhow::Result<Replay> {
     let mut entry_count = 0;
-    let (mut replay, mut is_certified, mut checkpointed_at) =
-        (Replay::default(), true, Instant::now());
+    let (mut replay, mut is_certified) = (Replay::default(), true);
+    let mut applier = FinalBlockApplier::new(chain.clone(), store, head);
     loop {
+        let head = applier.get_head().clone();
         let height = head.header.height;
         if heights.contains(&height) {
             replay.headers.push(summarize_header(&head.header));
@@ -150,18 +148,12 @@ fn apply_blocks(
         if height >= *heights.end() && is_certified {
             return Ok(replay);
         }
-        store.finalize(&head.header, &head.state);
-        if checkpointed_at.elapsed() >= CHECKPOINT_INTERVAL {
-            store.checkpoint()?;
-            tracing::info!("replayed {height} of {} blocks", heights.end());
-            checkpointed_at = Instant::now();
-        }
+        applier.store_state(&head)?;
         let next = blocks
             .blocking_recv()
             .context("the download was cancelled")??;
         inspect_block(chain, &head, &next.block)?;
-        head = apply_final_block(chain, &head, &next, height + 1 >= *heights.start())
-            .with_context(|| format!("block {} does not verify", height + 1))?;
+        applier.apply_block(&next, height + 1 >= *heights.start())?;
         (entry_count, is_certified) = (next.block.entries.len(), next.certificate.is_some());
     }
 }

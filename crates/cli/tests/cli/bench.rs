@@ -143,3 +143,25 @@ fn shares_of_accounts_with_supplied_keys_add_up_to_the_load() {
     assert!(!executed_counts.contains(&0), "{executed_counts:?}");
     assert_eq!(executed_counts.iter().sum::<u64>(), 60);
 }
+
+#[test]
+fn connected_players_keep_their_receipts_and_feeds_when_their_node_dies() {
+    let devnet = TestDevnet::start("--producers 1 --followers 2 --accounts 40");
+    let workload = "[[actions]]\naction = \"open_pack\"\nargs = { count = 50 }";
+    devnet.write_file("packs.toml", workload);
+    let start_height = devnet.get_height("p0");
+    let bench = devnet.spawn_command(
+        "bench --devnet net --targets followers --rate 50 --duration 8 --workload packs.toml \
+         --connections 20 --feeds --json",
+    );
+    devnet.wait_for_height("f0", start_height + 8);
+    devnet.run_verb("kill f0");
+    let report = bench.wait_for_exit().expect_success().parse_json();
+    assert_eq!(get_counts(&report), [400, 400, 0, 0, 0, 0], "{report}");
+    // Two of five packs hold a legendary item, whose event names the player.
+    assert!(
+        report["feed"]["delivery_count"].as_u64() > Some(40),
+        "{report}"
+    );
+    assert_eq!(report["feed"]["repeated_count"], 0, "{report}");
+}

@@ -58,7 +58,7 @@ impl StatusPublisher {
                 info!(height = state.header.height, "the node is ready");
                 self.listener.set_ready(true);
             }
-            if is_lagging != self.is_lagging(&status) {
+            if is_lagging != self.is_lagging(&status, is_lagging) {
                 is_lagging = !is_lagging;
                 self.listener.set_lagging(is_lagging);
             }
@@ -76,26 +76,31 @@ impl StatusPublisher {
         }
     }
 
-    fn is_lagging(&self, status: &LocalStatus) -> bool {
+    /// A node sends its players away once it is behind, and takes new ones only when it has every
+    /// block, so that they do not return to a node that is still catching up.
+    fn is_lagging(&self, status: &LocalStatus, was_lagging: bool) -> bool {
         let peer_height = self
             .network_status
             .borrow()
             .ready_height
             .unwrap_or_default();
+        let threshold = match was_lagging {
+            true => SyncStatus::Lagging,
+            false => SyncStatus::Behind,
+        };
         self.progress.borrow().is_far_behind
-            || SyncStatus::from_heights(status.header.height, peer_height) >= SyncStatus::Behind
+            || SyncStatus::from_heights(status.header.height, peer_height) >= threshold
     }
 
     /// Returns whether the final block has only just been made. The API measures the age of later
     /// blocks from the first such one, so it must not answer earlier.
     fn is_block_new(&self, status: &LocalStatus) -> bool {
         let header = &status.header;
-        let peer_height = self.network_status.borrow().ready_height;
         let is_after_start = !status.is_producer
             || (self.network_round.borrow()).is_some_and(|round| {
                 Round::of_header(header) > round.add_views(PROPOSED_VIEW_COUNT)
             });
-        is_after_start && !self.is_lagging(status) && Some(header.height) >= peer_height
+        is_after_start && !self.is_lagging(status, true)
     }
 
     /// Compares the final block with what peers reported after this node started. No clock is read.

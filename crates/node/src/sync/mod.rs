@@ -1,0 +1,7 @@
+//! How a node reaches the end of the chain, and when it counts as being there.
+
+mod applier;
+mod status;
+
+pub use self::applier::FinalBlockApplier;
+pub(crate) use self::status::{StatusPublisher, create_local_status, find_epoch_start};
