@@ -61,6 +61,7 @@ impl StatusPublisher {
             if is_lagging != self.is_lagging(&status, is_lagging) {
                 is_lagging = !is_lagging;
                 self.listener.set_lagging(is_lagging);
+                self.history.set_packing_deferred(is_lagging);
             }
             status.is_ready = is_ready;
             self.local_status.send_if_modified(|previous| {

@@ -27,7 +27,7 @@ mod tags;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use meterchain_types::{Block, FinalBlock, Hash, LocalFault};
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -92,6 +92,8 @@ struct Shared {
     /// The height of the last state checkpoint that `maintain` was told of.
     checkpoint_height: AtomicU64,
     local_packs: PackCache,
+    /// See [`HistoryStore::set_packing_deferred`].
+    is_packing_deferred: AtomicBool,
     log_tags: LogTags,
     /// The local packs from this height on have been checked for an index of tags.
     tagged_height: AtomicU64,
@@ -143,6 +145,7 @@ impl HistoryStore {
                 catalog: Mutex::new(Arc::new(catalog)),
                 checkpoint_height: AtomicU64::new(0),
                 local_packs: PackCache::default(),
+                is_packing_deferred: AtomicBool::new(false),
                 log_tags: LogTags::default(),
                 tagged_height: AtomicU64::new(u64::MAX),
                 archive: archive.map(ArchiveLink::new),

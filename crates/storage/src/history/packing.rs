@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use meterchain_types::LocalFault;
 use parking_lot::Mutex;
@@ -15,6 +16,8 @@ use super::{HistoryStore, TopicSource};
 
 /// More than the packs of one transaction lifetime, which status requests search.
 const CACHED_PACK_COUNT: usize = 8;
+/// How many more packs' blocks the log may hold while packing is deferred.
+const MAX_DEFERRED_PACK_COUNT: u64 = 2;
 
 /// The most recently used packs.
 #[derive(Default)]
@@ -51,6 +54,11 @@ impl PackCache {
 }
 
 impl HistoryStore {
+    /// Lets a few packs wait, so that a node that lags spends its processor on catching up.
+    pub fn set_packing_deferred(&self, is_deferred: bool) {
+        (self.0.is_packing_deferred).store(is_deferred, Ordering::Relaxed);
+    }
+
     /// Compresses the oldest range of final blocks that has no pack, and returns whether there was
     /// one. [`Self::maintain`] then removes their log. Call it from one background thread; a failure
     /// leaves the history as it was.
@@ -76,7 +84,11 @@ impl HistoryStore {
         let catalog = self.get_catalog();
         let start_height = catalog.packs.heights.end;
         let heights = start_height..self.get_pack_heights(start_height).end;
-        if heights.end > catalog.get_heights().end
+        let deferred_block_count = match self.0.is_packing_deferred.load(Ordering::Relaxed) {
+            true => MAX_DEFERRED_PACK_COUNT * config.pack_block_count,
+            false => 0,
+        };
+        if heights.end + deferred_block_count > catalog.get_heights().end
             || source.is_some_and(|source| source.get_height() < heights.end - 1)
         {
             return Ok(false);

@@ -33,6 +33,16 @@ fn packed_history_gives_the_same_answers_and_cursors_as_the_log() {
 }
 
 #[test]
+fn deferred_packing_leaves_two_packs_in_the_log() {
+    let (_, store) = create_store(&create_chain(70), &create_config());
+    let count_packs = || std::iter::from_fn(|| store.pack_blocks().unwrap().then_some(())).count();
+    store.set_packing_deferred(true);
+    assert!(count_packs() > 0);
+    store.set_packing_deferred(false);
+    assert_eq!(count_packs(), 2);
+}
+
+#[test]
 fn packs_are_pruned_within_retention_bytes() {
     let chain = create_chain(200);
     let config = HistoryConfig {
