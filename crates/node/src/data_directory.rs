@@ -59,7 +59,13 @@ impl DataDirectory {
     /// Opens the block log and the state checkpoints, with the limits of `config`.
     pub fn open_stores(&self, config: &NodeConfig) -> anyhow::Result<(HistoryStore, StateStore)> {
         let history = self.open_history(config)?;
-        let mut state_config = StateConfig::default();
+        let min_free_bytes =
+            (config.storage.min_free_bytes).unwrap_or(HistoryConfig::default().min_free_bytes);
+        let mut state_config = StateConfig {
+            // The margin is for the growth between two checkpoints.
+            reserved_bytes: min_free_bytes.saturating_mul(2),
+            ..StateConfig::default()
+        };
         if let Some(cache_bytes) = config.storage.state_cache_bytes {
             state_config.cache_bytes = cache_bytes;
         }

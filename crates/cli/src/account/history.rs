@@ -113,12 +113,12 @@ impl HistoryOptions {
             [
                 "TIME",
                 "HEIGHT",
-                "SENDER",
                 "ACTION",
                 "RESULT",
-                "PAYER",
                 "CHARGED US",
                 "USED US AFTER",
+                "SENDER",
+                "PAYER",
                 "ID",
             ],
             receipts.iter().map(format_history_row),
@@ -216,12 +216,12 @@ fn format_history_row(receipt: &Value) -> [String; 9] {
             .map(format_slot_time)
             .unwrap_or_default(),
         get_field("height"),
-        get_field("sender"),
         format!("{}.{}", get_field("contract"), get_field("action")),
         result,
-        select_field("sponsor", "sender"),
         get_field("charged_us"),
         get_field("used_us_after"),
+        get_field("sender"),
+        select_field("sponsor", "sender"),
         get_field("id"),
     ]
 }

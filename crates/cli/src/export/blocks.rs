@@ -271,3 +271,37 @@ async fn find_height(network: &Network, mut heights: Range<u64>, slot: u64) -> a
     }
     Ok(heights.start)
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn a_failed_call_shows_in_its_own_row_and_in_that_of_its_transaction() {
+        let receipt = json!({
+            "id": "aa", "sender": "ann", "contract": "game", "outcome": "executed", "charged_us": 9,
+            "failed_calls": [{ "index": 0 }],
+            "calls": [{ "id": "aa00", "contract": "token", "outcome": "rejected" }],
+        });
+        let columns =
+            ["id", "sender", "outcome", "charged_us", "failed_call_count"].map(|name| (name, Text));
+        let create_rows = |arguments: &[&str]| {
+            let command = BlockSelection::augment_args(Command::new("").no_binary_name(true));
+            let selection = BlockSelection::from_arg_matches(&command.get_matches_from(arguments));
+            let items = selection.unwrap().select_items(Subject::Receipts, &receipt);
+            Value::from_iter(
+                items
+                    .iter()
+                    .map(|item| create_row(&columns, &receipt, item)),
+            )
+        };
+        let call_row = json!(["aa00", "ann", "rejected", 0, 0]);
+        assert_eq!(
+            create_rows(&[]),
+            json!([["aa", "ann", "executed", 9, 1], call_row])
+        );
+        assert_eq!(create_rows(&["--contract", "token"]), json!([call_row]));
+    }
+}

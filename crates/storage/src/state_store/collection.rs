@@ -8,7 +8,8 @@ use meterchain_state::{SegmentIds, StoredBytes, Stream};
 
 use super::page_log::Segments;
 
-/// The young stream holds twice the state's leaf pages, within these numbers of segments.
+/// The young stream holds twice the state's leaf pages, within these numbers of segments, and
+/// takes at most a third of the disk space that would be spare without it.
 const MIN_YOUNG_SEGMENTS: u64 = 2;
 const MAX_YOUNG_SEGMENTS: u64 = 32;
 /// A checkpoint collects at most this multiple of what the previous one wrote, or this many
@@ -24,6 +25,8 @@ pub(super) struct Collector<'a> {
     pub head_segments: SegmentIds,
     pub live_bytes: StoredBytes,
     pub previous_checkpoint_bytes: u64,
+    /// The free disk space above the reserve.
+    pub spare_bytes: u64,
 }
 
 impl Collector<'_> {
@@ -33,11 +36,12 @@ impl Collector<'_> {
         SegmentIds { young, old }
     }
 
-    fn get_max_bytes(&self, stream: Stream) -> u64 {
+    fn get_max_bytes(&self, stream: Stream, stored_bytes: u64) -> u64 {
         let (live, min_bytes) = (self.live_bytes, MIN_YOUNG_SEGMENTS * self.segment_bytes);
         match stream {
             Stream::Young => {
-                let max_bytes = MAX_YOUNG_SEGMENTS * self.segment_bytes;
+                let max_bytes = (self.spare_bytes.saturating_add(stored_bytes) / 3)
+                    .clamp(min_bytes, MAX_YOUNG_SEGMENTS * self.segment_bytes);
                 2 * live.index_bytes + (2 * live.leaf_bytes).clamp(min_bytes, max_bytes)
             }
             // At most two thirds are live, so a byte of garbage costs at most two moved bytes.
@@ -53,7 +57,7 @@ impl Collector<'_> {
         let pace_bytes = (PACE_FACTOR * self.previous_checkpoint_bytes)
             .max(MIN_PACE_SEGMENTS * self.segment_bytes);
         let mut excess_bytes =
-            (total_bytes.saturating_sub(self.get_max_bytes(stream))).min(pace_bytes);
+            (total_bytes.saturating_sub(self.get_max_bytes(stream, total_bytes))).min(pace_bytes);
         for (segment_id, length) in lengths {
             if excess_bytes == 0 || segment_id == self.head_segments.get(stream) {
                 break;

@@ -41,6 +41,8 @@ pub struct StateConfig {
     pub segment_bytes: u64,
     /// How many heights below the newest stay readable.
     pub past_height_count: u64,
+    /// The free disk space that past heights and garbage leave to others.
+    pub reserved_bytes: u64,
 }
 
 impl Default for StateConfig {
@@ -50,6 +52,7 @@ impl Default for StateConfig {
             segment_bytes: 32 << 20,
             // Ten minutes.
             past_height_count: 1_200,
+            reserved_bytes: 0,
         }
     }
 }
@@ -275,6 +278,7 @@ impl StateStore {
                 .map(|active| active.state.get_stored_bytes())
                 .unwrap_or_default(),
             previous_checkpoint_bytes: stored.previous_checkpoint_bytes,
+            spare_bytes: self.get_spare_bytes()?,
         };
         let min_segments = collector.select_min_segments();
         let unstored_changes = self.0.latest.lock().past_heights.list_unstored(height);
@@ -295,9 +299,8 @@ impl StateStore {
             changes.mark_stored(location);
         }
 
-        // Past heights take at most half of the space that would be free without them.
-        let is_disk_short =
-            retained_bytes > self.0.files.get_available_bytes().map_err(convert_error)?;
+        // Past heights take at most half of the space that would be spare without them.
+        let is_disk_short = retained_bytes > self.get_spare_bytes()?;
         let past_heights = &mut self.0.latest.lock().past_heights;
         let min_height = match past_heights.get_first_height() {
             Some(first_height) if is_disk_short => first_height.midpoint(height + 1),
@@ -306,6 +309,11 @@ impl StateStore {
         let min_height = min_height.max(height.saturating_sub(self.0.config.past_height_count));
         past_heights.add_base(height, reader, min_height);
         Ok(())
+    }
+
+    fn get_spare_bytes(&self) -> Result<u64, LocalFault> {
+        let available_bytes = self.0.files.get_available_bytes().map_err(convert_error)?;
+        Ok(available_bytes.saturating_sub(self.0.config.reserved_bytes))
     }
 
     fn count_bytes_before(&self, end_segments: SegmentIds) -> u64 {

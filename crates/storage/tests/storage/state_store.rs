@@ -21,6 +21,7 @@ pub const SMALL_CONFIG: StateConfig = StateConfig {
     cache_bytes: 20_000,
     segment_bytes: 32 << 10,
     past_height_count: 10,
+    reserved_bytes: 0,
 };
 
 pub fn apply_block(state: &State, height: u64) -> State {
@@ -144,6 +145,31 @@ fn past_heights_give_way_when_the_disk_is_nearly_full() {
         store.checkpoint().unwrap();
     }
     assert!((1..198).contains(&store.get_first_readable_height().unwrap()));
+}
+
+#[test]
+fn past_heights_leave_the_reserve_free() {
+    let measure_peak_bytes = |reserved_bytes| {
+        let files = MemoryFileSystem::default();
+        let config = StateConfig {
+            past_height_count: 1_000,
+            reserved_bytes,
+            ..SMALL_CONFIG
+        };
+        let store = StateStore::open_with_config(Arc::new(files.clone()), config).unwrap();
+        let disk_bytes = (0..200).map(|height| {
+            files.set_available_bytes(Some(10_000_000 - store.get_statistics().disk_bytes));
+            finalize_block(&store, height);
+            store.checkpoint().unwrap();
+            store.get_statistics().disk_bytes
+        });
+        disk_bytes.max().unwrap()
+    };
+    let peak_bytes = [0, 7_000_000].map(measure_peak_bytes);
+    assert!(
+        peak_bytes[0] > 3_000_000 && peak_bytes[1] < 3_000_000,
+        "{peak_bytes:?}"
+    );
 }
 
 #[test]

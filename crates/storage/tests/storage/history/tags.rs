@@ -18,7 +18,7 @@ fn create_event(name: &str, topics: String) -> Event {
     }
 }
 
-/// Transaction `salt` may have a sponsor, and has up to two events that name players and numbers.
+/// Transaction `salt` may have a sponsor and a call after its draw, and has up to two events that name players and numbers.
 fn create_tagged_chain(block_count: u64) -> Vec<FinalBlock> {
     let mut chain = Vec::new();
     for FinalBlock { block, .. } in create_chain(block_count) {
@@ -34,6 +34,16 @@ fn create_tagged_chain(block_count: u64) -> Vec<FinalBlock> {
                 create_event("matched", get_sender(salt / 2).to_string()),
             ][..salt as usize % 3]
                 .to_vec();
+            entry.receipt.calls = Vec::from_iter((salt % 4 == 0).then(|| CallReceipt {
+                call: DeferredCall {
+                    contract: "token".parse().unwrap(),
+                    action: "transfer".parse().unwrap(),
+                    args: vec![salt as u8],
+                },
+                error_code: Some(ErrorCode::ContractPaused),
+                fuel: salt,
+                event_count: 0,
+            }));
         }
         chain.push(create_block(chain.last(), entries));
     }
