@@ -45,4 +45,5 @@ pub use api::Api;
 pub use config::ApiConfig;
 pub use meterchain_models::SkippedProducer;
 pub use services::{Services, SnapshotQuery};
+pub use tls::check_tls_files;
 pub use trusted_proxies::{TrustedProxy, X_FORWARDED_FOR, find_client_address};

@@ -22,6 +22,11 @@ use crate::context::Context;
 const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_BUFFERED_BYTES: usize = 32 << 10;
 
+/// Fails unless the certificate and the key that `config` names, if any, can be read and match.
+pub fn check_tls_files(config: &ApiConfig) -> io::Result<()> {
+    load_identity(config).map(drop)
+}
+
 /// The certificate for new connections.
 pub struct TlsIdentity(RwLock<LoadedIdentity>);
 

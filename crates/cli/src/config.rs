@@ -1,6 +1,6 @@
 //! `meterchain config`: a node's configuration file and its systemd unit.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, ensure};
@@ -11,7 +11,7 @@ use meterchain_types::{Genesis, Name, PublicKey};
 use serde_json::json;
 
 use crate::files::create_new_file;
-use crate::options::{parse_assignment, parse_host};
+use crate::options::{parse_assignment, parse_host, parse_ip_address};
 use crate::output::Output;
 
 /// The API port. The relay and consensus ports follow it.
@@ -80,7 +80,10 @@ impl std::str::FromStr for NodeAddress {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
-        let (host, base_port) = match text.rsplit_once(':') {
+        let (host, base_port) = match text
+            .rsplit_once(':')
+            .filter(|_| parse_ip_address(text).is_none())
+        {
             Some((host, port)) => (
                 host,
                 port.parse()
@@ -109,15 +112,17 @@ impl NodeAddress {
 
     /// A node that others reach through a loopback address listens only there.
     fn get_listen_address(&self, port_offset: u16) -> SocketAddr {
-        (
-            self.host
-                .parse()
-                .ok()
-                .filter(Ipv4Addr::is_loopback)
-                .unwrap_or(Ipv4Addr::UNSPECIFIED),
-            self.base_port + port_offset,
-        )
-            .into()
+        let loopback_address = parse_ip_address(&self.host).filter(IpAddr::is_loopback);
+        let address = loopback_address.unwrap_or(self.get_unspecified_address());
+        (address, self.base_port + port_offset).into()
+    }
+
+    /// Returns the address of all interfaces, in the family of the host.
+    fn get_unspecified_address(&self) -> IpAddr {
+        match parse_ip_address(&self.host) {
+            Some(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        }
     }
 }
 
@@ -174,9 +179,9 @@ impl InitOptions {
         );
         config.api_address = (
             if self.public_api {
-                Ipv4Addr::UNSPECIFIED
+                self.address.get_unspecified_address()
             } else {
-                Ipv4Addr::LOCALHOST
+                Ipv4Addr::LOCALHOST.into()
             },
             self.address.base_port,
         )

@@ -1,5 +1,6 @@
 //! Options that several commands share.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -235,16 +236,28 @@ pub fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
     parse_positive(text.strip_suffix('s').unwrap_or(text)).map(Duration::from_secs_f64)
 }
 
+/// Returns a host in the form that a port can follow, which for IPv6 has brackets.
 pub fn parse_host(text: &str) -> anyhow::Result<String> {
     let host = text.trim();
+    if let Some(IpAddr::V6(address)) = parse_ip_address(host) {
+        return Ok(format!("[{address}]"));
+    }
     ensure!(
         !host.is_empty()
             && host
                 .chars()
                 .all(|character| character.is_ascii_alphanumeric() || ".-_".contains(character)),
-        "expected a host name or IPv4 address without a port"
+        "expected a host name or IP address without a port"
     );
     Ok(host.to_owned())
+}
+
+/// Parses an IP address, with or without brackets.
+pub fn parse_ip_address(host: &str) -> Option<IpAddr> {
+    let address = host
+        .strip_prefix('[')
+        .and_then(|rest| rest.strip_suffix(']'));
+    address.unwrap_or(host).parse().ok()
 }
 
 /// Parses `NAME=VALUE`.

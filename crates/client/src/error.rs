@@ -15,7 +15,7 @@ pub enum ClientError {
     InvalidUrl { url: String },
     #[error("expected at least one node URL")]
     NoNodes,
-    #[error("no response from {url}")]
+    #[error("no response from {url}{}", suggest_remedy(source))]
     Transport { url: String, source: reqwest::Error },
     #[error("{error}")]
     Api { status: u16, error: ApiError },
@@ -29,6 +29,18 @@ pub enum ClientError {
     },
     #[error("{url} is behind the chain, at height {height}")]
     Stale { url: String, height: u64 },
+}
+
+/// Returns what to do about a certificate that is not trusted, or nothing for another failure.
+fn suggest_remedy(error: &reqwest::Error) -> &'static str {
+    // The TLS library's error is wrapped in I/O errors, which do not report it as their source.
+    match format!("{error:?}").contains("InvalidCertificate") {
+        true => {
+            " (name its certificate or authority in SSL_CERT_FILE; a self-signed certificate needs \
+             the host in subjectAltName, and basicConstraints=CA:FALSE)"
+        }
+        false => "",
+    }
 }
 
 impl ClientError {

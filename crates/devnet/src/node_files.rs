@@ -1,7 +1,7 @@
 //! Each node's key and configuration file.
 
 use std::fs;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use meterchain_api::ApiConfig;
 use meterchain_crypto::derive_devnet_key;
@@ -128,14 +128,11 @@ impl Devnet {
     }
 
     fn get_listen_address(&self, port: u16) -> SocketAddr {
-        (
-            if self.manifest.is_distributed {
-                Ipv4Addr::UNSPECIFIED
-            } else {
-                Ipv4Addr::LOCALHOST
-            },
-            port,
-        )
-            .into()
+        let has_ipv6_host = self.nodes().iter().any(|node| node.host.starts_with('['));
+        match (self.manifest.is_distributed, has_ipv6_host) {
+            (true, true) => (Ipv6Addr::UNSPECIFIED, port).into(),
+            (true, false) => (Ipv4Addr::UNSPECIFIED, port).into(),
+            (false, _) => (Ipv4Addr::LOCALHOST, port).into(),
+        }
     }
 }

@@ -38,6 +38,7 @@ pub fn check_key_is_private(owner: Name, public_key: &PublicKey) -> anyhow::Resu
 pub fn check_config(config: &NodeConfig, genesis: &Genesis) -> anyhow::Result<Option<PublicKey>> {
     check_addresses(config)?;
     config.timeouts.validate()?;
+    meterchain_api::check_tls_files(&config.api)?;
     ensure!(
         !(config.storage.archive && config.storage.retention_bytes.is_some()),
         "storage.archive keeps every block, so it excludes storage.retention_bytes"

@@ -113,7 +113,7 @@ pub struct Selection {
 pub struct GenerateOptions {
     #[command(flatten)]
     directory: Directory,
-    /// Host names or IPv4 addresses; nodes are assigned round-robin, producers first
+    /// Host names or IP addresses; nodes are assigned round-robin, producers first
     #[arg(long, value_name = "HOST", required = true, num_args = 1.., value_delimiter = ',', requires = "genesis_slot", value_parser = parse_host)]
     hosts: Vec<String>,
     /// The API port of a host's first node; each node takes three consecutive ports

@@ -145,6 +145,42 @@ fn a_producer_with_a_replaced_key_needs_no_address_for_itself() {
 }
 
 #[test]
+fn ipv6_addresses_are_accepted_with_and_without_brackets() {
+    let workspace = Workspace::new();
+    create_genesis(&workspace);
+    workspace.run_json("config init --output node.toml --name alpha --genesis genesis.json --key-file alpha.key --address [fd00::1]:9000 --peer beta=fd00::2");
+    let config = workspace.read_file("node.toml");
+    for expected in ["\"[::]:9001\"", "\"[fd00::1]:9001\"", "\"[fd00::2]:8482\""] {
+        assert!(config.contains(expected), "{expected} in {config}");
+    }
+}
+
+#[test]
+fn config_check_refuses_absent_or_mismatched_tls_files() {
+    let workspace = Workspace::new();
+    create_genesis(&workspace);
+    workspace.run_json(
+        "config init --output node.toml --name edge --genesis genesis.json --address 127.0.0.1",
+    );
+    let settings = "[api]\ntls_certificate_file = \"a.pem\"\ntls_key_file = \"a.key\"\n";
+    workspace.write_file(
+        "node.toml",
+        workspace
+            .read_file("node.toml")
+            .replace("[api]\n", settings),
+    );
+    let check_config = || workspace.run_command("config check node.toml");
+    check_config().expect_failure("api.tls_certificate_file");
+    let [own, other] =
+        [(); 2].map(|()| rcgen::generate_simple_self_signed(["edge".to_owned()]).unwrap());
+    workspace.write_file("a.pem", own.cert.pem());
+    workspace.write_file("a.key", other.signing_key.serialize_pem());
+    check_config().expect_failure("KeyMismatch");
+    workspace.write_file("a.key", own.signing_key.serialize_pem());
+    check_config().expect_success();
+}
+
+#[test]
 fn unsafe_installations_are_refused() {
     let workspace = Workspace::new();
     let operator_key = create_genesis(&workspace);

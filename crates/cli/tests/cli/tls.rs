@@ -32,6 +32,13 @@ fn sign_up_service_forwards_requests_to_an_https_node() {
         output.status.success()
     });
 
+    let mut untrusting = devnet.create_command(&format!("account show player0 --url {node_url}"));
+    let other = rcgen::generate_simple_self_signed(["other".to_owned()]).unwrap();
+    devnet.write_file("other.pem", other.cert.pem());
+    let output = (untrusting.env("SSL_CERT_FILE", devnet.get_path("other.pem"))).output();
+    let message = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(message.contains("CA:FALSE"), "{message}");
+
     let mut service = create_command("account serve-sign-up --sender player0 --listen 127.0.0.1:0")
         .stdout(Stdio::piped())
         .spawn()
