@@ -6,6 +6,7 @@ mod consistency;
 mod error;
 mod models;
 mod node_client;
+mod node_url;
 mod socket;
 mod submission;
 

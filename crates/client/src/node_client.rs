@@ -12,12 +12,13 @@ use futures::{Stream, StreamExt, stream};
 use meterchain_abi::Abi;
 use meterchain_models::SOCKET_PATH;
 use meterchain_types::{FinalBlock, Hash, Name, SignedTransaction, decode};
+use reqwest::RequestBuilder;
 use reqwest::header::CONTENT_TYPE;
-use reqwest::{RequestBuilder, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::consistency::{ChainView, Consistency};
+use crate::node_url::{NodeUrl, RequestUrl};
 use crate::{
     ApiError, ChainInfo, ClientError, HeaderPage, HeaderSummary, NodeStatus, Socket,
     TransactionResult,
@@ -43,6 +44,7 @@ pub enum Protocol {
 #[derive(Clone, Debug)]
 pub struct NodeClient {
     url: String,
+    request_url: RequestUrl,
     http: reqwest::Client,
     timeout: Duration,
     view: Arc<ChainView>,
@@ -56,26 +58,19 @@ impl NodeClient {
     }
 
     pub(crate) fn with_view(url: &str, view: Arc<ChainView>) -> Result<Self, ClientError> {
-        let url = url.trim();
-        let parsed = if url.contains("://") {
-            Url::parse(url)
-        } else {
-            Url::parse(&format!("http://{url}"))
-        };
-        let parsed = parsed
-            .ok()
-            .filter(|parsed| matches!(parsed.scheme(), "http" | "https"))
-            .ok_or_else(|| ClientError::InvalidUrl {
-                url: url.to_owned(),
-            })?;
+        let NodeUrl {
+            public: url,
+            with_credentials: request_url,
+        } = NodeUrl::parse(url)?;
         Ok(Self {
-            url: parsed.as_str().trim_end_matches('/').to_owned(),
-            http: create_http_client(parsed.as_str(), Protocol::Http1).map_err(|source| {
+            http: create_http_client(&url, Protocol::Http1).map_err(|source| {
                 ClientError::Transport {
-                    url: url.to_owned(),
+                    url: url.clone(),
                     source,
                 }
             })?,
+            url,
+            request_url,
             timeout: DEFAULT_TIMEOUT,
             view,
             consistency: Consistency::Unconstrained,
@@ -105,14 +100,14 @@ impl NodeClient {
         }
     }
 
-    /// Returns the node's URL, without a trailing slash.
+    /// Returns the node's URL, without credentials and without a trailing slash.
     pub fn url(&self) -> &str {
         &self.url
     }
 
     /// Returns the response body of `GET path`.
     pub async fn get_bytes(&self, path: &str) -> Result<Bytes, ClientError> {
-        self.send_request(self.http.get(format!("{}{path}", self.url)))
+        self.send_request(self.http.get(self.request_url.join_path(path)))
             .await
     }
 
@@ -129,7 +124,7 @@ impl NodeClient {
     ) -> Result<T, ClientError> {
         let request = self
             .http
-            .post(format!("{}{path}", self.url))
+            .post(self.request_url.join_path(path))
             .header(CONTENT_TYPE, "application/json")
             .body(body);
         self.parse_json(&self.send_request(request).await?)
@@ -240,7 +235,10 @@ impl NodeClient {
         let (from_height, to_height) = heights.into_inner();
         let query = format!("from_height={from_height}&to_height={to_height}&receipts=none");
         let response = self
-            .open_response(self.http.get(format!("{}/v1/stream?{query}", self.url)))
+            .open_response(
+                self.http
+                    .get(self.request_url.join_path(&format!("/v1/stream?{query}"))),
+            )
             .await?;
         let chunks = stream::unfold(response, async |mut response| {
             Some((response.chunk().await.transpose()?, response))

@@ -1,5 +1,6 @@
 //! The client against scripted nodes on loopback.
 
+mod credentials;
 mod mock_node;
 mod reads;
 mod submission;
