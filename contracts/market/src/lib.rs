@@ -54,6 +54,18 @@ pub const REVENUES: IndexedTable<Name, u128> = IndexedTable::new("revenues", &[&
 #[table]
 pub const BY_REVENUE: Index<Name, u128, u128> = Index::new("by_revenue", |_, revenue| *revenue);
 
+/// The seller and the buyer each find it in their own feed.
+#[derive(Event)]
+pub struct Sold {
+    #[topic]
+    pub seller: Name,
+    #[topic]
+    pub buyer: Name,
+    pub id: u64,
+    pub item: Item,
+    pub price: u64,
+}
+
 #[derive(ContractError, Debug)]
 pub enum Error {
     NotOwner = 1,
@@ -111,6 +123,14 @@ pub fn buy_item(id: u64, price: u64) -> Result<(), Error> {
     if offer.seller != buyer {
         token::transfer_from::call(buyer, offer.seller, price).invoke(&TOKEN);
         REVENUES.update(&offer.seller, |revenue| *revenue += u128::from(price));
+        Sold {
+            seller: offer.seller,
+            buyer,
+            id,
+            item: offer.item.clone(),
+            price,
+        }
+        .emit();
     }
     OFFERS.remove(&id);
     ITEMS.set(&(buyer, id), &offer.item);

@@ -13,7 +13,9 @@ pub const APPROVALS: Table<(Name, Name), u64> = Table::new("approvals");
 
 #[derive(Event)]
 pub struct Transferred {
+    #[topic]
     pub from: Name,
+    #[topic]
     pub to: Name,
     pub amount: u64,
 }
