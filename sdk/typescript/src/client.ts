@@ -1,9 +1,8 @@
-import { computeFingerprint } from "./abi/fingerprint.js";
 import { parseValue } from "./abi/parse.js";
-import { type Abi, getDeclaration } from "./abi/schema.js";
+import type { Abi } from "./abi/schema.js";
 import { createAddKeyAction } from "./account.js";
 import { checkCompatibility, Contract } from "./contract.js";
-import { checkEncoding, DeploymentCache, getContractPath } from "./deployments.js";
+import { DeploymentCache, getContractPath } from "./deployments.js";
 import { ExecutionError, MeterchainError } from "./errors.js";
 import { createFilterQuery, getFirstHeight, type HistoryFilter, mergeTotals } from "./history.js";
 import { deriveDevnetKey, SecretKey, type Signer } from "./keys.js";
@@ -26,45 +25,48 @@ import type {
   Simulation,
   TransactionResult,
 } from "./models.js";
+import type { QueryParameters } from "./node-url.js";
 import { Outbox, type TransactionWatcher } from "./outbox.js";
+import {
+  type Call,
+  countSlots,
+  DEFAULT_LIFETIME_SECONDS,
+  needsReplacement,
+  type Plan,
+  Planner,
+  type SendOptions,
+} from "./planner.js";
 import { type StateRootSource, verifyAccountProof } from "./proof.js";
 import { type ReceiptFilter, streamBlocks, type SubscriptionOptions } from "./subscription.js";
+import { formatTopic } from "./topics.js";
 import { BYTES_32, signTransaction } from "./transaction.js";
-import { type ApiRequest, type ClientOptions, type Freshness, Transport } from "./transport.js";
+import {
+  type ApiRequest,
+  type ClientOptions,
+  CURRENT,
+  type Freshness,
+  IMMUTABLE,
+  Transport,
+} from "./transport.js";
 
-const DEFAULT_LIFETIME_SECONDS = 60;
 const DEFAULT_SESSION_SECONDS = 3_600;
-/** With fewer slots than this before an upgrade, a transaction is signed after the upgrade. */
-const MIN_SLOTS_BEFORE_UPGRADE = 4;
-const FIRST_FINGERPRINT_PROTOCOL_VERSION = 2;
-const IMMUTABLE = { isImmutable: () => true };
-/** What a transaction is built from must be current, even if the client allows stale reads. */
-const CURRENT = { allowStale: false };
-
-export interface SendOptions {
-  /** The largest bill to accept. By default a simulation chooses one that no producer can exceed. */
-  maxCpuUs?: number;
-  /** How long the transaction may wait for a block. The default is 60, and the chain's maximum 300. */
-  lifetimeSeconds?: number;
-  /** The account that pays, which must sponsor calls of the contract. */
-  sponsor?: string | undefined;
-}
 
 /** A client of one chain. Each read reflects every earlier read, receipt and streamed block. */
 export class Client {
   readonly #transport: Transport;
   readonly #deployments: DeploymentCache;
   readonly #outbox: Outbox;
+  readonly #planner: Planner;
+  readonly #runningCalls = new Set<Call>();
   /** The contract of each session key that `createSession` is adding. */
   readonly #requestedSessions = new Map<string, string>();
-  /** Only the fields that never change are read from this, and `protocol_version`, which never falls. */
-  #cachedChain: ChainInfo | undefined;
 
   /** Does not connect. Requests go to the first of `urls` until it fails. */
   constructor(urls: string | URL | readonly (string | URL)[], options: ClientOptions = {}) {
     this.#transport = new Transport([urls].flat(), options);
     this.#deployments = new DeploymentCache(this.#transport);
     this.#outbox = new Outbox(this.#transport, options.storage);
+    this.#planner = new Planner(this, this.#transport, this.#deployments);
   }
 
   /** Describes the latest answer to a read. It is stale only with `allowStaleReads`, or from {@link getStatus}. */
@@ -73,8 +75,7 @@ export class Client {
   }
 
   async getChain(): Promise<ChainInfo> {
-    this.#cachedChain = await this.#transport.requestAnyNode<ChainInfo>({ path: "v1/chain" });
-    return this.#cachedChain;
+    return this.#planner.loadChain();
   }
 
   /** Returns the producers and parameters of a past, current or scheduled epoch. */
@@ -215,7 +216,7 @@ export class Client {
 
   /** Returns `account` with its publicly known key. Throws `not_a_devnet` on any other chain. */
   async getDevnetSigner(account: string): Promise<Signer> {
-    return { account, keys: [deriveDevnetKey(await this.#getCachedChain(), account)] };
+    return { account, keys: [deriveDevnetKey(await this.#planner.getCachedChain(), account)] };
   }
 
   /**
@@ -241,7 +242,10 @@ export class Client {
       const scope = keys.find(({ public_key }) => public_key === key.publicKey)?.scope;
       if (typeof scope === "object" && scope.session.expiry_slot > slot)
         checkContract(scope.session.contract);
-      const session = { contract, expiry_slot: slot + (await this.#countSlots(durationSeconds)) };
+      const session = {
+        contract,
+        expiry_slot: slot + countSlots(await this.#planner.getCachedChain(), durationSeconds),
+      };
       await this.sendAction(owner, createAddKeyAction({ public_key: key.publicKey, scope: { session } }));
     } finally {
       this.#requestedSessions.delete(sessionId);
@@ -269,33 +273,8 @@ export class Client {
    * From protocol version 2 on, the chain also refuses the result after a later, incompatible upgrade.
    */
   async signAction(signer: Signer, action: Action, options: SendOptions = {}): Promise<SignedTransaction> {
-    const cpuLimit = this.#chooseCpuLimit(signer.account, action, options);
-    // A changed ABI explains a failed simulation, so its error takes precedence.
-    cpuLimit.catch(() => undefined);
-    const [chain, { lastSlot, fingerprint }, acceptsFingerprints] = await Promise.all([
-      this.#getCachedChain(),
-      this.#checkDeployment(action),
-      action.isEncodedFromAbi && this.#acceptsFingerprints(),
-    ]);
-    const { max_cpu_us, finalSlot } = await cpuLimit;
-    const expiry_slot =
-      finalSlot + (await this.#countSlots(options.lifetimeSeconds ?? DEFAULT_LIFETIME_SECONDS));
-    if (!(expiry_slot > finalSlot && expiry_slot <= finalSlot + chain.parameters.max_lifetime_slots)) {
-      throw new RangeError(
-        `lifetimeSeconds ${String(options.lifetimeSeconds)} is not between 1 and ${chain.parameters.max_lifetime_slots} slots`,
-      );
-    }
-    const transaction = {
-      sender: signer.account,
-      contract: action.contract,
-      action: action.action,
-      args: action.encodedArgs,
-      max_cpu_us,
-      expiry_slot: Math.min(expiry_slot, lastSlot),
-      sponsor: options.sponsor,
-      abi_fingerprint: acceptsFingerprints ? fingerprint : undefined,
-    };
-    return signTransaction(chain.chain_id, transaction, signer.keys);
+    const { transaction } = await this.#planner.requestPlan({ ...options, sender: signer.account, action });
+    return signTransaction((await this.#planner.getCachedChain()).chain_id, transaction, signer.keys);
   }
 
   /**
@@ -303,7 +282,7 @@ export class Client {
    * `PendingTransactionError` while an identical action, from before a reload or from another tab, is undecided.
    */
   async sendAction(signer: Signer, action: Action, options: SendOptions = {}): Promise<Receipt> {
-    const { chain_id } = await this.#getCachedChain();
+    const { chain_id } = await this.#planner.getCachedChain();
     const intent = {
       sender: signer.account,
       contract: action.contract,
@@ -311,9 +290,27 @@ export class Client {
       args: action.encodedArgs,
     };
     await this.#outbox.collectDuplicates(chain_id, intent);
-    const transaction = await this.signAction(signer, action, options);
     const timeoutMs = this.#computeTimeoutMs(options.lifetimeSeconds);
-    return getExecutedReceipt(await this.#outbox.storeAndSubmit(chain_id, transaction, timeoutMs));
+    const sendPlan = async (plan: Plan, isReplaced?: (outcome: Receipt | MeterchainError) => boolean) => {
+      const transaction = await signTransaction(chain_id, plan.transaction, signer.keys);
+      const outcome = await this.#outbox.storeAndSubmit(chain_id, transaction, timeoutMs, isReplaced);
+      this.#planner.recordOutcome(plan, outcome);
+      return outcome;
+    };
+    const call = { ...options, sender: signer.account, action };
+    const pendingCount = [...this.#runningCalls].filter(({ sender }) => sender === call.sender).length;
+    this.#runningCalls.add(call);
+    try {
+      const estimatedPlan = this.#planner.estimatePlan(call, pendingCount);
+      if (estimatedPlan) {
+        const isReplaced = (outcome: Receipt | MeterchainError) => needsReplacement(estimatedPlan, outcome);
+        const outcome = await sendPlan(estimatedPlan, isReplaced);
+        if (!isReplaced(outcome)) return getExecutedReceipt(outcome);
+      }
+      return getExecutedReceipt(await sendPlan(await this.#planner.requestPlan(call)));
+    } finally {
+      this.#runningCalls.delete(call);
+    }
   }
 
   /** Submits `transaction`, and returns its final receipt if it was executed. Calling it again is safe. */
@@ -338,7 +335,7 @@ export class Client {
    * reload, and resends them until they are decided, however long that takes. Resolves when `signal` aborts.
    */
   async watchTransactions(watcher: TransactionWatcher): Promise<void> {
-    await this.#outbox.watchTransactions((await this.#getCachedChain()).chain_id, watcher);
+    await this.#outbox.watchTransactions((await this.#planner.getCachedChain()).chain_id, watcher);
   }
 
   /** Yields each final block once and in order, with the matching receipts. It retries for as long as it takes. */
@@ -347,9 +344,10 @@ export class Client {
     contract,
     action,
     event,
+    topic,
     ...options
   }: SubscriptionOptions & ReceiptFilter = {}): AsyncGenerator<Block> {
-    return this.#streamBlocks({ sender, contract, action, event }, options);
+    return this.#streamBlocks({ sender, contract, action, event, topic: formatTopic(topic) }, options);
   }
 
   /** Like {@link subscribeBlocks}, without receipts. */
@@ -358,49 +356,12 @@ export class Client {
   }
 
   async *#streamBlocks<B extends BlockSummary>(
-    query: ApiRequest["query"],
+    query: QueryParameters,
     options: SubscriptionOptions,
   ): AsyncGenerator<B> {
     const fromHeight = options.fromHeight ?? (await this.#getReadyStatus()).final_height + 1;
     parseValue("u64", fromHeight, "fromHeight");
     yield* streamBlocks<B>(this.#transport, query, { ...options, fromHeight });
-  }
-
-  /** A version 1 chain is asked again for each call, because it can change its protocol while a page is open. */
-  async #acceptsFingerprints(): Promise<boolean> {
-    const cachedVersion = this.#cachedChain?.protocol_version ?? 0;
-    if (cachedVersion >= FIRST_FINGERPRINT_PROTOCOL_VERSION) return true;
-    this.#cachedChain = await this.#transport.requestAnyNode<ChainInfo>({ path: "v1/chain" }, CURRENT);
-    return this.#cachedChain.protocol_version >= FIRST_FINGERPRINT_PROTOCOL_VERSION;
-  }
-
-  /** Checks `action` against the deployed ABI. Returns its fingerprint there, and the last slot in which that ABI is active. */
-  async #checkDeployment(action: Action): Promise<{ lastSlot: number; fingerprint?: Uint8Array }> {
-    if (!action.isEncodedFromAbi) return { lastSlot: Infinity };
-    for (;;) {
-      const { abi, height, slot, lastSlot } = await this.#deployments.loadDeployment(
-        action.contract,
-        CURRENT,
-      );
-      if (lastSlot - slot >= MIN_SLOTS_BEFORE_UPGRADE) {
-        checkEncoding(abi, action);
-        return {
-          lastSlot,
-          fingerprint: computeFingerprint(getDeclaration(abi, "actions", action.action).args),
-        };
-      }
-      await this.getBlockSummary(height + 1);
-    }
-  }
-
-  async #chooseCpuLimit(sender: string, action: Action, { maxCpuUs, sponsor }: SendOptions) {
-    if (maxCpuUs !== undefined)
-      return { max_cpu_us: maxCpuUs, finalSlot: (await this.#getReadyStatus()).final_slot };
-    const simulation = await this.simulateAction(sender, action, { sponsor });
-    // The real draw differs from the simulated one, so a failure after it predicts nothing.
-    const dependsOnDraw = simulation.warnings.some((warning) => warning.code === "failure_after_draw");
-    if (simulation.outcome !== "executed" && !dependsOnDraw) throw new ExecutionError(simulation, false);
-    return { max_cpu_us: simulation.suggested_max_cpu_us, finalSlot: simulation.slot - 1 };
   }
 
   #getReadyStatus() {
@@ -411,17 +372,6 @@ export class Client {
     const block = await this.#transport.requestAnyNode<B>(request, IMMUTABLE);
     this.#transport.requireHeight(block.height);
     return block;
-  }
-
-  async #getCachedChain(): Promise<ChainInfo> {
-    return (this.#cachedChain ??= await this.#transport.requestAnyNode<ChainInfo>(
-      { path: "v1/chain" },
-      IMMUTABLE,
-    ));
-  }
-
-  async #countSlots(seconds: number): Promise<number> {
-    return Math.ceil((seconds * 1e6) / (await this.#getCachedChain()).parameters.slot_duration_us);
   }
 
   #computeTimeoutMs(lifetimeSeconds = DEFAULT_LIFETIME_SECONDS): number {

@@ -15,11 +15,12 @@ import {
   getDeclaration,
   SECTIONS,
 } from "./abi/schema.js";
-import type { Client, SendOptions } from "./client.js";
+import type { Client } from "./client.js";
 import type { DeploymentCache } from "./deployments.js";
 import { AbiError, ApiError, ExecutionError, UndecodableResultError } from "./errors.js";
 import type { Signer } from "./keys.js";
 import type { Action, Proof, Receipt } from "./models.js";
+import type { SendOptions } from "./planner.js";
 import { type StateRootSource, verifyRowProof } from "./proof.js";
 import type { SubscriptionOptions } from "./subscription.js";
 import type { Transport } from "./transport.js";

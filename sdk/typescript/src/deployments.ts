@@ -20,7 +20,7 @@ export interface Deployment {
 
 export class DeploymentCache {
   readonly #transport: Transport;
-  readonly #abis = new Map<string, { activationSlot: number | undefined; abi: Abi }>();
+  readonly #deployments = new Map<string, Deployment & { activationSlot: number | undefined }>();
 
   constructor(transport: Transport) {
     this.#transport = transport;
@@ -38,15 +38,22 @@ export class DeploymentCache {
       .sort((left, right) => left - right);
     const activationSlot = activationSlots.findLast((activation) => activation <= slot);
     const lastSlot = (activationSlots.find((activation) => activation > slot) ?? Infinity) - 1;
-    let entry = this.#abis.get(contract);
-    if (!entry || entry.activationSlot !== activationSlot) {
-      entry = {
-        activationSlot,
-        abi: await this.#transport.requestAnyNode<Abi>({ path: `${path}/abi`, query: { slot } }, options),
-      };
-      this.#abis.set(contract, entry);
-    }
-    return { abi: entry.abi, height, slot, lastSlot };
+    const cached = this.#deployments.get(contract);
+    const abi =
+      cached && cached.activationSlot === activationSlot
+        ? cached.abi
+        : await this.#transport.requestAnyNode<Abi>({ path: `${path}/abi`, query: { slot } }, options);
+    // A concurrent call may have loaded the same version, whose ABI object is then kept.
+    const latest = this.#deployments.get(contract);
+    const isSameVersion = latest !== undefined && latest.activationSlot === activationSlot;
+    const deployment = { abi: isSameVersion ? latest.abi : abi, height, slot, lastSlot, activationSlot };
+    this.#deployments.set(contract, deployment);
+    return deployment;
+  }
+
+  /** Returns the latest result of {@link loadDeployment}, which an upgrade may have replaced since. */
+  getLatestDeployment(contract: string): Deployment | undefined {
+    return this.#deployments.get(contract);
   }
 }
 

@@ -37,6 +37,9 @@ export type TransactionResult = { id: string } & (
   | { status: "pending" | "expired" | "unknown" }
 );
 
+/** A node that started from a snapshot knows that an earlier transaction is final, but lacks its receipt. */
+export type NodeResult = TransactionResult | { status: "final"; error: ErrorBody };
+
 export type BlockHeader = Schemas["BlockHeader"];
 export type BlockSummary = Omit<Schemas["Block"], "transactions">;
 

@@ -45,8 +45,8 @@ export class Outbox {
   readonly #exclusiveMs: number;
   /** The ids that a call of `storeAndSubmit` is waiting for. */
   readonly #awaitedIds = new Set<string>();
-  /** Called after each change that this client makes, with the submission if it has a result. */
-  readonly #listeners = new Set<(submission?: Submission) => void>();
+  /** Called after each change that this client makes, with the id and the outcome of a removed transaction. */
+  readonly #listeners = new Set<(id?: string, outcome?: Outcome) => void>();
 
   constructor(transport: Transport, storage = findLocalStorage()) {
     this.#transport = transport;
@@ -70,7 +70,13 @@ export class Outbox {
     }
   }
 
-  async storeAndSubmit(chainId: string, transaction: SignedTransaction, timeoutMs: number): Promise<Outcome> {
+  /** This client's watchers get no outcome for which `isReplaced` is true, because the caller signs a replacement. */
+  async storeAndSubmit(
+    chainId: string,
+    transaction: SignedTransaction,
+    timeoutMs: number,
+    isReplaced?: (outcome: Outcome) => boolean,
+  ): Promise<Outcome> {
     // Another tab may have stored one during the signing.
     const [duplicate] = this.#listDuplicates(chainId, decodeTransaction(transaction));
     if (duplicate) throw new PendingTransactionError(duplicate);
@@ -83,8 +89,9 @@ export class Outbox {
     } finally {
       this.#awaitedIds.delete(transaction.id);
     }
-    this.#finishSubmission(submission);
-    return submission.getOutcome();
+    const outcome = submission.getOutcome();
+    this.#finishSubmission(submission, isReplaced?.(outcome));
+    return outcome;
   }
 
   async submitBatch(transactions: readonly SignedTransaction[], timeoutMs: number): Promise<Outcome[]> {
@@ -108,8 +115,8 @@ export class Outbox {
       if (outcome) callListener(() => onSettled?.(transaction, outcome));
       reportPending();
     };
-    const handleChange = (submission?: Submission) => {
-      if (submission) removeTransaction(submission.transaction.id, submission.result);
+    const handleChange = (removedId?: string, outcome?: Outcome) => {
+      if (removedId !== undefined) removeTransaction(removedId, outcome);
       for (const transaction of this.#listTransactions(chainId, pending)) {
         if (!isActive()) return;
         if ((sender ?? transaction.sender) !== transaction.sender) continue;
@@ -158,14 +165,14 @@ export class Outbox {
     }
   }
 
-  #finishSubmission(submission: Submission): void {
-    if (!submission.result) return;
-    Reflect.deleteProperty(this.#storage, getStorageKey(submission.transaction.id));
-    this.#notifyListeners(submission);
+  #finishSubmission({ transaction: { id }, result }: Submission, isReplaced = false): void {
+    if (!result) return;
+    Reflect.deleteProperty(this.#storage, getStorageKey(id));
+    this.#notifyListeners(id, isReplaced ? undefined : result);
   }
 
-  #notifyListeners(submission?: Submission): void {
-    for (const listener of this.#listeners) listener(submission);
+  #notifyListeners(removedId?: string, outcome?: Outcome): void {
+    for (const listener of this.#listeners) listener(removedId, outcome);
   }
 
   #listDuplicates(chainId: string, { sender, contract, action, args }: Intent): PendingTransaction[] {

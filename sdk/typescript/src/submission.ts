@@ -1,7 +1,10 @@
 /** Sends signed transactions until their outcome is known. Resending the same bytes cannot execute them twice. */
 
+import { base64 } from "@scure/base";
+
 import { ApiError, MeterchainError, UnknownOutcomeError } from "./errors.js";
-import type { ErrorBody, Receipt, SignedTransaction, TransactionResult } from "./models.js";
+import type { NodeResult, Receipt, SignedTransaction } from "./models.js";
+import type { NodeUrl } from "./node-url.js";
 import { markAsSent } from "./transaction.js";
 import { type ApiResponse, isNodeSpecific, type Transport } from "./transport.js";
 
@@ -14,9 +17,6 @@ const INVALID_REQUEST_CODES = ["malformed", "batch_too_large", "request_too_larg
 /** Unlike the status `expired`, these refusals do not rule out a block that holds the transaction. */
 const INCONCLUSIVE_REFUSAL_CODES = ["expired", "history_unavailable"];
 
-/** A node that started from a snapshot knows that an earlier transaction is final, but lacks its receipt. */
-type NodeResult = TransactionResult | { status: "final"; error: ErrorBody };
-
 /** What is known about one transaction. */
 export class Submission {
   readonly transaction: SignedTransaction;
@@ -28,7 +28,7 @@ export class Submission {
    */
   #exclusiveUntil: number;
   #lastError: MeterchainError | undefined;
-  readonly #prunedNodes = new Set<URL>();
+  readonly #prunedNodes = new Set<NodeUrl>();
 
   /** After `exclusiveMs`, someone else may send the transaction too. */
   constructor(transaction: SignedTransaction, exclusiveMs = Infinity) {
@@ -48,7 +48,7 @@ export class Submission {
 
   recordResponse(
     transport: Transport,
-    node: URL,
+    node: NodeUrl,
     { body, freshness, freshnessError }: ApiResponse<NodeResult | undefined>,
   ): void {
     if (body instanceof ApiError) {
@@ -79,7 +79,7 @@ export class Submission {
     if (this.#isExclusive() && !isRetryable) this.result = error;
   }
 
-  #recordNodeError(transport: Transport, node: URL, error: ApiError, isConclusive: boolean): void {
+  #recordNodeError(transport: Transport, node: NodeUrl, error: ApiError, isConclusive: boolean): void {
     const isPruned = error.code === "history_unavailable";
     this.recordError(error, isConclusive && !isPruned);
     // The transaction cannot execute any more, but no node can tell whether it has.
@@ -99,7 +99,10 @@ export async function submitUntilDecided(
   timeoutMs: number,
 ): Promise<void> {
   const deadline = performance.now() + timeoutMs;
-  let undecided = submissions;
+  const [first] = submissions;
+  // A batch is one HTTP request, which a node accepts or refuses as a whole.
+  if (first && submissions.length === 1) await submitOverSocket(transport, first, deadline);
+  let undecided = submissions.filter((submission) => !submission.result);
   for (let attemptCount = 1; undecided.length > 0; attemptCount++) {
     const node = transport.getCurrentNode();
     const waitMs = Math.ceil(
@@ -114,6 +117,44 @@ export async function submitUntilDecided(
     if (performance.now() - startTime < waitMs / 2) await transport.waitBeforeRetry(attemptCount);
   }
   for (const submission of undecided) submission.stopAttempts();
+}
+
+/**
+ * Sends `submission` on the WebSocket, and on each new one after a failure. If a working node leaves it
+ * undecided, the connection stays, and the caller sends copies to the other nodes over HTTP.
+ */
+async function submitOverSocket(
+  transport: Transport,
+  submission: Submission,
+  deadline: number,
+): Promise<void> {
+  const { id, transaction } = submission.transaction;
+  let bytes;
+  try {
+    bytes = base64.decode(transaction);
+  } catch {
+    // The HTTP API describes the error.
+    return;
+  }
+  while (performance.now() < deadline) {
+    const socket = await transport.sockets.getSocket();
+    if (!socket) return;
+    const waitMs = Math.min(MAX_WAIT_MS, deadline - performance.now());
+    try {
+      const body = await socket.submitTransaction(id, bytes, transport.getMinimumHeight(), waitMs);
+      // A node serves a WebSocket only while it is current.
+      submission.recordResponse(transport, socket.node, {
+        body,
+        freshness: undefined,
+        freshnessError: undefined,
+      });
+      if (!submission.result) transport.skipNode(socket.node);
+      return;
+    } catch (error) {
+      if (!(error instanceof MeterchainError)) throw error;
+      submission.recordError(error, false);
+    }
+  }
 }
 
 /** Asks the current node for the outcome of `submission` without sending it, and waits up to `waitMs` for one. */
@@ -137,7 +178,7 @@ export async function pollSubmission(
 /** Returns false if the request is invalid as a whole, so that repeating it is useless. */
 async function submitToNode(
   transport: Transport,
-  node: URL,
+  node: NodeUrl,
   submissions: readonly Submission[],
   waitMs: number,
 ): Promise<boolean> {

@@ -1,8 +1,11 @@
-/** HTTP requests that fail over between the nodes of one chain. */
+/** The nodes of one chain, what the client has seen of it, and HTTP requests that fail over between them. */
 
 import { formatJson } from "./abi/parse.js";
 import { ApiError, MeterchainError } from "./errors.js";
 import type { ErrorBody } from "./models.js";
+import { NodeUrl, type QueryParameters } from "./node-url.js";
+import type { WebSocketConstructor } from "./socket.js";
+import { SocketConnector } from "./socket-connector.js";
 
 const MIN_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 2_000;
@@ -14,6 +17,10 @@ const NODE_SPECIFIC_CODES = [
   "history_unavailable",
   "internal_error",
 ];
+
+export const IMMUTABLE = { isImmutable: () => true };
+/** What a transaction is built from must be current, even if the client allows stale reads. */
+export const CURRENT = { allowStale: false };
 
 export interface ClientOptions {
   /** Nodes of any other chain are skipped. The default is the chain of the first node that answers. */
@@ -28,11 +35,15 @@ export interface ClientOptions {
   retryTimeoutMs?: number;
   /** Replaces the global `fetch`, for example to add a header. */
   fetch?: (url: URL, init: RequestInit) => Promise<Response>;
+  /** The default is the global `WebSocket`, unless `fetch` is set. Without one, or with `null`, the client uses only HTTP. */
+  WebSocket?: WebSocketConstructor | null;
+  /** How long an unused WebSocket stays open. The default is `Infinity` in a page, and elsewhere 2,000, so that a process can exit. */
+  idleTimeoutMs?: number;
 }
 
 export interface ApiRequest {
   path: string;
-  query?: Record<string, string | number | bigint | boolean | null | undefined>;
+  query?: QueryParameters;
   /** Makes the request a POST. */
   body?: unknown;
   /** How long the node may stay silent on purpose. */
@@ -68,22 +79,24 @@ export interface ReadOptions<T> {
 
 export class Transport {
   readonly retryTimeoutMs: number;
-  readonly #responseTimeoutMs: number;
+  readonly responseTimeoutMs: number;
+  readonly sockets: SocketConnector;
   readonly #fetch: NonNullable<ClientOptions["fetch"]>;
   /** The first is the current node. */
-  readonly #nodes: URL[];
+  readonly #nodes: NodeUrl[];
   readonly #allowStaleReads: boolean;
   #chainId: string | undefined;
   #minimumHeight = 0;
   #latestFreshness: Freshness | undefined;
 
   constructor(urls: readonly (string | URL)[], options: ClientOptions) {
-    this.#nodes = urls.map(parseNodeUrl);
-    this.#responseTimeoutMs = options.responseTimeoutMs ?? 1_000;
+    this.#nodes = urls.map((url) => new NodeUrl(url));
+    this.responseTimeoutMs = options.responseTimeoutMs ?? 1_000;
     this.retryTimeoutMs = options.retryTimeoutMs ?? 15_000;
     this.#fetch = (url, init) => (options.fetch ?? fetch)(url, init);
     this.#allowStaleReads = options.allowStaleReads ?? false;
     this.#chainId = options.chainId?.trim().toLowerCase();
+    this.sockets = new SocketConnector(this, options);
     this.getCurrentNode();
   }
 
@@ -91,13 +104,35 @@ export class Transport {
     return this.#latestFreshness;
   }
 
-  getCurrentNode(): URL {
+  getCurrentNode(): NodeUrl {
     if (!this.#nodes[0]) throw new MeterchainError("invalid_url", "expected at least one node URL");
     return this.#nodes[0];
   }
 
+  /** Returns the current node, and then the others in the order in which they are tried. */
+  listNodes(): NodeUrl[] {
+    return [...this.#nodes];
+  }
+
+  selectNode(node: NodeUrl): void {
+    this.#nodes.push(...this.#nodes.splice(0, this.#nodes.indexOf(node)));
+  }
+
+  getChainId(): string | undefined {
+    return this.#chainId;
+  }
+
+  /** Returns whether `chainId` is the client's. The first one becomes the client's. */
+  acceptChainId(chainId: string): boolean {
+    return chainId === (this.#chainId ??= chainId);
+  }
+
+  getMinimumHeight(): number {
+    return this.#minimumHeight;
+  }
+
   /** Selects the node after `node`, unless a concurrent request has done so. */
-  skipNode(node: URL): void {
+  skipNode(node: NodeUrl): void {
     if (this.#nodes[0] === node) this.#nodes.push(...this.#nodes.splice(0, 1));
   }
 
@@ -118,14 +153,14 @@ export class Transport {
   async requestAnyNode<T>(request: ApiRequest, options: ReadOptions<T> = {}): Promise<T> {
     const { isImmutable, getFirstHeight, allowStale = this.#allowStaleReads } = options;
     const deadline = performance.now() + this.retryTimeoutMs;
-    const exhaustedNodes = new Set<URL>();
+    const exhaustedNodes = new Set<NodeUrl>();
     /** Stale or incomplete answers, of which the best counts once every node has had its turn. */
     const candidates: (ApiResponse<T> & { firstHeight: number })[] = [];
     let reportedError: MeterchainError | undefined;
     let node = this.getCurrentNode();
     for (let failureCount = 0; ;) {
       // Later rounds allow for a slow node or link.
-      const waitMs = Math.floor(failureCount / this.#nodes.length) * this.#responseTimeoutMs;
+      const waitMs = Math.floor(failureCount / this.#nodes.length) * this.responseTimeoutMs;
       try {
         const response = await this.requestJson<T>(node, { ...request, waitMs });
         const { body, freshnessError } = response;
@@ -156,7 +191,7 @@ export class Transport {
     }
   }
 
-  includesAllNodes(nodes: ReadonlySet<URL>): boolean {
+  includesAllNodes(nodes: ReadonlySet<NodeUrl>): boolean {
     return nodes.size === this.#nodes.length;
   }
 
@@ -167,22 +202,20 @@ export class Transport {
   }
 
   /** The list only rotates, so this visits every node, whatever concurrent requests skip. */
-  #getNodeAfter(node: URL): URL {
+  #getNodeAfter(node: NodeUrl): NodeUrl {
     return this.#nodes[this.#nodes.indexOf(node) + 1] ?? this.getCurrentNode();
   }
 
-  #checkChain(node: URL, chainId: string | null): void {
-    if (chainId === null) return;
-    this.#chainId ??= chainId;
-    if (chainId !== this.#chainId)
+  #checkChain(node: NodeUrl, chainId: string | null): void {
+    if (chainId !== null && !this.acceptChainId(chainId))
       throw new MeterchainError(
         "wrong_chain",
-        `${node.href} is on chain ${chainId}, expected ${this.#chainId}`,
+        `${node.href} is on chain ${chainId}, expected ${String(this.#chainId)}`,
       );
   }
 
   /** Returns the node's answer, which may be an error. Throws if there is none, or if it is of another chain. */
-  async requestJson<T>(node: URL, request: ApiRequest): Promise<ApiResponse<T>> {
+  async requestJson<T>(node: NodeUrl, request: ApiRequest): Promise<ApiResponse<T>> {
     const minimumHeight = this.#minimumHeight;
     let freshness: Freshness | undefined;
     let body: T | ApiError;
@@ -212,22 +245,19 @@ export class Transport {
 
   /** Yields the response body. The timeout applies to each wait for data, not to the consumer's time. */
   async *streamText(
-    node: URL,
+    node: NodeUrl,
     { path, query = {}, body, waitMs = 0, signal }: ApiRequest,
     onHeaders?: (headers: Headers) => void,
   ): AsyncGenerator<string> {
     signal?.throwIfAborted();
-    const url = new URL(path, node);
-    for (const [name, value] of Object.entries(query)) {
-      if (value !== undefined && value !== null) url.searchParams.set(name, String(value));
-    }
+    const url = node.createRequestUrl(path, query);
     // Without a Content-Type of JSON, a browser sends no preflight request to another origin.
     const init = body === undefined ? {} : { method: "POST", body: formatJson(body) };
     const controller = new AbortController();
     const abortRequest = () => {
       controller.abort();
     };
-    const timeoutMs = waitMs + this.#responseTimeoutMs;
+    const timeoutMs = waitMs + this.responseTimeoutMs;
     const applyTimeout = <T>(operation: Promise<T>) => {
       const timer = setTimeout(abortRequest, timeoutMs);
       return operation.finally(() => {
@@ -237,7 +267,9 @@ export class Transport {
 
     signal?.addEventListener("abort", abortRequest);
     try {
-      const response = await applyTimeout(this.#fetch(url, { ...init, signal: controller.signal }));
+      const response = await applyTimeout(
+        this.#fetch(url, { ...init, headers: node.getHeaders(), signal: controller.signal }),
+      );
       this.#checkChain(node, response.headers.get("meterchain-chain-id"));
       onHeaders?.(response.headers);
       if (!response.ok || !response.body) throw await applyTimeout(readError(response));
@@ -251,6 +283,7 @@ export class Transport {
     } catch (cause) {
       signal?.throwIfAborted();
       if (cause instanceof MeterchainError) throw cause;
+      this.sockets.probeNode(node);
       const reason = controller.signal.aborted ? `no data for ${timeoutMs} ms` : String(cause);
       throw new MeterchainError("unreachable", `request to ${node.href} failed: ${reason}`, { cause });
     } finally {
@@ -282,7 +315,7 @@ function getBody<T>({ body }: ApiResponse<T>): T {
 }
 
 function findFreshnessError(
-  node: URL,
+  node: NodeUrl,
   { height, isStale, ageMs }: Freshness,
   minimumHeight: number,
 ): MeterchainError | undefined {
@@ -321,16 +354,4 @@ async function readError(response: Response): Promise<Error> {
   return body?.error?.code
     ? new ApiError(body.error as ErrorBody)
     : new Error(`HTTP status ${response.status}`);
-}
-
-function parseNodeUrl(url: string | URL): URL {
-  const text = String(url).trim().replace(/\/*$/, "/");
-  const absolute = text.includes("://") ? text : `http://${text}`;
-  if (!/^https?:/i.test(absolute) || text.startsWith("/") || !URL.canParse(absolute)) {
-    throw new MeterchainError(
-      "invalid_url",
-      `expected a node URL such as http://host:8480, got ${JSON.stringify(url)}`,
-    );
-  }
-  return new URL(absolute);
 }

@@ -31,7 +31,10 @@ function createError(code: string, retryable = false) {
 }
 
 const REFUSED = { status: "refused", ...createError("allowance_exceeded") };
-const EXECUTED = { status: "final", receipt: { outcome: "executed", height: 100, return_value: null } };
+const EXECUTED = {
+  status: "final",
+  receipt: { outcome: "executed", height: 100, inputs: [], return_value: null },
+};
 
 /** A node whose slot equals its height. */
 class ScriptedNode {
@@ -87,7 +90,7 @@ class ScriptedNode {
         ready: true,
         pending_bill_us: "0",
       },
-      ...{ versions, outcome: "executed", warnings: [], suggested_max_cpu_us: 100 },
+      ...{ versions, outcome: "executed", inputs: [], warnings: [], suggested_max_cpu_us: 100 },
       ...{ transactions: [], next_cursor: null, first_height: this.firstHeight },
     };
   }

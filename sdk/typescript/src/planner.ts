@@ -1,0 +1,228 @@
+/** Chooses the limit, the expiry and the fingerprint of a transaction, from earlier calls if it can and otherwise from a node. */
+
+import { computeFingerprint } from "./abi/fingerprint.js";
+import { parseValue } from "./abi/parse.js";
+import { type Abi, createStructType, getDeclaration } from "./abi/schema.js";
+import type { Client } from "./client.js";
+import { CpuProfile, hasDraw, hasExceededLimit, measureArguments } from "./cpu-limits.js";
+import { checkEncoding, type Deployment, type DeploymentCache } from "./deployments.js";
+import { AbiError, ApiError, ExecutionError, MeterchainError } from "./errors.js";
+import type { Action, ChainInfo, Json, NodeStatus, Receipt } from "./models.js";
+import { SlotClock } from "./slot-clock.js";
+import type { Transaction } from "./transaction.js";
+import { CURRENT, IMMUTABLE, type ReadOptions, type Transport } from "./transport.js";
+
+export const DEFAULT_LIFETIME_SECONDS = 60;
+/** With fewer slots than this before an upgrade, a transaction is signed after the upgrade. */
+const MIN_SLOTS_BEFORE_UPGRADE = 4;
+const FIRST_FINGERPRINT_PROTOCOL_VERSION = 2;
+/** Bounds the memory of a client that signs for many accounts. */
+const MAX_PROFILE_COUNT = 100_000;
+/** The refusals and rejections that an outdated estimate can cause. The action has not run. */
+const ESTIMATE_ERROR_CODES = ["allowance_exceeded", "invalid_max_cpu", "expiry_too_far", "abi_mismatch"];
+
+export interface SendOptions {
+  /** The largest bill to accept. By default the client chooses one that the action does not exceed. */
+  maxCpuUs?: number;
+  /** How long the transaction may wait for a block. The default is 60, and the chain's maximum 300. */
+  lifetimeSeconds?: number;
+  /** The account that pays, which must sponsor calls of the contract. */
+  sponsor?: string | undefined;
+}
+
+export interface Call extends SendOptions {
+  sender: string;
+  action: Action;
+}
+
+export interface Plan {
+  transaction: Transaction;
+  profile: CpuProfile | undefined;
+  /** Whether the limit is an estimate below the chain's maximum. */
+  mayNeedHigherLimit?: boolean;
+}
+
+export class Planner {
+  readonly #client: Client;
+  readonly #transport: Transport;
+  readonly #deployments: DeploymentCache;
+  readonly #clock = new SlotClock();
+  /** Each deployment has its own ABI object, so an upgrade discards the profiles. */
+  readonly #profiles = new WeakMap<Abi, Map<string, CpuProfile>>();
+  /** Only the fields that rarely change are read from this, and `protocol_version`, which never falls. */
+  #chain: ChainInfo | undefined;
+
+  constructor(client: Client, transport: Transport, deployments: DeploymentCache) {
+    this.#client = client;
+    this.#transport = transport;
+    this.#deployments = deployments;
+  }
+
+  async loadChain(options?: ReadOptions<ChainInfo>): Promise<ChainInfo> {
+    return (this.#chain = await this.#transport.requestAnyNode<ChainInfo>({ path: "v1/chain" }, options));
+  }
+
+  async getCachedChain(): Promise<ChainInfo> {
+    return this.#chain ?? this.loadChain(IMMUTABLE);
+  }
+
+  /** Plans `call` from a current node's state. Throws if the simulation fails, or if an upgrade has changed the action. */
+  async requestPlan(call: Call): Promise<Plan> {
+    const pendingLimit = this.#requestLimit(call);
+    // A changed ABI explains a failed simulation, so its error takes precedence.
+    pendingLimit.catch(() => undefined);
+    const [chain, deployment] = await Promise.all([
+      this.#loadSigningChain(call.action),
+      this.#checkDeployment(call.action),
+    ]);
+    const { limitUs, finalSlot, simulation } = await pendingLimit;
+    this.#clock.observeSlot(finalSlot, chain.parameters);
+    const profile = deployment && this.#getProfile(deployment.abi, call);
+    if (deployment && simulation)
+      profile?.recordSimulation(measureCall(deployment.abi, call.action), simulation);
+    return { transaction: createTransaction(call, chain, deployment, limitUs, finalSlot), profile };
+  }
+
+  /** Plans `call` without a request, or returns undefined. The fingerprint keeps an unnoticed upgrade from misreading it. */
+  estimatePlan(call: Call, pendingCount: number): Plan | undefined {
+    const { action, maxCpuUs } = call;
+    const chain = this.#chain;
+    const deployment = this.#deployments.getLatestDeployment(action.contract);
+    if (!action.isEncodedFromAbi || !chain || !acceptsFingerprints(chain) || !deployment) return undefined;
+    const finalSlot = this.#clock.estimateFinalSlot(chain.parameters);
+    if (finalSlot === undefined || deployment.lastSlot - finalSlot < MIN_SLOTS_BEFORE_UPGRADE)
+      return undefined;
+    try {
+      checkEncoding(deployment.abi, action);
+    } catch (error) {
+      // The contract may have been loaded after a later upgrade.
+      if (error instanceof AbiError) return undefined;
+      throw error;
+    }
+    const profile = this.#getProfile(deployment.abi, call);
+    const limitUs =
+      maxCpuUs ?? profile.estimateLimit(measureCall(deployment.abi, action), pendingCount, chain.parameters);
+    if (limitUs === undefined) return undefined;
+    const mayNeedHigherLimit = maxCpuUs === undefined && limitUs < chain.parameters.max_transaction_cpu_us;
+    return {
+      transaction: createTransaction(call, chain, deployment, limitUs, finalSlot),
+      profile,
+      mayNeedHigherLimit,
+    };
+  }
+
+  recordOutcome({ profile }: Plan, outcome: Receipt | MeterchainError): void {
+    const parameters = this.#chain?.parameters;
+    if (!parameters) return;
+    if (!(outcome instanceof MeterchainError)) {
+      this.#clock.observeSlot(outcome.slot, parameters);
+      profile?.recordReceipt(outcome);
+      return;
+    }
+    const refusal = findRefusal(outcome);
+    if (refusal?.code === "allowance_exceeded")
+      profile?.recordAllowance(Number(refusal.details.available_us));
+    // An epoch may have changed the parameters.
+    if (refusal?.code === "invalid_max_cpu") this.#chain = undefined;
+  }
+
+  #getProfile(abi: Abi, { sender, action, sponsor = "" }: Call): CpuProfile {
+    const profiles = this.#profiles.get(abi) ?? new Map<string, CpuProfile>();
+    const key = `${action.action} ${sender} ${sponsor}`;
+    const profile = profiles.get(key) ?? new CpuProfile();
+    if (profiles.size >= MAX_PROFILE_COUNT) profiles.clear();
+    this.#profiles.set(abi, profiles.set(key, profile));
+    return profile;
+  }
+
+  async #requestLimit({ sender, action, maxCpuUs, sponsor }: Call) {
+    if (maxCpuUs !== undefined) {
+      const status = await this.#transport.requestAnyNode<Json<NodeStatus>>({ path: "v1/status" }, CURRENT);
+      return { limitUs: maxCpuUs, finalSlot: status.final_slot };
+    }
+    const simulation = await this.#client.simulateAction(sender, action, { sponsor });
+    // The real draw differs from the simulated one, so a failure after it predicts nothing.
+    const dependsOnDraw = simulation.warnings.some((warning) => warning.code === "failure_after_draw");
+    if (simulation.outcome !== "executed" && !dependsOnDraw) throw new ExecutionError(simulation, false);
+    return { limitUs: simulation.suggested_max_cpu_us, finalSlot: simulation.slot - 1, simulation };
+  }
+
+  /** A version 1 chain is asked again for each call, because it can change its protocol while a page is open. */
+  async #loadSigningChain(action: Action): Promise<ChainInfo> {
+    const isUsable = !action.isEncodedFromAbi || (this.#chain && acceptsFingerprints(this.#chain));
+    return isUsable ? this.getCachedChain() : this.loadChain(CURRENT);
+  }
+
+  /** Checks `action` against the deployed ABI, after waiting for an upgrade that is imminent. */
+  async #checkDeployment(action: Action): Promise<Deployment | undefined> {
+    if (!action.isEncodedFromAbi) return undefined;
+    for (;;) {
+      const deployment = await this.#deployments.loadDeployment(action.contract, CURRENT);
+      if (deployment.lastSlot - deployment.slot >= MIN_SLOTS_BEFORE_UPGRADE) {
+        checkEncoding(deployment.abi, action);
+        return deployment;
+      }
+      await this.#client.getBlockSummary(deployment.height + 1);
+    }
+  }
+}
+
+/**
+ * Returns whether an estimated `plan` has caused `outcome`, and a replacement is safe: the transaction is
+ * decided, has written nothing and has drawn nothing.
+ */
+export function needsReplacement(
+  { mayNeedHigherLimit = false }: Plan,
+  outcome: Receipt | MeterchainError,
+): boolean {
+  if (outcome instanceof MeterchainError)
+    return ESTIMATE_ERROR_CODES.includes(findRefusal(outcome)?.code ?? "");
+  if (outcome.outcome === "rejected") return ESTIMATE_ERROR_CODES.includes(outcome.error_code ?? "");
+  return mayNeedHigherLimit && hasExceededLimit(outcome) && !hasDraw(outcome);
+}
+
+export function countSlots({ parameters }: ChainInfo, seconds: number): number {
+  return Math.ceil((seconds * 1e6) / parameters.slot_duration_us);
+}
+
+/** Returns the refusal that decided a transaction, at once or by lasting until its expiry. */
+function findRefusal(error: MeterchainError): ApiError | undefined {
+  const refusal = error.code === "expired" ? error.cause : error;
+  return refusal instanceof ApiError ? refusal : undefined;
+}
+
+function acceptsFingerprints(chain: ChainInfo): boolean {
+  return chain.protocol_version >= FIRST_FINGERPRINT_PROTOCOL_VERSION;
+}
+
+function measureCall(abi: Abi, { action, args }: Action) {
+  const type = createStructType(action, getDeclaration(abi, "actions", action).args);
+  return measureArguments(type, parseValue(type, args));
+}
+
+function createTransaction(
+  { sender, action, sponsor, lifetimeSeconds = DEFAULT_LIFETIME_SECONDS }: Call,
+  chain: ChainInfo,
+  deployment: Deployment | undefined,
+  limitUs: number,
+  finalSlot: number,
+): Transaction {
+  const slotCount = countSlots(chain, lifetimeSeconds);
+  const { max_lifetime_slots } = chain.parameters;
+  if (!(slotCount > 0 && slotCount <= max_lifetime_slots))
+    throw new RangeError(
+      `lifetimeSeconds ${lifetimeSeconds} is not between 1 and ${max_lifetime_slots} slots`,
+    );
+  const declaration = deployment && getDeclaration(deployment.abi, "actions", action.action);
+  return {
+    sender,
+    contract: action.contract,
+    action: action.action,
+    args: action.encodedArgs,
+    max_cpu_us: limitUs,
+    expiry_slot: Math.min(finalSlot + slotCount, deployment?.lastSlot ?? Infinity),
+    sponsor,
+    abi_fingerprint:
+      declaration && acceptsFingerprints(chain) ? computeFingerprint(declaration.args) : undefined,
+  };
+}

@@ -1,0 +1,144 @@
+/** Keeps one WebSocket to any node, and tells the client when to use HTTP instead. */
+
+import type { NodeUrl } from "./node-url.js";
+import { NodeSocket, type WebSocketConstructor } from "./socket.js";
+import type { ClientOptions, Transport } from "./transport.js";
+
+/** As a fraction of the response timeout: how long a handshake runs before the next node gets one too. */
+const HANDSHAKE_DELAY_RATIO = 0.75;
+/** As a multiple of the response timeout. It allows for a node that thousands of players reconnect to. */
+const HANDSHAKE_TIMEOUT_RATIO = 5;
+/** After this many failures in a row, the client waits before it connects again. */
+const MAX_IMMEDIATE_FAILURE_COUNT = 2;
+const MAX_TIMEOUT_FACTOR = 4;
+const MIN_RETRY_DELAY_MS = 250;
+const MAX_RETRY_DELAY_MS = 30_000;
+/** An open WebSocket keeps a Node.js process from exiting. */
+const DEFAULT_PROCESS_IDLE_TIMEOUT_MS = 2_000;
+
+export class SocketConnector {
+  readonly #transport: Transport;
+  readonly #WebSocket: WebSocketConstructor | null | undefined;
+  readonly #idleTimeoutMs: number;
+  #socket: NodeSocket | undefined;
+  #connecting: Promise<void> | undefined;
+  /** The failed connections and rounds of handshakes since the latest result or block. */
+  #failureCount = 0;
+  #hasRoundFailed = false;
+  #retryTime = 0;
+
+  constructor(transport: Transport, options: ClientOptions) {
+    this.#transport = transport;
+    // A replaced `fetch` may add what a proxy requires, which a WebSocket would lack.
+    const defaultConstructor = options.fetch
+      ? undefined
+      : (globalThis as { WebSocket?: WebSocketConstructor }).WebSocket;
+    this.#WebSocket = options.WebSocket === undefined ? defaultConstructor : options.WebSocket;
+    this.#idleTimeoutMs =
+      options.idleTimeoutMs ?? (typeof document === "undefined" ? DEFAULT_PROCESS_IDLE_TIMEOUT_MS : Infinity);
+  }
+
+  /** Returns an open connection, or undefined for HTTP. Once every node has refused, nothing waits for a handshake. */
+  async getSocket(): Promise<NodeSocket | undefined> {
+    if (!this.pollSocket() && !this.#hasRoundFailed) await this.#connecting;
+    return this.#socket;
+  }
+
+  /** Returns the open connection. Without one, it starts to connect if that is due. */
+  pollSocket(): NodeSocket | undefined {
+    if (!this.#socket && this.#WebSocket && performance.now() >= this.#retryTime)
+      this.#connecting ??= this.#connectAnyNode(this.#WebSocket).finally(
+        () => (this.#connecting = undefined),
+      );
+    return this.#socket;
+  }
+
+  /** Checks the connection after an HTTP request to `node` has failed. */
+  probeNode(node: NodeUrl): void {
+    if (this.#socket?.node === node) this.#socket.probeNode();
+  }
+
+  /** Starts a handshake with one node after another. The first that completes is kept, however late. */
+  async #connectAnyNode(WebSocket: WebSocketConstructor): Promise<void> {
+    const transport = this.#transport;
+    const nodes = transport.listNodes();
+    // The players of a failed node spread over the others. That node is the last in the list.
+    if (this.#failureCount > 0)
+      nodes.unshift(...nodes.splice(Math.floor(Math.random() * (nodes.length - 1)), 1));
+    const candidates = new Set<NodeSocket>();
+    for (const node of nodes) {
+      const candidate = this.#openSocket(WebSocket, node);
+      if (!candidate) continue;
+      candidates.add(candidate);
+      const handshakes = [...candidates].map((socket) => this.#awaitHandshake(socket, candidates));
+      await raceTimeout(Promise.race(handshakes), transport.responseTimeoutMs * HANDSHAKE_DELAY_RATIO);
+      if (this.#socket) return;
+    }
+    this.#hasRoundFailed = true;
+    this.#recordFailure();
+  }
+
+  #openSocket(WebSocket: WebSocketConstructor, node: NodeUrl): NodeSocket | undefined {
+    const transport = this.#transport;
+    const query = { chain_id: transport.getChainId(), min_height: transport.getMinimumHeight() };
+    let webSocket;
+    try {
+      webSocket = new WebSocket(node.createSocketUrl("v1/socket", query));
+    } catch {
+      // The page's policy or the runtime forbids this URL.
+      return undefined;
+    }
+    const socket: NodeSocket = new NodeSocket(node, webSocket, {
+      // A slow link or a slow chain gets more time after each failure.
+      getResponseTimeoutMs: () =>
+        transport.responseTimeoutMs * Math.min(MAX_TIMEOUT_FACTOR, this.#failureCount + 1),
+      idleTimeoutMs: this.#idleTimeoutMs,
+      onProgress: () => (this.#failureCount = 0),
+      onClose: (error) => {
+        if (this.#socket !== socket) return;
+        this.#socket = undefined;
+        if (!error) return;
+        transport.selectNode(node);
+        transport.skipNode(node);
+        this.#recordFailure();
+      },
+    });
+    void raceTimeout(socket.opening, transport.responseTimeoutMs * HANDSHAKE_TIMEOUT_RATIO).then(
+      (chainId) => {
+        if (chainId === undefined) socket.close();
+      },
+    );
+    return socket;
+  }
+
+  /** Adopts `socket` if it is the first to open, and then closes the other `candidates`. */
+  async #awaitHandshake(socket: NodeSocket, candidates: Set<NodeSocket>): Promise<void> {
+    const chainId = await socket.opening;
+    if (!candidates.delete(socket)) return;
+    if (chainId === undefined || socket.isClosed || this.#socket || !this.#transport.acceptChainId(chainId)) {
+      socket.close();
+      return;
+    }
+    this.#socket = socket;
+    this.#hasRoundFailed = false;
+    this.#transport.selectNode(socket.node);
+    for (const other of candidates) other.close();
+  }
+
+  #recordFailure(): void {
+    if (++this.#failureCount <= MAX_IMMEDIATE_FAILURE_COUNT && !this.#hasRoundFailed) return;
+    const delayMs = Math.min(MAX_RETRY_DELAY_MS, MIN_RETRY_DELAY_MS * 2 ** this.#failureCount);
+    this.#retryTime = performance.now() + delayMs * (0.5 + Math.random() / 2);
+  }
+}
+
+/** Returns the value of `operation`, or undefined after `timeoutMs`. */
+function raceTimeout<T>(operation: Promise<T>, timeoutMs: number): Promise<T | undefined> {
+  return new Promise((resolve) => {
+    const timer = setTimeout(() => resolve(undefined), timeoutMs);
+    void operation.then((value) => {
+      clearTimeout(timer);
+      resolve(value);
+    });
+  });
+}

@@ -1,0 +1,291 @@
+/** One WebSocket connection to one node; see `docs/websocket.md`. */
+
+import { ApiError, MeterchainError } from "./errors.js";
+import type { BlockSummary, ErrorBody, NodeResult } from "./models.js";
+import type { NodeUrl, QueryParameters } from "./node-url.js";
+
+/** These three are fractions of the response timeout. A result or a block normally arrives within the first. */
+const PROBE_DELAY_RATIO = 0.6;
+const PROBE_TIMEOUT_RATIO = 0.25;
+const MAX_BLOCK_AGE_RATIO = 0.9;
+/** For a connection that expects no message. Tens of thousands of them probe one node. */
+const IDLE_PROBE_DELAY_MS = 15_000;
+/** A `WebSocket` cannot stop reading, so a subscription with this many unread blocks is ended and resumed later. */
+const MAX_QUEUED_BLOCK_COUNT = 256;
+
+/** The part of the standard `WebSocket` that the client uses. The package `ws` has it too. */
+export interface WebSocketLike {
+  addEventListener(type: "message" | "close" | "error", listener: (event: object) => void): void;
+  send(data: string | Uint8Array<ArrayBuffer>): void;
+  close(): void;
+}
+
+export type WebSocketConstructor = new (url: string) => WebSocketLike;
+
+interface Position {
+  subscription: number;
+  next_height: number;
+}
+
+type ServerMessage =
+  | { type: "status"; chain_id: string; height: number; age_ms: number; subscriptions: Position[] }
+  | ({ type: "result"; id: string | null } & NodeResult)
+  | ({ type: "subscribed" } & Position)
+  | { type: "block"; subscription: number; block: BlockSummary }
+  | { type: "unsubscribed"; subscription: number; error?: ErrorBody }
+  | { type: "closing"; error: ErrorBody };
+
+/** A block, or the height below which the subscription has no further block. */
+export type SubscriptionItem = BlockSummary | { next_height: number };
+
+interface Subscription {
+  items: SubscriptionItem[];
+  expectsEveryBlock: boolean;
+  hasEnded: boolean;
+  error?: MeterchainError | undefined;
+  wakeReader?: () => void;
+}
+
+export interface SocketOptions {
+  getResponseTimeoutMs: () => number;
+  /** How long the connection stays open without a transaction or a subscription. */
+  idleTimeoutMs: number;
+  /** Called for each result and block. */
+  onProgress: () => void;
+  /** Called once. `error` is undefined if the client has no use for the connection. */
+  onClose: (error: MeterchainError | undefined) => void;
+}
+
+export class NodeSocket {
+  readonly node: NodeUrl;
+  /** Resolves to the node's chain id, or to undefined if the handshake fails. */
+  readonly opening: Promise<string | undefined>;
+  readonly #socket: WebSocketLike;
+  readonly #options: SocketOptions;
+  readonly #resultListeners = new Set<{ id: string; notify: (result?: NodeResult) => void }>();
+  readonly #subscriptions = new Map<number, Subscription>();
+  readonly #startTime = performance.now();
+  #resolveOpening: (chainId: string | undefined) => void = () => undefined;
+  /** An upper bound of the link's round trip. */
+  #handshakeMs: number | undefined;
+  #minimumHeight = 0;
+  #subscriptionCount = 0;
+  #closeError: MeterchainError | undefined;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+  #probeTime = Infinity;
+  #isProbing = false;
+
+  constructor(node: NodeUrl, socket: WebSocketLike, options: SocketOptions) {
+    this.node = node;
+    this.#socket = socket;
+    this.#options = options;
+    this.opening = new Promise((resolve) => (this.#resolveOpening = resolve));
+    socket.addEventListener("message", (event) => {
+      this.#receiveMessage(String((event as { data: unknown }).data));
+    });
+    // An error event can name the URL with its credentials, so it is not passed on.
+    for (const type of ["close", "error"] as const)
+      socket.addEventListener(type, () => this.#fail("the connection has closed"));
+  }
+
+  get isClosed(): boolean {
+    return this.#closeError !== undefined;
+  }
+
+  /** Sends a transaction. Returns its result, or undefined after `timeoutMs`. Throws if the connection fails. */
+  async submitTransaction(
+    id: string,
+    bytes: Uint8Array,
+    minimumHeight: number,
+    timeoutMs: number,
+  ): Promise<NodeResult | undefined> {
+    this.#checkOpen();
+    if (minimumHeight > this.#minimumHeight)
+      this.#sendJson({ type: "set_min_height", height: minimumHeight });
+    this.#minimumHeight = Math.max(this.#minimumHeight, minimumHeight);
+    const result = await new Promise<NodeResult | undefined>((resolve) => {
+      const notify = (result?: NodeResult) => {
+        clearTimeout(timer);
+        this.#resultListeners.delete(listener);
+        resolve(result);
+      };
+      const listener = { id, notify };
+      const timer = setTimeout(notify, timeoutMs);
+      this.#resultListeners.add(listener);
+      this.#socket.send(new Uint8Array(bytes));
+      this.#advanceProbe();
+    });
+    if (result?.status === "final" || this.#resultListeners.size === 0) this.#restartTimer();
+    if (!result) this.#checkOpen();
+    return result;
+  }
+
+  /** Yields the items of one subscription. It ends after `to_height`, and if the consumer falls far behind. */
+  async *subscribe(
+    request: QueryParameters,
+    signal: AbortSignal | undefined,
+  ): AsyncGenerator<SubscriptionItem> {
+    this.#checkOpen();
+    const number = ++this.#subscriptionCount;
+    const subscription: Subscription = { items: [], expectsEveryBlock: !request.skip_empty, hasEnded: false };
+    const handleAbort = () => this.#endSubscription(number, { notifiesNode: true });
+    this.#subscriptions.set(number, subscription);
+    signal?.addEventListener("abort", handleAbort);
+    try {
+      this.#sendJson({ ...request, type: "subscribe", subscription: number });
+      this.#advanceProbe();
+      for (;;) {
+        signal?.throwIfAborted();
+        const item = subscription.items.shift();
+        if (item) yield item;
+        else if (subscription.error) throw subscription.error;
+        else if (subscription.hasEnded) return;
+        else await new Promise<void>((resolve) => (subscription.wakeReader = resolve));
+      }
+    } finally {
+      signal?.removeEventListener("abort", handleAbort);
+      handleAbort();
+    }
+  }
+
+  /** Closes the connection unless the node answers promptly and follows the chain. */
+  probeNode(): void {
+    if (this.#isProbing || this.isClosed) return;
+    this.#isProbing = true;
+    this.#sendJson({ type: "get_status" });
+    const timeoutMs = this.#getTimeoutMs(PROBE_TIMEOUT_RATIO) + (this.#handshakeMs ?? 0);
+    this.#setTimer(timeoutMs, () => this.#fail(`no answer for ${Math.round(timeoutMs)} ms`));
+  }
+
+  /** `error` is that of the node, if it has failed. */
+  close(error?: MeterchainError): void {
+    if (this.#closeError) return;
+    this.#closeError =
+      error ?? new MeterchainError("unreachable", `the connection to ${this.node.href} was closed`);
+    clearTimeout(this.#timer);
+    this.#socket.close();
+    this.#resolveOpening(undefined);
+    this.#options.onClose(error);
+    for (const { notify } of this.#resultListeners) notify();
+    for (const number of this.#subscriptions.keys())
+      this.#endSubscription(number, { error: this.#closeError });
+  }
+
+  #receiveMessage(text: string): void {
+    if (this.isClosed) return;
+    let message: ServerMessage;
+    try {
+      message = JSON.parse(text) as ServerMessage;
+    } catch {
+      this.#fail("a message is not JSON");
+      return;
+    }
+    // Any message proves that the node answers, but a refusal does not prove that it follows the chain.
+    const wasProbing = this.#isProbing;
+    this.#isProbing = false;
+    if (wasProbing || message.type === "status" || message.type === "block") this.#restartTimer();
+    if (message.type === "status") this.#receiveStatus(message);
+    else if (message.type === "result") {
+      if (message.status === "final" && "receipt" in message) this.#recordProgress(message.receipt.height);
+      for (const { id, notify } of this.#resultListeners) if (id === message.id) notify(message);
+    } else if (message.type === "block") {
+      this.#recordProgress(message.block.height);
+      this.#queueItem(message.subscription, message.block);
+    } else if (message.type === "unsubscribed") {
+      // Without an error, the node has sent the last block of the range.
+      if (!message.error) this.#queueItem(message.subscription, { next_height: Number.MAX_SAFE_INTEGER });
+      this.#endSubscription(message.subscription, { error: message.error && new ApiError(message.error) });
+    } else if (message.type === "closing") {
+      // The node may have admitted a transaction before, so its reason is only the cause.
+      this.#fail(message.error.message, new ApiError(message.error));
+    }
+  }
+
+  #receiveStatus({ chain_id, height, age_ms, subscriptions }: ServerMessage & { type: "status" }): void {
+    this.#minimumHeight = Math.max(this.#minimumHeight, height);
+    for (const { subscription, next_height } of subscriptions) this.#queueItem(subscription, { next_height });
+    if (this.#handshakeMs === undefined) {
+      this.#handshakeMs = performance.now() - this.#startTime;
+      this.#resolveOpening(chain_id);
+    } else if (this.#expectsMessage()) {
+      // A node that is cut off still answers, but its latest block gets older.
+      const remainingMs = this.#getTimeoutMs(MAX_BLOCK_AGE_RATIO) - age_ms;
+      if (remainingMs <= 0) this.#fail(`its latest block is ${age_ms} ms old`);
+      else this.#advanceProbe(remainingMs);
+    }
+  }
+
+  #recordProgress(height: number): void {
+    this.#minimumHeight = Math.max(this.#minimumHeight, height);
+    this.#options.onProgress();
+  }
+
+  #queueItem(number: number, item: SubscriptionItem): void {
+    const subscription = this.#subscriptions.get(number);
+    if (!subscription) return;
+    if (subscription.items.push(item) >= MAX_QUEUED_BLOCK_COUNT)
+      this.#endSubscription(number, { notifiesNode: true });
+    subscription.wakeReader?.();
+  }
+
+  #endSubscription(
+    number: number,
+    { error, notifiesNode = false }: { error?: MeterchainError | undefined; notifiesNode?: boolean },
+  ): void {
+    const subscription = this.#subscriptions.get(number);
+    if (!subscription) return;
+    this.#subscriptions.delete(number);
+    if (notifiesNode) this.#sendJson({ type: "unsubscribe", subscription: number });
+    Object.assign(subscription, { hasEnded: true, error }).wakeReader?.();
+    this.#restartTimer();
+  }
+
+  #expectsMessage(): boolean {
+    return (
+      this.#resultListeners.size > 0 ||
+      [...this.#subscriptions.values()].some((subscription) => subscription.expectsEveryBlock)
+    );
+  }
+
+  /** Schedules the next probe, or the end of a connection that is not in use. */
+  #restartTimer(): void {
+    if (this.#isProbing || this.isClosed) return;
+    if (this.#expectsMessage()) this.#scheduleProbe(this.#getTimeoutMs(PROBE_DELAY_RATIO));
+    else if (this.#subscriptions.size > 0) this.#scheduleProbe(IDLE_PROBE_DELAY_MS);
+    else this.#setTimer(this.#options.idleTimeoutMs, () => this.close());
+  }
+
+  /** Schedules a probe after `delayMs`, unless an earlier one is scheduled. */
+  #advanceProbe(delayMs = this.#getTimeoutMs(PROBE_DELAY_RATIO)): void {
+    if (!this.#isProbing && performance.now() + delayMs < this.#probeTime) this.#scheduleProbe(delayMs);
+  }
+
+  #scheduleProbe(delayMs: number): void {
+    this.#setTimer(delayMs, () => this.probeNode());
+    this.#probeTime = performance.now() + delayMs;
+  }
+
+  #setTimer(delayMs: number, callback: () => void): void {
+    clearTimeout(this.#timer);
+    this.#probeTime = Infinity;
+    if (delayMs < Infinity) this.#timer = setTimeout(callback, delayMs);
+  }
+
+  #getTimeoutMs(ratio: number): number {
+    return this.#options.getResponseTimeoutMs() * ratio;
+  }
+
+  #sendJson(message: object): void {
+    this.#socket.send(JSON.stringify(message));
+  }
+
+  #checkOpen(): void {
+    if (this.#closeError) throw this.#closeError;
+  }
+
+  #fail(reason: string, cause?: ApiError): void {
+    this.close(
+      new MeterchainError("unreachable", `connection to ${this.node.href} failed: ${reason}`, { cause }),
+    );
+  }
+}
