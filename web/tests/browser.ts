@@ -18,6 +18,10 @@ import { REPOSITORY } from "../../sdk/typescript/tests/devnet.js";
 /** Resolves to loopback, but unlike `localhost` is not a secure context. */
 const INSECURE_HOST = "arcade.test";
 
+/** Firefox reports these as page errors: the inline style that Playwright adds for a screenshot, and a failed WebSocket. */
+const FIREFOX_NOTICES =
+  /\(style-src-elem\)|(connection to the server at|The connection to) ws:\/\/arcade\.test:/;
+
 export const TIME_ZONE = "Pacific/Auckland";
 export const BROWSER_NAMES = ["chromium", "firefox"] as const;
 export const PHONE_VIEWPORT = { width: 390, height: 700 };
@@ -67,8 +71,7 @@ export async function openTab(context: BrowserContext, url: string): Promise<Pag
   const page = await context.newPage();
   page.setDefaultTimeout(60_000);
   const problems: string[] = [];
-  // Firefox reports the inline style that Playwright adds for a screenshot as an error.
-  page.on("pageerror", (error) => String(error).includes("(style-src-elem)") || problems.push(String(error)));
+  page.on("pageerror", (error) => FIREFOX_NOTICES.test(String(error)) || problems.push(String(error)));
   page.on(
     "console",
     (message) => message.text().includes("Content Security Policy") && problems.push(message.text()),
@@ -117,7 +120,7 @@ export async function submitSearch(page: Page, text: string): Promise<void> {
 }
 
 export async function signIn(page: Page, account: string): Promise<void> {
-  await page.getByLabel("Account").fill(account);
+  await page.getByLabel("Account", { exact: true }).fill(account);
   await clickButton(page, "Start session");
 }
 

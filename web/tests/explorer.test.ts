@@ -10,10 +10,12 @@ import { deployEchoContract } from "../../sdk/typescript/tests/echo-contract.js"
 import {
   clickButton,
   expectText,
+  getButton,
   getField,
   getRows,
   launchBrowser,
   openPage,
+  PHONE_VIEWPORT,
   saveScreenshot,
   submitSearch,
 } from "./browser.js";
@@ -153,6 +155,98 @@ test("a sponsored bill above the fuel band is explained by its resource charge",
   await saveScreenshot(page, "transaction-sponsored");
   await submitSearch(page, "player4");
   await expectText(getRows(page, "History")).toContain("µs to echo");
+});
+
+test("a ban, a pause, a role, a sponsorship and a player's window with the sponsor are shown", async () => {
+  await devnet.runCommand("account create guest --allowance-us 0");
+  await devnet.runCommand("account sponsor arcade --player-allowance-us 6000");
+  await devnet.runCommand("account set-role player9 --ban --create-accounts 700 --actions-per-day 50");
+  const arcade = await client.loadContract("arcade");
+  const { receipt } = await arcade.callAction(
+    await client.getDevnetSigner("guest"),
+    "roll",
+    {},
+    { sponsor: "arcade" },
+  );
+  const page = await openPage(browser, `${devnet.getUrl()}/explorer#/accounts/guest`, PHONE_VIEWPORT);
+  const window = getRows(page, "Sponsored usage");
+  await expectText(window).toMatch(
+    new RegExp(`^arcade arcade 6,000 µs ${receipt.charged_us} µs .* is available now`),
+  );
+  await page.getByLabel("A limit of").fill("6000");
+  await expectText(window).toContain("is available from");
+  await devnet.runCommand("account ban guest --sender player9");
+  await expectText(page.getByRole("alert")).toContain("This account is banned");
+  await expectText(page.locator("output")).toContain("cannot be used while the account is banned");
+  expect(await page.evaluate(() => document.documentElement.scrollWidth)).toBe(PHONE_VIEWPORT.width);
+  await saveScreenshot(page, "account-banned");
+
+  await submitSearch(page, "player9");
+  await expectText(getField(page, "Rights")).toBe(
+    "Create accounts with an allowance of up to 700 µs Ban and unban accounts",
+  );
+  await expectText(getField(page, "Uses left")).toBe("49 of 50 a day");
+  await submitSearch(page, "arcade");
+  await expectText(getField(page, "For each player")).toBe("6,000 µs a day");
+  await page.getByRole("link", { name: "Show its contract" }).click();
+  await devnet.runCommand("contract pause arcade");
+  await expectText(page.getByRole("alert")).toContain("This contract is paused");
+  await devnet.runCommand("contract resume arcade");
+  await page.getByRole("alert").waitFor({ state: "detached" });
+});
+
+test("filters and the search take an action and an id as the columns show them", async () => {
+  const arcade = await client.loadContract("arcade");
+  const player = await client.getDevnetSigner("player10");
+  const { receipt } = await arcade.callAction(player, "open_pack", { count: 1 });
+  await arcade.callAction(player, "roll", {});
+  const page = await openPage(browser, `${devnet.getUrl()}/explorer#/accounts/player10`);
+  const rows = getRows(page, "History");
+  for (const label of ["Contract", "Action"]) {
+    await page.getByLabel("Contract", { exact: true }).fill("");
+    await expect.poll(() => rows.count()).toBe(2);
+    await page.getByLabel(label, { exact: true }).fill("arcade.open_pack");
+    await expect.poll(() => rows.allInnerTexts()).toEqual([expect.stringContaining("arcade.open_pack")]);
+  }
+  const shortId = await rows.getByRole("link").first().innerText();
+  const otherPage = await openPage(browser, devnet.getUrl());
+  for (const [searchedPage, text] of [
+    [otherPage, shortId.replace("…", "...")],
+    [page, receipt.id.slice(-12)],
+  ] as const) {
+    await submitSearch(searchedPage, text);
+    await expectText(getField(searchedPage, "Id")).toBe(receipt.id);
+  }
+});
+
+test("a filter skips the node's empty pages", async () => {
+  await devnet.runCommand("account create busy --allowance-us 100000000");
+  const arcade = await client.loadContract("arcade");
+  const player = await client.getDevnetSigner("busy");
+  await arcade.callAction(player, "open_pack", { count: 1 });
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  await arcade.callAction(player, "roll", {});
+  const { next_cursor } = await client.getAccountHistory("busy", { limit: 1 });
+  proxy.replacement = { path: /history(?!.*cursor=)/, fields: { transactions: [], next_cursor } };
+  const page = await openPage(browser, `${proxy.url}/explorer#/accounts/busy?action=open_pack`);
+  await expectText(getRows(page, "History")).toContain("arcade.open_pack");
+  expect(await getButton(page, "Next").count()).toBe(0);
+});
+
+test("a table, a filtered history and its totals refresh after a partition", async () => {
+  const url = `${devnet.getUrl(0)}/explorer#`;
+  const tablePage = await openPage(browser, `${url}/contracts/arcade?table=items&prefix=player11`);
+  const historyPage = await openPage(browser, `${url}/accounts/player11?action=open_pack`);
+  await clickButton(historyPage, "Add up the matching transactions");
+  await expectText(historyPage.getByRole("region", { name: "Totals" })).toContain("None.");
+  await devnet.controlNodes("partition p0");
+  const arcade = await client.loadContract("arcade");
+  await arcade.callAction(await client.getDevnetSigner("player11"), "open_pack", { count: 3 });
+  await historyPage.getByText("Stale since").waitFor();
+  await devnet.controlNodes("heal");
+  await expect.poll(() => getRows(tablePage, "Tables").count()).toBe(3);
+  for (const title of ["History", "Totals"])
+    await expectText(getRows(historyPage, title)).toContain("arcade.open_pack");
 });
 
 test("a contract's rows are paged", async () => {

@@ -184,6 +184,26 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
     await getField(page, "Coins").waitFor();
   });
 
+  test("a pause and a ban are explained for as long as they last", async () => {
+    const { account, page } = await startGame();
+    await clickButton(page, "Open a pack");
+    for (const [command, undoCommand, message] of [
+      ["contract pause arcade", "contract resume arcade", "have paused the game"],
+      [`account ban ${account}`, `account unban ${account}`, "This account is banned"],
+    ] as const) {
+      await getButton(page, "Open a pack").click({ trial: true });
+      await devnet.runCommand(command);
+      // The click is refused, unless the page has already disabled the button.
+      await getButton(page, "Open a pack").dispatchEvent("click");
+      await expectText(page.getByRole("alert")).toContain(message);
+      expect(await getButton(page, "Open a pack").isEnabled()).toBe(false);
+      await saveScreenshot(page, `game-${command.split(" ")[1] ?? ""}-${browserName}`);
+      await devnet.runCommand(undoCommand);
+      await page.getByRole("alert").waitFor({ state: "detached" });
+    }
+    await expectText(getField(page, "Items")).toBe("5");
+  });
+
   test("a player is warned before a chest expires, and told when it or the session has", async () => {
     const { account, proxy, page } = await startGame();
     await clickButton(page, "Buy a chest");

@@ -1,5 +1,7 @@
 /** `meterchain account serve-sign-up`, and the game's sign-up through it. */
 
+import { readFile } from "node:fs/promises";
+
 import { Client, SecretKey } from "@meterchain/client";
 import type { Browser } from "playwright-core";
 import { beforeAll, expect, test } from "vitest";
@@ -66,9 +68,9 @@ test("a new player signs up in one click, plays, and returns to the same account
   await clickButton(page, "End session");
   await expect.poll(async () => (await client.getAccount(name)).keys).toHaveLength(1);
   await page.reload();
-  const keyUrl = await page.getByRole("link", { name: "Save the key" }).getAttribute("href");
+  const [download] = await Promise.all([page.waitForEvent("download"), clickButton(page, "Save the key")]);
   expect((await client.getAccount(name)).keys).toMatchObject([
-    { public_key: SecretKey.fromHex(keyUrl?.split(",")[1] ?? "").publicKey },
+    { public_key: SecretKey.fromHex(await readFile(await download.path(), "utf8")).publicKey },
   ]);
   await saveScreenshot(page, "game-sign-up");
   await clickButton(page, `Continue as ${name}`);
@@ -78,8 +80,7 @@ test("a new player signs up in one click, plays, and returns to the same account
   page.once("dialog", (dialog) => void dialog.accept());
   await clickButton(page, "Remove the key");
   await getButton(page, SIGN_UP_LABEL).waitFor();
-  // The transaction that removes the session key stays stored until it is final.
-  await expect.poll(() => page.evaluate(() => localStorage.length)).toBe(0);
+  expect(await page.evaluate(() => localStorage.length)).toBe(0);
 });
 
 test("a retry after a lost response and a reload creates no second account", async () => {

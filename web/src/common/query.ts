@@ -1,35 +1,54 @@
 import { useEffect, useState } from "preact/hooks";
 
 const RETRY_DELAY_MS = 1_000;
+const RELOAD_EVENT = "queryreload";
 
 export interface Query<T> {
   data?: T;
   error?: unknown;
 }
 
+/** Runs every query of the page again, including those that do not refresh by themselves. */
+export function reloadQueries(): void {
+  dispatchEvent(new Event(RELOAD_EVENT));
+}
+
 /**
- * Runs `load` whenever it changes, and `refreshMs` after each result. A failure is retried, and
- * the previous data stays available until the next success.
+ * Runs `load` whenever it changes, after `reloadQueries`, and `refreshMs` after each result. A failure is
+ * retried, and the previous data stays available until the next success. `load` gets a signal that
+ * aborts once its result is no longer needed.
  */
-export function useQuery<T>(load: () => Promise<T>, refreshMs?: number): Query<T> {
+export function useQuery<T>(
+  load: (signal: AbortSignal) => Promise<T>,
+  refreshMs?: number | ((data: T) => number),
+): Query<T> {
   const [query, setQuery] = useState<Query<T>>({});
   useEffect(() => {
-    let isActive = true;
+    let controller = new AbortController();
     let timer: number | undefined;
-    async function refreshQuery() {
-      const result = await load().then(
-        (data) => ({ data }),
-        (error: unknown) => ({ error }),
-      );
-      if (!isActive) return;
-      setQuery(({ data }) => ({ data, ...result }));
-      const delayMs = "error" in result ? RETRY_DELAY_MS : refreshMs;
-      if (delayMs) timer = window.setTimeout(() => void refreshQuery(), delayMs);
-    }
-    void refreshQuery();
-    return () => {
-      isActive = false;
+    function stopQuery() {
+      controller.abort();
       clearTimeout(timer);
+    }
+    function startQuery() {
+      stopQuery();
+      controller = new AbortController();
+      const { signal } = controller;
+      function finishQuery(result: Query<T>, delayMs: number | undefined) {
+        if (signal.aborted) return;
+        setQuery(({ data }) => ({ data, ...result }));
+        if (delayMs) timer = window.setTimeout(startQuery, delayMs);
+      }
+      load(signal).then(
+        (data) => finishQuery({ data }, typeof refreshMs === "function" ? refreshMs(data) : refreshMs),
+        (error: unknown) => finishQuery({ error }, RETRY_DELAY_MS),
+      );
+    }
+    startQuery();
+    addEventListener(RELOAD_EVENT, startQuery);
+    return () => {
+      removeEventListener(RELOAD_EVENT, startQuery);
+      stopQuery();
     };
   }, [load, refreshMs]);
   return query;

@@ -1,4 +1,4 @@
-import type { ActionTotal, HistoryEntry, HistoryFilter } from "@meterchain/client";
+import { type ActionTotal, type HistoryEntry, type HistoryFilter, MeterchainError } from "@meterchain/client";
 import { useCallback, useMemo } from "preact/hooks";
 
 import { client } from "../common/client.js";
@@ -50,14 +50,46 @@ function parseTime(label: string, text: string): Date | undefined {
   return time;
 }
 
-function parseFilter(texts: string[]): HistoryFilter {
-  const [contract, action, from = "", to = ""] = texts.map((text) => text.trim().toLowerCase());
+async function isContract(name: string): Promise<boolean> {
+  try {
+    return Boolean(await client.getContractInfo(name));
+  } catch (error) {
+    if (error instanceof MeterchainError && ["unknown_contract", "abi_mismatch"].includes(error.code))
+      return false;
+    throw error;
+  }
+}
+
+/** Either field also takes `contract.action`, as the column shows it. Only a contract's name can have a dot. */
+async function parseFilter(texts: string[]): Promise<HistoryFilter> {
+  const [contract = "", action = "", from = "", to = ""] = texts.map((text) => text.trim().toLowerCase());
+  const isQualified = action.includes(".") || (contract.includes(".") && !(await isContract(contract)));
+  const qualifiedName = isQualified ? /^(.*)\.(.*)$/.exec(action.includes(".") ? action : contract) : null;
+  const [contractName, actionName] = qualifiedName?.slice(1) ?? [contract, action];
   return {
-    contract: contract === "" ? undefined : contract,
-    action: action === "" ? undefined : action,
+    contract: contractName === "" ? undefined : contractName,
+    action: actionName === "" ? undefined : actionName,
     from: parseTime("From", from),
     to: parseTime("Before", to),
   };
+}
+
+/** Follows the cursors until it has `limit` transactions, because a node's page can be short or empty. */
+async function searchHistory(
+  name: string,
+  filter: HistoryFilter,
+  limit: number,
+  firstCursor: string | undefined,
+  signal: AbortSignal,
+) {
+  const rows: HistoryEntry[] = [];
+  for (let cursor = firstCursor; ;) {
+    signal.throwIfAborted();
+    const page = await client.getAccountHistory(name, { ...filter, limit: limit - rows.length, cursor });
+    rows.push(...page.transactions);
+    cursor = page.next_cursor ?? undefined;
+    if (cursor === undefined || rows.length >= limit) return { rows, cursor, firstHeight: page.first_height };
+  }
 }
 
 function renderHistoryStart(firstHeight: number) {
@@ -76,13 +108,14 @@ export function AccountHistory({ name }: { name: string }) {
   const filterKey = JSON.stringify(FILTER_NAMES.map((filterName) => parameters.get(filterName) ?? ""));
   const texts = useMemo(() => JSON.parse(filterKey) as string[], [filterKey]);
   const loadPage = useCallback(
-    async (cursor?: string) => {
-      const page = await client.getAccountHistory(name, { ...parseFilter(texts), limit: PAGE_SIZE, cursor });
-      const note =
-        page.next_cursor === null
-          ? renderHistoryStart(page.first_height)
-          : page.transactions.length < PAGE_SIZE && <p class="note">Next searches earlier blocks.</p>;
-      return { rows: page.transactions, nextCursor: page.next_cursor ?? undefined, note };
+    async (cursor: string | undefined, signal: AbortSignal) => {
+      const filter = await parseFilter(texts);
+      const page = await searchHistory(name, filter, PAGE_SIZE, cursor, signal);
+      // Next is offered only if it leads to a transaction.
+      const rest =
+        page.cursor === undefined ? undefined : await searchHistory(name, filter, 1, page.cursor, signal);
+      if (rest?.rows.length) return { rows: page.rows, nextCursor: page.cursor };
+      return { rows: page.rows, nextCursor: undefined, note: renderHistoryStart((rest ?? page).firstHeight) };
     },
     [name, texts],
   );
@@ -114,7 +147,7 @@ export function AccountHistory({ name }: { name: string }) {
 
 function Totals({ name, texts }: { name: string; texts: string[] }) {
   const loadTotals = useCallback(
-    async () => client.getAccountTotals(name, parseFilter(texts)),
+    async () => client.getAccountTotals(name, await parseFilter(texts)),
     [name, texts],
   );
   return (

@@ -1,4 +1,4 @@
-import type { AccountKey, ChainInfo } from "@meterchain/client";
+import type { Account, AccountKey, ChainInfo } from "@meterchain/client";
 import { useCallback, useState } from "preact/hooks";
 
 import { client } from "../common/client.js";
@@ -6,11 +6,28 @@ import { Panel, QueryResult, Statistics } from "../common/components.js";
 import { formatMicroseconds, formatTime } from "../common/format.js";
 import { useQuery } from "../common/query.js";
 import { AccountHistory } from "./account-history.js";
+import { RolePanel, SponsoredWindows, SponsorshipPanel } from "./account-roles.js";
 import { type Column, Link, REFRESH_INTERVAL_MS, Table } from "./components.js";
 import { RefillChart } from "./refill-chart.js";
 
 export function AccountPage({ id, chain: { parameters } }: { id: string; chain: ChainInfo }) {
-  const loadAccount = useCallback(() => client.getAccount(id), [id]);
+  const [limitText, setLimitText] = useState("5000");
+  const digits = limitText.trim().replace(/[, ](?=\d{3})/g, "");
+  const requiredUs = /^\d{1,19}$/.test(digits) ? BigInt(digits) : undefined;
+  const loadAccount = useCallback(() => client.getAccount(id, { requiredUs }), [id, requiredUs]);
+  const { slot_duration_us } = parameters;
+  const describeAvailability = useCallback(
+    ({ is_banned, slot }: Account, windows: Account["cpu"][]) => {
+      if (requiredUs === undefined) return "is not a whole number of at most 19 digits.";
+      if (is_banned) return "cannot be used while the account is banned.";
+      const retrySlot = Math.max(...windows.map((window) => window.retry_slot ?? Infinity));
+      if (retrySlot === Infinity) return "exceeds the allowance.";
+      return retrySlot <= slot
+        ? "is available now."
+        : `is available from ${formatTime(retrySlot * slot_duration_us)}.`;
+    },
+    [requiredUs, slot_duration_us],
+  );
   const keyColumns: Column<AccountKey>[] = [
     { title: "Public key", renderCell: (key) => <code>{key.public_key}</code> },
     {
@@ -26,6 +43,12 @@ export function AccountPage({ id, chain: { parameters } }: { id: string; chain: 
       {(account) => (
         <>
           <h1>Account {account.name}</h1>
+          {account.is_banned && (
+            <p role="alert">
+              This account is banned. Nodes refuse its transactions until the operator or a moderator lifts
+              the ban.
+            </p>
+          )}
           {(account.can_deploy || account.storage_quota_bytes > 0n) && (
             <Link to="contracts" id={id} label="Show its contract" />
           )}
@@ -34,12 +57,25 @@ export function AccountPage({ id, chain: { parameters } }: { id: string; chain: 
               "CPU allowance": formatMicroseconds(account.cpu.allowance_us),
               Used: formatMicroseconds(account.cpu.used_us),
               Available: formatMicroseconds(account.cpu.available_us),
+              ...(account.unpaid_us && { Unpaid: formatMicroseconds(account.unpaid_us) }),
             }}
           />
+          {account.role && <RolePanel role={account.role} />}
+          {account.sponsorship && <SponsorshipPanel sponsorship={account.sponsorship} />}
           <Panel title="Allowance refill while idle">
             <RefillChart account={account} parameters={parameters} />
-            <RetryCalculator name={id} slotDurationUs={parameters.slot_duration_us} />
+            <label class="controls">
+              A limit of
+              <input
+                inputMode="numeric"
+                size={10}
+                value={limitText}
+                onInput={(event) => setLimitText(event.currentTarget.value)}
+              />
+              <output>µs without a sponsor {describeAvailability(account, [account.cpu])}</output>
+            </label>
           </Panel>
+          <SponsoredWindows name={id} requiredUs={requiredUs} describeAvailability={describeAvailability} />
           <Panel title="Keys">
             <Table columns={keyColumns} rows={account.keys} />
             <p class="note">Threshold of full keys: {account.threshold}.</p>
@@ -48,30 +84,5 @@ export function AccountPage({ id, chain: { parameters } }: { id: string; chain: 
         </>
       )}
     </QueryResult>
-  );
-}
-
-function RetryCalculator({ name, slotDurationUs }: { name: string; slotDurationUs: number }) {
-  const [text, setText] = useState("5000");
-  const loadAnswer = useCallback(async () => {
-    const digits = text.trim().replace(/[, ](?=\d{3})/g, "");
-    if (!/^\d{1,19}$/.test(digits)) return "is not a whole number of at most 19 digits.";
-    const { cpu, slot } = await client.getAccount(name, { requiredUs: BigInt(digits) });
-    if (typeof cpu.retry_slot !== "number") return "exceeds the allowance.";
-    return cpu.retry_slot <= slot
-      ? "is available now."
-      : `is available from ${formatTime(cpu.retry_slot * slotDurationUs)}.`;
-  }, [name, text, slotDurationUs]);
-  return (
-    <label class="controls">
-      A limit of
-      <input
-        inputMode="numeric"
-        size={10}
-        value={text}
-        onInput={(event) => setText(event.currentTarget.value)}
-      />
-      <output>µs {useQuery(loadAnswer, REFRESH_INTERVAL_MS).data}</output>
-    </label>
   );
 }

@@ -7,6 +7,7 @@ import { formatInteger, formatMicroseconds, formatTime } from "../common/format.
 import { useQuery } from "../common/query.js";
 import { Details, FilterInput, Link, PAGE_SIZE, PagedTable, RECEIPT_COLUMNS } from "./components.js";
 import { useRoute } from "./route.js";
+import { matchesShortId } from "./short-id.js";
 
 async function loadBlock(id: string) {
   // `getBlock` would wait for a future block.
@@ -47,14 +48,19 @@ export function BlockPage({ id }: { id: string }) {
   );
 }
 
+/** Returns whether each word of `filter` is in a column of the receipt's row. */
+function matchesFilter(receipt: Receipt, filter: string): boolean {
+  const { sender, contract, action, outcome, sponsor = "" } = receipt;
+  const text = `${sender} ${contract}.${action} ${outcome}: ${receipt.error_details?.name ?? receipt.error_code ?? ""} ${sponsor}`;
+  return filter.split(/\s+/).every((word) => text.includes(word) || matchesShortId(receipt, word));
+}
+
 function ReceiptList({ receipts }: { receipts: Receipt[] }) {
   const filter = (useRoute().parameters.get("filter") ?? "").trim().toLowerCase();
   const loadPage = useCallback(
     (cursor?: string) => {
       const offset = Number(cursor ?? 0);
-      const matches = receipts.filter(({ sender, contract, action, outcome }) =>
-        `${sender} ${contract}.${action} ${outcome}`.includes(filter),
-      );
+      const matches = receipts.filter((receipt) => matchesFilter(receipt, filter));
       const end = offset + PAGE_SIZE;
       return Promise.resolve({
         rows: matches.slice(offset, end),
@@ -65,7 +71,7 @@ function ReceiptList({ receipts }: { receipts: Receipt[] }) {
   );
   return (
     <Panel title="Transactions">
-      <FilterInput name="filter" label="Filter" placeholder="Sender, action or outcome" />
+      <FilterInput name="filter" label="Filter" placeholder="Id, sender, action or outcome" />
       <PagedTable columns={Object.values(RECEIPT_COLUMNS)} loadPage={loadPage} />
     </Panel>
   );

@@ -6,6 +6,7 @@ import { QueryResult } from "../common/components.js";
 import { formatMicroseconds } from "../common/format.js";
 import { type Query, useQuery } from "../common/query.js";
 import { updateParameters, useRoute } from "./route.js";
+import { formatShortId } from "./short-id.js";
 
 export const PAGE_SIZE = 25;
 export const REFRESH_INTERVAL_MS = 2_000;
@@ -73,7 +74,8 @@ export function Table<Row>({ columns, rows: latestRows }: { columns: Column<Row>
 interface PagedTableProps<Row> {
   columns: Column<Row>[];
   loadPage: (
-    cursor?: string,
+    cursor: string | undefined,
+    signal: AbortSignal,
   ) => Promise<{ rows: Row[]; nextCursor: string | undefined; note?: ComponentChildren }>;
   refreshMs?: number;
 }
@@ -87,10 +89,13 @@ export const FIRST_PAGE = { page: "", after: "" };
 export function PagedTable<Row>({ columns, loadPage, refreshMs }: PagedTableProps<Row>) {
   const { parameters } = useRoute();
   const position = JSON.stringify([Number(parameters.get("page")) || 1, ...parameters.getAll("after")]);
-  const load = useCallback(async () => {
-    const [pageNumber, ...cursors] = JSON.parse(position) as [number, ...string[]];
-    return { ...(await loadPage(cursors.at(-1))), pageNumber, cursors };
-  }, [loadPage, position]);
+  const load = useCallback(
+    async (signal: AbortSignal) => {
+      const [pageNumber, ...cursors] = JSON.parse(position) as [number, ...string[]];
+      return { ...(await loadPage(cursors.at(-1), signal)), pageNumber, cursors };
+    },
+    [loadPage, position],
+  );
   function showPage(pageNumber: number, cursors: string[]) {
     updateParameters(
       cursors.length > 0
@@ -196,10 +201,11 @@ export function OutcomeBadge({ receipt }: { receipt: Receipt }) {
 }
 
 export const RECEIPT_COLUMNS = {
-  // An id starts with its expiry slot, so only its end distinguishes it.
   id: {
     title: "Transaction",
-    renderCell: ({ id }) => <Link to="transactions" id={id} label={<code>…{id.slice(-12)}</code>} />,
+    renderCell: (receipt) => (
+      <Link to="transactions" id={receipt.id} label={<code>{formatShortId(receipt)}</code>} />
+    ),
   },
   sender: { title: "Sender", renderCell: ({ sender }) => <Link to="accounts" id={sender} /> },
   action: { title: "Action", renderCell: ({ contract, action }) => `${contract}.${action}` },

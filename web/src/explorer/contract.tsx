@@ -22,7 +22,9 @@ import {
   Link,
   PAGE_SIZE,
   PagedTable,
+  REFRESH_INTERVAL_MS,
 } from "./components.js";
+import { parseKeyPrefix } from "./key-prefix.js";
 import { updateParameters, useRoute } from "./route.js";
 
 const ROW_COLUMNS: Column<Row<Abi, string>>[] = [
@@ -31,13 +33,21 @@ const ROW_COLUMNS: Column<Row<Abi, string>>[] = [
 ];
 
 export function ContractPage({ id, chain }: { id: string; chain: ChainInfo }) {
-  const infoQuery = useQuery(useCallback(() => client.getContractInfo(id), [id]));
-  const contractQuery = useQuery(useCallback(() => client.loadContract(id), [id]));
+  const infoQuery = useQuery(
+    useCallback(() => client.getContractInfo(id), [id]),
+    REFRESH_INTERVAL_MS,
+  );
   return (
     <QueryResult query={infoQuery}>
       {(info) => (
         <>
           <h1>Contract {info.name}</h1>
+          {info.is_paused && (
+            <p role="alert">
+              This contract is paused. Its calls are refused until the operator or a moderator resumes it, and
+              its tables stay readable.
+            </p>
+          )}
           <Panel title="Deployment">
             <Details
               values={{
@@ -52,16 +62,22 @@ export function ContractPage({ id, chain }: { id: string; chain: ChainInfo }) {
               }}
             />
           </Panel>
-          <QueryResult query={contractQuery}>
-            {(contract) => (
-              <>
-                <Panel title="Actions">
-                  <pre>{contract.abi.actions.map(formatAction).join("\n")}</pre>
-                </Panel>
-                <TableBrowser contract={contract} />
-              </>
-            )}
-          </QueryResult>
+          <ContractInterface key={info.code_hash} name={info.name} />
+        </>
+      )}
+    </QueryResult>
+  );
+}
+
+function ContractInterface({ name }: { name: string }) {
+  return (
+    <QueryResult query={useQuery(useCallback(() => client.loadContract(name), [name]))}>
+      {(contract) => (
+        <>
+          <Panel title="Actions">
+            <pre>{contract.abi.actions.map(formatAction).join("\n")}</pre>
+          </Panel>
+          <TableBrowser contract={contract} />
         </>
       )}
     </QueryResult>
@@ -96,7 +112,7 @@ function RowList({ contract, table, prefix }: { contract: Contract; table: AbiTa
   const loadPage = useCallback(
     async (cursor?: string) => {
       const range = {
-        prefix: parsePrefix(table, prefix),
+        prefix: parseKeyPrefix(table.key, prefix),
         after: cursor === undefined ? undefined : (JSON.parse(cursor) as unknown[]),
         limit: PAGE_SIZE + 1,
       };
@@ -116,21 +132,8 @@ function RowList({ contract, table, prefix }: { contract: Contract; table: AbiTa
         label="Key prefix"
         placeholder={`Key prefix: ${table.key.map(formatType).join(", ")}`}
       />
-      <PagedTable columns={ROW_COLUMNS} loadPage={loadPage} />
+      <PagedTable columns={ROW_COLUMNS} loadPage={loadPage} refreshMs={REFRESH_INTERVAL_MS} />
     </>
-  );
-}
-
-/** Reads whole leading key parts, as typed or as copied from the Key column. */
-function parsePrefix(table: AbiTable, text: string): unknown[] {
-  if (table.key.includes("string")) {
-    // A string keeps its letter case and its spaces.
-    if (!/^["[]/.test(text)) return text ? text.split(",") : [];
-    return [JSON.parse(text) as unknown].flat();
-  }
-  const parts = text.toLowerCase().match(/[^\s,"[\]]+/g) ?? [];
-  return parts.map((part, index) =>
-    table.key[index] === "bool" && ["true", "false"].includes(part) ? part === "true" : part,
   );
 }
 

@@ -11,6 +11,7 @@ import type { PageProps } from "./components.js";
 import { ContractPage } from "./contract.js";
 import { OverviewPage } from "./overview.js";
 import { useRoute } from "./route.js";
+import { isShortId } from "./short-id.js";
 import { TransactionPage } from "./transaction.js";
 
 const CHAIN_REFRESH_INTERVAL_MS = 10_000;
@@ -28,6 +29,7 @@ const loadChain = () => client.getChain();
 function findRoute(searchText: string): string {
   const text = searchText.trim().toLowerCase();
   if (text === "") return "#/";
+  if (isShortId(text)) return `#/transactions/${encodeURIComponent(text)}`;
   // No account name is this long, so a mistyped id is reported as one.
   if (/^(0x)?[0-9a-z]{33,}$/.test(text)) return `#/transactions/${text.replace(/^0x/, "")}`;
   if (/^#?\d[\d, ]*$/.test(text)) return `#/blocks/${text.replace(/\D/g, "")}`;

@@ -8,8 +8,8 @@ export const RECENT_BLOCK_COUNT = 120;
 const RESTART_DELAY_MS = 1_000;
 
 /**
- * Follows the latest final blocks after genesis, oldest first. A hidden tab closes its stream,
- * because a browser opens only six HTTP/1.1 connections to a host.
+ * Follows the latest final blocks after genesis, oldest first. A hidden tab ends its subscription,
+ * because without a WebSocket it takes one of the six connections that a browser opens to a host.
  */
 export function useRecentBlocks(): Query<BlockSummary[]> {
   const [query, setQuery] = useState<Query<BlockSummary[]>>({});

@@ -15,6 +15,7 @@ import {
   REFRESH_INTERVAL_MS,
   Table,
 } from "./components.js";
+import { resolveShortId } from "./short-id.js";
 
 const STATUS_DESCRIPTIONS = {
   pending: "This node has accepted the transaction, but it is not in a final block yet.",
@@ -50,9 +51,12 @@ function formatInput(input: RecordedInput): string {
     : `${input.value} µs\n${formatTime(input.value)}`;
 }
 
-async function loadTransaction(id: string) {
-  if (!/^[0-9a-f]{64}$/i.test(id))
-    throw new Error(`Not found. A transaction id has 64 hex digits, unlike ${id}.`);
+async function loadTransaction(text: string) {
+  const id = /^[0-9a-f]{64}$/i.test(text) ? text : await resolveShortId(text);
+  if (id === undefined)
+    throw new Error(
+      `Not found. A transaction id has 64 hex digits, or is shortened with its height as in 1234…9f3c1b7a20de, unlike ${text}.`,
+    );
   return client.getTransaction(id);
 }
 

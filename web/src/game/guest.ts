@@ -1,30 +1,117 @@
-/** The account that this browser has created through `meterchain account serve-sign-up`, with its full key. */
+/** The guest account whose full key this browser keeps. `meterchain account serve-sign-up` creates it. */
 
-import { type ChainInfo, SecretKey, type Signer } from "@meterchain/client";
+import { type Account, type ChainInfo, SecretKey, type Signer } from "@meterchain/client";
 
-import { client } from "../common/client.js";
+import { BASE_URL, client } from "../common/client.js";
+import { loadOptionalAccount } from "./accounts.js";
+import { CONTRACT_NAME, type Session } from "./session.js";
+import { storeText, useStoredText } from "./storage.js";
 
-const SIGN_UP_PATH = "sign-up";
+const SIGN_UP_URL = new URL("sign-up", BASE_URL);
 const SIGN_UP_TIMEOUT_MS = 30_000;
+const UNAVAILABLE_MESSAGE = "The sign-up service is not answering. Try again in a moment.";
+/** The service names an account with this prefix and this many digits of its first key. */
+const NAME_PREFIX = "guest-";
+const NAME_DIGIT_COUNT = 12;
 
 export interface Guest {
   account: string;
   keys: [SecretKey];
 }
 
-function getStorageKey(chain: ChainInfo, field: "key" | "account"): string {
+/** Whether the player has a copy of the key, or the key was made for the staff to put on the account. */
+type GuestState = "saved" | "recovering";
+
+function getStorageKey(chain: ChainInfo, field: "key" | "account" | "state"): string {
   return `meterchain/${chain.chain_id}/guest/${field}`;
 }
 
+/** No component keeps the result, so a key that any tab has removed is gone at once. */
 export function readGuest(chain: ChainInfo): Guest | undefined {
   const account = localStorage.getItem(getStorageKey(chain, "account"));
   const secret = localStorage.getItem(getStorageKey(chain, "key"));
   return account && secret ? { account, keys: [SecretKey.fromHex(secret)] } : undefined;
 }
 
+/** Follows the guest's name and state, without the key. */
+export function useGuest(chain: ChainInfo) {
+  const account = useStoredText(getStorageKey(chain, "account"));
+  return { account, state: useStoredText(getStorageKey(chain, "state")) as GuestState | null };
+}
+
 export function removeGuest(chain: ChainInfo): void {
-  localStorage.removeItem(getStorageKey(chain, "account"));
-  localStorage.removeItem(getStorageKey(chain, "key"));
+  for (const field of ["key", "account", "state"] as const) storeText(getStorageKey(chain, field), undefined);
+}
+
+/** Stores `guest`. Returns false if that would remove another key, and the player declines. */
+export function replaceGuest(chain: ChainInfo, { account, keys: [key] }: Guest, state: GuestState): boolean {
+  const previous = readGuest(chain);
+  const question = `This replaces the key of ${previous?.account ?? ""} on this device. Without a saved copy, it is lost. Continue?`;
+  if (previous && previous.keys[0].publicKey !== key.publicKey && !confirm(question)) return false;
+  removeGuest(chain);
+  storeText(getStorageKey(chain, "key"), key.toHex());
+  storeText(getStorageKey(chain, "state"), state);
+  storeText(getStorageKey(chain, "account"), account);
+  return true;
+}
+
+export function isGuestName(name: string): boolean {
+  return name.startsWith(NAME_PREFIX);
+}
+
+export function isAccountKey({ keys }: Account, { publicKey }: SecretKey): boolean {
+  return keys.some(({ public_key, scope }) => public_key === publicKey && scope === "full");
+}
+
+/** Returns the key in `text`, as it is saved, pasted or typed. */
+export function findSecretKey(text: string): SecretKey | undefined {
+  const digits = /^(?:0x)?([0-9a-f]{64})$/i.exec(text.replace(/[\s"']/g, ""))?.[1];
+  return digits === undefined ? undefined : SecretKey.fromHex(digits);
+}
+
+export function downloadGuestKey(chain: ChainInfo): void {
+  const guest = readGuest(chain);
+  if (!guest) return;
+  const link = document.createElement("a");
+  link.download = `${guest.account}.key`;
+  link.href = `data:application/octet-stream,${guest.keys[0].toHex()}`;
+  link.click();
+  const stateKey = getStorageKey(chain, "state");
+  if (localStorage.getItem(stateKey) !== "recovering") storeText(stateKey, "saved");
+}
+
+/** Stores the key in `text` as in {@link replaceGuest}. A recovered account is not named after its key, so `names` are tried too. */
+export async function importGuestKey(chain: ChainInfo, text: string, names: string[] = []): Promise<boolean> {
+  const key = findSecretKey(text);
+  if (!key) throw new Error("That is not a saved key. A key has 64 digits and letters.");
+  for (const name of [
+    `${NAME_PREFIX}${key.publicKey.slice(0, NAME_DIGIT_COUNT)}`,
+    ...names.filter(isGuestName),
+  ]) {
+    const account = await loadOptionalAccount(name);
+    if (account && isAccountKey(account, key))
+      return replaceGuest(chain, { account: name, keys: [key] }, "saved");
+  }
+  throw new Error(
+    "No guest account has this key. If the staff have recovered your account, enter its guest name and load the key from after the recovery.",
+  );
+}
+
+/** Approves a new session key with the guest's key. */
+export async function createGuestSession(chain: ChainInfo): Promise<Session> {
+  const getGuest = () =>
+    readGuest(chain) ?? Promise.reject(new Error("The account's key was removed from this device."));
+  const guest = await getGuest();
+  if (!isAccountKey(await client.getAccount(guest.account), guest.keys[0]))
+    throw new Error(
+      `This key no longer belongs to ${guest.account}. Load the current key, or choose “I lost my key”.`,
+    );
+  const session = await client.createSession(guest, CONTRACT_NAME);
+  // Any tab may have removed the key during the approval.
+  await getGuest();
+  const stateKey = getStorageKey(chain, "state");
+  if (localStorage.getItem(stateKey) === "recovering") storeText(stateKey, undefined);
+  return session;
 }
 
 /** Returns whether the page has a full key of `account`. */
@@ -39,26 +126,30 @@ export async function getFullSigner(chain: ChainInfo, account: string): Promise<
 
 /** Returns whether the page's origin has a sign-up service. A node by itself answers 404. */
 export async function detectSignUpService(): Promise<boolean> {
-  return (await fetch(SIGN_UP_PATH)).ok;
+  const { ok, status } = await fetch(SIGN_UP_URL);
+  if (status >= 500) throw new Error(UNAVAILABLE_MESSAGE);
+  return ok;
 }
 
 /** Creates the account. The key is stored first, so a retry after a lost response finds the same account. */
-export async function createGuest(chain: ChainInfo): Promise<Guest> {
+export async function createGuest(chain: ChainInfo): Promise<void> {
   const secret = localStorage.getItem(getStorageKey(chain, "key"));
   const key = secret ? SecretKey.fromHex(secret) : SecretKey.generate();
   localStorage.setItem(getStorageKey(chain, "key"), key.toHex());
-  const response = await fetch(SIGN_UP_PATH, {
+  const response = await fetch(SIGN_UP_URL, {
     method: "POST",
     headers: { "content-type": "application/json" },
     body: JSON.stringify({ public_key: key.publicKey }),
     signal: AbortSignal.timeout(SIGN_UP_TIMEOUT_MS),
   }).catch((cause: unknown) => {
-    throw new Error("The sign-up service is not answering. Try again in a moment.", { cause });
+    throw new Error(UNAVAILABLE_MESSAGE, { cause });
   });
-  if (!response.ok) throw new Error(await response.text());
+  // A reverse proxy's error page is not meant for a player.
+  const isPlainText =
+    response.headers.get("content-type")?.startsWith("text/plain") && response.status !== 502;
+  if (!response.ok) throw new Error(isPlainText ? await response.text() : UNAVAILABLE_MESSAGE);
   const { account, height } = (await response.json()) as { account: string; height: number };
-  localStorage.setItem(getStorageKey(chain, "account"), account);
+  storeText(getStorageKey(chain, "account"), account);
   // The service may use a node that is ahead of the page's.
   await client.getBlockSummary(height);
-  return { account, keys: [key] };
 }

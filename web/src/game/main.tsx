@@ -7,25 +7,29 @@ import { useQuery } from "../common/query.js";
 import { isLive, StaleNotice, useNodeStatus } from "../common/status.js";
 import { abi } from "./abi.js";
 import { getFullSigner, hasFullKey } from "./guest.js";
-import { PlayerView } from "./player.js";
+import { IDLE_REFRESH_INTERVAL_MS, PlayerView } from "./player.js";
+import { ReturningGuestPanel } from "./returning-guest.js";
 import { CONTRACT_NAME, type GameContext, type Session, useSession } from "./session.js";
 import { SignInForm } from "./sign-in.js";
-import { SignUpPanel } from "./sign-up.js";
+import { SaveKeyNotice, SignUpPanel } from "./sign-up.js";
 import { useTask } from "./task.js";
 
 const loadGame = () => Promise.all([client.getChain(), client.loadContract(CONTRACT_NAME, abi)]);
 
 function Game({ chain, arcade }: Omit<GameContext, "session">) {
   const [session, storeSession] = useSession(chain);
-  const status = useNodeStatus();
+  const status = useNodeStatus(IDLE_REFRESH_INTERVAL_MS);
   const { error, runTask } = useTask();
   function endSession({ account, keys: [key] }: Session) {
     storeSession(undefined);
     // Removing a key takes a full key. Without one, the discarded key just expires.
     if (!hasFullKey(chain, account)) return;
     runTask(async () => {
-      if ((await client.getAccount(account)).keys.some(({ public_key }) => public_key === key.publicKey))
-        await client.sendAction(await getFullSigner(chain, account), createRemoveKeyAction(key.publicKey));
+      const signer = await getFullSigner(chain, account);
+      if (!(await client.getAccount(account)).keys.some(({ public_key }) => public_key === key.publicKey))
+        return;
+      // Repeating this is harmless, so it is not stored, and a player who signs out leaves nothing on the device.
+      await client.submitTransaction(await client.signAction(signer, createRemoveKeyAction(key.publicKey)));
     });
   }
   return (
@@ -33,6 +37,7 @@ function Game({ chain, arcade }: Omit<GameContext, "session">) {
       <StaleNotice status={status} chain={chain} />
       {session ? (
         <>
+          <SaveKeyNotice chain={chain} session={session} />
           <PlayerView
             key={session.keys[0].publicKey}
             chain={chain}
@@ -53,6 +58,7 @@ function Game({ chain, arcade }: Omit<GameContext, "session">) {
           />
           <SignUpPanel chain={chain} onSignIn={storeSession} />
           <SignInForm chain={chain} onSignIn={storeSession} />
+          <ReturningGuestPanel chain={chain} onSignIn={storeSession} />
         </>
       )}
     </>

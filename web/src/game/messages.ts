@@ -4,7 +4,26 @@ import { ApiError, type ChainInfo, MeterchainError } from "@meterchain/client";
 
 import { describeConnectionError, formatDuration, formatError, formatLocalTime } from "../common/format.js";
 
+export const BANNED_MESSAGE =
+  "This account is banned, so it cannot play. Its coins and items are kept. Ask the arcade's staff why.";
+export const PAUSED_MESSAGE =
+  "The arcade's staff have paused the game. Your coins and items are kept, and you can play again here once it resumes.";
+
 const MESSAGES = new Map([
+  ["account_banned", BANNED_MESSAGE],
+  ["contract_paused", PAUSED_MESSAGE],
+  ["sender_throttled", "Too many of your actions were rejected, so you have to wait. Try again in a minute."],
+  [
+    "quota_exceeded",
+    "The game has no room for more items, so you got none and paid no coins. Tell the arcade's staff.",
+  ],
+  ["too_many_keys", "This account has too many sessions. End one, or wait up to an hour for one to expire."],
+  ["unknown_contract", "The game is not installed on this chain. Tell the arcade's staff."],
+  ["wrong_chain", "This address now serves another chain. Reload the page."],
+  [
+    "undecodable_result",
+    "It went through, but the game has been updated. Reload the page to see the result.",
+  ],
   ["insufficient_balance", "You do not have enough coins. Packs are free."],
   ["chest_already_bought", "You already have a chest. Open it before you buy another."],
   ["no_chest", "You have no chest to open."],
@@ -22,6 +41,11 @@ const MESSAGES = new Map([
   ["mempool_full", "The arcade is busy, and nothing was charged. Try again in a moment."],
 ]);
 
+/** Returns whether `error` is a ban or a pause, which the page shows for as long as it lasts. */
+export function isRestrictionError(error: unknown): boolean {
+  return error instanceof MeterchainError && ["account_banned", "contract_paused"].includes(error.code);
+}
+
 /** `slot` is the chain's current one, so that a wait does not depend on the device's clock. */
 export function describeError(error: unknown, chain: ChainInfo, slot?: number): string | undefined {
   if (!error) return undefined;
@@ -30,9 +54,15 @@ export function describeError(error: unknown, chain: ChainInfo, slot?: number): 
   const cause = error.code === "expired" && error.cause instanceof ApiError ? error.cause : error;
   if (cause instanceof ApiError && cause.code === "allowance_exceeded")
     return describeAllowance(cause.details.retry_slot, chain, slot);
+  if (cause.code === "allowance_exceeded")
+    return "Your CPU allowance is used up. Try again later, or ask the arcade's staff to raise it.";
   const connectionMessage = describeConnectionError(error);
   if (connectionMessage) return `${connectionMessage} Nothing was charged. Try again in a moment.`;
-  return MESSAGES.get(error.code) ?? formatError(error);
+  const message = MESSAGES.get(cause.code) ?? MESSAGES.get(error.code);
+  return (
+    message ??
+    `That did not go through, and you paid no coins. Try again, or show the staff the code ${error.code}.`
+  );
 }
 
 function describeAllowance(retrySlot: unknown, { parameters }: ChainInfo, slot: number | undefined): string {

@@ -1,16 +1,19 @@
 import { useCallback, useEffect, useRef, useState } from "preact/hooks";
 
 import { client } from "../common/client.js";
-import { Panel, QueryResult, Statistics } from "../common/components.js";
+import { ErrorAlert, Panel, QueryResult, Statistics } from "../common/components.js";
 import { formatInteger, formatMicroseconds } from "../common/format.js";
 import { useQuery } from "../common/query.js";
 import { type Item, ItemList } from "./artwork.js";
+import { BANNED_MESSAGE, isRestrictionError, PAUSED_MESSAGE } from "./messages.js";
 import { ChestOffer, PackOffer } from "./offers.js";
 import { type Purchase, usePurchases } from "./purchases.js";
 import { checkKeyStatus, type GameContext } from "./session.js";
 import { ApprovalRequest } from "./sign-in.js";
 
-const REFRESH_INTERVAL_MS = 1_000;
+/** A purchase refreshes the page at once, so polling only finds what others have changed. */
+export const IDLE_REFRESH_INTERVAL_MS = 4_000;
+const WAITING_REFRESH_INTERVAL_MS = 500;
 const INVENTORY_PAGE_SIZE = 30n;
 
 /** Loads the items before the serial number `requestedEnd`, by default the newest, in descending order. */
@@ -34,13 +37,27 @@ async function loadInventory(
 
 async function loadPlayer(context: GameContext, inventoryEnd: bigint | undefined) {
   const { arcade, chain, session } = context;
-  const [account, coinCount = 0n, chest, inventory] = await Promise.all([
+  const [account, { is_paused }, coinCount = 0n, chest, inventory] = await Promise.all([
     client.getAccount(session.account),
+    client.getContractInfo(arcade.name),
     arcade.getRow("balances", [session.account]),
     arcade.getRow("chests", [session.account]),
     loadInventory(context, inventoryEnd),
   ]);
-  return { account, coinCount, chest, inventory, keyStatus: checkKeyStatus(chain, session, account) };
+  const restriction = account.is_banned ? BANNED_MESSAGE : is_paused ? PAUSED_MESSAGE : undefined;
+  return {
+    account,
+    restriction,
+    coinCount,
+    chest,
+    inventory,
+    keyStatus: checkKeyStatus(chain, session, account),
+  };
+}
+
+function getRefreshIntervalMs({ account, chest, keyStatus }: Awaited<ReturnType<typeof loadPlayer>>): number {
+  const isWaiting = keyStatus === "new" || (chest !== undefined && chest.reveal_height > account.height);
+  return isWaiting ? WAITING_REFRESH_INTERVAL_MS : IDLE_REFRESH_INTERVAL_MS;
 }
 
 export function PlayerView({ arcade, chain, session, isLive }: GameContext & { isLive: boolean }) {
@@ -55,18 +72,21 @@ export function PlayerView({ arcade, chain, session, isLive }: GameContext & { i
     }),
     [arcade, chain, session, inventoryEnd, latestPurchase],
   );
-  const query = useQuery(load, REFRESH_INTERVAL_MS);
+  const query = useQuery(load, getRefreshIntervalMs);
   return (
     <QueryResult query={query}>
-      {({ account, coinCount, chest, inventory, keyStatus, purchase }) => {
+      {({ account, restriction, coinCount, chest, inventory, keyStatus, purchase }) => {
         const offerProps = {
           chain,
           account,
-          purchases,
-          isCurrent: isLive && !query.error && purchase === latestPurchase,
+          purchases: isRestrictionError(purchases.failure?.error)
+            ? { ...purchases, failure: undefined }
+            : purchases,
+          isCurrent: isLive && !query.error && !restriction && purchase === latestPurchase,
         };
-        return keyStatus === "approved" ? (
+        return keyStatus === "approved" || account.is_banned ? (
           <>
+            <ErrorAlert error={restriction} />
             <Statistics
               values={{
                 Player: <a href={`explorer#/accounts/${account.name}`}>{account.name}</a>,

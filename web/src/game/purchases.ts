@@ -4,6 +4,7 @@ import { ExecutionError, MeterchainError, type Receipt, UnknownOutcomeError } fr
 import { useEffect, useRef, useState } from "preact/hooks";
 
 import { client } from "../common/client.js";
+import { reloadQueries } from "../common/query.js";
 import { CONTRACT_NAME, type GameContext, isStored } from "./session.js";
 import { useTask } from "./task.js";
 
@@ -71,6 +72,8 @@ export function usePurchases({ chain, arcade, session }: GameContext) {
         if (error instanceof UnknownOutcomeError) return;
         startTimeRef.current = undefined;
         setFailure({ action, error });
+        // The displayed state may be what allowed the click.
+        reloadQueries();
       }
     });
   }

@@ -1,9 +1,10 @@
 /** The page's session key, shared by its tabs. It can call only the game's contract. */
 
 import { type Account, type ChainInfo, type Contract, SecretKey } from "@meterchain/client";
-import { useEffect, useMemo, useState } from "preact/hooks";
+import { useMemo } from "preact/hooks";
 
 import type { abi } from "./abi.js";
+import { storeText, useStoredText } from "./storage.js";
 
 export const CONTRACT_NAME = "arcade";
 
@@ -34,27 +35,14 @@ function formatSession({ account, keys: [key] }: Session): string {
 /** Returns the stored session, which follows the changes of other tabs, and a function that replaces it. */
 export function useSession(chain: ChainInfo) {
   const storageKey = getStorageKey(chain);
-  const [text, setText] = useState(() => localStorage.getItem(storageKey));
-  useEffect(() => {
-    const readSession = () => setText(localStorage.getItem(storageKey));
-    readSession();
-    addEventListener("storage", readSession);
-    // A page that the Back button restores has missed the storage events.
-    addEventListener("pageshow", readSession);
-    return () => {
-      removeEventListener("storage", readSession);
-      removeEventListener("pageshow", readSession);
-    };
-  }, [storageKey]);
+  const text = useStoredText(storageKey);
   const session = useMemo((): Session | undefined => {
     const [, account, secret] = /^(\S+) ([0-9a-f]{64})$/.exec(text ?? "") ?? [];
     return account && secret ? { account, keys: [SecretKey.fromHex(secret)] } : undefined;
   }, [text]);
   function storeSession(newSession: Session | undefined) {
     localStorage.removeItem(getApprovalKey(chain));
-    if (newSession) localStorage.setItem(storageKey, formatSession(newSession));
-    else localStorage.removeItem(storageKey);
-    setText(localStorage.getItem(storageKey));
+    storeText(storageKey, newSession && formatSession(newSession));
   }
   return [session, storeSession] as const;
 }

@@ -1,31 +1,27 @@
-import { ApiError, type ChainInfo, isName, SecretKey } from "@meterchain/client";
+import { type ChainInfo, SecretKey } from "@meterchain/client";
 import { useState } from "preact/hooks";
 
-import { client } from "../common/client.js";
+import { BASE_URL, client } from "../common/client.js";
 import { ErrorAlert } from "../common/components.js";
+import { reloadQueries } from "../common/query.js";
+import { findAccount } from "./accounts.js";
 import { Artwork, CHEST_PATH } from "./artwork.js";
-import { getFullSigner, hasFullKey, readGuest } from "./guest.js";
-import { describeError } from "./messages.js";
+import {
+  createGuestSession,
+  findSecretKey,
+  getFullSigner,
+  hasFullKey,
+  importGuestKey,
+  isGuestName,
+  readGuest,
+  useGuest,
+} from "./guest.js";
+import { BANNED_MESSAGE, describeError } from "./messages.js";
 import { CONTRACT_NAME, type KeyStatus, type Session } from "./session.js";
 import { useTask } from "./task.js";
 
 async function approveSession(chain: ChainInfo, { account, keys: [key] }: Session) {
   await client.createSession(await getFullSigner(chain, account), CONTRACT_NAME, { key });
-}
-
-async function findAccount(chain: ChainInfo, text: string): Promise<string> {
-  const name = text.trim().toLowerCase();
-  try {
-    if (isName(name)) return (await client.getAccount(name)).name;
-  } catch (error) {
-    if (!(error instanceof ApiError && error.code === "unknown_account")) throw error;
-    if (client.getFreshness()?.isStale)
-      throw new Error(
-        "The node is not receiving new blocks, so it may not know this account yet. Try again in a moment.",
-      );
-  }
-  const nextStep = chain.is_devnet ? "try player0" : "ask the arcade's staff to create your account";
-  throw new Error(`No account is named “${name}”. Check the spelling, or ${nextStep}.`);
 }
 
 export function SignInForm({ chain, onSignIn }: { chain: ChainInfo; onSignIn: (session: Session) => void }) {
@@ -34,7 +30,18 @@ export function SignInForm({ chain, onSignIn }: { chain: ChainInfo; onSignIn: (s
   function submitForm(event: Event) {
     event.preventDefault();
     runTask(async () => {
-      const session: Session = { account: await findAccount(chain, text), keys: [SecretKey.generate()] };
+      if (findSecretKey(text)) {
+        setText("");
+        if (await importGuestKey(chain, text)) onSignIn(await createGuestSession(chain));
+        return;
+      }
+      const { name, is_banned } = await findAccount(chain, text);
+      if (is_banned) throw new Error(BANNED_MESSAGE);
+      if (isGuestName(name) && readGuest(chain)?.account !== name)
+        throw new Error(
+          `This device does not have the key of ${name}. Load it below, or choose “I lost my key”.`,
+        );
+      const session: Session = { account: name, keys: [SecretKey.generate()] };
       if (hasFullKey(chain, session.account)) await approveSession(chain, session);
       onSignIn(session);
     });
@@ -75,10 +82,11 @@ interface ApprovalProps {
 
 export function ApprovalRequest({ chain, session, keyStatus }: ApprovalProps) {
   const { isRunning, error, runTask } = useTask();
+  const isGuest = useGuest(chain).account === session.account;
   const command = [
     `meterchain account add-session-key ${session.account} --contract ${CONTRACT_NAME}`,
     `--public-key ${session.keys[0].publicKey}`,
-    `--url '${new URL(".", location.href).href.replaceAll("'", "%27")}' --key-file ${session.account}.key`,
+    `--url '${BASE_URL.href.replaceAll("'", "%27")}' --key-file ${session.account}.key`,
   ];
   // The key may have been removed because someone else has it, so the page does not offer to approve it again.
   if (keyStatus === "removed") {
@@ -92,7 +100,6 @@ export function ApprovalRequest({ chain, session, keyStatus }: ApprovalProps) {
       </section>
     );
   }
-  const isGuest = readGuest(chain)?.account === session.account;
   return (
     <section class="panel offer sign-in rare">
       <h1>{keyStatus === "new" ? "Approve the session key" : "Your session has expired"}</h1>
@@ -106,7 +113,7 @@ export function ApprovalRequest({ chain, session, keyStatus }: ApprovalProps) {
         <button
           class="primary"
           disabled={isRunning}
-          onClick={() => runTask(() => approveSession(chain, session))}
+          onClick={() => runTask(() => approveSession(chain, session).then(reloadQueries))}
         >
           {isGuest ? "Renew the session" : "Approve with the devnet key"}
         </button>

@@ -1,47 +1,87 @@
 import type { ChainInfo } from "@meterchain/client";
-import { useState } from "preact/hooks";
+import { useCallback } from "preact/hooks";
 
 import { client } from "../common/client.js";
 import { ErrorAlert } from "../common/components.js";
 import { useQuery } from "../common/query.js";
-import { createGuest, detectSignUpService, readGuest, removeGuest } from "./guest.js";
+import {
+  createGuest,
+  createGuestSession,
+  detectSignUpService,
+  downloadGuestKey,
+  isAccountKey,
+  readGuest,
+  removeGuest,
+  useGuest,
+} from "./guest.js";
 import { describeError } from "./messages.js";
-import { CONTRACT_NAME, type Session } from "./session.js";
+import type { Session } from "./session.js";
 import { useTask } from "./task.js";
 
-/** Offers a new account if there is a sign-up service, or the account that this browser has created. */
-export function SignUpPanel({ chain, onSignIn }: { chain: ChainInfo; onSignIn: (session: Session) => void }) {
+const RECOVERY_REFRESH_INTERVAL_MS = 1_000;
+
+interface SignUpProps {
+  chain: ChainInfo;
+  onSignIn: (session: Session) => void;
+}
+
+/** Offers a new account if there is a sign-up service, or the account whose key this browser has. */
+export function SignUpPanel({ chain, onSignIn }: SignUpProps) {
   const hasService = useQuery(detectSignUpService).data;
-  const [guest, setGuest] = useState(() => readGuest(chain));
+  const { account, state } = useGuest(chain);
   const { isRunning, error, runTask } = useTask();
+  const loadRecovery = useCallback(async () => {
+    const guest = account && state === "recovering" && readGuest(chain);
+    return guest && !isAccountKey(await client.getAccount(account), guest.keys[0]) && guest.keys[0].publicKey;
+  }, [chain, account, state]);
+  const recoveryKey = useQuery(loadRecovery, RECOVERY_REFRESH_INTERVAL_MS).data;
   async function startSession() {
-    const owner = readGuest(chain) ?? (await createGuest(chain));
-    onSignIn(await client.createSession(owner, CONTRACT_NAME));
+    if (!readGuest(chain)) await createGuest(chain);
+    onSignIn(await createGuestSession(chain));
   }
-  function removeAccount(account: string) {
-    if (!confirm(`Without a saved key, you lose ${account} and its items. Remove its key from this device?`))
-      return;
-    removeGuest(chain);
-    setGuest(undefined);
+  function removeAccount(name: string) {
+    if (confirm(`Without a saved key, you lose ${name} and its items. Remove its key from this device?`))
+      removeGuest(chain);
   }
-  if (!guest && !hasService) return null;
+  if (!account && !hasService) return null;
   return (
     <section class="panel offer sign-in rare">
-      <button class="primary" disabled={isRunning} onClick={() => runTask(startSession)}>
-        {guest ? `Continue as ${guest.account}` : "Create an account and play"}
-      </button>
+      {account && recoveryKey ? (
+        <>
+          <h1>Show this to the arcade's staff</h1>
+          <p class="note">
+            This device has made a new key for {account}. Once the staff have run this command, you can
+            continue here. It contains no secret.
+          </p>
+          <pre>{`meterchain account recover ${account} --public-key ${recoveryKey}`}</pre>
+        </>
+      ) : (
+        <button class="primary" disabled={isRunning} onClick={() => runTask(startSession)}>
+          {account ? `Continue as ${account}` : "Create an account and play"}
+        </button>
+      )}
       <p class="note">This browser keeps the account's key. On a shared device, remove it when you leave.</p>
-      {guest && (
+      {account && (
         <div class="controls">
-          <a download={`${guest.account}.key`} href={`data:text/plain,${guest.keys[0].toHex()}`}>
-            Save the key
-          </a>
-          <button disabled={isRunning} onClick={() => removeAccount(guest.account)}>
-            Remove the key
-          </button>
+          <button onClick={() => downloadGuestKey(chain)}>Save the key</button>
+          <button onClick={() => removeAccount(account)}>Remove the key</button>
         </div>
       )}
       <ErrorAlert error={describeError(error, chain)} />
+    </section>
+  );
+}
+
+/** Asks a playing guest to save the key, until they have. */
+export function SaveKeyNotice({ chain, session }: { chain: ChainInfo; session: Session }) {
+  const { account, state } = useGuest(chain);
+  if (account !== session.account || state === "saved") return null;
+  return (
+    <section class="panel controls" aria-label="Account key">
+      <span>
+        Only this browser has the key of {account}. Save it to keep your items and to play on another device.
+      </span>
+      <button onClick={() => downloadGuestKey(chain)}>Save the key</button>
     </section>
   );
 }

@@ -1,0 +1,127 @@
+/** A guest's key in several tabs, on another device, and after its loss. */
+
+import { readFile } from "node:fs/promises";
+
+import type { Browser, Page } from "playwright-core";
+import { beforeAll, expect, test } from "vitest";
+
+import { BINARY, Devnet } from "../../sdk/typescript/tests/devnet.js";
+import {
+  clickButton,
+  expectText,
+  getButton,
+  getField,
+  launchBrowser,
+  openPage,
+  openTab,
+  PHONE_VIEWPORT,
+  saveScreenshot,
+  signIn,
+} from "./browser.js";
+import { startProgram } from "./process.js";
+
+let devnet: Devnet;
+let browser: Browser;
+
+beforeAll(async () => {
+  devnet = await Devnet.start();
+  await devnet.runCommand("account set-role player1 --create-accounts 5000000 --actions-per-day 50");
+  return () => devnet.stop();
+});
+
+beforeAll(async () => {
+  browser = await launchBrowser();
+  return () => browser.close();
+});
+
+/** Signs up, and opens one pack. */
+async function startGuest() {
+  const args = "account serve-sign-up --devnet devnet --sender player1 --listen 127.0.0.1:0".split(" ");
+  const url = await startProgram(devnet.directory, BINARY, args).waitForOutput(/http\S+\/game/);
+  const page = await openPage(browser, url, PHONE_VIEWPORT);
+  await clickButton(page, "Create an account and play");
+  await clickButton(page, "Open a pack");
+  await expectText(getField(page, "Items")).toBe("5");
+  return { page, name: await getField(page, "Player").innerText() };
+}
+
+async function saveKey(page: Page) {
+  const [download] = await Promise.all([page.waitForEvent("download"), clickButton(page, "Save the key")]);
+  return {
+    name: download.suggestedFilename(),
+    mimeType: "text/plain",
+    buffer: await readFile(await download.path()),
+  };
+}
+
+function openOtherDevice(): Promise<Page> {
+  return openPage(browser, `${devnet.getUrl()}/game`, PHONE_VIEWPORT);
+}
+
+test("a playing guest is asked to save the key, and continues with it on other devices", async () => {
+  const { page, name } = await startGuest();
+  const notice = page.getByRole("region", { name: "Account key" });
+  await expectText(notice).toContain(`Only this browser has the key of ${name}`);
+  await saveScreenshot(page, "game-save-key");
+  const keyFile = await saveKey(page);
+  await notice.waitFor({ state: "detached" });
+  const secret = keyFile.buffer.toString();
+
+  const loaders: ((device: Page) => Promise<void>)[] = [
+    (device) => device.getByLabel("Choose your key file").setInputFiles({ ...keyFile, name: "copy.txt" }),
+    async (device) => {
+      await device.getByLabel("Saved key").fill(` ${secret.toUpperCase()} `);
+      await clickButton(device, "Load the key");
+    },
+    async (device) => {
+      for (const [text, message] of [
+        [name, "does not have the key"],
+        [secret.slice(1), "nor a whole key"],
+        ["ab".repeat(32), "No guest account has this key"],
+      ] as const) {
+        await signIn(device, text);
+        await expectText(device.getByRole("alert")).toContain(message);
+        expect(await device.locator("main").innerText()).not.toMatch(/[0-9a-f]{16}/);
+      }
+      expect(await device.evaluate(() => document.documentElement.scrollWidth)).toBe(PHONE_VIEWPORT.width);
+      await saveScreenshot(device, "game-returning-guest");
+      await signIn(device, secret);
+    },
+  ];
+  for (const loadKey of loaders) {
+    const device = await openOtherDevice();
+    await loadKey(device);
+    await expectText(getField(device, "Items")).toBe("5");
+    expect(await getField(device, "Player").innerText()).toBe(name);
+  }
+});
+
+test("removing the key takes effect in every tab, even in one that has missed the change", async () => {
+  const { page, name } = await startGuest();
+  await clickButton(page, "End session");
+  const [secondTab, sleepingTab] = [
+    await openTab(page.context(), page.url()),
+    await openTab(page.context(), page.url()),
+  ];
+  await sleepingTab.addInitScript(() =>
+    addEventListener("storage", (event) => event.stopImmediatePropagation()),
+  );
+  await sleepingTab.reload();
+  const secret = (await saveKey(sleepingTab)).buffer.toString();
+  await getButton(secondTab, `Continue as ${name}`).waitFor();
+
+  page.once("dialog", (dialog) => void dialog.accept());
+  await clickButton(page, "Remove the key");
+  await getButton(secondTab, "Create an account and play").waitFor();
+  expect(await getButton(secondTab, "Save the key").count()).toBe(0);
+  expect(await sleepingTab.content()).not.toContain(secret);
+  const linkCount = await getButton(sleepingTab, "Save the key").evaluate((button: HTMLElement) => {
+    let clickCount = 0;
+    HTMLAnchorElement.prototype.click = () => {
+      clickCount++;
+    };
+    button.click();
+    return clickCount;
+  });
+  expect(linkCount).toBe(0);
+});
