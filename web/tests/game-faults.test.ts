@@ -109,6 +109,25 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
     },
   );
 
+  test.each([
+    [false, "socket /v1/transactions"],
+    [true, "/v1/transactions"],
+  ])(
+    "with refusesUpgrades %s, a repeated move goes to %s without a simulation",
+    async (refusesUpgrades, expectedPath) => {
+      const proxy = Object.assign(await FaultProxy.start(devnet.getUrl()), { refusesUpgrades });
+      const page = await openPage(browser, `${proxy.url}/game`);
+      await signIn(page, `player${playerCount++}`);
+      for (const expectedItemCount of ["5", "10"]) {
+        proxy.paths.length = 0;
+        await clickButton(page, "Open a pack");
+        await expectText(getField(page, "Items")).toBe(expectedItemCount);
+      }
+      expect(proxy.paths).toContain(expectedPath);
+      expect(proxy.paths.filter((path) => /simulate|abi|chain/.test(path))).toEqual([]);
+    },
+  );
+
   test("without a quorum, the page is stale and settles its purchase afterwards", async () => {
     const cluster = await Devnet.start("--producers 2 --accounts 1");
     onTestFinished(() => cluster.stop());

@@ -53,17 +53,17 @@ test("a player opens packs and a chest with a session key, without WebCrypto", a
     "No account is named “nobody”. Check the spelling, or try player0.",
   );
   await saveScreenshot(page, "game-sign-in");
+  const socketOpening = page.waitForEvent("websocket");
   await signIn(page, " Player1 ");
   await expectText(getField(page, "Items")).toBe("50");
 
   const sessionKey = (await client.getAccount("player1")).keys[1];
   expect(sessionKey?.scope).toMatchObject({ session: { contract: "arcade" } });
-  const [request] = await Promise.all([
-    page.waitForRequest(/v1\/transactions/),
+  const [{ payload }] = await Promise.all([
+    (await socketOpening).waitForEvent("framesent", (frame) => typeof frame.payload !== "string"),
     clickButton(page, "Open a pack"),
   ]);
-  const { transactions } = request.postDataJSON() as { transactions: [string] };
-  expect(Buffer.from(transactions[0], "base64").toString("hex")).toContain(sessionKey?.public_key);
+  expect(payload.toString("hex")).toContain(sessionKey?.public_key);
 
   await expectText(getField(page, "Items")).toBe("55");
   const powers = (await collectItems(arcade.scanRows("items", { prefix: ["player1"] }))).map(

@@ -38,7 +38,13 @@ test("docs/tutorial.md works command for command, outside the repository", async
   await saveScreenshot(dicePage, "tutorial-dice");
 
   // A guess that has not reached the node is settled after a reload.
+  let isCutOff = true;
   await dicePage.route(/v1\/transactions\?/, (route) => route.abort());
+  await dicePage.routeWebSocket(/v1\/socket/, (route) =>
+    isCutOff ? route.close() : route.connectToServer(),
+  );
+  await dicePage.reload();
+  await expectText(dicePage.getByRole("status")).toBe("Pick a number.");
   await expect
     .poll(async () => {
       // The contract accepts one guess a second.
@@ -49,6 +55,7 @@ test("docs/tutorial.md works command for command, outside the repository", async
   await dicePage.reload();
   await expectText(dicePage.getByRole("status")).toBe("Rolling…");
   expect(await getButton(dicePage, "2").isEnabled()).toBe(false);
+  isCutOff = false;
   await dicePage.unrouteAll();
   await expectText(dicePage.getByRole("status")).toMatch(/^Rolled [1-6]\..* Final at height \d+$/);
 

@@ -252,7 +252,7 @@ impl NodeClient {
 
     /// Opens a WebSocket with `query`, such as `receipts=brief`.
     pub async fn open_socket(&self, query: &str) -> Result<Socket, ClientError> {
-        let url = format!("{}{SOCKET_PATH}?{query}", self.url);
+        let url = (self.request_url).join_path(&format!("{SOCKET_PATH}?{query}"));
         let request = Socket::add_upgrade_headers(self.http.get(url));
         let response = self.open_response(request.timeout(self.timeout)).await?;
         let stream =

@@ -19,6 +19,7 @@ import {
 } from "@meterchain/client";
 import { hex } from "@scure/base";
 import { beforeAll, describe, expect, expectTypeOf, test, vi } from "vitest";
+import { WebSocket } from "ws";
 
 import { abi } from "../../../web/src/game/abi.js";
 import { collectItems, Devnet } from "./devnet.js";
@@ -35,7 +36,7 @@ beforeAll(async () => {
 });
 
 beforeAll(async () => {
-  client = new Client(devnet.urls, { responseTimeoutMs: 60_000 });
+  client = new Client(devnet.urls, { responseTimeoutMs: 60_000, WebSocket });
   arcade = await client.loadContract("arcade", abi);
   await deployEchoContract(devnet);
   echo = await client.loadContract("echo");
@@ -298,7 +299,7 @@ describe("proofs", () => {
     expect(keys.map((key) => `04046563686f${hex.encode(key)}`)).toEqual([error.details.proof.key]);
   });
 
-  test.for([1, 2])(
+  test.for([1, 2, 3])(
     "of protocol version %i fail if any part is changed",
     async (version, { onTestFinished }) => {
       const network = await Devnet.start(`--producers 1 --accounts 200 --protocol-version ${version}`);

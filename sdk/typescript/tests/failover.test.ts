@@ -1,5 +1,6 @@
 import { Client, type ClientOptions, signTransaction, type UnknownOutcomeError } from "@meterchain/client";
 import { beforeAll, beforeEach, expect, onTestFinished, test } from "vitest";
+import { WebSocket } from "ws";
 
 import { abi } from "../../../web/src/game/abi.js";
 import { Devnet } from "./devnet.js";
@@ -9,7 +10,7 @@ const INITIAL_BALANCE = 10n ** 12n;
 let devnet: Devnet;
 
 beforeAll(async () => {
-  devnet = await Devnet.start("--producers 4 --accounts 10");
+  devnet = await Devnet.start("--producers 4 --accounts 20");
   return () => devnet.stop();
 });
 
@@ -28,7 +29,7 @@ async function injectFault(fault: "kill" | "pause" | "partition") {
 
 /** Returns a client that starts at p0, and a transfer of one coin. */
 async function connectPlayer(name: string, options: ClientOptions = {}, urls = devnet.urls) {
-  const client = new Client(urls, { retryTimeoutMs: 60_000, ...options });
+  const client = new Client(urls, { retryTimeoutMs: 60_000, WebSocket: null, ...options });
   const arcade = await client.loadContract("arcade", abi);
   return {
     client,
@@ -53,7 +54,10 @@ test.each([
 ] as const)("a transaction and a subscription survive `devnet %s` of their node", async (fault, name) => {
   const { client, player, transfer, countTransfers } = await connectPlayer(name);
   const transaction = await client.signAction(player, transfer);
-  const blocks = new Client(devnet.urls).subscribeBlocks({ fromHeight: 0, sender: name });
+  const blocks = new Client(devnet.urls, { WebSocket: null }).subscribeBlocks({
+    fromHeight: 0,
+    sender: name,
+  });
   await blocks.next();
 
   await injectFault(fault);
@@ -69,6 +73,45 @@ test.each([
   }
   expect(expectedHeight).toBe(receipt.height + 2);
 });
+
+test.each([
+  ["kill", "player11"],
+  ["pause", "player12"],
+  ["partition", "player13"],
+] as const)(
+  "on a WebSocket, moves and a subscription have no gap or repeat across `devnet %s`",
+  async (fault, name) => {
+    const socketOrigins = new Set<string>();
+    class RecordedSocket extends WebSocket {
+      constructor(url: string) {
+        super(url);
+        this.once("message", () => socketOrigins.add(new URL(url).origin));
+      }
+    }
+    const { client, player, transfer, countTransfers } = await connectPlayer(name, {
+      WebSocket: RecordedSocket,
+    });
+    const fromHeight = (await client.getStatus()).final_height;
+    const blocks = client.subscribeBlocks({ fromHeight, sender: name });
+    await blocks.next();
+    const receipts = [await client.sendAction(player, transfer)];
+    let isInjecting = true as boolean;
+    const injection = injectFault(fault).then(() => (isInjecting = false));
+    for (let laterMoveCount = 0; laterMoveCount < 2; laterMoveCount += Number(!isInjecting)) {
+      receipts.push(await client.sendAction(player, transfer));
+      expect(await countTransfers()).toBe(receipts.length);
+    }
+    await injection;
+
+    let expectedHeight = fromHeight + 1;
+    for await (const { height, transactions } of blocks) {
+      expect(height).toBe(expectedHeight++);
+      expect(transactions).toEqual(receipts.filter((receipt) => receipt.height === height));
+      if (height > (receipts.at(-1)?.height ?? 0)) break;
+    }
+    expect(socketOrigins.size).toBeGreaterThan(1);
+  },
+);
 
 test("after a lost response, another node's refusal is not reported as the outcome", async () => {
   let submissionCount = 0;
