@@ -28,11 +28,12 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
-const TRANSACTION_COUNT: usize = 8;
-const MAX_ROW_BYTES: usize = 12 << 20;
+const TRANSACTION_COUNT: usize = 4;
+const MAX_ROW_BYTES: usize = 24 << 20;
 /// More code is interpreted, because compiling it would take seconds for each step.
 const MAX_COMPILED_BYTES: usize = 40 << 10;
-const RESTART_INTERVAL: usize = 50;
+/// A climb samples scenarios at random for half of its steps, and then varies the best.
+const CLIMB_STEP_COUNT: usize = 100;
 
 /// What a validator spends on a block.
 #[derive(Clone, Copy, Default)]
@@ -143,10 +144,13 @@ fn main() -> Result<()> {
     let step_count = arguments.next().map_or(Ok(400), |text| text.parse())?;
 
     let empty = measure_block(rules, &CostScenario::default(), &objective, 0)?;
-    for _ in 0..step_count / RESTART_INTERVAL {
+    for _ in 0..step_count / CLIMB_STEP_COUNT {
         let (mut best, mut best_result) = (CostScenario::default(), (0.0, String::new()));
-        for _ in 0..RESTART_INTERVAL {
-            let scenario = best.mutate_fields(0.2, &mut rng);
+        for step in 0..CLIMB_STEP_COUNT {
+            let scenario = match step < CLIMB_STEP_COUNT / 2 {
+                true => CostScenario::default().mutate_fields(0.7, &mut rng),
+                false => best.mutate_fields(0.2, &mut rng),
+            };
             // A second measurement keeps noise from winning.
             let score = || score_scenario(rules, &scenario, &objective, empty);
             if let Some(first) = score()?.filter(|result| result.0 > best_result.0)
