@@ -1,7 +1,7 @@
 //! The state that a block's transactions so far have left.
 
 use bytes::Bytes;
-use meterchain_state::{ScanOrder, StateReader, WriteSet};
+use meterchain_state::{KeyPath, ScanOrder, StateReader, WriteSet};
 use meterchain_types::LocalFault;
 use parking_lot::Mutex;
 
@@ -55,8 +55,8 @@ impl StateReader for BlockState<'_> {
         }
     }
 
-    fn get_with_depth(&self, key: &[u8]) -> Result<(Option<Bytes>, u16), LocalFault> {
-        Ok((self.get(key)?, self.parent.get_with_depth(key)?.1))
+    fn get_with_path(&self, key: &[u8]) -> Result<(Option<Bytes>, KeyPath), LocalFault> {
+        Ok((self.get(key)?, self.parent.get_with_path(key)?.1))
     }
 
     fn scan_in_order(

@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use meterchain_crypto::TransactionVerifier;
 use meterchain_platform::WorkerPool;
@@ -24,6 +25,8 @@ pub struct Chain {
     pub(crate) engine: Engine,
     pub(crate) speculation_worker_count: usize,
     pub(crate) omitted_rejections: OmittedRejections,
+    /// The keys that the latest block accessed, which sizes the key table of the next.
+    pub(crate) latest_key_count: Arc<AtomicUsize>,
     verifier: TransactionVerifier,
 }
 
@@ -53,6 +56,7 @@ impl Chain {
             verifier: TransactionVerifier::new(chain_id, workers.clone()),
             workers,
             engine: Engine::shared(),
+            latest_key_count: Arc::default(),
             omitted_rejections: OmittedRejections::default(),
         }
     }

@@ -1,6 +1,7 @@
 //! A block between its first transaction and its seal: the part that building and replay share.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use ahash::RandomState;
 use indexmap::IndexSet;
@@ -151,7 +152,12 @@ impl OpenBlock {
                 context,
                 rules,
                 key_predictor: Mutex::default(),
-                writes: BlockWrites::new(expected_entry_count.max(MIN_EXPECTED_KEY_COUNT)),
+                writes: BlockWrites::new(
+                    chain
+                        .latest_key_count
+                        .load(Relaxed)
+                        .max(MIN_EXPECTED_KEY_COUNT),
+                ),
                 height,
             }),
             leader: leader.clone(),
@@ -235,6 +241,8 @@ impl OpenBlock {
         sign: impl FnOnce(&BlockHeader) -> Signature,
     ) -> Result<ChainState, LocalFault> {
         let fold_writes = self.prepare_fold()?;
+        let key_count = self.shared.writes.map.count_keys();
+        (self.shared.chain.latest_key_count).store(key_count, Relaxed);
         let (ids, mut history) = (
             std::mem::take(&mut self.ids),
             self.shared.parent.history.clone(),

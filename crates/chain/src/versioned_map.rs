@@ -12,7 +12,7 @@ use ahash::RandomState;
 use bytes::Bytes;
 use crossbeam_utils::CachePadded;
 use meterchain_platform::prefetch_value;
-use meterchain_state::{State, StateReader};
+use meterchain_state::{KeyPath, State, StateReader};
 use meterchain_types::LocalFault;
 use smallvec::SmallVec;
 
@@ -38,7 +38,7 @@ struct KeyNode {
     key: SmallVec<[u8; 40]>,
     child_links: [AtomicU32; 2],
     version: AtomicU32,
-    parent_depth: u16,
+    parent_path: KeyPath,
     cached_parent_value: Option<Value>,
 }
 
@@ -80,6 +80,10 @@ impl VersionedMap {
         }
     }
 
+    pub fn count_keys(&self) -> usize {
+        self.nodes.count()
+    }
+
     fn get_node(&self, id: KeyId) -> &KeyNode {
         &self.nodes[to_zero_based(id.0)]
     }
@@ -119,8 +123,8 @@ impl VersionedMap {
         match self.search_key(key) {
             Ok(id) => Ok(id),
             Err(link) => {
-                let (value, depth) = parent.get_with_depth(key)?;
-                Ok(self.insert_key(link, key, value.as_deref(), depth))
+                let (value, path) = parent.get_with_path(key)?;
+                Ok(self.insert_key(link, key, value.as_deref(), path))
             }
         }
     }
@@ -154,8 +158,8 @@ impl VersionedMap {
                 }
             }
         }
-        parent.visit_resident_values(&new_keys, |index, value, depth| {
-            self.insert_key(links[index], new_keys[index], value, depth);
+        parent.visit_resident_values(&new_keys, |index, value, path| {
+            self.insert_key(links[index], new_keys[index], value, path);
         });
     }
 
@@ -165,7 +169,7 @@ impl VersionedMap {
         mut link: &'a AtomicU32,
         key: &[u8],
         value: Option<&[u8]>,
-        parent_depth: u16,
+        parent_path: KeyPath,
     ) -> KeyId {
         let length = value.map_or(0, <[u8]>::len);
         let is_cached = length <= INLINE_VALUE_BYTES
@@ -174,7 +178,7 @@ impl VersionedMap {
             key: SmallVec::from_slice(key),
             child_links: Default::default(),
             version: AtomicU32::new(0),
-            parent_depth,
+            parent_path,
             cached_parent_value: is_cached.then(|| value.map(SmallVec::from_slice)),
         }));
         while link.compare_exchange(0, new_id, AcqRel, Acquire).is_err() {
@@ -191,9 +195,9 @@ impl VersionedMap {
         &self.get_node(id).key
     }
 
-    /// Returns the depth of the key in the parent's tree; see [`StateReader::get_with_depth`].
-    pub fn get_parent_depth(&self, id: KeyId) -> u16 {
-        self.get_node(id).parent_depth
+    /// Returns the path of the key in the parent's tree; see [`StateReader::get_with_path`].
+    pub fn get_parent_path(&self, id: KeyId) -> KeyPath {
+        self.get_node(id).parent_path
     }
 
     pub fn get_version(&self, id: KeyId) -> WriteVersion {

@@ -15,10 +15,21 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 const IDLE_CPU_TIME: Duration = Duration::from_millis(150);
 const SMALL_ARENA_KIB: std::ffi::c_long = 32 << 10;
 
-/// Makes the heap grow in small steps under `ulimit -d` or `ulimit -v`. It must precede the first
-/// allocation, for which mimalloc otherwise reserves 1 GiB and can leave no room for thread stacks.
+/// The Rust runtime allocates before `main`, so this runs as a constructor of the executable.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "only the linker can register a constructor")]
+#[unsafe(link_section = ".init_array")]
+#[used]
+static LIMIT_ARENA_SIZE: extern "C" fn() = limit_arena_size;
+
+/// Makes the heap grow in small steps under `ulimit -d` or `ulimit -v`. For the first allocation,
+/// mimalloc otherwise reserves 1 GiB, which can leave no room for thread stacks.
+#[cfg_attr(
+    not(target_os = "linux"),
+    expect(dead_code, reason = "only Linux registers it")
+)]
 #[expect(unsafe_code, reason = "the mimalloc crate does not wrap the call")]
-pub fn limit_arena_size() {
+extern "C" fn limit_arena_size() {
     if [Resource::Data, Resource::As]
         .into_iter()
         .any(|resource| getrlimit(resource).current.is_some())

@@ -126,7 +126,6 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    allocator::limit_arena_size();
     meterchain_vm::Engine::isolate_compiler();
     let Arguments {
         json,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meterchain_platform::{prefetch_address, prefetch_value};
 
 use crate::{
-    State,
+    KeyPath, State,
     key_bits::is_bit_set,
     node::{Bucket, Entry, Node},
     pager::Page,
@@ -13,12 +13,12 @@ use crate::{
 };
 
 impl State {
-    /// Calls `visit` with the index, the value and the depth of each of `keys` whose pages are in
+    /// Calls `visit` with the index, the value and the path of each of `keys` whose pages are in
     /// memory, in any order. It never reads the disk.
     pub fn visit_resident_values(
         &self,
         keys: &[&[u8]],
-        mut visit: impl FnMut(usize, Option<&[u8]>, u16),
+        mut visit: impl FnMut(usize, Option<&[u8]>, KeyPath),
     ) {
         let Some(root) = &self.trees.ordered else {
             return;
@@ -31,7 +31,7 @@ impl State {
                 visit(
                     cursor.index,
                     bucket.find_value(keys[cursor.index]),
-                    cursor.depth,
+                    KeyPath::new(bucket, cursor.depth),
                 )
             },
         );

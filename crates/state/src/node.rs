@@ -183,6 +183,10 @@ impl Bucket {
         contents.split_at((contents.len()).saturating_sub(self.0.header.header.byte_count))
     }
 
+    pub fn get_hash(&self) -> &Hash {
+        &self.0.header.header.hash
+    }
+
     pub fn get_records(&self) -> &[u8] {
         self.split_contents().1
     }

@@ -8,9 +8,10 @@ use meterchain_platform::WorkerPool;
 use meterchain_types::{Commitment, Hash, LocalFault};
 
 use crate::{
-    ChangeSet, Lease, Pager, ScanOrder, Summary,
+    ChangeSet, KeyPath, Lease, Pager, ScanOrder, Summary,
     changes::{Change, ChangeLink},
     checkpoint::Generation,
+    lookup::look_up_key,
     node::{Entry, Node},
     scan::KeyRange,
     tree::Tree,
@@ -25,11 +26,10 @@ pub trait StateReader {
     /// Returns the value of `key`.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault>;
 
-    /// Returns the value of `key` and its depth: the number of inner nodes on the path that its bits
-    /// select in the ordered tree. A view of uncommitted writes gives the depth in the state below
-    /// them, and a reader without a tree gives 0.
-    fn get_with_depth(&self, key: &[u8]) -> Result<(Option<Bytes>, u16), LocalFault> {
-        Ok((self.get(key)?, 0))
+    /// Returns the value of `key` and its path. A view of uncommitted writes gives the path in the
+    /// state below them, and a reader without a tree gives the default.
+    fn get_with_path(&self, key: &[u8]) -> Result<(Option<Bytes>, KeyPath), LocalFault> {
+        Ok((self.get(key)?, KeyPath::default()))
     }
 
     /// Calls `visit` with the value of `key`, which an implementation need not copy.
@@ -322,17 +322,14 @@ fn to_update<'a>(change: Change<'a>, sort_key: &'a [u8]) -> Entry<'a> {
 
 impl StateReader for State {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
-        Ok(self.get_with_depth(key)?.0)
+        Ok(self.get_with_path(key)?.0)
     }
 
-    fn get_with_depth(&self, key: &[u8]) -> Result<(Option<Bytes>, u16), LocalFault> {
+    fn get_with_path(&self, key: &[u8]) -> Result<(Option<Bytes>, KeyPath), LocalFault> {
         let Some(root) = &self.trees.ordered else {
-            return Ok((None, 0));
+            return Ok((None, KeyPath::default()));
         };
-        self.get_tree(Commitment::Ordered)
-            .visit_bucket_with_depth(root, key, |bucket| {
-                bucket.find_value(key).map(Bytes::copy_from_slice)
-            })
+        look_up_key(self.get_tree(Commitment::Ordered), root, key)
     }
 
     fn scan_in_order(

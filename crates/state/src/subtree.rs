@@ -77,9 +77,8 @@ impl State {
                     );
                 }
                 _ => {
-                    let path = tree.visit_bucket(&node, &[], |bucket| {
-                        Path::new(commitment, bucket.get_first_sort_key(), bit_count)
-                    })?;
+                    let bucket = tree.find_leaf(&node, &[])?.bucket;
+                    let path = Path::new(commitment, bucket.get_first_sort_key(), bit_count);
                     subtrees.push(Subtree { path, summary });
                 }
             }

@@ -19,6 +19,15 @@ pub(crate) const MAX_BUCKET_BYTES: usize = 1024;
 /// Below this number of entries, waking a worker costs more than it saves.
 const MIN_PARALLEL_ENTRIES: usize = 512;
 
+/// The end of a path.
+pub(crate) struct Leaf {
+    pub bucket: Bucket,
+    /// The number of inner nodes on the path.
+    pub depth: u16,
+    /// The highest bit that they test, or 0.
+    pub last_bit_index: u16,
+}
+
 /// What the operations on a tree's nodes need.
 #[derive(Clone, Copy)]
 pub(crate) struct Tree<'a> {
@@ -61,30 +70,22 @@ impl<'a> Tree<'a> {
         (page.get_resident_node()).map_or_else(|| self.read_page(&page.reference), Ok)
     }
 
-    /// Calls `visit` with the bucket that the bits of `sort_key` select. If the subtree holds that
-    /// key, it is in this bucket. Otherwise no bucket shares a longer prefix with it.
-    pub fn visit_bucket<T>(
-        self,
-        node: &Node,
-        sort_key: &[u8],
-        visit: impl FnOnce(&Bucket) -> T,
-    ) -> Result<T, LocalFault> {
-        Ok(self.visit_bucket_with_depth(node, sort_key, visit)?.0)
-    }
-
-    /// Like [`Self::visit_bucket`], and also returns the number of inner nodes above the bucket.
-    pub fn visit_bucket_with_depth<T>(
-        self,
-        node: &Node,
-        sort_key: &[u8],
-        visit: impl FnOnce(&Bucket) -> T,
-    ) -> Result<(T, u16), LocalFault> {
-        let (mut node, mut loaded, mut depth) = (node, None, 0_u16);
+    /// Returns the bucket that the bits of `sort_key` select. If the subtree holds that key, it is
+    /// in this bucket. Otherwise no bucket shares a longer prefix with it.
+    pub fn find_leaf(self, node: &Node, sort_key: &[u8]) -> Result<Leaf, LocalFault> {
+        let (mut node, mut loaded, mut depth, mut last_bit_index) = (node, None, 0_u16, 0);
         loop {
             node = match node {
-                Node::Bucket(bucket) => return Ok((visit(bucket), depth)),
+                Node::Bucket(bucket) => {
+                    let bucket = bucket.clone();
+                    return Ok(Leaf {
+                        bucket,
+                        depth,
+                        last_bit_index,
+                    });
+                }
                 Node::Inner(inner) => {
-                    depth = depth.saturating_add(1);
+                    (depth, last_bit_index) = (depth.saturating_add(1), inner.bit_index);
                     &inner.children[usize::from(is_bit_set(sort_key, inner.bit_index))]
                 }
                 Node::Page(page) => {
@@ -202,9 +203,7 @@ impl<'a> Tree<'a> {
         }
         let mut records = Vec::with_capacity(MAX_BUCKET_BYTES);
         for child in &children {
-            self.visit_bucket(child, &[], |bucket| {
-                records.extend_from_slice(bucket.get_records())
-            })?;
+            records.extend_from_slice(self.find_leaf(child, &[])?.bucket.get_records());
         }
         let entry_count = left.entry_count.saturating_add(right.entry_count);
         let bucket = Bucket::from_records(&records, entry_count);

@@ -65,9 +65,7 @@ impl<'a> Updater<'a> {
             (Node::Page(page), _) => self.update_node(&self.tree.load_page(page)?, updates, sample),
             (Node::Inner(inner), Some(sample)) => self.update_inner(node, inner, updates, sample),
             (Node::Inner(inner), None) => {
-                let bucket = self
-                    .tree
-                    .visit_bucket(node, first.sort_key, Bucket::clone)?;
+                let bucket = self.tree.find_leaf(node, first.sort_key)?.bucket;
                 self.update_inner(node, inner, updates, bucket.get_first_sort_key())
             }
         }

@@ -44,7 +44,10 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
         if self.environment.rules.resources.is_some() {
             let access = self.accessed_keys.record_access(id, map);
             if access != KeyAccess::Repeated {
-                self.meter.count_path(map.get_parent_depth(id))?;
+                self.meter.count_path(
+                    map.get_parent_path(id).depth,
+                    access == KeyAccess::OtherLeaf,
+                )?;
             }
             if access == KeyAccess::Cold {
                 self.meter.count_cold_key()?;
@@ -193,7 +196,8 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
             let start = cursor.as_ref().unwrap_or(&prefix);
             if row.is_some() {
                 let map = &self.state.get_block_state().writes.map;
-                (self.meter).count_path(map.get_parent_depth(self.state.intern_key(start)?))?;
+                let path = map.get_parent_path(self.state.intern_key(start)?);
+                self.meter.count_path(path.depth, false)?;
             }
             self.access_key(row.as_ref().map_or(start, |(key, _)| key))?;
         }

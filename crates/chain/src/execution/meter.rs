@@ -101,8 +101,10 @@ impl<S: InputSource> Meter<S> {
     }
 
     /// Counts the path of a key, which has `depth` inner nodes.
-    pub fn count_path(&mut self, depth: u16) -> Result<(), ErrorCode> {
-        if (self.resources.as_mut()).is_some_and(|resources| resources.add_path(depth)) {
+    pub fn count_path(&mut self, depth: u16, changes_leaf: bool) -> Result<(), ErrorCode> {
+        if (self.resources.as_mut())
+            .is_some_and(|resources| resources.add_path(depth, changes_leaf))
+        {
             self.use_resources(|_| ())?;
         }
         Ok(())

@@ -23,8 +23,10 @@ const WRITTEN_BYTE_NS: u64 = 16;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum KeyAccess {
     Repeated,
-    /// The key is new, but differs from the previous one only in its last byte.
-    Adjacent,
+    /// The key is new, but differs from the previous one only in its last byte, and has its leaf.
+    SameLeaf,
+    /// Like [`Self::SameLeaf`], in another leaf, which can be in another page.
+    OtherLeaf,
     Cold,
 }
 
@@ -38,8 +40,8 @@ pub(super) struct AccessedKeys {
 }
 
 impl AccessedKeys {
-    /// Records an access and classifies it. The answer depends only on the
-    /// transaction's own accesses, so neither a cache nor the block's order can change a bill.
+    /// Records an access and classifies it. The answer depends only on the transaction's own
+    /// accesses and the parent's state, so neither a cache nor the block's order can change a bill.
     pub fn record_access(&mut self, id: KeyId, map: &VersionedMap) -> KeyAccess {
         let previous = self.previous.replace(id);
         let is_new = !self.inline.contains(&id)
@@ -49,29 +51,35 @@ impl AccessedKeys {
             } else {
                 self.overflow.insert(id)
             };
-        match (is_new, is_adjacent(previous, id, map)) {
-            (false, _) => KeyAccess::Repeated,
-            (true, true) => KeyAccess::Adjacent,
-            (true, false) => KeyAccess::Cold,
+        match is_new {
+            true => compare_keys(previous, id, map),
+            false => KeyAccess::Repeated,
         }
     }
 
     /// Records a write, and estimates the time to hash and to store it. Only scheduling uses that.
     pub fn estimate_write_ns(&mut self, id: KeyId, value_bytes: usize, map: &VersionedMap) -> u64 {
         let previous = self.previous_written.replace(id);
-        let node_count = match map.get_parent_depth(id).saturating_sub(SHARED_PATH_NODES) {
-            1.. if is_adjacent(previous, id, map) => 0,
-            node_count => node_count,
+        let path_ns = match compare_keys(previous, id, map) {
+            KeyAccess::Repeated | KeyAccess::SameLeaf => 0,
+            KeyAccess::OtherLeaf | KeyAccess::Cold => {
+                let node_count = (map.get_parent_path(id).depth).saturating_sub(SHARED_PATH_NODES);
+                PATH_NODE_NS.saturating_mul(node_count.into())
+            }
         };
-        (to_u64(value_bytes).saturating_mul(WRITTEN_BYTE_NS))
-            .saturating_add(PATH_NODE_NS.saturating_mul(node_count.into()))
+        (to_u64(value_bytes).saturating_mul(WRITTEN_BYTE_NS)).saturating_add(path_ns)
     }
 }
 
-/// State is ordered by key, so keys that differ only in their last byte share a path.
-fn is_adjacent(previous: Option<KeyId>, id: KeyId, map: &VersionedMap) -> bool {
+/// State is ordered by key, so keys that differ only in their last byte usually share a leaf.
+fn compare_keys(previous: Option<KeyId>, id: KeyId, map: &VersionedMap) -> KeyAccess {
     let get_stem = |id| map.get_key(id).split_last().map(|(_, stem)| stem);
-    previous.is_some_and(|previous| get_stem(previous) == get_stem(id))
+    let get_leaf_id = |id| map.get_parent_path(id).leaf_id;
+    match previous.filter(|previous| get_stem(*previous) == get_stem(id)) {
+        None => KeyAccess::Cold,
+        Some(previous) if get_leaf_id(previous) == get_leaf_id(id) => KeyAccess::SameLeaf,
+        Some(_) => KeyAccess::OtherLeaf,
+    }
 }
 
 /// The distinct modules that a transaction has entered.
@@ -101,6 +109,7 @@ pub(crate) struct ResourceCounter {
     compile_us: u64,
     written_byte_count: u64,
     path_ns: u64,
+    leaf_change_count: u64,
     module_byte_count: u64,
     instance_item_count: u64,
     /// For the memory that the action grew after a draw, which its reservation did not cover.
@@ -127,6 +136,7 @@ impl ResourceCounter {
             cold_key_count: 0,
             written_byte_count: 0,
             path_ns: 0,
+            leaf_change_count: 0,
             module_byte_count: 0,
             instance_item_count: 0,
             growth_us: 0,
@@ -150,10 +160,11 @@ impl ResourceCounter {
     }
 
     /// Counts the path of one key, which has `depth` inner nodes.
-    pub fn add_path(&mut self, depth: u16) -> bool {
+    pub fn add_path(&mut self, depth: u16, changes_leaf: bool) -> bool {
+        self.leaf_change_count = self.leaf_change_count.saturating_add(changes_leaf.into());
         let path_ns = self.rules.path_nodes.compute_ns(depth.into());
         self.path_ns = self.path_ns.saturating_add(path_ns);
-        path_ns > 0
+        path_ns > 0 || self.rules.leaf_changes.compute_ns(self.leaf_change_count) > 0
     }
 
     pub fn add_module(&mut self, size: ModuleSize) -> bool {
@@ -187,6 +198,7 @@ impl ResourceCounter {
             rules.bytes.compute_ns(self.byte_count),
             rules.cold_keys.compute_ns(self.cold_key_count.into()),
             rules.written_bytes.compute_ns(self.written_byte_count),
+            rules.leaf_changes.compute_ns(self.leaf_change_count),
             self.compute_module_ns(),
         ];
         (charges_ns

@@ -24,3 +24,4 @@ mod slow_calls;
 mod sponsors;
 mod support;
 mod system_actions;
+mod worst_costs;

@@ -177,8 +177,8 @@ fn batch_lookup_finds_exactly_the_keys_whose_pages_are_in_memory() {
     let keys: [&[u8]; 3] = [b"key19999", b"key7", b"key7x"];
     let list_resident_values = || {
         let mut values = BTreeMap::new();
-        state.visit_resident_values(&keys, |index, value, depth| {
-            assert_eq!(depth, state.get_with_depth(keys[index]).unwrap().1);
+        state.visit_resident_values(&keys, |index, value, path| {
+            assert_eq!(path, state.get_with_path(keys[index]).unwrap().1);
             assert_eq!(values.insert(index, value.map(Vec::from)), None);
         });
         Vec::from_iter(values)

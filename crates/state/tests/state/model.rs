@@ -63,7 +63,7 @@ impl ModelledState {
             assert!(self.state.prove(key).unwrap().verify(&root, key, value));
             // Depths are priced, so they must not depend on pages or on the order of writes.
             if self.state.get_commitment() == Commitment::Ordered {
-                let depth = self.state.get_with_depth(key).unwrap().1;
+                let depth = self.state.get_with_path(key).unwrap().1.depth;
                 assert_eq!(
                     usize::from(depth),
                     self.state.prove(key).unwrap().steps.len()
@@ -73,8 +73,8 @@ impl ModelledState {
         self.assert_reads_match(&self.state, probe_keys);
         let keys = Vec::from_iter(probe_keys.iter().map(|key| &key[..]));
         self.state
-            .visit_resident_values(&keys, |index, value, depth| {
-                assert_eq!(depth, self.state.get_with_depth(keys[index]).unwrap().1);
+            .visit_resident_values(&keys, |index, value, path| {
+                assert_eq!(path, self.state.get_with_path(keys[index]).unwrap().1);
                 assert_eq!(value, self.entries.get(keys[index]).map(|value| &value[..]));
             });
     }

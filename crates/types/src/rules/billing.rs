@@ -28,6 +28,7 @@ impl TieredPrice {
     }
 
     /// Returns the price of `unit_count` units. Saturation would take petabytes.
+    #[inline]
     pub fn compute_ns(&self, unit_count: u64) -> u64 {
         let ordinary_ns = (unit_count.min(self.ordinary_count)).saturating_mul(self.ordinary_ns);
         (unit_count.saturating_sub(self.ordinary_count))
@@ -47,6 +48,8 @@ pub struct ResourceRules {
     pub written_bytes: TieredPrice,
     /// The price of the inner nodes on the path of one key, in the tree of the block's parent.
     pub path_nodes: TieredPrice,
+    /// The price of the keys that are not cold, but lie in another leaf than the key before them.
+    pub leaf_changes: TieredPrice,
     /// The price of the bytes of the distinct modules that a transaction enters.
     pub module_bytes: TieredPrice,
     /// The price of what their instances set up, such as functions and table elements.
@@ -83,6 +86,7 @@ impl ResourceRules {
         },
         written_bytes: TieredPrice::FREE,
         path_nodes: TieredPrice::FREE,
+        leaf_changes: TieredPrice::FREE,
         module_bytes: TieredPrice::FREE,
         instance_items: TieredPrice::FREE,
         compile_us_per_byte: 1,
@@ -101,6 +105,7 @@ impl ResourceRules {
     pub(super) const V3: Self = Self {
         written_bytes: TieredPrice::free_up_to(256, 32),
         path_nodes: TieredPrice::free_up_to(64, 1_000),
+        leaf_changes: TieredPrice::free_up_to(8, 10_000),
         // The largest module and small callees, whose calls nearly always find them in the cache.
         module_bytes: TieredPrice::free_up_to(640 << 10, 250),
         instance_items: TieredPrice::free_up_to(1_024, 50),

@@ -1,0 +1,122 @@
+//! The worst finds of the example `search_worst_cost`: version 3 bills them, and version 2 does not.
+
+use meterchain_testkit::{CostScenario, HostOperation, Mix, TestChain, Workload, create_genesis};
+use meterchain_types::{ErrorCode, Genesis, Receipt, Rules, Transaction};
+use meterchain_vm::{Compilation, DEFAULT_CACHE_BYTES, Engine};
+
+/// Builds and replays one call of `scenario`, whose `max_cpu_us` is at most `limit_us`.
+fn run_scenario(rules: &Rules, scenario: &CostScenario, limit_us: u64) -> Receipt {
+    let mut chain = TestChain::new(&scenario.create_genesis(rules, 1));
+    chain.chain =
+        (chain.chain).with_engine(Engine::new(Compilation::Disabled, DEFAULT_CACHE_BYTES));
+    let call = scenario.sign_call(&chain, 0);
+    chain.run_transaction(Transaction {
+        max_cpu_us: call.max_cpu_us.min(limit_us),
+        ..Transaction::clone(&call)
+    })
+}
+
+/// Checks that version 3 charges at least `expected_us` more, and stops a call that cannot pay.
+#[track_caller]
+fn assert_surcharge(scenario: &CostScenario, expected_us: u32) {
+    let [old, new] = [Rules::V2, Rules::V3].map(|rules| run_scenario(rules, scenario, u64::MAX));
+    assert_eq!((old.error_code, new.error_code), (None, None));
+    assert_eq!(old.fuel, new.fuel);
+    let surcharge_us = new.resource_us - old.resource_us;
+    assert!(
+        (expected_us..expected_us * 5 / 4).contains(&surcharge_us),
+        "{surcharge_us}"
+    );
+    assert!(new.charged_us() >= new.resource_us.into());
+    let stopped = run_scenario(Rules::V3, scenario, (new.resource_us / 2).into());
+    assert_eq!(stopped.error_code, Some(ErrorCode::ResourcesExceeded));
+}
+
+#[test]
+fn each_level_of_a_deep_path_is_charged_for_every_kind_of_access() {
+    use HostOperation::*;
+    for operation in [GetRow, SetRow, RemoveRow] {
+        let scenario = CostScenario {
+            operation,
+            operation_count: 8,
+            key_bytes: 96,
+            stored_bytes: Some(8),
+            sibling_count: 700,
+            ..CostScenario::default()
+        };
+        assert_surcharge(&scenario, 8 * 600);
+        let scan = CostScenario {
+            operation: GetNextKey,
+            ..scenario
+        };
+        assert!(run_scenario(Rules::V3, &scan, u64::MAX).resource_us >= 8 * 600);
+    }
+}
+
+#[test]
+fn adjacent_keys_in_distinct_leaves_are_charged() {
+    let scenario = CostScenario {
+        operation_count: 250,
+        has_adjacent_keys: true,
+        stored_bytes: Some(8),
+        sibling_count: 7,
+        sibling_bytes: 1_000,
+        ..CostScenario::default()
+    };
+    assert_surcharge(&scenario, 240 * 10);
+}
+
+#[test]
+fn one_second_of_allowance_writes_at_most_32_megabytes_of_large_values() {
+    let scenario = CostScenario {
+        operation: HostOperation::SetRow,
+        operation_count: 60,
+        written_bytes: 16_384,
+        has_adjacent_keys: true,
+        ..CostScenario::default()
+    };
+    assert_surcharge(&scenario, 60 * 16_384 / 32);
+}
+
+#[test]
+fn code_beyond_one_largest_module_is_charged() {
+    let scenario = CostScenario {
+        statement_count: 160,
+        function_count: 300,
+        callee_count: 7,
+        ..CostScenario::default()
+    };
+    let excess_bytes = 8 * scenario.build_module().len() as u32 - (640 << 10);
+    assert_surcharge(&scenario, excess_bytes / 4);
+}
+
+#[test]
+fn module_that_is_slow_to_instantiate_is_charged() {
+    let scenario = CostScenario {
+        function_count: 3_900,
+        element_count: 4_096,
+        segment_count: 1_000,
+        ..CostScenario::default()
+    };
+    assert_surcharge(&scenario, 7_900 / 20);
+}
+
+#[test]
+fn arcade_pays_no_more_for_resources_under_version_3() {
+    let [old, new] = [Rules::V2, Rules::V3].map(|rules| {
+        let mut chain = TestChain::new(&Genesis {
+            protocol_version: rules.version,
+            ..create_genesis(1, 200)
+        });
+        let mut workload = Workload::new(Mix::Arcade, 200, 1);
+        let blocks = [(); 4].map(|()| {
+            let calls =
+                (0..200).map(|_| chain.sign_transaction(workload.create_transaction(&chain)));
+            chain.append_block(&Vec::from_iter(calls))
+        });
+        let entries = blocks.iter().flat_map(|block| block.entries.iter());
+        Vec::from_iter(entries.map(|entry| entry.receipt.resource_us))
+    });
+    assert_eq!(old.len(), 800);
+    assert!(old.iter().zip(&new).all(|(old, new)| new <= old));
+}
