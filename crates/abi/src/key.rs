@@ -57,8 +57,10 @@ impl Table {
 
     /// Parses key parts: a JSON array, which a string with a comma needs, or comma-separated text.
     pub fn parse_key_parts(&self, text: &str) -> Vec<Value> {
-        serde_json::from_str(text)
-            .unwrap_or_else(|_| self.convert_key_parts(text.split_terminator(',')))
+        match serde_json::from_str(text) {
+            Ok(crate::ExactJson(Value::Array(parts))) => parts,
+            _ => self.convert_key_parts(text.split_terminator(',')),
+        }
     }
 
     /// Converts the text of each key part to its JSON value.

@@ -48,7 +48,7 @@ pub struct ApiConfig {
     pub io_threads: Option<NonZeroUsize>,
     /// The number of threads that read state and history.
     pub read_threads: usize,
-    /// The number of threads that run simulations.
+    /// The number of threads that run short simulations, and of those that run long ones.
     pub simulation_threads: usize,
     /// The origins whose pages may call the API, such as `https://game.example`, or `*` for all.
     pub cors_origins: Vec<String>,

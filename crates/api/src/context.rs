@@ -52,6 +52,8 @@ pub(crate) struct Context {
     /// Reads that can wait for the archive, and so must not occupy the threads of `reads`.
     archive_reads: FairPool,
     pub simulations: FairPool,
+    /// Simulations that have proven long, and so must not occupy the threads of `simulations`.
+    pub long_simulations: FairPool,
     pub connections: Arc<ConnectionTable>,
     pub rates: ClientRateLimiter,
     pub refusal_budget: RefusalBudget,
@@ -82,6 +84,11 @@ impl Context {
             archive_reads: FairPool::new("archive", ARCHIVE_THREAD_COUNT, ARCHIVE_QUEUE_LENGTH),
             simulations: FairPool::new(
                 "simulation",
+                config.simulation_threads,
+                SIMULATION_QUEUE_LENGTH,
+            ),
+            long_simulations: FairPool::new(
+                "long simulation",
                 config.simulation_threads,
                 SIMULATION_QUEUE_LENGTH,
             ),

@@ -60,6 +60,10 @@ impl RequestBody {
         Ok(body)
     }
 
+    pub fn get_length(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub fn parse_json<'a, T: Deserialize<'a>>(&'a self) -> ApiResult<T> {
         parse_json_object(&self.bytes, "request body")
     }

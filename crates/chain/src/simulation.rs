@@ -129,6 +129,18 @@ impl Chain {
         clocks: Clocks,
         seed: Hash,
     ) -> Result<Result<Simulation, Refusal>, LocalFault> {
+        self.simulate_until_cancelled(head, transaction, clocks, seed, &|| false)
+    }
+
+    /// Like [`Self::simulate`], but ends the run as `time_exceeded` once `is_cancelled` is true.
+    pub fn simulate_until_cancelled(
+        &self,
+        head: &ChainState,
+        transaction: &Transaction,
+        clocks: Clocks,
+        seed: Hash,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<Result<Simulation, Refusal>, LocalFault> {
         let parameters = &head.epoch.parameters;
         let Some(sender) = head.get_account(&transaction.sender)? else {
             return Ok(Err(Refusal::UnknownAccount {
@@ -177,7 +189,7 @@ impl Chain {
         };
         let execute = |signed: &SignedTransaction, available_us| {
             let source = Recorder::new(&config, signed.id(), signed.max_cpu_us);
-            let mut watchdog = Watchdog::new(&|| false);
+            let mut watchdog = Watchdog::new(is_cancelled);
             watchdog.start_timer(
                 &*config.get_clocks().cpu,
                 rules,

@@ -9,6 +9,7 @@ mod epochs;
 mod metrics;
 mod node;
 mod openapi;
+mod parameters;
 mod proof;
 mod rows;
 mod simulate;
@@ -19,11 +20,12 @@ mod transactions;
 mod web;
 
 use std::io;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use axum::Router;
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
+use axum::middleware::from_fn_with_state;
 use axum::routing::get;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 use utoipa::OpenApi;
@@ -74,7 +76,13 @@ fn list_routes() -> OpenApiRouter {
 pub fn create_router() -> Router {
     static DOCUMENT: LazyLock<String> =
         LazyLock::new(|| openapi::render_document(list_routes().into_openapi()));
-    Router::from(list_routes())
+    let (router, document) = list_routes().split_for_parts();
+    let parameters = Arc::new(parameters::list_query_parameters(&document));
+    router
+        .route_layer(from_fn_with_state(
+            parameters,
+            parameters::refuse_unknown_parameters,
+        ))
         .route(
             "/openapi.json",
             get(async || ([(header::CONTENT_TYPE, JSON)], DOCUMENT.as_str())),

@@ -123,6 +123,9 @@ pub async fn list_rows(
         let prefix_parts = table.parse_key_parts(range.prefix.as_deref().unwrap_or_default());
         let prefix = state_key::row(&contract, &table.encode_key_prefix(&prefix_parts)?);
         let after = cursor.map(|row_key| state_key::row(&contract, &row_key));
+        if after.as_ref().is_some_and(|key| !key.starts_with(&prefix)) {
+            return Err(ApiError::invalid_cursor());
+        }
         // One entry more than the limit shows whether another page follows.
         let entries = read_pinned!(scope, pinned, |state| state.scan(
             &prefix,

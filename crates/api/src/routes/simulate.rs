@@ -1,19 +1,26 @@
 //! Runs a transaction against the final state without storing anything.
+//!
+//! A simulation needs no key, so a caller can change its sender, action and connection for free. It
+//! cannot hide its cost: each starts with a small time limit and is repeated with larger ones, and
+//! the limits share the threads' time. A flood of heavy simulations then queues behind itself.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::sync::Arc;
 
 use axum::body::Body;
 use axum::response::Response;
+use meterchain_abi::ExactJson;
 use meterchain_chain::ChainState;
 use meterchain_models::{Simulation, SimulationLog, SimulationWarning, schema};
 use meterchain_platform::{Clocks, CpuClock};
 use meterchain_types::{
-    AbiFingerprint, BlockEntry, Hash, Name, Refusal, SignedTransaction, SystemAction, Transaction,
-    TransactionOptions, decimal,
+    AbiFingerprint, Authorization, BlockEntry, Hash, Name, PublicKey, Refusal, Signature,
+    SignedTransaction, SystemAction, Transaction, TransactionId, TransactionOptions, Version,
+    decimal,
 };
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::json;
 use utoipa::ToSchema;
 
 use super::transactions::decode_transaction;
@@ -24,6 +31,13 @@ use crate::payload::Payload;
 use crate::receipts::{FinalEntry, ReceiptDecoder};
 use crate::request_body::RequestBody;
 use crate::request_scope::RequestScope;
+
+/// The CPU time of each attempt. All abandoned attempts together cost little more than the last.
+const ATTEMPT_LIMITS_US: [u64; 4] = [500, 4_000, 32_000, u64::MAX];
+/// The attempts from this index on have threads of their own, because a run is not preempted.
+const FIRST_LONG_ATTEMPT: usize = 2;
+/// Parsing cannot be abandoned, so a larger request starts with the long attempts.
+const MAX_SHORT_REQUEST_BYTES: usize = 16 << 10;
 
 /// The body of `POST /v1/simulate`.
 #[derive(ToSchema)]
@@ -37,15 +51,14 @@ enum SimulationRequest {
     Signed(SignedRequest),
 }
 
-/// A line of `tx sign`'s output. The signatures are not checked.
+/// A line of `tx sign`'s output. Its keys must be the sender's, but its signatures are not checked.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct SignedRequest {
     /// Base64.
     transaction: String,
-    #[serde(default, rename = "id")]
     #[schema(value_type = Option<schema::Hash>)]
-    _id: Option<Hash>,
+    id: Option<TransactionId>,
 }
 
 /// A line of `tx sign`'s input.
@@ -59,9 +72,8 @@ struct UnsignedRequest {
     contract: Name,
     #[schema(value_type = schema::Name)]
     action: Name,
-    #[serde(default)]
-    #[schema(value_type = std::collections::BTreeMap<String, Value>)]
-    args: serde_json::Map<String, Value>,
+    #[schema(value_type = Option<std::collections::BTreeMap<String, Value>>)]
+    args: Option<ExactJson>,
     /// The default is `max_transaction_cpu_us`.
     #[schema(value_type = Option<schema::Quantity>)]
     max_cpu_us: Option<Quantity>,
@@ -122,61 +134,80 @@ pub async fn simulate_transaction(
 ) -> ApiResult<Response> {
     drop(head);
     let body = RequestBody::receive(&context, &connection, body).await?;
-    let head = context.get_head();
-    head.check_caught_up()?;
+    context.get_head().check_caught_up()?;
     let summary: RequestSummary = body.parse_json()?;
-    let signed = summary
-        .transaction
-        .map(|text| decode_transaction(&text, &mut Vec::new()));
-    let signed = signed
-        .transpose()?
-        .map(|signed| (signed.contract, signed.action, signed.sender));
-    let (contract, action, sender) = match signed {
-        Some((contract, action, sender)) => (Some(contract), Some(action), Some(sender)),
-        None => (summary.contract, summary.action, summary.sender),
+    let is_signed = summary.transaction.is_some();
+    let requester = match summary.transaction {
+        Some(text) => decode_transaction(&text, &mut Vec::new())
+            .map(|call| [call.contract, call.action, call.sender].map(Some))?,
+        None => [summary.contract, summary.action, summary.sender],
     };
-    let flow = Flow::new(client, (contract, action), sender);
-
-    let (job_context, is_stale) = (context.clone(), head.is_stale());
-    let simulate = move || {
-        job_context.connections.block_for_room(Resource::Bytes);
-        let transaction = match signed {
-            Some(_) => parse_signed_request(&body),
-            None => parse_unsigned_request(&job_context, &head.chain_state, &body),
+    let is_large = body.get_length() > MAX_SHORT_REQUEST_BYTES;
+    let (body, mut attempt) = (
+        Arc::new(body),
+        if is_large { FIRST_LONG_ATTEMPT } else { 0 },
+    );
+    loop {
+        let (job_context, connection, body) = (context.clone(), connection.clone(), body.clone());
+        let simulate = move || {
+            job_context.connections.block_for_room(Resource::Bytes);
+            let head = job_context.get_head();
+            let simulation = match is_signed {
+                true => parse_signed_request(&head.chain_state, &body),
+                false => parse_unsigned_request(&job_context, &head.chain_state, &body),
+            }
+            .and_then(|transaction| {
+                let limit_us = ATTEMPT_LIMITS_US[attempt];
+                run_simulation(&job_context, &head.chain_state, transaction, limit_us)
+            })
+            .map_err(|error| match error.body.code.as_str() {
+                "malformed" | "expired" | "internal_error" => error,
+                // Later blocks could reverse any other.
+                _ if head.is_stale() => Refusal::NotReady {}.into(),
+                _ => error,
+            })?;
+            Ok(simulation.map(|result| Payload::from_json(&result).into_response(&connection)))
         };
-        let transaction = transaction.map_err(|error| match error.is_not_found() && is_stale {
-            true => Refusal::NotReady {}.into(),
-            false => error,
-        })?;
-        let simulation = run_simulation(&job_context, &head.chain_state, transaction, is_stale)?;
-        Ok(Payload::from_json(&simulation).into_response(&connection))
-    };
-    context.simulations.run_job(flow, simulate).await
+        let pool = match attempt < FIRST_LONG_ATTEMPT {
+            true => &context.simulations,
+            false => &context.long_simulations,
+        };
+        match (pool.run_job(Flow::new(client, attempt, requester), simulate)).await? {
+            Some(response) => return Ok(response),
+            None => attempt += 1,
+        }
+    }
 }
 
+/// Returns `None` if the run needs more CPU time than `limit_us`.
 fn run_simulation(
     context: &Context,
     head: &ChainState,
     transaction: Transaction,
-    is_stale: bool,
-) -> ApiResult<Simulation> {
-    let services = &context.services;
-    let simulation = (services.chain)
-        .simulate(
-            head,
-            &transaction,
-            Clocks {
-                wall: services.clocks.wall.clone(),
-                cpu: Arc::new(RunningTimeClock(services.clocks.cpu.clone())),
-            },
-            Hash(rand::random()),
-        )?
-        .map_err(|refusal| match refusal {
-            Refusal::Malformed { .. } => refusal,
-            // Later blocks could reverse any other.
-            _ if is_stale => Refusal::NotReady {},
-            _ => refusal,
-        })?;
+    limit_us: u64,
+) -> ApiResult<Option<Simulation>> {
+    let (services, clock) = (&context.services, &context.services.clocks.cpu);
+    let end_ns = (clock.thread_cpu_ns()).saturating_add(limit_us.saturating_mul(1_000));
+    let was_cancelled = Cell::new(false);
+    let is_cancelled = || {
+        was_cancelled.set(clock.thread_cpu_ns() > end_ns);
+        was_cancelled.get()
+    };
+    let clocks = Clocks {
+        wall: services.clocks.wall.clone(),
+        cpu: Arc::new(RunningTimeClock(clock.clone())),
+    };
+    let seed = Hash(rand::random());
+    let simulation = (services.chain).simulate_until_cancelled(
+        head,
+        &transaction,
+        clocks,
+        seed,
+        &is_cancelled,
+    )??;
+    if was_cancelled.get() {
+        return Ok(None);
+    }
     let entry = FinalEntry {
         height: head.header.height + 1,
         slot: head.header.slot + 1,
@@ -194,19 +225,69 @@ fn run_simulation(
         message: entry.message,
         is_panic: entry.is_panic,
     });
-    Ok(Simulation {
+    Ok(Some(Simulation {
         receipt: ReceiptDecoder::new(&context.abis, head).decode_receipt(entry),
         suggested_max_cpu_us: simulation.suggested_max_cpu_us,
         warnings: warnings.collect(),
         logs: logs.collect(),
-    })
+    }))
 }
 
-fn parse_signed_request(body: &RequestBody) -> ApiResult<Transaction> {
+/// A transaction without a real key is a draft, in which 0 selects the default limit or expiry.
+fn parse_signed_request(head: &ChainState, body: &RequestBody) -> ApiResult<Transaction> {
     let request: SignedRequest = body.parse_json()?;
-    Ok(decode_transaction(&request.transaction, &mut Vec::new())?
-        .body()
-        .clone())
+    let signed = decode_transaction(&request.transaction, &mut Vec::new())?;
+    if let Some(id) = request.id.filter(|id| *id != signed.id()) {
+        let message = format!(
+            "id: expected the transaction's id {}, got {id}",
+            signed.id()
+        );
+        return Err(ApiError::malformed(message));
+    }
+    let mut transaction = signed.body().clone();
+    if (signed.authorizations().iter()).any(|signer| signer.public_key != PublicKey::ZERO) {
+        check_admissible(head, &signed)?;
+        return Ok(transaction);
+    }
+    if transaction.expiry_slot == 0 {
+        transaction.expiry_slot = head.header.slot + 1;
+    }
+    check_draft(head, &transaction, transaction.max_cpu_us != 0)?;
+    Ok(transaction)
+}
+
+/// Fails if `transaction` would be refused once its sender has signed it.
+fn check_draft(head: &ChainState, transaction: &Transaction, has_limit: bool) -> ApiResult<()> {
+    let mut transaction = transaction.clone();
+    if !has_limit {
+        transaction.max_cpu_us = head.epoch.parameters.max_transaction_cpu_us;
+    }
+    let sender = head.get_account(&transaction.sender)?;
+    let placeholder = Authorization {
+        scheme: Version,
+        public_key: PublicKey::ZERO,
+        signature: Signature::ZERO,
+    };
+    let key_count = sender.map_or(1, |sender| sender.threshold.max(1).into());
+    let signed = SignedTransaction::new(transaction, vec![placeholder; key_count]);
+    match head.check_admission(&signed)? {
+        Err(Refusal::Unauthorized { .. }) => Ok(()),
+        Err(Refusal::InvalidMaxCpu { .. }) if !has_limit => Ok(()),
+        verdict => Ok(verdict.map(drop)?),
+    }
+}
+
+fn check_admissible(head: &ChainState, transaction: &SignedTransaction) -> ApiResult<()> {
+    match head.check_admission(transaction)? {
+        // The simulation reports these as a rejection, and can still suggest a limit.
+        Ok(_)
+        | Err(
+            Refusal::AllowanceExceeded { .. }
+            | Refusal::ContractPaused { .. }
+            | Refusal::AbiMismatch { .. },
+        ) => Ok(()),
+        Err(refusal) => Err(refusal.into()),
+    }
 }
 
 fn parse_unsigned_request(
@@ -226,6 +307,12 @@ fn parse_unsigned_request(
     } = body.parse_json()?;
     let slot = head.header.slot + 1;
     let load_abi = || context.abis.load_active_abi(&head.state, contract, slot);
+    if max_cpu_us.as_ref().is_some_and(|quantity| quantity.0 == 0) {
+        return Err(ApiError::malformed(
+            "max_cpu_us: expected at least 1, got 0",
+        ));
+    }
+    let (has_sender, args) = (sender.is_some(), args.map_or(json!({}), |json| json.0));
     let sender = match sender {
         Some(sender) => sender,
         // A simulation needs an account, and every contract has one.
@@ -239,24 +326,32 @@ fn parse_unsigned_request(
         }
     };
     let args = if contract == Name::SYSTEM {
-        SystemAction::from_json(action.as_str(), &args.into())
+        SystemAction::from_json(action.as_str(), &args)
             .map_err(ApiError::malformed)?
             .encode_args()
     } else {
-        load_abi()?.encode_args(action.as_str(), &args.into())?
+        load_abi()?.encode_args(action.as_str(), &args)?
     };
-    Ok(Transaction {
+    let transaction = Transaction {
         sender,
         contract,
         action,
         args,
         // 0 selects the chain's maximum, regardless of the sender's allowance.
-        max_cpu_us: max_cpu_us.map_or(0, |quantity| quantity.0),
-        expiry_slot: expiry_slot.map_or(slot, |quantity| quantity.0),
+        max_cpu_us: max_cpu_us.as_ref().map_or(0, |quantity| quantity.0),
+        expiry_slot: expiry_slot.as_ref().map_or(slot, |quantity| quantity.0),
         salt: 0,
         options: TransactionOptions {
             sponsor,
             abi_fingerprint,
         },
-    })
+    };
+    // A view without a sender is a read, which no ban forbids.
+    if has_sender {
+        check_draft(head, &transaction, max_cpu_us.is_some())?;
+    } else if expiry_slot.is_some() {
+        let message = "`expiry_slot` requires `sender`";
+        return Err(ApiError::malformed(message));
+    }
+    Ok(transaction)
 }

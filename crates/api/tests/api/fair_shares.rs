@@ -159,6 +159,80 @@ fn incomplete_bodies_do_not_lock_out_other_requests() {
 }
 
 #[test]
+fn unread_sockets_and_incomplete_messages_stay_within_the_memory_limit() {
+    for is_unread in [true, false] {
+        run_with_small_buffers(async |mut server| {
+            let mut player = server.open_socket("").await;
+            let mut stalled = Vec::new();
+            for _ in 0..100 {
+                let mut socket = server.open_socket("").await;
+                if is_unread {
+                    socket.start_subscription(1, json!({})).await;
+                } else {
+                    // A masked binary frame that announces 512 KiB, and has less.
+                    let mut bytes = vec![0x82, 0xff, 0, 0, 0, 0, 0, 8, 0, 0];
+                    bytes.resize(500_000, 0);
+                    let _ = socket.stream.get_mut().write_all(&bytes).await;
+                }
+                stalled.push(socket);
+            }
+            server.finalize_block(&sign_large_batch(&server));
+            wait_for_evictions(&server, "buffered_bytes", 80).await;
+            wait_for_metric(&server, "buffered_bytes", |bytes| {
+                bytes <= MAX_BUFFERED_BYTES
+            })
+            .await;
+            let peak_bytes = read_metric(&server, "peak_buffered_bytes").await.unwrap();
+            assert!(peak_bytes < 4 * MAX_BUFFERED_BYTES, "{peak_bytes}");
+            assert_eq!(player.get_status().await["height"], 1);
+            drop(stalled);
+            wait_for_metric(&server, "buffered_bytes", |bytes| bytes < 16 << 10).await;
+        });
+    }
+}
+
+#[test]
+fn burst_of_connections_closes_no_earlier_stream_or_socket() {
+    let stream_request = "GET /v1/stream HTTP/1.1\r\nhost: x\r\n\r\n";
+    for (resource, request, max_connections, max_streams) in [
+        ("connections", "", 32, 1_000),
+        ("connections", stream_request, 32, 1_000),
+        ("streams", stream_request, 1_000, 32),
+    ] {
+        let config = ApiConfig {
+            max_connections,
+            max_streams,
+            ..create_config()
+        };
+        run_with_config(config, async |mut server| {
+            let mut players = Vec::new();
+            for _ in 0..10 {
+                let mut socket = server.open_socket("").await;
+                socket.start_subscription(1, json!({})).await;
+                let stream = server.build_get("/v1/stream?to_height=1").send().await;
+                players.push((socket, stream.unwrap()));
+            }
+            let mut burst = Vec::new();
+            for _ in 0..100 {
+                burst.push(send_and_stall(&server, request.as_bytes()).await);
+            }
+            wait_for_evictions(&server, resource, 88).await;
+            server.finalize_block(&[]);
+            for (mut socket, stream) in players {
+                assert_eq!(socket.receive_message("block").await["block"]["height"], 1);
+                assert!(
+                    stream
+                        .text()
+                        .await
+                        .unwrap()
+                        .contains("event: block\nid: 1\n")
+                );
+            }
+        });
+    }
+}
+
+#[test]
 fn newcomer_gets_a_connection_and_a_stream_when_all_are_taken() {
     let stream_request = "GET /v1/stream HTTP/1.1\r\nhost: x\r\n\r\n";
     for (resource, request, config) in [

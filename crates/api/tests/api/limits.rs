@@ -100,6 +100,50 @@ fn configured_connection_limit_of_a_client_is_enforced_and_released() {
 }
 
 #[test]
+fn limits_use_the_forwarded_address_only_from_a_trusted_proxy() {
+    for (proxy, is_trusted) in [("127.0.0.0/8", true), ("192.0.2.200", false)] {
+        let config = ApiConfig {
+            trusted_proxies: vec![proxy.parse().unwrap()],
+            max_rate_per_client: 1,
+            ..create_config()
+        };
+        run_with_config(config, async |server| {
+            for (forwarded, expected) in [
+                ("192.0.2.1", 200),
+                ("192.0.2.3, 192.0.2.1", 429),
+                ("192.0.2.2", if is_trusted { 200 } else { 429 }),
+            ] {
+                let request = server.build_post("/v1/transactions", create_batch(900));
+                let request = request.header("X-Forwarded-For", forwarded);
+                assert_eq!(send_request(request).await.0, expected, "{forwarded}");
+            }
+        });
+    }
+}
+
+#[test]
+fn connection_limit_of_a_client_counts_its_sockets_behind_a_proxy() {
+    let config = ApiConfig {
+        trusted_proxies: vec!["127.0.0.1".parse().unwrap()],
+        max_connections_per_client: 1,
+        ..create_config()
+    };
+    run_with_config(config, async |server| {
+        let open_socket =
+            async |address| (server.try_open_socket("", &[("x-forwarded-for", address)])).await;
+        let sockets = [
+            open_socket("192.0.2.1").await,
+            open_socket("192.0.2.2").await,
+        ];
+        assert!(sockets.iter().all(Result::is_ok));
+        assert_eq!(
+            open_socket("192.0.2.1").await.err().unwrap(),
+            "429 rate_limited"
+        );
+    });
+}
+
+#[test]
 fn only_configured_origins_are_allowed() {
     for (origins, is_allowed) in [
         (vec![], false),

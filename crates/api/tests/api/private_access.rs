@@ -1,4 +1,5 @@
 use std::net::TcpListener;
+use std::time::Duration;
 
 use meterchain_api::ApiConfig;
 use meterchain_models::NodeStatus;
@@ -37,7 +38,7 @@ fn metrics_and_snapshots_are_served_only_on_the_admin_address() {
 }
 
 #[test]
-fn tls_negotiates_http2_or_http1_and_refuses_cleartext() {
+fn tls_negotiates_http2_or_http1_refuses_cleartext_and_reloads() {
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let directory = tempfile::tempdir().unwrap();
     let (certificate_file, key_file) = (
@@ -47,8 +48,8 @@ fn tls_negotiates_http2_or_http1_and_refuses_cleartext() {
     std::fs::write(&certificate_file, identity.cert.pem()).unwrap();
     std::fs::write(&key_file, identity.signing_key.serialize_pem()).unwrap();
     let config = ApiConfig {
-        tls_certificate_file: Some(certificate_file),
-        tls_key_file: Some(key_file),
+        tls_certificate_file: Some(certificate_file.clone()),
+        tls_key_file: Some(key_file.clone()),
         ..create_config()
     };
     run_with_config(config, async |server| {
@@ -69,5 +70,41 @@ fn tls_negotiates_http2_or_http1_and_refuses_cleartext() {
             assert!(status.ready);
         }
         assert!(server.build_get("/v1/status").send().await.is_err());
+
+        let is_served = async |certificate: &rcgen::Certificate| {
+            let root = Certificate::from_der(certificate.der()).unwrap();
+            let client = Client::builder().no_proxy().tls_certs_only([root]);
+            let url = format!("{}/v1/status", server.url.replace("http:", "https:"));
+            client.build().unwrap().get(url).send().await.is_ok()
+        };
+        let renewed = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        std::fs::write(&certificate_file, renewed.cert.pem()).unwrap();
+        server.api.reload_certificate();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        assert!(
+            is_served(&identity.cert).await,
+            "the key is not renewed yet"
+        );
+        std::fs::write(&key_file, renewed.signing_key.serialize_pem()).unwrap();
+        server.api.reload_certificate();
+        while !is_served(&renewed.cert).await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    });
+}
+
+#[test]
+fn forwarded_address_grants_no_admin_access() {
+    let config = ApiConfig {
+        trusted_proxies: vec!["127.0.0.1".parse().unwrap()],
+        admin_address: Some(([127, 0, 0, 1], 0).into()),
+        public_admin_routes: Some(false),
+        ..create_config()
+    };
+    run_with_config(config, async |server| {
+        let request = server
+            .build_get("/metrics")
+            .header("X-Forwarded-For", "0.0.0.0");
+        assert_eq!(get_error(request).await, "403 admin_only");
     });
 }

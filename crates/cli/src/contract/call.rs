@@ -1,6 +1,7 @@
 //! `contract call`: sends or simulates one action with JSON arguments.
 
 use anyhow::{Context, Result, ensure};
+use meterchain_abi::ExactJson;
 use meterchain_types::{AbiFingerprint, Name, SystemAction, TransactionOptions};
 use serde_json::Value;
 
@@ -38,7 +39,7 @@ impl CallOptions {
             sender,
             ..
         } = self;
-        let args: Value = serde_json::from_str(&self.args)
+        let ExactJson(args) = serde_json::from_str(&self.args)
             .context(r#"the arguments are not JSON, such as '{"amount": 5}'"#)?;
         let network = self.submit.network.connect().await?;
         let mut abi_fingerprint = None;

@@ -1,6 +1,7 @@
 //! `contract view`: runs a read-only function without a sender.
 
 use anyhow::{Context, Result, bail};
+use meterchain_abi::ExactJson;
 use meterchain_types::Name;
 use serde_json::{Value, json};
 
@@ -24,7 +25,7 @@ pub struct ViewOptions {
 impl ViewOptions {
     pub async fn run(self, output: Output) -> Result<()> {
         let Self { contract, view, .. } = self;
-        let args: Value = serde_json::from_str(&self.args)
+        let ExactJson(args) = serde_json::from_str(&self.args)
             .context(r#"the arguments are not JSON, such as '{"amount": 5}'"#)?;
         let network = self.network.connect().await?;
         network.get_abi(contract).await?.get_view(view.as_str())?;

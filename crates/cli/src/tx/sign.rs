@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use meterchain_abi::Abi;
+use meterchain_abi::{Abi, ExactJson};
 use meterchain_client::{DEFAULT_LIFETIME_SLOTS, encode_transaction};
 use meterchain_types::{
     AbiFingerprint, Name, SignedTransaction, SystemAction, Transaction, TransactionId,
@@ -44,7 +44,7 @@ struct SignRequest {
     sender: Name,
     contract: Name,
     action: Name,
-    args: Option<Value>,
+    args: Option<ExactJson>,
     /// Encoded arguments, which are not checked against the ABI.
     args_hex: Option<String>,
     max_cpu_us: Quantity,
@@ -124,7 +124,7 @@ impl RequestEncoder {
             (Some(_), Some(_)) => bail!("expected either args or args_hex"),
             (None, Some(text)) => (hex::decode(text).context("invalid args_hex")?, None),
             (args, None) => {
-                self.encode_args(contract, action, &args.unwrap_or(json!({})))
+                self.encode_args(contract, action, &args.map_or(json!({}), |json| json.0))
                     .await?
             }
         };
