@@ -1,54 +1,94 @@
-//! Forwards HTTP requests to a node, so that a command's own routes share an origin with the API.
+//! Forwards requests and WebSockets to the nodes, so that a command's own routes share an origin
+//! with the API.
+
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use axum::body::Body;
-use axum::extract::Request;
-use axum::http::StatusCode;
+use axum::Json;
+use axum::body::{Body, HttpBody, to_bytes};
+use axum::extract::{ConnectInfo, Request};
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, any};
-use hyper_rustls::HttpsConnectorBuilder;
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::{Connect, HttpConnector};
-use hyper_util::rt::TokioExecutor;
-use rustls::ClientConfig;
+use hyper::upgrade::OnUpgrade;
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::{self, Client};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use meterchain_api::X_FORWARDED_FOR;
+use meterchain_types::Hash;
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::{ClientConfig, RootCertStore};
 use rustls_platform_verifier::ConfigVerifierExt;
+use serde_json::json;
+use tokio::io::copy_bidirectional_with_sizes;
 use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
 
 use crate::options::Network;
 
-/// Returns a service that forwards each request to the selected node of `network`.
-pub async fn create_proxy(network: &Network) -> Result<MethodRouter> {
-    let node_url = network
-        .client
-        .request_any(|node| async { Ok(node.url().to_owned()) })
-        .await?;
-    let mut connector = HttpConnector::new();
-    connector.set_nodelay(true);
-    // Plain HTTP must work on a machine that has no root certificates.
-    if !node_url.starts_with("https:") {
-        return Ok(create_router(connector, node_url));
-    }
-    connector.enforce_http(false);
-    let tls_config = ClientConfig::with_platform_verifier()
-        .context("cannot load the system's root certificates")?;
-    let connector = HttpsConnectorBuilder::new()
-        .with_tls_config(tls_config)
-        .https_only()
-        .enable_http1()
-        .wrap_connector(connector);
-    Ok(create_router(connector, node_url))
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// For a health check, and for a new connection.
+const NODE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A larger request body is not buffered, and so goes to only one node.
+const MAX_REPEATABLE_BYTES: u64 = 64 << 10;
+const SOCKET_BUFFER_BYTES: usize = 2 << 10;
+const ALLOW_STALE: &str = "meterchain-allow-stale";
+
+struct Proxy {
+    client: Client<HttpsConnector<HttpConnector>, Body>,
+    chain_id: Hash,
+    nodes: Vec<Upstream>,
 }
 
-fn create_router(
-    connector: impl Connect + Clone + Send + Sync + 'static,
-    node_url: String,
-) -> MethodRouter {
-    let client = Client::builder(TokioExecutor::new()).build(connector);
-    any(move |request: Request| async move {
-        forward_request(&client, &node_url, request)
-            .await
-            .map_err(|error| (StatusCode::BAD_GATEWAY, format!("{error:#}")))
-    })
+struct Upstream {
+    url: String,
+    is_ready: AtomicBool,
+}
+
+/// Returns a service that forwards each request to the first ready node of `network`. The server
+/// must provide `ConnectInfo<SocketAddr>`.
+pub async fn create_proxy(network: &Network) -> Result<MethodRouter> {
+    let nodes = Vec::from_iter(network.client.nodes().iter().map(|node| Upstream {
+        url: node.url().to_owned(),
+        is_ready: AtomicBool::new(node.url() == network.client.get_selected_node().url()),
+    }));
+    let mut connector = HttpConnector::new();
+    connector.set_nodelay(true);
+    connector.set_connect_timeout(Some(NODE_TIMEOUT));
+    connector.enforce_http(false);
+    // Plain HTTP must work on a machine that has no root certificates.
+    let tls_config = match nodes.iter().any(|node| node.url.starts_with("https:")) {
+        true => ClientConfig::with_platform_verifier()
+            .context("cannot load the system's root certificates")?,
+        false => ClientConfig::builder_with_provider(Arc::new(default_provider()))
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(RootCertStore::empty())
+            .with_no_client_auth(),
+    };
+    let connector = HttpsConnectorBuilder::new()
+        .with_tls_config(tls_config)
+        .https_or_http()
+        .enable_http1()
+        .wrap_connector(connector);
+    let proxy = Arc::new(Proxy {
+        client: Client::builder(TokioExecutor::new()).build(connector),
+        chain_id: network.get_chain_id().await?,
+        nodes,
+    });
+    for index in 0..proxy.nodes.len() {
+        tokio::spawn(check_health(Arc::downgrade(&proxy), index));
+    }
+    Ok(any(
+        move |ConnectInfo(peer): ConnectInfo<SocketAddr>, request: Request| async move {
+            (proxy.forward_request(peer, request).await)
+                .map_err(|error| (StatusCode::BAD_GATEWAY, format!("{error:#}")))
+        },
+    ))
 }
 
 pub fn set_nodelay(stream: &mut TcpStream) {
@@ -57,16 +97,109 @@ pub fn set_nodelay(stream: &mut TcpStream) {
     }
 }
 
-async fn forward_request(
-    client: &Client<impl Connect + Clone + Send + Sync + 'static, Body>,
+async fn check_health(proxy: Weak<Proxy>, index: usize) {
+    while let Some(proxy) = proxy.upgrade() {
+        let node = &proxy.nodes[index];
+        let check = async {
+            let request = Request::get(format!("{}/health/ready", node.url))
+                .header("meterchain-chain-id", proxy.chain_id.to_string());
+            let response = proxy.client.request(request.body(Body::empty())?).await?;
+            let status = response.status();
+            to_bytes(Body::new(response.into_body()), usize::MAX).await?;
+            anyhow::Ok(status == StatusCode::OK)
+        };
+        let is_ready = matches!(timeout(NODE_TIMEOUT, check).await, Ok(Ok(true)));
+        node.is_ready.store(is_ready, Ordering::Relaxed);
+        sleep(HEALTH_CHECK_INTERVAL).await;
+    }
+}
+
+impl Proxy {
+    /// Tries the ready nodes, and then the others, which may give a stale answer. It fails if a
+    /// submission may have been admitted.
+    async fn forward_request(&self, peer: SocketAddr, request: Request) -> Result<Response> {
+        let (mut parts, body) = request.into_parts();
+        let upgrade = parts.extensions.remove::<OnUpgrade>();
+        let peer_text = HeaderValue::try_from(peer.ip().to_canonical().to_string())?;
+        parts.headers.append(X_FORWARDED_FOR, peer_text);
+        let chain_id = HeaderValue::try_from(self.chain_id.to_string())?;
+        (parts.headers.entry("meterchain-chain-id")).or_insert(chain_id);
+        let bodies: Vec<Body> = match body.size_hint().upper() {
+            Some(..=MAX_REPEATABLE_BYTES) => {
+                let bytes = to_bytes(body, usize::MAX).await?;
+                Vec::from_iter(self.nodes.iter().map(|_| bytes.clone().into()))
+            }
+            _ => vec![body],
+        };
+        let (ready_nodes, other_nodes): (Vec<_>, Vec<_>) =
+            (self.nodes.iter()).partition(|node| node.is_ready.load(Ordering::Relaxed));
+        let attempts = (ready_nodes.iter().map(|node| (node, false)))
+            .chain(other_nodes.iter().map(|node| (node, true)));
+        let mut last_response = None;
+        for ((node, allows_stale), body) in attempts.zip(bodies) {
+            let request = create_request(&parts, &node.url, allows_stale, body)?;
+            match self.client.request(request).await {
+                Ok(response) if is_node_unusable(response.status()) => {
+                    last_response = Some(response.into_response());
+                }
+                Ok(mut response) => {
+                    if response.status() == StatusCode::SWITCHING_PROTOCOLS {
+                        let client = upgrade.context("the node upgraded an ordinary request")?;
+                        tokio::spawn(connect_sockets(client, hyper::upgrade::on(&mut response)));
+                    }
+                    return Ok(response.into_response());
+                }
+                Err(error) if may_have_submitted(&parts, &error) => {
+                    return Err(error).context("the node did not answer");
+                }
+                Err(error) => tracing::debug!("cannot reach a node: {error}"),
+            }
+        }
+        Ok(last_response.unwrap_or_else(|| {
+            let message = "no node is reachable";
+            let error =
+                json!({ "code": "not_ready", "message": message, "retryable": true, "details": {} });
+            (StatusCode::SERVICE_UNAVAILABLE, Json(json!({ "error": error }))).into_response()
+        }))
+    }
+}
+
+/// The node is stale, overloaded, shutting down or on another chain, and has admitted nothing.
+fn is_node_unusable(status: StatusCode) -> bool {
+    matches!(
+        status,
+        StatusCode::SERVICE_UNAVAILABLE | StatusCode::CONFLICT
+    )
+}
+
+/// Such a request is not repeated: another node's refusal would tell the client that nothing was admitted.
+fn may_have_submitted(parts: &Parts, error: &legacy::Error) -> bool {
+    parts.uri.path() == "/v1/transactions" && !error.is_connect()
+}
+
+fn create_request(
+    parts: &Parts,
     node_url: &str,
-    mut request: Request,
-) -> Result<Response> {
-    let target = request.uri().path_and_query().map(|path| path.as_str());
+    allows_stale: bool,
+    body: Body,
+) -> Result<Request> {
+    let target = parts.uri.path_and_query().map(|path| path.as_str());
     let target = target.filter(|path| path.starts_with('/'));
-    *request.uri_mut() = format!("{node_url}{}", target.unwrap_or("/")).parse()?;
-    let response = client.request(request).await;
-    Ok(response
-        .with_context(|| format!("cannot reach {node_url}"))?
-        .into_response())
+    let mut request = Request::builder()
+        .method(&parts.method)
+        .version(Version::HTTP_11)
+        .uri(format!("{node_url}{}", target.unwrap_or("/")))
+        .body(body)?;
+    *request.headers_mut() = parts.headers.clone();
+    if allows_stale {
+        (request.headers_mut().entry(ALLOW_STALE)).or_insert(HeaderValue::from_static("true"));
+    }
+    Ok(request)
+}
+
+async fn connect_sockets(client: OnUpgrade, node: OnUpgrade) -> Result<()> {
+    let (client, node) = tokio::try_join!(client, node)?;
+    let (client, node) = (&mut TokioIo::new(client), &mut TokioIo::new(node));
+    copy_bidirectional_with_sizes(client, node, SOCKET_BUFFER_BYTES, SOCKET_BUFFER_BYTES).await?;
+    Ok(())
 }

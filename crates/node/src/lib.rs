@@ -36,6 +36,7 @@ mod recovery;
 mod rejoin;
 mod relay_host;
 mod resources;
+mod signals;
 mod signature_stage;
 mod snapshots;
 mod stall_monitor;

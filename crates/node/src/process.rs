@@ -12,7 +12,6 @@ use meterchain_crypto::ProducerKeys;
 use meterchain_platform::{AllowAllPeers, Clocks, PeerFilter, WorkerPool};
 use meterchain_types::{Block, FinalBlock};
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
 use crate::archive;
@@ -26,6 +25,7 @@ use crate::network_keys::watch_network_keys;
 use crate::node::Node;
 use crate::preflight::check_config;
 use crate::resources::{NodeListener, NodeResources};
+use crate::signals::{catch_hangups, handle_signals};
 
 const MAX_DEFAULT_WORKER_THREADS: usize = 16;
 const FAULT_CONTROLS_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -48,10 +48,11 @@ impl NodeListener for Api {
     }
 }
 
-/// Runs a node until SIGTERM, SIGINT or a local fault. Stopping needs no shutdown sequence.
+/// Runs a node until SIGTERM, SIGINT or a local fault. Its data needs no shutdown sequence.
 pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     let data_directory = config.data_directory.clone();
     install_panic_hook(&data_directory);
+    catch_hangups()?;
     run_runtime(config).map_err(|error| match diagnose_full_disk(&data_directory) {
         Some(message) => error.context(message),
         None => error,
@@ -145,15 +146,10 @@ async fn serve_node(
         .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;
     info!(name = config.name, api_address = %config.api_address, height = node.final_state().header.height, "started");
 
-    let (mut terminate, mut interrupt) = (
-        signal(SignalKind::terminate())?,
-        signal(SignalKind::interrupt())?,
-    );
     tokio::select! {
         result = node.run(context, Arc::new(api.clone())) => result,
-        result = api.serve(api_listener) => result.context("the HTTP API failed"),
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
+        result = api.clone().serve(api_listener) => result.context("the HTTP API failed"),
+        result = handle_signals(&api) => result.context("cannot handle signals"),
     }
 }
 

@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use axum::extract::{ConnectInfo, DefaultBodyLimit, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::serve::ListenerExt;
 use axum::{Json, Router};
+use meterchain_api::{TrustedProxy, find_client_address};
 use meterchain_client::{AccountInfo, DEFAULT_LIFETIME_SLOTS, Simulation, TransactionResult};
 use meterchain_types::{AccountKey, Hash, Name, PublicKey, SystemAction};
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,8 @@ const MAX_REQUEST_BYTES: usize = 1024;
 /// An account's name has this many leading bytes of its key, so a repeated request finds it.
 const NAME_KEY_BYTES: usize = 6;
 const LIMIT_PERIOD: Duration = Duration::from_secs(3600);
+/// By default an address may create this many accounts in a period, however few the role has left.
+const MIN_ADDRESS_LIMIT: u64 = 10;
 
 #[derive(clap::Args)]
 pub struct SignUpOptions {
@@ -39,9 +42,12 @@ pub struct SignUpOptions {
     /// Each new account's CPU allowance per 24 hours [default: the most that the role allows]
     #[arg(long, value_name = "N")]
     allowance_us: Option<u64>,
-    /// How many accounts one IP address may create in an hour
-    #[arg(long, value_name = "N", default_value_t = 10)]
-    accounts_per_hour: u32,
+    /// How many accounts one IP address may create in an hour [default: half of what the role has left]
+    #[arg(long, value_name = "N")]
+    accounts_per_hour: Option<u64>,
+    /// The addresses or networks of reverse proxies, whose X-Forwarded-For names the player
+    #[arg(long, value_name = "ADDRESS", value_delimiter = ',')]
+    trusted_proxies: Vec<TrustedProxy>,
     /// The address to listen on
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8490")]
     listen: SocketAddr,
@@ -61,7 +67,9 @@ impl SignUpOptions {
             allowance_us: choose_allowance(&sender, self.allowance_us)?,
             chain_id: network.get_chain_id().await?,
             keys: self.keys.load_keys(&network).await?,
-            limit: Mutex::new(AddressLimit::new(self.accounts_per_hour, Instant::now())),
+            accounts_per_hour: self.accounts_per_hour,
+            trusted_proxies: self.trusted_proxies,
+            limit: Mutex::new(AddressLimit::new(Instant::now())),
             network,
         };
         service.check_keys(&sender)?;
@@ -110,33 +118,32 @@ fn choose_allowance(sender: &AccountInfo, requested_us: Option<u64>) -> Result<u
 
 /// Keeps one address from using the role's whole daily limit.
 struct AddressLimit {
-    max_account_count: u32,
     period_start: Instant,
-    account_counts: HashMap<IpAddr, u32>,
+    account_counts: HashMap<IpAddr, u64>,
 }
 
 impl AddressLimit {
-    fn new(max_account_count: u32, period_start: Instant) -> Self {
+    fn new(period_start: Instant) -> Self {
         Self {
-            max_account_count,
             period_start,
             account_counts: HashMap::new(),
         }
     }
 
-    /// Counts one account for `address`, unless it has reached the limit.
-    fn try_acquire(&mut self, address: IpAddr, now: Instant) -> bool {
+    /// Counts one account for `address`, unless it has reached `max_account_count`.
+    fn try_acquire(&mut self, address: IpAddr, max_account_count: u64, now: Instant) -> bool {
         if now.duration_since(self.period_start) >= LIMIT_PERIOD {
-            *self = Self::new(self.max_account_count, now);
+            *self = Self::new(now);
         }
         let account_count = self.account_counts.entry(address).or_default();
-        let is_allowed = *account_count < self.max_account_count;
-        *account_count += u32::from(is_allowed);
+        let is_allowed = *account_count < max_account_count;
+        *account_count += u64::from(is_allowed);
         is_allowed
     }
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct SignUpRequest {
     public_key: PublicKey,
 }
@@ -196,6 +203,8 @@ struct Service {
     sender: Name,
     keys: Keys,
     allowance_us: u64,
+    accounts_per_hour: Option<u64>,
+    trusted_proxies: Vec<TrustedProxy>,
     limit: Mutex<AddressLimit>,
 }
 
@@ -246,6 +255,16 @@ impl Service {
         }
     }
 
+    /// A whole site can share one address, so the default follows the role's limit: an address stops
+    /// once it has created as many accounts in the period as the role has left for everyone.
+    async fn compute_address_limit(&self) -> Result<u64> {
+        if let Some(account_count) = self.accounts_per_hour {
+            return Ok(account_count);
+        }
+        let role = self.network.get_account(self.sender).await?.role;
+        Ok((role.map_or(0, |role| role.available_action_count)).max(MIN_ADDRESS_LIMIT))
+    }
+
     /// Succeeds also if a concurrent request has created the account.
     async fn submit_creation(&self, call: Call, address: IpAddr) -> Result<(), SignUpError> {
         let client = &self.network.client;
@@ -253,7 +272,8 @@ impl Service {
         if check_receipt(&simulation)? == Creation::Duplicate {
             return Ok(());
         }
-        if !self.limit.lock().await.try_acquire(address, Instant::now()) {
+        let max_account_count = self.compute_address_limit().await?;
+        if !(self.limit.lock().await).try_acquire(address, max_account_count, Instant::now()) {
             return Err(SignUpError::AddressLimit);
         }
         let max_cpu_us = Simulation::deserialize(&simulation)?.suggested_max_cpu_us;
@@ -290,6 +310,7 @@ async fn get_offer(State(service): State<Arc<Service>>) -> Json<Value> {
 async fn create_account(
     State(service): State<Arc<Service>>,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    headers: HeaderMap,
     Json(SignUpRequest { public_key }): Json<SignUpRequest>,
 ) -> Result<Json<SignUpResponse>, SignUpError> {
     check_point(&public_key).map_err(SignUpError::InvalidKey)?;
@@ -299,7 +320,8 @@ async fn create_account(
         return Ok(Json(response));
     }
     let call = service.create_call(name, vec![key]);
-    service.submit_creation(call, peer.ip()).await?;
+    let address = find_client_address(&service.trusted_proxies, peer.ip(), &headers);
+    service.submit_creation(call, address).await?;
     let response = service.find_account(name, key).await?;
     Ok(Json(response.with_context(|| {
         format!("no node has the new account {name} yet")
@@ -313,11 +335,11 @@ mod tests {
     #[test]
     fn limit_applies_to_each_address_and_period() {
         let start = Instant::now();
-        let mut limit = AddressLimit::new(1, start);
+        let mut limit = AddressLimit::new(start);
         let (first, second) = (IpAddr::from([192, 0, 2, 1]), IpAddr::from([192, 0, 2, 2]));
-        assert!(limit.try_acquire(first, start));
-        assert!(!limit.try_acquire(first, start + LIMIT_PERIOD / 2));
-        assert!(limit.try_acquire(second, start + LIMIT_PERIOD / 2));
-        assert!(limit.try_acquire(first, start + LIMIT_PERIOD));
+        assert!(limit.try_acquire(first, 1, start));
+        assert!(!limit.try_acquire(first, 1, start + LIMIT_PERIOD / 2));
+        assert!(limit.try_acquire(second, 1, start + LIMIT_PERIOD / 2));
+        assert!(limit.try_acquire(first, 1, start + LIMIT_PERIOD));
     }
 }

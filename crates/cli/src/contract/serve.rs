@@ -1,6 +1,6 @@
 //! `contract serve`: a development server that puts a project's pages and a node on one origin.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -46,7 +46,8 @@ impl ServeOptions {
             .fallback(proxy);
         let router = Router::new()
             .fallback_service(files)
-            .layer(axum::middleware::map_response(disable_caching));
+            .layer(axum::middleware::map_response(disable_caching))
+            .into_make_service_with_connect_info::<SocketAddr>();
 
         let serve_requests = async {
             output.print_result(

@@ -24,6 +24,8 @@ mod monitoring;
 mod operator_errors;
 mod protocol_upgrade;
 #[cfg(target_os = "linux")]
+mod proxies;
+#[cfg(target_os = "linux")]
 mod relay_port;
 mod s3_server;
 mod snapshot_sync;
