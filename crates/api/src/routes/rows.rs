@@ -109,8 +109,8 @@ pub async fn list_rows(
     Path((contract, table_name)): Path<(Name, String)>,
     Query(range): Query<RowRange>,
 ) -> ApiResult<Response> {
-    let cursor = range.cursor.as_ref().map(hex::decode).transpose();
-    let cursor = cursor.map_err(|_| ApiError::invalid_cursor())?;
+    let cursor = (range.cursor.as_ref().filter(|text| !text.is_empty())).map(hex::decode);
+    let cursor = cursor.transpose().map_err(|_| ApiError::invalid_cursor())?;
     let scope = scope.wait_for_state(range.height).await?;
     let read = move |scope: &RequestScope| {
         let pinned = scope.pin_state(range.height)?;

@@ -91,13 +91,16 @@ pub async fn stream_blocks(
         receipts: options.receipts,
         skip_empty: options.skip_empty,
     };
+    // Without a start of its own, a client needs an id to resume from before the first block.
+    let status_delay = request
+        .from_height
+        .map_or(Duration::ZERO, |_| STATUS_INTERVAL);
     let (height, caller, inbox) = (scope.get_height(), scope.into_caller(), Arc::default());
     let events = EventStream {
         subscription: Subscription::start(caller.clone(), Arc::clone(&inbox), request, height)?,
         caller,
         inbox,
-        // A client needs an id to resume from, even if it is disconnected before the first block.
-        status_time: Instant::now(),
+        status_time: Instant::now() + status_delay,
         has_failed: false,
     };
     let chunks = stream::unfold(events, async |mut events| {
