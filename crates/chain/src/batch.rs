@@ -1,6 +1,7 @@
 //! Consecutive transactions of a block, as the builder and the replayer present them to the executor.
 
-use meterchain_metering::{AbandonReason, Interruption, RunCost, Watchdog};
+use meterchain_metering::{AbandonReason, Interruption, RunCost, RunKind, Watchdog};
+use meterchain_platform::{DiskPolicy, replace_disk_policy};
 use meterchain_types::{Account, LocalFault, SignedTransaction};
 
 use crate::BlockError;
@@ -27,7 +28,10 @@ impl Attempt {
             Err(ExecutionError::Input(Interruption::Input(error))) => {
                 return Err(to_block_error(error));
             }
-            Err(ExecutionError::Fault(fault)) => return Err(fault.into()),
+            Err(ExecutionError::Fault(fault)) => match replace_disk_policy(DiskPolicy::Wait) {
+                DiskPolicy::Missed => Err(AbandonReason::PageMiss),
+                _ => return Err(fault.into()),
+            },
         };
         Ok(Self {
             result,
@@ -52,9 +56,23 @@ impl Attempt {
 
 /// Consecutive transactions with their input sources.
 pub(crate) trait Batch: Clone + Send + Sync + 'static {
+    /// Whether the committing thread must not run a transaction before its turn. Its draws would
+    /// decide how long that takes, and so whether the block still has time for it.
+    const HAS_SECRET_DRAWS: bool;
+
     fn len(&self) -> usize;
     fn get_transaction(&self, index: usize) -> &SignedTransaction;
     fn estimate_fuel(&self, index: usize) -> u64;
+
+    /// Returns the same transactions for runs of `kind`, which only a builder distinguishes.
+    fn with_kind(&self, _kind: RunKind) -> Self {
+        self.clone()
+    }
+
+    /// Returns what a run does at a page that is on disk, until its first draw.
+    fn get_disk_policy(&self) -> DiskPolicy {
+        DiskPolicy::Wait
+    }
 
     /// Calls [`run_transaction`](crate::execution::run_transaction) with the source of `index`.
     fn run_with_source(
@@ -74,7 +92,17 @@ pub(crate) trait Batch: Clone + Send + Sync + 'static {
         state: &mut TransactionState<'_>,
         is_cancelled: &dyn Fn() -> bool,
     ) -> Result<Attempt, BlockError> {
-        let sender = block.check_transaction(state, self.get_transaction(index))?;
-        self.run_with_source(index, &block.get_environment(), state, sender, is_cancelled)
+        replace_disk_policy(self.get_disk_policy());
+        let result =
+            (block.check_transaction(state, self.get_transaction(index))).and_then(|sender| {
+                self.run_with_source(index, &block.get_environment(), state, sender, is_cancelled)
+            });
+        if replace_disk_policy(DiskPolicy::Wait) == DiskPolicy::Missed {
+            return Ok(Attempt {
+                result: Err(AbandonReason::PageMiss),
+                cost: result.map_or(RunCost::default(), |attempt| attempt.cost),
+            });
+        }
+        result
     }
 }

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use meterchain_crypto::ProducerKeys;
-use meterchain_metering::{AbandonReason, Recorder, RecorderConfig, RunCost, TrialLimit, Watchdog};
-use meterchain_platform::Clocks;
+use meterchain_metering::{
+    AbandonReason, Recorder, RecorderConfig, RunCost, RunKind, TrialLimit, Watchdog,
+};
+use meterchain_platform::{Clocks, DiskPolicy};
 use meterchain_types::{
     Account, Block, BlockContext, BlockEntry, LocalFault, Name, Outcome, ResourceCost, SeedProof,
     SignedTransaction, TransactionId,
@@ -18,6 +20,11 @@ use crate::sender_spacing::compute_spaced_order;
 use crate::speculation::MIN_HEAVY_FUEL;
 use crate::transaction_state::{PendingWrites, TransactionState};
 use crate::{BlockError, Chain, ChainState};
+
+/// A run that only starts disk reads takes at most this long.
+const MAX_DRY_RUN_US: u64 = 8_000;
+/// The time to hash and to store an ordinary write.
+const ORDINARY_WRITE_NS: u64 = 4_000;
 
 /// The estimate for an action that has had no heavy call in this block.
 const LIGHT_ACTION_FUEL: u64 = 60_000;
@@ -36,9 +43,35 @@ struct RecordedBatch {
     config: RecorderConfig,
     trial: TrialLimit,
     heavy_actions: HeavyActions,
+    kind: RunKind,
 }
 
 impl Batch for RecordedBatch {
+    const HAS_SECRET_DRAWS: bool = true;
+
+    fn with_kind(&self, kind: RunKind) -> Self {
+        let mut batch = Self {
+            kind,
+            ..self.clone()
+        };
+        match kind {
+            RunKind::First => {}
+            RunKind::Repeated => batch.trial.may_wait_for_disk = true,
+            RunKind::Dry => {
+                batch.config = self.config.without_seed();
+                batch.trial.elapsed_us = self.trial.elapsed_us.min(MAX_DRY_RUN_US);
+            }
+        }
+        batch
+    }
+
+    fn get_disk_policy(&self) -> DiskPolicy {
+        match self.trial.may_wait_for_disk {
+            true => DiskPolicy::Wait,
+            false => DiskPolicy::Fail,
+        }
+    }
+
     fn len(&self) -> usize {
         self.transactions.len()
     }
@@ -60,9 +93,9 @@ impl Batch for RecordedBatch {
         is_cancelled: &dyn Fn() -> bool,
     ) -> Result<Attempt, BlockError> {
         let transaction = &self.transactions[index];
-        let source = Recorder::new(&self.config, transaction.id(), transaction.max_cpu_us)
-            .with_slow_stop(self.trial.slow_stop_us);
+        let source = Recorder::new(&self.config, transaction.id(), transaction.max_cpu_us);
         let mut watchdog = Watchdog::new(is_cancelled);
+        watchdog.set_kind(self.kind);
         let (rules, parameters) = (environment.rules, &environment.epoch.parameters);
         watchdog.start_timer(
             &*self.config.get_clocks().cpu,
@@ -125,7 +158,8 @@ pub struct BlockUsage {
     pub remaining_bytes: u64,
     /// The number of distinct keys written.
     pub written_key_count: u64,
-    /// The number of writes since the last [`BlockBuilder::start_root`].
+    /// The number of writes since the last [`BlockBuilder::start_root`]. A deep or large write
+    /// counts as the number of ordinary ones that take as long.
     pub unhashed_write_count: usize,
 }
 
@@ -229,7 +263,17 @@ impl BlockBuilder {
         trial: TrialLimit,
         mut should_stop: impl FnMut(BlockUsage) -> bool,
     ) -> Result<BatchReport<'_, 'a>, LocalFault> {
-        let mut runs = Vec::with_capacity(transactions.len());
+        self.execute_until(transactions, trial, |usage, _| should_stop(usage))
+    }
+
+    /// Like [`Self::execute_batch`], and `should_stop` also gets the cost of the latest run.
+    pub fn execute_until<'a>(
+        &mut self,
+        transactions: &'a [SignedTransaction],
+        trial: TrialLimit,
+        mut should_stop: impl FnMut(BlockUsage, RunCost) -> bool,
+    ) -> Result<BatchReport<'_, 'a>, LocalFault> {
+        let mut runs: Vec<RunReport> = Vec::with_capacity(transactions.len());
         let first_index = self.entries.len();
         let mut remaining: &[_] = &[];
         let batch = RecordedBatch {
@@ -237,6 +281,7 @@ impl BlockBuilder {
             config: self.recorder_config.clone(),
             trial,
             heavy_actions: self.heavy_actions.clone(),
+            kind: RunKind::First,
         };
         let worker_count = self.block.shared.chain.speculation_worker_count;
         let mut executor = Executor::new(&self.block.shared, batch, worker_count);
@@ -244,7 +289,8 @@ impl BlockBuilder {
             if self.is_full {
                 break;
             }
-            if index > 0 && should_stop(self.get_usage()) {
+            let latest_cost = runs.last().map_or(RunCost::default(), |run| run.cost);
+            if index > 0 && should_stop(self.get_usage(), latest_cost) {
                 remaining = &transactions[index..];
                 break;
             }
@@ -262,7 +308,7 @@ impl BlockBuilder {
             match executor.execute_transaction(index, &|| false) {
                 Ok(Attempt { result, cost }) => {
                     let status = match result {
-                        Ok(output) => self.append_output(transaction, output),
+                        Ok(output) => self.append_output(transaction, output, cost),
                         Err(reason) => RunStatus::Abandoned(reason),
                     };
                     runs.push(RunReport {
@@ -298,6 +344,7 @@ impl BlockBuilder {
         &mut self,
         transaction: &SignedTransaction,
         output: TransactionOutput<PendingWrites>,
+        run_cost: RunCost,
     ) -> RunStatus {
         if output.receipt.fuel >= MIN_HEAVY_FUEL {
             self.heavy_actions.insert_mut(
@@ -324,6 +371,9 @@ impl BlockBuilder {
         {
             Ok(budget) => {
                 self.block.budget = budget;
+                let extra_count = usize::try_from(run_cost.deferred_ns / ORDINARY_WRITE_NS);
+                self.block.unhashed_write_count = (self.block.unhashed_write_count)
+                    .saturating_add(extra_count.unwrap_or(usize::MAX));
                 self.block.append_entry(&entry, output.writes);
                 self.entries.push(entry);
                 self.is_full = budget.cold_keys == 0;

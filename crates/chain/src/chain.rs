@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use meterchain_crypto::TransactionVerifier;
-use meterchain_platform::WorkerPool;
+use meterchain_platform::{CpuClock, WorkerPool};
 use meterchain_types::{
     Block, BlockEntry, Hash, LocalFault, Name, Refusal, Rules, SignedTransaction, SystemAction,
 };
 use meterchain_vm::{Engine, MAX_PREFETCH_COUNT};
 
 use crate::omitted_rejections::OmittedRejections;
+use crate::replay_observer::{ReplayMeter, ReplayObserver};
 use crate::{BlockError, BlockReplayer, ChainState, InvalidBlock, records};
 
 /// More workers mostly wait for dependencies.
@@ -27,6 +28,7 @@ pub struct Chain {
     pub(crate) omitted_rejections: OmittedRejections,
     /// The keys that the latest block accessed, which sizes the key table of the next.
     pub(crate) latest_key_count: Arc<AtomicUsize>,
+    pub(crate) replay_meter: Option<ReplayMeter>,
     verifier: TransactionVerifier,
 }
 
@@ -58,6 +60,7 @@ impl Chain {
             engine: Engine::shared(),
             latest_key_count: Arc::default(),
             omitted_rejections: OmittedRejections::default(),
+            replay_meter: None,
         }
     }
 
@@ -74,6 +77,19 @@ impl Chain {
     #[must_use]
     pub fn with_engine(self, engine: Engine) -> Self {
         Self { engine, ..self }
+    }
+
+    /// Measures every replayed transaction with `clock`, and reports its cost to `observer`.
+    #[must_use]
+    pub fn with_replay_observer(
+        self,
+        clock: Arc<dyn CpuClock>,
+        observer: Arc<dyn ReplayObserver>,
+    ) -> Self {
+        Self {
+            replay_meter: Some(ReplayMeter { clock, observer }),
+            ..self
+        }
     }
 
     /// Returns the chain id.

@@ -2,18 +2,22 @@
 
 use std::sync::Arc;
 
+use meterchain_metering::{AbandonReason, RunKind};
 use meterchain_types::SignedTransaction;
 
 use crate::BlockError;
 use crate::batch::{Attempt, Batch};
 use crate::execution::TransactionOutput;
-use crate::lookahead::Lookahead;
+use crate::lookahead::{DryRun, Lookahead};
 use crate::open_block::SharedBlock;
 use crate::speculation::Speculation;
 use crate::transaction_state::{PendingWrites, TransactionState};
 
 /// The number of transactions that, with their keys, are read into the CPU cache together.
 const PREFETCH_LENGTH: usize = 32;
+
+/// A run with a page miss starts at most this many of its reads at once.
+const MAX_STARTED_READ_COUNT: u64 = 32;
 
 pub(crate) struct Executor<B> {
     block: Arc<SharedBlock>,
@@ -63,7 +67,7 @@ impl<B: Batch> Executor<B> {
         {
             result = None;
         }
-        let attempt = match result {
+        let mut attempt = match result {
             Some(result) => {
                 state.writes = result.writes;
                 result.attempt
@@ -71,17 +75,29 @@ impl<B: Batch> Executor<B> {
             None => {
                 let should_stop = || lookahead.is_run_stalled() || is_cancelled();
                 let mut attempt = batch.check_and_run(index, block, &mut state, &should_stop)?;
-                if lookahead.is_run_stalled() && attempt.result.is_err() {
-                    // A transaction's draws are equal in all its runs within one block.
+                if lookahead.is_run_stalled()
+                    && matches!(attempt.result, Err(AbandonReason::Cancelled))
+                {
                     lookahead.start_reads(block, batch, index, is_cancelled);
                     let stalled_ns = attempt.cost.elapsed_ns;
                     state = TransactionState::new(block.get_state(), None);
+                    // A transaction's draws are equal in all its runs within one block.
+                    let batch = batch.with_kind(match attempt.cost.has_drawn {
+                        true => RunKind::Repeated,
+                        false => RunKind::First,
+                    });
                     attempt = batch.check_and_run(index, block, &mut state, is_cancelled)?;
                     attempt.cost.elapsed_ns = attempt.cost.elapsed_ns.saturating_add(stalled_ns);
                 }
                 attempt
             }
         };
+        if matches!(attempt.result, Err(AbandonReason::PageMiss)) {
+            let dry_run = DryRun::new(block, batch);
+            let cost = dry_run.run_transaction(index, MAX_STARTED_READ_COUNT, is_cancelled);
+            attempt.cost.started_read_count = cost.started_read_count.max(1);
+            attempt.cost.elapsed_ns = attempt.cost.elapsed_ns.saturating_add(cost.elapsed_ns);
+        }
         if speculation.is_none() && attempt.result.is_ok() {
             let transaction = batch.get_transaction(index);
             state

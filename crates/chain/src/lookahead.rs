@@ -4,6 +4,9 @@
 //! that only starts their reads, and discards the results. It goes on for as long as those runs
 //! find reads to start, so a state that is in memory costs nothing.
 
+use std::cell::Cell;
+
+use meterchain_metering::{RunCost, RunKind};
 use meterchain_state::{PrefetchingReader, get_disk_wait_count};
 
 use crate::batch::Batch;
@@ -23,6 +26,51 @@ const MAX_DISTANCE: usize = 256;
 const MIN_REPEAT_DISTANCE: usize = 32;
 /// A run that has waited this often is restarted after a discarded run has started its other reads.
 const MAX_WAITS_PER_RUN: u64 = 4;
+
+/// Runs transactions on a view that only starts their disk reads, and discards the results.
+pub(crate) struct DryRun<'a, B> {
+    block: &'a SharedBlock,
+    batch: B,
+    parent: PrefetchingReader<'a>,
+    /// The block's own table would remember the entries that the view leaves out.
+    writes: BlockWrites,
+}
+
+impl<'a, B: Batch> DryRun<'a, B> {
+    pub fn new(block: &'a SharedBlock, batch: &B) -> Self {
+        Self {
+            block,
+            batch: batch.with_kind(RunKind::Dry),
+            parent: PrefetchingReader::new(&block.parent.state),
+            writes: BlockWrites::new(0),
+        }
+    }
+
+    /// Runs transaction `index` until it has started about `max_read_count` reads.
+    pub fn run_transaction(
+        &self,
+        index: usize,
+        max_read_count: u64,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> RunCost {
+        let view = BlockState {
+            parent: &self.parent,
+            writes: &self.writes,
+        };
+        let read_count = Cell::new(0_u64);
+        let count_reads = || {
+            read_count.update(|count| count.saturating_add(self.parent.take_miss_count()));
+            read_count.get()
+        };
+        let should_stop = || count_reads() >= max_read_count || is_cancelled();
+        let mut state = TransactionState::new(view, None);
+        let attempt = (self.batch).check_and_run(index, self.block, &mut state, &should_stop);
+        RunCost {
+            started_read_count: count_reads(),
+            ..attempt.map_or(RunCost::default(), |attempt| attempt.cost)
+        }
+    }
+}
 
 pub(crate) struct Lookahead {
     /// The value of [`get_disk_wait_count`] that has been accounted for.
@@ -78,27 +126,16 @@ impl Lookahead {
         let first_new_index = self.next_index.max(index.saturating_add(1));
         indexes.extend(first_new_index..batch.len().min(index.saturating_add(MAX_DISTANCE)));
 
-        // The block's own table would remember the entries that the view leaves out.
-        let (parent, writes) = (
-            PrefetchingReader::new(&block.parent.state),
-            BlockWrites::new(0),
-        );
+        let dry_run = DryRun::new(block, batch);
         for index in indexes {
             if available_fuel == 0 || is_cancelled() {
                 break;
             }
-            let mut state = TransactionState::new(
-                BlockState {
-                    parent: &parent,
-                    writes: &writes,
-                },
-                None,
-            );
-            let attempt = batch.check_and_run(index, block, &mut state, is_cancelled);
-            let (fuel, miss_count) = (
-                attempt.map_or(0, |attempt| attempt.cost.fuel),
-                parent.take_miss_count(),
-            );
+            let RunCost {
+                fuel,
+                started_read_count: miss_count,
+                ..
+            } = dry_run.run_transaction(index, u64::MAX, is_cancelled);
             self.missed_indexes
                 .extend((miss_count > 0).then_some(index));
             self.next_index = self.next_index.max(index.saturating_add(1));

@@ -14,6 +14,7 @@ use crate::error::find_differing_field;
 use crate::execution::{Environment, check_allowance, read_available_us, run_with_allowance};
 use crate::executor::Executor;
 use crate::open_block::OpenBlock;
+use crate::replay_observer::ReplayMeter;
 use crate::transaction_state::TransactionState;
 use crate::{BlockError, Chain, ChainState, InvalidBlock, VerifiedEntries};
 
@@ -21,9 +22,12 @@ use crate::{BlockError, Chain, ChainState, InvalidBlock, VerifiedEntries};
 struct ReplayedBatch {
     entries: VerifiedEntries,
     time_range: TimeRange,
+    meter: Option<ReplayMeter>,
 }
 
 impl Batch for ReplayedBatch {
+    const HAS_SECRET_DRAWS: bool = false;
+
     fn len(&self) -> usize {
         self.entries.len()
     }
@@ -53,6 +57,9 @@ impl Batch for ReplayedBatch {
             .map_err(|error| to_block_error(entry, error))?;
         let source = Replayer::new(self.time_range, transaction.max_cpu_us, receipt);
         let mut watchdog = Watchdog::new(is_cancelled);
+        if let Some(meter) = &self.meter {
+            watchdog.start_stopwatch(&*meter.clock);
+        }
         let source = watchdog.supervise_source(source);
         let result = run_with_allowance(
             environment,
@@ -140,7 +147,9 @@ impl BlockReplayer {
         let batch = ReplayedBatch {
             entries: entries.clone(),
             time_range: self.block.time_range,
+            meter: self.block.shared.chain.replay_meter.clone(),
         };
+        let mut costs = Vec::with_capacity(entries.len());
         let worker_count = self.block.shared.chain.speculation_worker_count;
         let mut executor = Executor::new(&self.block.shared, batch, worker_count);
         for (index, entry) in entries.iter().enumerate() {
@@ -149,12 +158,17 @@ impl BlockReplayer {
             if is_cancelled() {
                 return Ok(false);
             }
-            let Ok(output) = executor.execute_transaction(index, is_cancelled)?.result else {
+            let attempt = executor.execute_transaction(index, is_cancelled)?;
+            costs.push(attempt.cost);
+            let Ok(output) = attempt.result else {
                 return Ok(false);
             };
             check_result(&entry.receipt, &output.receipt)
                 .map_err(|error| to_block_error(entry, error))?;
             self.block.append_entry(entry, output.writes);
+        }
+        if let Some(meter) = &self.block.shared.chain.replay_meter {
+            meter.observer.record_runs(entries, &costs);
         }
         self.chunks.push(entries.clone());
         Ok(true)

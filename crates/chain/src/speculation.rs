@@ -219,7 +219,7 @@ impl<B: Batch> Schedule<B> {
         has_run
     }
 
-    /// Waits for a running task for as long as its worker progresses, and runs light tasks meanwhile.
+    /// Waits for a running task for as long as its worker progresses, and may run light tasks meanwhile.
     fn close_task(&self, index: usize, is_cancelled: &dyn Fn() -> bool) -> Option<TaskStatus> {
         let task = &self.tasks[index];
         loop {
@@ -230,7 +230,7 @@ impl<B: Batch> Schedule<B> {
             let has_progressed =
                 || !task.status.is_locked() || task.heartbeat.load(Relaxed) != heartbeat;
             if is_cancelled()
-                || !self.run_light_task(is_cancelled)
+                || (B::HAS_SECRET_DRAWS || !self.run_light_task(is_cancelled))
                     && !poll_briefly(HEARTBEAT_POLL_COUNT, has_progressed)
             {
                 return None;

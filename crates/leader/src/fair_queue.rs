@@ -7,6 +7,9 @@ use ahash::HashMap;
 use meterchain_types::Name;
 use slab::Slab;
 
+/// A flow whose usage falls by less keeps its position, which saves a heap operation.
+const MIN_PROMOTION_NS: u64 = 100_000;
+
 /// What decides an item's position.
 #[derive(Clone, Copy)]
 pub struct Estimate {
@@ -31,6 +34,8 @@ struct Flow {
     used_ns: u64,
     /// The indexes of the first and the last item.
     ends: Option<(usize, usize)>,
+    /// The `finish_ns` of its entry in `heads`. Entries with another value are obsolete.
+    head_ns: u64,
 }
 
 struct Item<T> {
@@ -74,6 +79,7 @@ impl<T> FairQueue<T> {
             self.flows.push(Flow {
                 used_ns: initial_ns,
                 ends: None,
+                head_ns: 0,
             });
             self.flows.len() - 1
         });
@@ -89,7 +95,7 @@ impl<T> FairQueue<T> {
             }
             ends @ None => {
                 *ends = Some((index, index));
-                self.heads.extend(self.find_head(flow_index).map(Reverse));
+                self.push_head(flow_index);
             }
         }
     }
@@ -110,52 +116,64 @@ impl<T> FairQueue<T> {
             index,
             previous_ends.map_or(index, |(_, last_index)| last_index),
         ));
-        if previous_ends.is_none() {
-            self.heads.extend(self.find_head(flow_index).map(Reverse));
-        }
+        self.push_head(flow_index);
     }
 
-    /// Removes the next item if `predicate` accepts it, and adds its cost to its sender's usage.
-    pub fn pop_if(&mut self, predicate: impl FnOnce(&T) -> bool) -> Option<T> {
+    /// Removes the next item if `predicate` accepts it with its sender's usage so far, and adds
+    /// its cost to that usage.
+    pub fn pop_if(&mut self, predicate: impl FnOnce(&T, u64) -> bool) -> Option<T> {
         let head = self.update_first_head()?;
         let flow = &mut self.flows[head.flow_index];
         let (first_index, last_index) = flow.ends?;
-        if !predicate(&self.items[first_index].value) {
+        if !predicate(&self.items[first_index].value, flow.used_ns) {
             return None;
         }
         let item = self.items.remove(first_index);
         flow.used_ns = head.finish_ns;
         flow.ends = item.next_index.map(|next_index| (next_index, last_index));
         self.heads.pop();
-        self.heads
-            .extend(self.find_head(head.flow_index).map(Reverse));
+        self.push_head(head.flow_index);
         Some(item.value)
     }
 
     /// Removes the next item.
     pub fn pop(&mut self) -> Option<T> {
-        self.pop_if(|_| true)
+        self.pop_if(|_, _| true)
     }
 
     /// Replaces `estimated_ns`, the cost of a removed item of `sender`, with `actual_ns`.
     pub fn correct_cost(&mut self, sender: &Name, estimated_ns: u64, actual_ns: u64) {
-        if let Some(index) = self.flow_indexes.get(sender) {
-            let used_ns = &mut self.flows[*index].used_ns;
+        if let Some(&index) = self.flow_indexes.get(sender) {
+            let used_ns = &mut self.flows[index].used_ns;
             *used_ns = used_ns
                 .saturating_add(actual_ns)
                 .saturating_sub(estimated_ns);
+            if estimated_ns.saturating_sub(actual_ns) >= MIN_PROMOTION_NS {
+                self.push_head(index);
+            }
         }
     }
 
-    /// Reinserts outdated keys until the lowest one is current, and returns that.
+    fn push_head(&mut self, flow_index: usize) {
+        if let Some(head) = self.find_head(flow_index) {
+            self.flows[flow_index].head_ns = head.finish_ns;
+            self.heads.push(Reverse(head));
+        }
+    }
+
+    /// Drops obsolete keys and reinserts outdated ones until the lowest is current, and returns that.
     fn update_first_head(&mut self) -> Option<Head> {
         loop {
             let Reverse(stored) = *self.heads.peek()?;
-            let current = self.find_head(stored.flow_index)?;
-            if current <= stored {
-                return Some(current);
+            let current = (self.find_head(stored.flow_index))
+                .filter(|_| self.flows[stored.flow_index].head_ns == stored.finish_ns);
+            if current.is_some_and(|current| current <= stored) {
+                return current;
             }
-            *self.heads.peek_mut()? = Reverse(current);
+            self.heads.pop();
+            if current.is_some() {
+                self.push_head(stored.flow_index);
+            }
         }
     }
 
@@ -221,6 +239,14 @@ mod tests {
     }
 
     #[test]
+    fn overestimated_sender_moves_ahead_again() {
+        let mut queue = create_queue(&[("a", 2_000_000), ("a", 2_000_000), ("b", 3_000_000)]);
+        assert_eq!(queue.pop(), Some(0));
+        queue.correct_cost(&"a".parse().unwrap(), 2_000_000, 10_000);
+        assert_eq!(drain_queue(&mut queue), [1, 2]);
+    }
+
+    #[test]
     fn restored_items_come_first_again() {
         let mut queue = create_queue(&[("a", 1), ("a", 1), ("a", 1), ("b", 10)]);
         assert_eq!([queue.pop(), queue.pop()], [Some(0), Some(1)]);
@@ -233,7 +259,7 @@ mod tests {
     #[test]
     fn usage_outlasts_an_empty_flow_and_starts_at_the_initial_value() {
         let mut queue = create_queue(&[("a", 10)]);
-        assert_eq!(queue.pop_if(|_| false), None);
+        assert_eq!(queue.pop_if(|_, _| false), None);
         assert_eq!(queue.pop(), Some(0));
         for (index, (sender, initial_ns)) in [("a", 0), ("b", 20), ("c", 0)].into_iter().enumerate()
         {

@@ -1,6 +1,7 @@
 //! The pool and the last final state, under one lock so that admission is atomic with finalization.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use meterchain_chain::ChainState;
 use meterchain_crypto::TransactionVerifier;
@@ -47,6 +48,8 @@ pub enum AdmissionResult {
 pub struct Mempool {
     pool: Arc<RwLock<Pool>>,
     admitted_count: watch::Sender<u64>,
+    /// The height of `Pool::final_state`, for callers that must not wait for the lock.
+    final_height: Arc<AtomicU64>,
 }
 
 struct Pool {
@@ -64,6 +67,7 @@ impl Mempool {
     /// Creates an empty pool on top of `final_state`.
     pub fn new(config: MempoolConfig, final_state: ChainState) -> Self {
         let ledger = CostLedger::new(&final_state.epoch);
+        let final_height = Arc::new(final_state.header.height.into());
         let pool = Pool {
             config,
             final_state,
@@ -74,6 +78,7 @@ impl Mempool {
         Self {
             pool: Arc::new(RwLock::new(pool)),
             admitted_count: watch::Sender::new(0),
+            final_height,
         }
     }
 
@@ -90,6 +95,8 @@ impl Mempool {
         }
         // The state is replaced first, so it refuses every id that leaves the pool below.
         let previous_state = std::mem::replace(&mut pool.final_state, state.clone());
+        self.final_height
+            .store(state.header.height, Ordering::Release);
         drop(pool);
         self.get_cost_ledger().apply_final(block, &state.epoch);
         let outlived_ids = self.pool.read().entries.find_ids(|id| {
@@ -120,7 +127,7 @@ impl Mempool {
 
     /// Returns the height of the state that admission checks against.
     pub fn get_final_height(&self) -> u64 {
-        self.pool.read().final_state.header.height
+        self.final_height.load(Ordering::Acquire)
     }
 
     /// Returns how many pending transactions final blocks have included so far.

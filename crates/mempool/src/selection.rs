@@ -72,7 +72,7 @@ impl Cursor {
             if !skip(&entry.id) {
                 let estimate = match self.lane {
                     Lane::Light => Estimate {
-                        initial_ns: 0,
+                        initial_ns: costs.get_sender_used_ns(&entry.sender),
                         cost_ns: entry.light_cost_ns,
                     },
                     lane => costs.estimate_cost(&entry.transaction, lane),

@@ -25,4 +25,7 @@ pub use random::{compute_resume_gap, compute_seed_input, derive_draw, find_wrong
 pub use recorder::{Recorder, RecorderConfig, compute_max_run_us};
 pub use replayer::{InvalidReceipt, Replayer};
 pub use source::{Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange, TimeStop};
-pub use watchdog::{AbandonReason, Interruption, RunCost, SupervisedSource, TrialLimit, Watchdog};
+pub use watchdog::{
+    AbandonReason, Interruption, LAST_RESORT_DELAY_US, RunCost, RunKind, SupervisedSource,
+    TrialLimit, Watchdog,
+};

@@ -13,8 +13,13 @@ use crate::{
 const SLOW_CEILING_FACTOR: u64 = 4;
 /// ... and at least this long.
 const MIN_SLOW_CPU_US: u64 = 20_000;
-/// How long a run may go on after it has accessed more cold keys than an ordinary one.
-const MAX_EXCESS_KEY_TIME_NS: u64 = 100_000_000;
+/// A run with less fuel is not too slow, whatever the CPU clock says.
+const MIN_SLOW_FUEL: u64 = 2_000_000;
+
+/// Returns the CPU time that a run may take for fuel whose highest bill is `ceiling_us`.
+pub(crate) fn compute_slow_us(ceiling_us: u64) -> u64 {
+    ceiling_us.saturating_mul(SLOW_CEILING_FACTOR)
+}
 
 /// Returns the time by which every run that keeps to the fuel band has ended, with a margin. It is
 /// at least half a slot, which an ordinary run survives on a busy machine.
@@ -39,6 +44,14 @@ impl RecorderConfig {
     /// Returns the producer's clocks.
     pub fn get_clocks(&self) -> &Clocks {
         &self.clocks
+    }
+
+    /// Returns this configuration with draws that say nothing about the block's.
+    pub fn without_seed(&self) -> Self {
+        Self {
+            seed: Hash::ZERO,
+            ..self.clone()
+        }
     }
 
     /// Returns the configuration for a block with `time_range` and `seed`.
@@ -66,11 +79,8 @@ pub struct Recorder<'a> {
     measured_ns: u64,
     /// The latest sample of the CPU clock, while the meter is running.
     previous_sample_ns: Option<u64>,
-    /// The real time of the first checkpoint with [`TimeStop::ManyColdKeys`].
-    many_keys_start_ns: Option<u64>,
     /// The CPU time at the first unprotected checkpoint after a draw.
     unprotected_draw_start_us: Option<u64>,
-    slow_stop_us: u64,
 }
 
 impl<'a> Recorder<'a> {
@@ -85,42 +95,21 @@ impl<'a> Recorder<'a> {
             draw_count: 0,
             measured_ns: 0,
             previous_sample_ns: None,
-            many_keys_start_ns: None,
             unprotected_draw_start_us: None,
-            slow_stop_us: u64::MAX,
         }
     }
 
-    /// Also ends an unprotected run once its CPU time passes both `slow_stop_us` and the band's
-    /// ceiling. A run within the band pays for all of its time, so `max_cpu_us` bounds it.
-    pub fn with_slow_stop(self, slow_stop_us: u64) -> Self {
-        Self {
-            slow_stop_us,
-            ..self
-        }
-    }
-
-    /// Judges by CPU time wherever it can, so that a producer that is paused or preempted fails nobody.
+    /// Judges by CPU time, so that a producer that is paused or preempted fails nobody.
     fn is_too_slow(&mut self, checkpoint: Checkpoint) -> bool {
-        if checkpoint.time_stop == TimeStop::ManyColdKeys {
-            let now_ns = self.config.clocks.cpu.monotonic_ns();
-            let start_ns = *self.many_keys_start_ns.get_or_insert(now_ns);
-            if now_ns.saturating_sub(start_ns) > MAX_EXCESS_KEY_TIME_NS {
-                return true;
-            }
-        }
         let measured_us = self.measured_ns / 1_000;
         // The time before a draw can be that of the player's callee, so it must not end the run.
-        let start_us = match checkpoint.is_reserved && self.draw_count > 0 {
-            true => *self.unprotected_draw_start_us.get_or_insert(measured_us),
-            false => 0,
+        let start_us = match self.draw_count {
+            0 => 0,
+            _ => *self.unprotected_draw_start_us.get_or_insert(measured_us),
         };
-        let ceiling_us = checkpoint.ceiling_us;
-        let slow_us = (ceiling_us
-            .saturating_mul(SLOW_CEILING_FACTOR)
-            .max(MIN_SLOW_CPU_US))
-        .min(self.slow_stop_us.max(ceiling_us));
-        measured_us.saturating_sub(start_us) > slow_us || measured_us > self.config.max_run_us
+        let slow_us =
+            compute_slow_us(checkpoint.ceiling_us).clamp(MIN_SLOW_CPU_US, self.config.max_run_us);
+        measured_us.saturating_sub(start_us) > slow_us
     }
 
     /// Saturation only affects a faulty clock, whose measurement is clamped into the band anyway.
@@ -155,7 +144,7 @@ impl InputSource for Recorder<'_> {
         } = checkpoint;
         let can_exceed = ceiling_us > self.max_cpu_us;
         // The clock is a system call, so it is skipped where no measurement could change the result.
-        let can_time_out = time_stop != TimeStop::Forbidden;
+        let can_time_out = time_stop != TimeStop::Forbidden && fuel > MIN_SLOW_FUEL;
         let is_running = self.previous_sample_ns.is_some();
         if is_running && (can_exceed || can_time_out || kind != CheckpointKind::Interval) {
             self.sample_cpu_clock();

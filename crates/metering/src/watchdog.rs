@@ -1,41 +1,50 @@
-//! Abandons a run, which then has no receipt and no effect.
+//! Measures a run, and keeps a producer's run within the time that its block can spare.
 //!
-//! Fuel does not bound real time: a cache miss or a disk read costs many times its price. Abandoning
-//! is always a local decision. It never yields a verdict, so clocks and settings may reach it.
+//! Fuel does not bound real time: a cache miss or a disk read costs many times its price. Before its
+//! first draw, a run can be *abandoned*, which leaves no receipt and no effect. Abandoning it later
+//! would give it a second draw, so a run draws only if its allowance fits, and it then ends with a
+//! receipt. These decisions are local and never yield a verdict, so clocks may reach them.
 
-use meterchain_platform::CpuClock;
+use meterchain_platform::{CpuClock, DiskPolicy, replace_disk_policy};
 use meterchain_types::{Input, Parameters, Rules};
 
+use crate::recorder::compute_slow_us;
 use crate::{
     Checkpoint, CheckpointKind, FuelBand, InputSource, MeterValue, TimeStop, compute_max_run_us,
 };
 
-const LAST_RESORT_DELAY_US: u64 = 150_000;
-/// A protected run that has drawn goes on until this multiple of the real-time stop. Its view has
-/// timed out by then, so abandoning it cancels no draw that could have become final.
-const PROTECTED_DRAW_FACTOR: u64 = 8;
+/// The part of every draw's allowance that is meant for disk reads and for loading code.
+const BASE_DRAW_ALLOWANCE_US: u64 = 32_000;
+/// The speed of the slowest code that the rules protect: dependent loads in a small memory.
+const PROTECTED_FUEL_PER_US: u64 = 250;
+/// The speed that is assumed for code that awaits the compiler.
+const INTERPRETED_FUEL_PER_US: u64 = 125;
+/// A run that has drawn and taken longer is not cancelled, since its block has no time for a second.
+const MAX_REPEATED_NS: u64 = 16_000_000;
+/// A run that the rules forbid to end with a receipt is abandoned this long after its limit.
+pub const LAST_RESORT_DELAY_US: u64 = 64_000;
 
-/// What a run may use before the caller decides whether it is worth more.
-///
-/// Abandoning a run cancels its draws. After a draw, the limit therefore applies only where the
-/// contract has outgrown its reservation so far that a low `max_cpu_us` could cancel the draw too.
+/// What one run may use. Times are those of [`CpuClock::work_ns`], plus the deferred work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TrialLimit {
-    /// The highest total fuel, used or reserved. It is compared at checkpoints and reservations.
+    /// The highest fuel before the first draw, used or reserved.
     pub fuel: u64,
-    /// The longest real time, which includes disk reads, compilation and preemption.
+    /// The longest time before the first draw. A run that passes [`compute_max_run_us`] instead ends
+    /// as `time_exceeded`, where the rules permit that.
     pub elapsed_us: u64,
-    /// The CPU time after which a run that is slower than the fuel band ends as `time_exceeded`, where
-    /// the rules permit that. See [`Recorder::with_slow_stop`](crate::Recorder::with_slow_stop).
-    pub slow_stop_us: u64,
+    /// The longest total time of a run that draws.
+    pub draw_elapsed_us: u64,
+    /// Whether the run may wait for the disk before its first draw.
+    pub may_wait_for_disk: bool,
 }
 
 impl TrialLimit {
-    /// The limit that abandons nothing.
+    /// The limit under which every valid transaction can finish.
     pub const NONE: Self = Self {
         fuel: u64::MAX,
         elapsed_us: u64::MAX,
-        slow_stop_us: u64::MAX,
+        draw_elapsed_us: u64::MAX,
+        may_wait_for_disk: true,
     };
 }
 
@@ -46,13 +55,14 @@ pub enum AbandonReason {
     Cancelled,
     /// The used or reserved fuel passed [`TrialLimit::fuel`].
     TrialFuel,
-    /// The run took longer than [`TrialLimit::elapsed_us`].
+    /// The run passed [`TrialLimit::elapsed_us`], or the allowance for its first draw did not fit in
+    /// [`TrialLimit::draw_elapsed_us`].
     TrialTime,
-    /// The run took longer than any bill can be. A higher trial limit would not help it.
+    /// The run needed a page that is on disk. The read has been started.
+    PageMiss,
+    /// The run is too slow for any block, and could not be ended with a receipt. Only under rules
+    /// that protect some fuel can this follow a draw.
     RealTimeStop,
-    /// It reached that stop while its meter was paused for code that this node has not compiled yet.
-    /// A later run can be fast enough.
-    UncompiledCode,
 }
 
 /// The resources of one run, whether it finished or not.
@@ -62,36 +72,110 @@ pub struct RunCost {
     pub fuel: u64,
     /// The highest total fuel that the run asked to reserve, or 0.
     pub reserved_fuel: u64,
-    /// The real time of the run.
+    /// The run's [`CpuClock::work_ns`], plus `deferred_ns`.
     pub elapsed_ns: u64,
-    /// Whether the run passed the real-time stop, and went on because it had drawn.
-    pub is_overdue: bool,
+    /// The estimated time to hash and to store the run's writes.
+    pub deferred_ns: u64,
+    /// The disk reads that a run with a [`AbandonReason::PageMiss`] has started.
+    pub started_read_count: u64,
+    /// Whether a run with limits has drawn.
+    pub has_drawn: bool,
 }
 
-/// The real-time limits of a producer's run.
-struct Timer<'a> {
-    clock: &'a dyn CpuClock,
-    band: FuelBand,
-    start_ns: u64,
+/// Which of a leader's runs of one transaction this is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RunKind {
+    /// It can be cancelled shortly after a draw, if a [`Self::Repeated`] run follows at once.
+    First,
+    /// An earlier run has drawn, so all of this one counts as following a draw.
+    Repeated,
+    /// Its draws are not the block's, so it stays abandonable.
+    Dry,
+}
+
+/// The limits of a producer's run, and the state that they need.
+struct Limits {
     trial: TrialLimit,
-    stop_us: u64,
+    band: FuelBand,
+    max_run_us: u64,
+    /// The most fuel of a reservation that the rules forbid to end as `time_exceeded`.
+    protected_fuel: u64,
+    /// Whether the latest interval checkpoint permitted `time_exceeded`.
+    is_stoppable: bool,
+    is_meter_paused: bool,
+    /// [`RunCost::elapsed_ns`] without the deferred work, at the latest check.
+    checked_ns: u64,
+    /// The time with a paused meter, which goes to code that is not loaded or not compiled.
+    paused_ns: u64,
+    /// The longest interval between two checks after the draw, with a running meter.
+    longest_stall_ns: u64,
 }
 
-impl Timer<'_> {
-    fn get_elapsed_ns(&self) -> u64 {
-        self.clock.monotonic_ns().saturating_sub(self.start_ns)
+impl Limits {
+    /// Returns the time that a draw needs for the rest of its reservation.
+    fn compute_draw_allowance_us(&self, cost: RunCost) -> u64 {
+        let fuel = cost.reserved_fuel.saturating_sub(cost.fuel);
+        let protected_fuel =
+            (cost.reserved_fuel.min(self.protected_fuel)).saturating_sub(cost.fuel);
+        let interpreted_fuel = if self.is_meter_paused { fuel } else { 0 };
+        compute_slow_us(self.band.compute_ceiling_us(fuel))
+            .max(protected_fuel / PROTECTED_FUEL_PER_US)
+            .max(interpreted_fuel / INTERPRETED_FUEL_PER_US)
+            .saturating_add(BASE_DRAW_ALLOWANCE_US)
+            .min(self.max_run_us)
+    }
+
+    fn record_time(&mut self, cost: RunCost) {
+        let run_ns = cost.elapsed_ns.saturating_sub(cost.deferred_ns);
+        let interval_ns = run_ns.saturating_sub(std::mem::replace(&mut self.checked_ns, run_ns));
+        if self.is_meter_paused {
+            self.paused_ns = self.paused_ns.saturating_add(interval_ns);
+        } else if cost.has_drawn {
+            self.longest_stall_ns = self.longest_stall_ns.max(interval_ns);
+        }
+    }
+
+    /// Returns whether the run must end as `time_exceeded` at the next checkpoint that permits it.
+    fn check_cost(&self, cost: RunCost) -> Result<bool, AbandonReason> {
+        // One stall, such as a disk read behind a sync, must not cancel a draw.
+        let elapsed_us = cost.elapsed_ns.saturating_sub(self.longest_stall_ns) / 1_000;
+        if cost.has_drawn {
+            let limit_us = self.trial.draw_elapsed_us;
+            let is_last_resort = self.protected_fuel > 0
+                && !self.is_stoppable
+                && elapsed_us > limit_us.saturating_add(LAST_RESORT_DELAY_US);
+            return match is_last_resort {
+                true => Err(AbandonReason::RealTimeStop),
+                false => Ok(elapsed_us > limit_us),
+            };
+        }
+        if cost.fuel.max(cost.reserved_fuel) > self.trial.fuel {
+            return Err(AbandonReason::TrialFuel);
+        }
+        if elapsed_us <= self.max_run_us {
+            return match elapsed_us > self.trial.elapsed_us {
+                true => Err(AbandonReason::TrialTime),
+                false => Ok(false),
+            };
+        }
+        // A sender is not failed for this node's delay in loading or compiling.
+        let is_code_missing = self.paused_ns > cost.elapsed_ns / 2;
+        let is_overdue = elapsed_us > self.max_run_us.saturating_add(LAST_RESORT_DELAY_US);
+        match self.is_stoppable && !is_code_missing && !is_overdue {
+            true => Ok(true),
+            false => Err(AbandonReason::RealTimeStop),
+        }
     }
 }
 
 /// Decides whether one run goes on, and measures it.
 pub struct Watchdog<'a> {
     is_cancelled: &'a dyn Fn() -> bool,
-    timer: Option<Timer<'a>>,
+    /// The clock, and its reading at the start.
+    stopwatch: Option<(&'a dyn CpuClock, u64)>,
+    limits: Option<Limits>,
     cost: RunCost,
-    has_drawn: bool,
-    is_meter_paused: bool,
-    /// Whether the rules have protected the run at every checkpoint, which bounds its work.
-    is_protected: bool,
+    kind: Option<RunKind>,
 }
 
 impl<'a> Watchdog<'a> {
@@ -99,36 +183,48 @@ impl<'a> Watchdog<'a> {
     pub fn new(is_cancelled: &'a dyn Fn() -> bool) -> Self {
         Self {
             is_cancelled,
-            timer: None,
+            stopwatch: None,
+            limits: None,
             cost: RunCost::default(),
-            has_drawn: false,
-            is_meter_paused: false,
-            is_protected: false,
+            kind: None,
         }
     }
 
-    /// Starts timing the run, which also ends at `trial` and at the real-time stop.
+    /// Starts measuring the run, without limiting it.
+    pub fn start_stopwatch(&mut self, clock: &'a dyn CpuClock) {
+        self.stopwatch = Some((clock, clock.work_ns()));
+    }
+
+    /// Starts measuring the run, and limits it to `trial` and to the longest valid run.
     pub fn start_timer(
         &mut self,
         clock: &'a dyn CpuClock,
         rules: &Rules,
         parameters: &Parameters,
-        trial: TrialLimit,
+        mut trial: TrialLimit,
     ) {
-        // Where a slow run can get a receipt, that has priority, and the stop is a last resort.
-        let delay_us = rules
-            .engine
-            .time
-            .as_ref()
-            .map_or(0, |_| LAST_RESORT_DELAY_US);
-        self.is_protected = rules.engine.time.is_some();
-        self.timer = Some(Timer {
-            clock,
-            band: FuelBand::new(parameters),
-            start_ns: clock.monotonic_ns(),
+        let max_run_us = compute_max_run_us(parameters);
+        let max_draw_us = max_run_us.saturating_add(BASE_DRAW_ALLOWANCE_US);
+        trial.draw_elapsed_us = trial.draw_elapsed_us.min(max_draw_us);
+        let time_rules = rules.engine.time;
+        self.limits = Some(Limits {
             trial,
-            stop_us: compute_max_run_us(parameters).saturating_add(delay_us),
+            band: FuelBand::new(parameters),
+            max_run_us,
+            protected_fuel: time_rules.map_or(u64::MAX, |rules| rules.small_memory.reserved),
+            is_stoppable: false,
+            is_meter_paused: false,
+            checked_ns: 0,
+            paused_ns: 0,
+            longest_stall_ns: 0,
         });
+        self.start_stopwatch(clock);
+    }
+
+    /// Declares the run to be a leader's, of `kind`.
+    pub fn set_kind(&mut self, kind: RunKind) {
+        self.kind = Some(kind);
+        self.cost.has_drawn = kind == RunKind::Repeated;
     }
 
     /// Returns `source` under this watchdog's supervision.
@@ -141,53 +237,54 @@ impl<'a> Watchdog<'a> {
 
     /// Returns the cost of the run so far.
     pub fn measure_cost(&self) -> RunCost {
+        let run_ns = (self.stopwatch).map_or(0, |(clock, start_ns)| {
+            clock.work_ns().saturating_sub(start_ns)
+        });
         RunCost {
-            elapsed_ns: self.timer.as_ref().map_or(0, Timer::get_elapsed_ns),
+            elapsed_ns: run_ns.saturating_add(self.cost.deferred_ns),
             ..self.cost
         }
     }
 
-    fn check_limits(&mut self) -> Result<(), AbandonReason> {
-        if (self.is_cancelled)() {
+    /// Brings `cost` and the times in `limits` up to date, and returns the latter.
+    fn update_limits(&mut self) -> Option<&mut Limits> {
+        self.limits.as_ref()?;
+        self.cost = self.measure_cost();
+        let limits = self.limits.as_mut()?;
+        limits.record_time(self.cost);
+        Some(limits)
+    }
+
+    /// See [`Limits::check_cost`].
+    fn check_limits(&mut self) -> Result<bool, AbandonReason> {
+        let is_too_late =
+            self.kind.is_some() && self.cost.has_drawn && self.cost.elapsed_ns > MAX_REPEATED_NS;
+        if !is_too_late && (self.is_cancelled)() {
             return Err(AbandonReason::Cancelled);
         }
-        let Some(timer) = &self.timer else {
+        self.update_limits();
+        (self.limits.as_ref()).map_or(Ok(false), |limits| limits.check_cost(self.cost))
+    }
+
+    /// The last point at which the run is abandoned under all rules.
+    fn permit_draw(&mut self) -> Result<(), AbandonReason> {
+        if self.cost.has_drawn || self.limits.is_none() || self.kind == Some(RunKind::Dry) {
+            return Ok(());
+        }
+        self.check_limits()?;
+        let (cost, Some(limits)) = (self.cost, &self.limits) else {
             return Ok(());
         };
-        let elapsed_us = timer.get_elapsed_ns() / 1_000;
-        let RunCost {
-            fuel,
-            reserved_fuel,
-            ..
-        } = self.cost;
-        if reserved_fuel > timer.trial.fuel {
-            return Err(AbandonReason::TrialFuel);
+        let end_us =
+            (cost.elapsed_ns / 1_000).saturating_add(limits.compute_draw_allowance_us(cost));
+        if end_us > limits.trial.draw_elapsed_us {
+            return Err(AbandonReason::TrialTime);
         }
-        let is_draw_reserved = self.has_drawn
-            && (fuel <= reserved_fuel
-                || elapsed_us <= timer.band.compute_ceiling_us(reserved_fuel));
-        if !is_draw_reserved {
-            if fuel > timer.trial.fuel {
-                return Err(AbandonReason::TrialFuel);
-            }
-            if elapsed_us > timer.trial.elapsed_us {
-                return Err(AbandonReason::TrialTime);
-            }
+        // Running other transactions before a second run would let them depend on the draw.
+        if replace_disk_policy(DiskPolicy::Wait) == DiskPolicy::Missed {
+            return Err(AbandonReason::PageMiss);
         }
-        if elapsed_us > timer.stop_us {
-            // A player can choose a callee that is slow only after a loss.
-            if self.has_drawn
-                && self.is_protected
-                && elapsed_us <= timer.stop_us.saturating_mul(PROTECTED_DRAW_FACTOR)
-            {
-                self.cost.is_overdue |= !self.is_meter_paused;
-                return Ok(());
-            }
-            return Err(match self.is_meter_paused {
-                true => AbandonReason::UncompiledCode,
-                false => AbandonReason::RealTimeStop,
-            });
-        }
+        self.cost.has_drawn = true;
         Ok(())
     }
 }
@@ -201,7 +298,7 @@ pub enum Interruption<E> {
     Input(E),
 }
 
-/// An input source that asks a [`Watchdog`] at each checkpoint, reservation and state access.
+/// An input source that asks a [`Watchdog`] at each checkpoint, reservation, draw and state access.
 pub struct SupervisedSource<'a, 'run, S> {
     watchdog: &'a mut Watchdog<'run>,
     source: S,
@@ -211,19 +308,33 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
     type Error = Interruption<S::Error>;
 
     fn set_meter_running(&mut self, is_running: bool) {
-        self.watchdog.is_meter_paused = !is_running;
+        let limits = self.watchdog.limits.as_ref();
+        if limits.is_some_and(|limits| limits.is_meter_paused == is_running)
+            && let Some(limits) = self.watchdog.update_limits()
+        {
+            limits.is_meter_paused = !is_running;
+        }
         self.source.set_meter_running(is_running);
     }
 
     fn run_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<MeterValue, Self::Error> {
         self.watchdog.cost.fuel = checkpoint.fuel;
-        self.watchdog.is_protected &= checkpoint.time_stop == TimeStop::Forbidden;
+        let is_stoppable = checkpoint.time_stop != TimeStop::Forbidden;
+        if let (CheckpointKind::Interval, Some(limits)) =
+            (checkpoint.kind, &mut self.watchdog.limits)
+        {
+            limits.is_stoppable = is_stoppable;
+        }
         let value = (self.source.run_checkpoint(checkpoint)).map_err(Interruption::Input)?;
         // A run that ends here has a receipt, and keeping it costs nothing more.
-        if checkpoint.kind != CheckpointKind::Exit && matches!(value, MeterValue::Within(_)) {
-            self.check_interruption()?;
+        if checkpoint.kind == CheckpointKind::Exit || !matches!(value, MeterValue::Within(_)) {
+            return Ok(value);
         }
-        Ok(value)
+        match self.watchdog.check_limits() {
+            Ok(true) if is_stoppable => Ok(MeterValue::TimeExceeded),
+            Ok(_) => Ok(value),
+            Err(reason) => Err(Interruption::Abandoned(reason)),
+        }
     }
 
     fn record_reservation(&mut self, total_fuel: u64) -> Result<(), Self::Error> {
@@ -234,9 +345,12 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
     }
 
     fn check_interruption(&mut self) -> Result<(), Self::Error> {
-        self.watchdog
-            .check_limits()
-            .map_err(Interruption::Abandoned)
+        (self.watchdog.check_limits().map(drop)).map_err(Interruption::Abandoned)
+    }
+
+    fn add_deferred_work(&mut self, estimated_ns: u64) {
+        let deferred_ns = &mut self.watchdog.cost.deferred_ns;
+        *deferred_ns = deferred_ns.saturating_add(estimated_ns);
     }
 
     fn read_time_us(&mut self) -> Result<u64, Self::Error> {
@@ -244,7 +358,7 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
     }
 
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Self::Error> {
-        self.watchdog.has_drawn = true;
+        (self.watchdog.permit_draw()).map_err(Interruption::Abandoned)?;
         self.source.draw_random(output).map_err(Interruption::Input)
     }
 

@@ -75,6 +75,8 @@ impl Node {
             recover_chain(&chain, genesis, &resources.history, &resources.state_store)
         })?;
         let mempool = Mempool::new(config.mempool.clone(), recovered.state.clone());
+        let ledger = Arc::new(mempool.get_cost_ledger());
+        let chain = chain.with_replay_observer(resources.clocks.cpu.clone(), ledger);
         let admission = Admission::start(
             context.child("admission"),
             mempool.clone(),

@@ -4,6 +4,7 @@
 //! functions panic on failure.
 
 mod clock;
+mod cold_disk;
 mod cost_scenario;
 mod forgery;
 mod genesis;
@@ -14,6 +15,7 @@ mod test_chain;
 mod workload;
 
 pub use clock::{create_scripted_clocks, create_steady_clocks};
+pub use cold_disk::ColdDisk;
 pub use cost_scenario::{CostScenario, HostOperation};
 pub use forgery::{Forgery, forge_block};
 pub use genesis::*;

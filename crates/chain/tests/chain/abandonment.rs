@@ -8,7 +8,8 @@ use meterchain_chain::AbandonReason::*;
 use meterchain_chain::RunStatus::*;
 use meterchain_chain::{Chain, RunReport, RunStatus, TrialLimit};
 use meterchain_metering::{
-    InputSource, Interruption, Recorder, RecorderConfig, TimeRange, Watchdog,
+    Checkpoint, CheckpointKind, InputSource, Interruption, MeterValue, Recorder, RecorderConfig,
+    TimeRange, TimeStop, Watchdog,
 };
 use meterchain_platform::{CpuClock, WorkerPool};
 use meterchain_testkit::Step::{self, *};
@@ -114,22 +115,103 @@ fn trial_time_counts_the_wait_for_each_state_access() {
     }
 }
 
+const LIGHT_LIMIT: TrialLimit = TrialLimit {
+    fuel: 20_000_000,
+    elapsed_us: 2_500,
+    draw_elapsed_us: 64_000,
+    may_wait_for_disk: true,
+};
+
 #[test]
-fn trial_limit_cancels_no_draw_within_its_reservation() {
-    let trial = TrialLimit {
-        fuel: 5_000_000,
-        elapsed_us: 2_500,
-        ..TrialLimit::NONE
-    };
+fn trial_limit_cancels_no_draw() {
     let scripts: [&[Step]; 3] = [
         &[Reserve(4_500_000), Draw(1), Loop(300_000), SetRow(1)],
         &[Reserve(1_000), Draw(1), Loop(300_000)],
-        &[Reserve(1_000), Draw(1), Reserve(6_000_000)],
+        &[Reserve(1_000), Draw(1), Reserve(30_000_000)],
     ];
-    let runs = run_batch(&create_chain(1_000), trial, &scripts);
-    let expected = [Included, Abandoned(TrialTime), Abandoned(TrialFuel)];
-    assert_eq!(list_statuses(&runs), expected);
-    assert!(runs[0].cost.elapsed_ns > 2_500_000);
+    for rules in Rules::ALL {
+        let runs = run_batch(&create_chain_with_rules(rules, 400), LIGHT_LIMIT, &scripts);
+        assert_eq!(list_statuses(&runs), [Included; 3]);
+        assert!(runs[0].cost.elapsed_ns > 2_500_000);
+    }
+}
+
+#[test]
+fn run_draws_only_if_the_allowance_for_its_reservation_fits() {
+    for (rules, max_fuel) in [(Rules::V1, 8), (Rules::V2, 8), (Rules::V3, 16)] {
+        let scripts = [max_fuel - 1, max_fuel + 1].map(|fuel| [Reserve(fuel * 1_000_000), Draw(1)]);
+        let chain = create_chain_with_rules(rules, 0);
+        let runs = run_batch(&chain, LIGHT_LIMIT, &[&scripts[0], &scripts[1]]);
+        assert_eq!(list_statuses(&runs), [Included, Abandoned(TrialTime)]);
+        assert!(runs[0].cost.has_drawn && !runs[1].cost.has_drawn);
+    }
+}
+
+#[test]
+fn run_that_has_drawn_gets_a_receipt_within_its_limit_however_slow_it_is() {
+    let draw = [Reserve(15_000_000), Draw(1)];
+    let slow_call = [CallNested(1), Loop(u64::MAX)];
+    let tails = [
+        vec![Loop(u64::MAX)],
+        slow_call.repeat(20),
+        vec![GetRow(1); 200],
+    ];
+    for (step_us, tail) in [100, 500]
+        .into_iter()
+        .flat_map(|step| tails.clone().map(|tail| (step, tail)))
+    {
+        let chain = create_chain_with_rules(Rules::V3, step_us);
+        let runs = run_batch(&chain, LIGHT_LIMIT, &[&[&draw[..], &tail].concat()]);
+        assert_eq!(list_statuses(&runs), [Included], "{tail:?}");
+        assert!(runs[0].cost.elapsed_ns < 80_000_000, "{tail:?}: {runs:?}");
+    }
+}
+
+/// A machine on which the reading with the index `stall_index` follows a wait of one second.
+struct StallingClock {
+    read_count: AtomicU64,
+    stall_index: u64,
+}
+
+impl CpuClock for StallingClock {
+    fn thread_cpu_ns(&self) -> u64 {
+        0
+    }
+
+    fn work_ns(&self) -> u64 {
+        let has_stalled = self.read_count.fetch_add(1, Ordering::Relaxed) >= self.stall_index;
+        u64::from(has_stalled) * 1_000_000_000
+    }
+}
+
+#[test]
+fn one_stall_never_fails_or_repeats_a_draw() {
+    for (rules, stall_index) in Rules::ALL
+        .into_iter()
+        .flat_map(|rules| (1..20).map(move |index| (rules, index)))
+    {
+        let mut chain = TestChain::with_rules(rules);
+        let read_count = 0.into();
+        chain.clocks.cpu = Arc::new(StallingClock {
+            read_count,
+            stall_index,
+        });
+        let script = [
+            Reserve(2_000_000),
+            Draw(1),
+            GetRow(1),
+            Loop(100_000),
+            SetRow(1),
+        ];
+        let transactions = [sign_script(&chain, &script, 20_000)];
+        let mut builder = chain.start_block();
+        let report = builder
+            .execute_batch(&transactions, LIGHT_LIMIT, |_| false)
+            .unwrap();
+        let codes = Vec::from_iter(report.entries.iter().map(|entry| entry.receipt.error_code));
+        let expected = vec![None; report.runs[0].cost.has_drawn.into()];
+        assert_eq!(codes, expected, "{stall_index}");
+    }
 }
 
 #[test]
@@ -144,7 +226,12 @@ fn real_time_stop_omits_a_run_that_would_outlast_the_slot() {
     let runs = run_batch(&create_chain(2_000), TrialLimit::NONE, &scripts);
     let stopped = Abandoned(RealTimeStop);
     assert_eq!(list_statuses(&runs), [stopped, stopped, stopped, Included]);
-    assert!(runs.iter().all(|run| run.cost.elapsed_ns < 260_000_000));
+    assert!(runs.iter().all(|run| run.cost.elapsed_ns
+        < if run.cost.has_drawn {
+            355_000_000
+        } else {
+            260_000_000
+        }));
 }
 
 #[test]
@@ -181,37 +268,31 @@ fn callee_after_a_draw_cannot_make_the_leader_abandon_the_run() {
     ];
     for callee in callees {
         let call = [Reserve(2_000_000), Draw(1), CallNested(callee.len() as u8)];
-        let chain = create_chain_with_rules(Rules::V2, 1_000);
+        let chain = create_chain_with_rules(Rules::V2, 400);
         let runs = run_batch(&chain, trial, &[&[&call, callee].concat()]);
         assert_eq!(list_statuses(&runs), [Included], "{callee:?}");
     }
 }
 
 #[test]
-fn real_time_stop_cancels_no_protected_draw() {
-    // 5 ms per checkpoint takes each script past the stop at 400 ms.
-    let scripts: [&[Step]; 4] = [
-        &[Reserve(30_000_000), Draw(1), CallNested(1), Loop(u64::MAX)],
-        &[
-            Reserve(30_000_000),
-            CallNested(1),
-            Loop(700_000),
-            Draw(1),
-            Loop(300_000),
-        ],
-        &[Reserve(30_000_000), CallNested(1), Loop(1_000_000), Draw(1)],
-        &[Reserve(1_000), Draw(1), Loop(1_000_000)],
-    ];
-    let chain = create_chain_with_rules(Rules::V2, 5_000);
-    let runs = run_batch(&chain, TrialLimit::NONE, &scripts);
-    let stopped = Abandoned(RealTimeStop);
-    assert_eq!(list_statuses(&runs), [Included, Included, stopped, stopped]);
-    assert!(runs[0].cost.is_overdue && runs[1].cost.is_overdue);
-
-    let chain = create_chain_with_rules(Rules::V2, 50_000);
-    let runs = run_batch(&chain, TrialLimit::NONE, &scripts[..1]);
-    assert_eq!(list_statuses(&runs), [stopped]);
-    assert!(runs[0].cost.elapsed_ns > 3_200_000_000);
+fn protected_draw_is_abandoned_only_when_it_would_cost_the_view() {
+    let limit = TrialLimit {
+        elapsed_us: u64::MAX,
+        ..LIGHT_LIMIT
+    };
+    let script = [Reserve(4_000_000), Draw(1), CallNested(1), Loop(u64::MAX)];
+    for (step_us, expected) in [(2_500, Included), (4_000, Abandoned(RealTimeStop))] {
+        let runs = run_batch(
+            &create_chain_with_rules(Rules::V2, step_us),
+            limit,
+            &[&script],
+        );
+        assert_eq!(list_statuses(&runs), [expected]);
+        assert!(
+            (100_000_000..150_000_000).contains(&runs[0].cost.elapsed_ns),
+            "{runs:?}"
+        );
+    }
 }
 
 /// The engine goes on after a failed deferred call, so a cancellation must outlast it.
@@ -242,18 +323,32 @@ fn replay_that_is_cancelled_at_any_poll_gives_no_verdict() {
 }
 
 #[test]
-fn stop_in_uncompiled_code_is_not_a_reason_to_omit_the_transaction() {
-    let chain = create_chain(300_000);
+fn run_that_is_too_slow_is_failed_unless_it_waited_for_its_code() {
+    let chain = create_chain(60_000);
     let (parameters, clocks) = (&chain.head.epoch.parameters, &chain.clocks);
     let time_range = TimeRange::from_slot(chain.head.header.slot).unwrap();
     let config = RecorderConfig::new(clocks.clone(), parameters, time_range, Hash::ZERO);
     let id = sign_script(&chain, &[], 20_000).id();
-    let mut watchdog = Watchdog::new(&|| false);
-    watchdog.start_timer(&*clocks.cpu, Rules::V1, parameters, TrialLimit::NONE);
-    let mut source = watchdog.supervise_source(Recorder::new(&config, id, 20_000));
-    for (is_running, expected) in [(false, UncompiledCode), (true, RealTimeStop)] {
+    let checkpoint = Checkpoint {
+        kind: CheckpointKind::Interval,
+        index: 0,
+        fuel: 100_001,
+        floor_us: 3,
+        ceiling_us: 51,
+        is_reserved: false,
+        time_stop: TimeStop::MuchFuel,
+    };
+    for (is_running, expected) in [
+        (false, Err(RealTimeStop)),
+        (true, Ok(MeterValue::TimeExceeded)),
+    ] {
+        let mut watchdog = Watchdog::new(&|| false);
+        watchdog.start_timer(&*clocks.cpu, Rules::V3, parameters, TrialLimit::NONE);
+        let mut source = watchdog.supervise_source(Recorder::new(&config, id, 20_000));
         source.set_meter_running(is_running);
-        let result = source.check_interruption();
-        assert!(matches!(result, Err(Interruption::Abandoned(reason)) if reason == expected));
+        let mut results = std::iter::repeat_with(|| source.run_checkpoint(checkpoint))
+            .map(|result| result.map_err(|Interruption::Abandoned(reason)| reason));
+        let result = results.find(|result| !matches!(result, Ok(MeterValue::Within(_))));
+        assert_eq!(result, Some(expected));
     }
 }

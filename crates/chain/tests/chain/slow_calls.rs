@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use meterchain_chain::TrialLimit;
 use meterchain_platform::{Clocks, CpuClock};
 use meterchain_testkit::Step::{self, *};
 use meterchain_testkit::{TestChain, create_steady_clocks};
@@ -76,34 +75,6 @@ fn honest_producer_stops_nothing_near_the_band() {
     let game = [Reserve(200_000_000), Draw(1), spend(150_000_000)];
     assert_eq!(run_script(&create_chain(270), &game).error_code, None);
     assert!(has_timed_out(&run_script(&create_chain(2_000), &game)));
-}
-
-#[test]
-fn slow_stop_ends_only_an_unprotected_run_that_is_slower_than_the_band() {
-    let trial = TrialLimit {
-        slow_stop_us: 10_000,
-        ..TrialLimit::NONE
-    };
-    // The band's ceiling is 50 us per checkpoint.
-    let cases: [(u64, &[Step], bool); 4] = [
-        (45, &[spend(100_000_000)], false),
-        (100, &[spend(100_000_000)], true),
-        (270, &[Reserve(200_000_000), spend(150_000_000)], true),
-        (2_000, &[Reserve(60_000_000), spend(55_000_000)], false),
-    ];
-    for (step_us, script, expected) in cases {
-        let chain = create_chain(step_us);
-        let mut builder = chain.start_block();
-        let transactions = [sign_script(&chain, script, MAX_CPU_US)];
-        (builder.execute_batch(&transactions, trial, |_| false)).unwrap();
-        let (block, _) = builder.seal().unwrap();
-        assert_eq!(get_verdict(&chain, &block), Ok(()));
-        assert_eq!(
-            has_timed_out(&block.entries[0].receipt),
-            expected,
-            "{script:?}"
-        );
-    }
 }
 
 #[test]

@@ -1,16 +1,17 @@
-//! What a transaction costs a block, and the lane that follows from it.
-//!
-//! A cost is the largest share that the transaction takes of any scarce resource, in nanoseconds
-//! of a leader's slot. It only orders transactions, so the rates need not be exact.
+//! What one run costs, and the lanes that separate cheap runs from expensive ones.
 
+use meterchain_chain::RunCost;
 use meterchain_types::SignedTransaction;
 
 /// The speed of game code on an ordinary core.
-const FUEL_PER_NS: u64 = 10;
+pub(crate) const FUEL_PER_NS: u64 = 10;
 /// At this rate, 5 MB take a slot.
 const NS_PER_BYTE: u64 = 100;
-/// The highest cost in the light lane: 8 million fuel, or 8,000 bytes.
-pub(crate) const MAX_LIGHT_COST_NS: u64 = 800_000;
+/// The size of an ordinary entry, which is sent while the next one runs.
+const FREE_BYTE_COUNT: u64 = 512;
+const MAX_LIGHT_BYTE_COUNT: usize = 8_000;
+/// A run that costs this much is an *overrun*.
+pub(crate) const MAX_LIGHT_COST_NS: u64 = 2_000_000;
 
 /// A class of transactions with its own queue and its own share of a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,24 +30,20 @@ impl Lane {
 
     /// Returns the lane that the size of `transaction` alone gives it.
     pub(crate) fn classify_size(transaction: &SignedTransaction) -> Self {
-        if compute_byte_cost_ns(transaction.as_bytes().len()) > MAX_LIGHT_COST_NS {
-            Self::Heavy
-        } else {
-            Self::Light
+        match transaction.as_bytes().len() {
+            ..=MAX_LIGHT_BYTE_COUNT => Self::Light,
+            _ => Self::Heavy,
         }
     }
 }
 
-pub(crate) fn compute_byte_cost_ns(byte_count: usize) -> u64 {
-    (byte_count as u64).saturating_mul(NS_PER_BYTE)
+/// Returns the time to send and to store an entry of `byte_count` bytes.
+pub(crate) fn compute_byte_cost_ns(byte_count: u64) -> u64 {
+    (byte_count.saturating_sub(FREE_BYTE_COUNT)).saturating_mul(NS_PER_BYTE)
 }
 
-pub(crate) fn compute_cost_ns(fuel: u64, execution_ns: u64, byte_count: usize) -> u64 {
-    (fuel / FUEL_PER_NS)
-        .max(execution_ns)
-        .max(compute_byte_cost_ns(byte_count))
-}
-
-pub(crate) const fn compute_fuel(cost_ns: u64) -> u64 {
-    cost_ns.saturating_mul(FUEL_PER_NS)
+/// Returns the measured time of a run, but no less than its fuel takes on an ordinary core, plus
+/// the time for the `byte_count` bytes of its entry.
+pub(crate) fn compute_cost_ns(cost: RunCost, byte_count: u64) -> u64 {
+    (cost.elapsed_ns.max(cost.fuel / FUEL_PER_NS)).saturating_add(compute_byte_cost_ns(byte_count))
 }

@@ -1,19 +1,23 @@
-//! What transactions cost this node, by sender and by contract.
+//! The account of real time: what each sender and each action has cost this node, in its own
+//! blocks and in those that it has replayed. `docs/mempool.md` explains how it is used.
 
-mod history;
+mod accounts;
 mod lane;
 mod throttle;
 
 use std::sync::Arc;
 
-use meterchain_types::{Block, EpochConfig, Refusal, SignedTransaction};
-use parking_lot::{RwLock, RwLockReadGuard};
+use meterchain_chain::{ReplayObserver, RunCost};
+use meterchain_types::{
+    Block, BlockEntry, EpochConfig, Name, Refusal, ResourceCost, SignedTransaction,
+};
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use self::history::{BlockCosts, CostHistory};
-pub(crate) use self::history::{CostClass, compute_entry_cost_ns};
+use self::accounts::{Accounts, DECAY_PERIOD};
+pub(crate) use self::accounts::{ActionKey, Charge, Forecast, Standing, get_action_key};
 pub use self::lane::Lane;
 pub(crate) use self::lane::{
-    MAX_LIGHT_COST_NS, compute_byte_cost_ns, compute_cost_ns, compute_fuel,
+    FUEL_PER_NS, MAX_LIGHT_COST_NS, compute_byte_cost_ns, compute_cost_ns,
 };
 use self::throttle::Throttle;
 use crate::fair_queue::Estimate;
@@ -24,7 +28,7 @@ pub struct CostLedger(Arc<RwLock<Costs>>);
 
 /// The contents of a [`CostLedger`].
 pub struct Costs {
-    pub(crate) history: CostHistory,
+    pub(crate) accounts: Accounts,
     throttle: Throttle,
     slot: u64,
     producer_count: u64,
@@ -34,7 +38,7 @@ impl CostLedger {
     /// Returns an empty ledger.
     pub fn new(epoch: &EpochConfig) -> Self {
         Self(Arc::new(RwLock::new(Costs {
-            history: CostHistory::default(),
+            accounts: Accounts::default(),
             throttle: Throttle::new(epoch),
             slot: 0,
             producer_count: epoch.producers.len() as u64,
@@ -46,34 +50,49 @@ impl CostLedger {
         self.0.read()
     }
 
-    /// Records the receipts of the final `block`.
+    pub(crate) fn write_costs(&self) -> RwLockWriteGuard<'_, Costs> {
+        self.0.write()
+    }
+
+    /// Ages the accounts, and records the rejections of the final `block`.
     pub fn apply_final(&self, block: &Block, epoch: &EpochConfig) {
-        let block_costs = BlockCosts::of_block(block);
-        let mut costs = self.0.write();
-        costs.history.apply_final(block_costs);
+        let mut costs = self.write_costs();
+        if block.header.height.is_multiple_of(DECAY_PERIOD) {
+            costs.accounts.apply_decay();
+        }
         costs.throttle.apply_final(block, epoch);
         (costs.slot, costs.producer_count) = (block.header.slot, epoch.producers.len() as u64);
     }
 
     /// Counts the admission of `transaction` against the budget of throttled senders.
     pub fn record_admission(&self, transaction: &SignedTransaction) {
-        self.0.write().throttle.consume_budget(transaction);
+        self.write_costs().throttle.consume_budget(transaction);
     }
+}
 
-    pub(crate) fn record_excess_rejection(&self, transaction: &SignedTransaction, fuel: u64) {
-        let mut costs = self.0.write();
-        let slot = costs.slot;
-        costs.throttle.record_rejection(transaction, fuel, slot);
-    }
-
-    pub(crate) fn record_unbilled_time(&self, transaction: &SignedTransaction, unbilled_ns: u64) {
-        let mut costs = self.0.write();
-        let total_ns = unbilled_ns.saturating_mul(costs.producer_count);
-        costs.history.record_unbilled_time(transaction, total_ns);
+impl ReplayObserver for CostLedger {
+    fn record_runs(&self, entries: &[BlockEntry], run_costs: &[RunCost]) {
+        let mut costs = self.write_costs();
+        for (entry, run_cost) in entries.iter().zip(run_costs) {
+            let charge = Charge {
+                cost_ns: compute_cost_ns(*run_cost, ResourceCost::of_entry(entry).bytes),
+                is_lost: false,
+            };
+            costs.record_run(&entry.transaction, charge);
+        }
     }
 }
 
 impl Costs {
+    pub(crate) fn record_run(&mut self, transaction: &SignedTransaction, charge: Charge) {
+        (self.accounts).record_run(transaction, charge, self.producer_count);
+    }
+
+    /// Counts a rejection of `fuel` that this node ran as leader, and that its block had no room for.
+    pub(crate) fn record_excess_rejection(&mut self, transaction: &SignedTransaction, fuel: u64) {
+        self.throttle.record_rejection(transaction, fuel, self.slot);
+    }
+
     /// Returns the lane in which `transaction` starts.
     pub fn select_lane(&self, transaction: &SignedTransaction) -> Lane {
         if self.throttle.is_throttled(transaction) {
@@ -83,9 +102,14 @@ impl Costs {
         }
     }
 
+    /// Returns the [`Estimate::initial_ns`] of `sender`.
+    pub fn get_sender_used_ns(&self, sender: &Name) -> u64 {
+        self.accounts.get_sender_used_ns(sender)
+    }
+
     /// Returns the position of `transaction` in the queue of `lane`.
     pub fn estimate_cost(&self, transaction: &SignedTransaction, lane: Lane) -> Estimate {
-        self.history.estimate_cost(transaction, lane)
+        (self.accounts.get_forecast(transaction)).estimate_cost(transaction, lane)
     }
 
     /// Returns whether any sender can be throttled.
@@ -96,5 +120,20 @@ impl Costs {
     /// Refuses `transaction` if its sender is throttled and their shared budget is exhausted.
     pub fn check_admission(&self, transaction: &SignedTransaction) -> Result<(), Refusal> {
         self.throttle.check_budget(transaction)
+    }
+}
+
+impl Forecast {
+    /// Outside the light lane, paid runs count as equal until they are measured, so that a large
+    /// transaction is not overtaken for ever.
+    pub(crate) fn estimate_cost(&self, transaction: &SignedTransaction, lane: Lane) -> Estimate {
+        let byte_count = transaction.as_bytes().len() as u64;
+        Estimate {
+            initial_ns: self.sender_used_ns,
+            cost_ns: match lane {
+                Lane::Light => self.light_cost_ns + compute_byte_cost_ns(byte_count),
+                _ => MAX_LIGHT_COST_NS + self.action_lost_ns,
+            },
+        }
     }
 }

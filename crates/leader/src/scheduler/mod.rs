@@ -1,72 +1,47 @@
 //! Decides which transactions a leader runs next. `docs/mempool.md` explains the lanes.
+//!
+//! A candidate that this block will not run is dropped, and its holder offers it to the next leader.
 
-mod misfits;
+mod batch;
+mod limits;
+mod parking;
 
 use std::time::Duration;
 
 use ahash::HashMap;
-use meterchain_chain::{BlockBuilder, BlockUsage, RunReport, RunStatus};
-use meterchain_metering::{AbandonReason, TrialLimit};
-use meterchain_types::{
-    BlockEntry, LocalFault, Name, Outcome, SLOT_DURATION_US, SignedTransaction, get_encoded_length,
-};
+use meterchain_chain::{AbandonReason, RunStatus};
+use meterchain_types::Name;
 
-use self::misfits::Misfits;
+pub use self::batch::{Batch, Candidate, ExecutedBatch};
+use self::batch::{Item, Run};
+use self::limits::{compute_heavy_limit, has_time_for_suspect};
+use self::parking::{MAX_PARK_COUNT, ParkingLot};
 use crate::cost::{
-    CostLedger, Lane, MAX_LIGHT_COST_NS, compute_byte_cost_ns, compute_cost_ns,
-    compute_entry_cost_ns, compute_fuel,
+    ActionKey, Charge, CostLedger, Costs, Lane, MAX_LIGHT_COST_NS, Standing, compute_byte_cost_ns,
+    get_action_key,
 };
 use crate::fair_queue::FairQueue;
+use crate::timing::STEP_TIME;
 
-/// The real time is generous, because it includes preemption and a few disk reads.
-const LIGHT_TRIAL: TrialLimit = TrialLimit {
-    fuel: compute_fuel(MAX_LIGHT_COST_NS),
-    elapsed_us: 5 * MAX_LIGHT_COST_NS / 1_000,
-    ..TrialLimit::NONE
-};
 const MAX_BATCH_COUNT: usize = 1_024;
-/// The estimated cost of a block's first batch, whose use of the budget sizes the later ones.
-const FIRST_BATCH_NS: u64 = 2_000_000;
-/// This share of the budget is available at once and the rest evenly over the slot, so that a
-/// backlog cannot fill the block before the slot's later transactions arrive.
-const INITIAL_SHARE: f64 = 0.25;
-/// No transaction starts outside the light lane once those lanes have cost this much. Voters at half
-/// of the leader's speed still finish by the seal.
-const MAX_HEAVY_NS: u64 = 200_000_000;
-/// The heavy lane gets this fraction of a block even while light transactions wait.
-const MIN_HEAVY_DIVISOR: u64 = 8;
-/// The heavy lane may use this share of the budget before it stops starting transactions.
-const MAX_HEAVY_SHARE: f64 = 0.5;
-/// The uncharged lane stops at the first of these two limits.
+/// A sender's light runs beyond this usage count as [`Share::Excess`].
+const SENDER_SHARE_NS: u64 = 25_000_000;
+/// The limit of [`Share::Heavy`], [`Share::Excess`] and [`Share::Uncharged`] together, in time and as
+/// a fraction of the block's budgets. Voters at half of the leader's speed still finish by the seal.
+const MAX_RESTRICTED_NS: u64 = 200_000_000;
+const MAX_RESTRICTED_FRACTION: f64 = 0.5;
 const MAX_UNCHARGED_NS: u64 = 5_000_000;
-const MAX_UNCHARGED_SHARE: f64 = 0.01;
-/// Heavy transactions must have been replayed by the voters this long before the seal.
-const SEAL_MARGIN: Duration = Duration::from_millis(30);
-/// A block's first heavy transaction is not abandoned for its time if the seal is at least this far
-/// away. Otherwise the longest valid transactions would never run, and slow ones would never pay.
-const UNLIMITED_TIME_UNTIL_SEAL: Duration = Duration::from_millis(300);
-/// A class whose unbilled time exceeds [`MAX_HEAVY_NS`] starts no earlier than this before the seal,
-/// so that it cannot use up the lane before the other producers' transactions have arrived.
-const UNBILLED_TIME_UNTIL_SEAL: Duration = Duration::from_millis(350);
-/// A run's time is unbilled beyond this multiple of its receipt's cost, which leaves room for preemption.
-const BILLED_TIME_FACTOR: u64 = 4;
-/// Unbilled time is spent on cache misses or disk reads, which can take a voter several times longer
-/// than the leader. In a run that voters replay, it counts this many times against [`MAX_HEAVY_NS`].
-const UNBILLED_REPLAY_FACTOR: u64 = 8;
-/// A shorter window abandons a slow run instead of failing it.
-const MIN_SLOW_STOP: Duration = Duration::from_millis(135);
-const MIN_HEAVY_WINDOW: Duration = Duration::from_millis(5);
-
-/// A transaction that is offered to the block.
-#[derive(Clone, Debug)]
-pub struct Candidate {
-    /// The transaction.
-    pub transaction: SignedTransaction,
-    /// The producer whose mempool holds it.
-    pub holder: Name,
-    /// Whether its signatures are known to be valid.
-    pub is_verified: bool,
-}
+const MAX_UNCHARGED_FRACTION: f64 = 0.01;
+/// Unproven and heavy candidates get one part in this many, even while proven ones wait.
+const MIN_SHARE_DIVISOR: u64 = 8;
+/// Once light runs have overrun by this much in a block, suspects get no light run.
+const MAX_SUSPECT_OVERRUN_NS: u64 = 20_000_000;
+/// Once light runs that voters must replay have overrun by this much, their action gets no light
+/// run, nor does an unproven one. No single sender reaches it, since it is suspect earlier.
+const MAX_OVERRUN_NS: u64 = 160_000_000;
+/// The disk reads in progress beyond which only [`Share::Proven`] runs start: 32 ms at 3,000 IOPS.
+const MAX_READ_COUNT: u64 = 96;
+const MAX_PROVEN_READ_COUNT: u64 = 256;
 
 /// What the block has left.
 #[derive(Clone, Copy, Debug)]
@@ -81,329 +56,350 @@ pub struct BlockRoom {
     pub remaining_bytes: u64,
 }
 
-/// Candidates of one lane, to be run in one call of the builder.
-pub struct Batch {
-    /// The limit for each run.
-    trial: TrialLimit,
-    lane: Lane,
-    start_share: f64,
-    is_limited_by_budget: bool,
-    items: Vec<Queued>,
+/// The lanes, with the light one divided by [`Standing`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Queue {
+    Proven,
+    Unproven,
+    Heavy,
+    Uncharged,
 }
 
-struct Queued {
-    candidate: Candidate,
-    estimate_ns: u64,
-}
+impl Queue {
+    const ALL: [Self; 4] = [Self::Proven, Self::Unproven, Self::Heavy, Self::Uncharged];
 
-impl Batch {
-    /// Returns the candidates.
-    pub fn iter_candidates(&self) -> impl Iterator<Item = &Candidate> {
-        self.items.iter().map(|item| &item.candidate)
-    }
-
-    /// Keeps the candidates that `predicate` accepts, which may modify them.
-    pub fn retain_candidates(&mut self, mut predicate: impl FnMut(&mut Candidate) -> bool) {
-        self.items.retain_mut(|item| predicate(&mut item.candidate));
-    }
-
-    /// Runs the candidates, whose signatures must be valid, until `should_stop` returns true. It
-    /// needs no access to the scheduler, so it can be called on another thread.
-    pub fn execute(
-        mut self,
-        builder: &mut BlockBuilder,
-        _time_until_seal: Duration,
-        should_stop: impl FnMut(BlockUsage) -> bool,
-    ) -> Result<ExecutedBatch, LocalFault> {
-        let transactions = self.order_transactions(builder);
-        let report = builder.execute_batch(&transactions, self.trial, should_stop)?;
-        Ok(ExecutedBatch {
-            reached_count: transactions.len() - report.remaining.len(),
-            entries: report.entries.to_vec(),
-            runs: report.runs,
-            batch: self,
-        })
-    }
-
-    /// Puts the candidates in the order that suits `builder`, and returns their transactions.
-    fn order_transactions(&mut self, builder: &BlockBuilder) -> Vec<SignedTransaction> {
-        let transactions = self.items.iter().map(|item| &item.candidate.transaction);
-        if let Some(order) = builder.space_senders(transactions) {
-            let mut items: Vec<_> = self.items.drain(..).map(Some).collect();
-            self.items
-                .extend(order.into_iter().filter_map(|index| items[index].take()));
+    fn get_lane(self) -> Lane {
+        match self {
+            Self::Proven | Self::Unproven => Lane::Light,
+            Self::Heavy => Lane::Heavy,
+            Self::Uncharged => Lane::Uncharged,
         }
-        let candidates = self.iter_candidates();
-        candidates
-            .map(|candidate| candidate.transaction.clone())
-            .collect()
     }
 }
 
-/// The measurements of [`Batch::execute`].
-pub struct ExecutedBatch {
-    batch: Batch,
-    reached_count: usize,
-    runs: Vec<RunReport>,
-    entries: Vec<BlockEntry>,
-}
-
-impl ExecutedBatch {
-    /// Returns every run, in order.
-    pub fn get_runs(&self) -> &[RunReport] {
-        &self.runs
-    }
-
-    /// Returns the candidates that the builder reached. The others go back into the queue.
-    pub fn iter_reached(&self) -> impl Iterator<Item = &Candidate> {
-        self.batch.iter_candidates().take(self.reached_count)
-    }
+/// The part of the block that a batch is counted in: that of its [`Queue`], or `Excess`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Share {
+    Proven,
+    Unproven,
+    /// Light runs of senders that have used [`SENDER_SHARE_NS`].
+    Excess,
+    Heavy,
+    Uncharged,
 }
 
 /// The candidates for one block, and what each sender and lane has used of it.
 pub struct Scheduler {
     ledger: CostLedger,
-    queues: [FairQueue<Queued>; Lane::ALL.len()],
+    queues: Queues,
+    parking_lot: ParkingLot,
+    /// The time of the latest [`Self::take_batch`].
+    time_until_seal: Duration,
+    /// By [`Share`].
+    used_ns: [u64; 5],
+    used_fractions: [f64; 5],
+    /// The cost of the light runs that overran.
+    overrun_ns: u64,
+    /// The part of it that is in the block, in all and by action.
+    included_overrun_ns: u64,
+    action_overrun_ns: HashMap<ActionKey, u64>,
+    /// Set when a heavy run needed more fuel than the block has left. The unused fuel then
+    /// accumulates for it in the bucket.
+    is_out_of_fuel: bool,
+}
+
+#[derive(Default)]
+struct Queues {
+    items: [FairQueue<Item>; Queue::ALL.len()],
     /// The candidates so far from each producer. Producers take turns among equal candidates.
     holder_counts: HashMap<Name, u64>,
-    used_ns: [u64; Lane::ALL.len()],
-    used_shares: [f64; Lane::ALL.len()],
-    /// The unbilled time of the runs outside the light lane that are in the block.
-    replayed_unbilled_ns: u64,
-    light_estimate_ns: u64,
-    /// The fuel that the light lane is expected to use in the rest of this block.
-    reserved_light_fuel: u64,
-    /// Set when the next heavy transaction needs more fuel than the block has left. The unused fuel
-    /// then accumulates for it in the bucket.
-    is_heavy_blocked: bool,
-    misfits: Misfits,
+}
+
+impl Queues {
+    fn push_candidate(&mut self, costs: &Costs, lane: Lane, candidate: Candidate) {
+        let forecast = costs.accounts.get_forecast(&candidate.transaction);
+        let queue = match lane {
+            Lane::Light if forecast.standing == Standing::Proven => Queue::Proven,
+            Lane::Light => Queue::Unproven,
+            Lane::Heavy => Queue::Heavy,
+            Lane::Uncharged => Queue::Uncharged,
+        };
+        let estimate = forecast.estimate_cost(&candidate.transaction, lane);
+        let sender = candidate.transaction.sender;
+        let rank = self.holder_counts.entry(candidate.holder).or_default();
+        *rank += 1;
+        let item = Item {
+            candidate,
+            estimate_ns: estimate.cost_ns,
+            park_count: 0,
+        };
+        self.items[queue as usize].push(sender, estimate, *rank, item);
+    }
 }
 
 impl Scheduler {
-    /// Starts a block. The estimates come from the final blocks that `ledger` has seen.
+    /// Starts a block, whose runs are ordered by `ledger` and booked to it.
     pub fn new(ledger: CostLedger) -> Self {
-        let light_fuel = ledger.read_costs().history.get_recent_light_fuel();
         Self {
             ledger,
-            queues: Default::default(),
-            holder_counts: HashMap::default(),
+            queues: Queues::default(),
+            parking_lot: ParkingLot::default(),
+            time_until_seal: Duration::ZERO,
             used_ns: Default::default(),
-            used_shares: Default::default(),
-            replayed_unbilled_ns: 0,
-            light_estimate_ns: 0,
-            reserved_light_fuel: light_fuel.saturating_add(light_fuel / 4),
-            is_heavy_blocked: false,
-            misfits: Misfits::default(),
+            used_fractions: Default::default(),
+            overrun_ns: 0,
+            included_overrun_ns: 0,
+            action_overrun_ns: HashMap::default(),
+            is_out_of_fuel: false,
         }
     }
 
-    /// Returns the number of waiting candidates in `lane`.
+    /// Returns the number of waiting candidates in `lane`, without the parked ones.
     pub fn get_queued_count(&self, lane: Lane) -> usize {
-        self.queues[lane as usize].get_item_count()
+        let queues = Queue::ALL.into_iter().zip(&self.queues.items);
+        (queues.filter(|(queue, _)| queue.get_lane() == lane))
+            .map(|(_, items)| items.get_item_count())
+            .sum()
+    }
+
+    /// Returns whether candidates wait for the disk, so that [`Self::take_batch`] is worth calling
+    /// again after a millisecond or two.
+    pub fn has_parked_candidates(&self) -> bool {
+        self.parking_lot.get_read_count() > 0
     }
 
     /// Queues each of `candidates` in its lane.
     pub fn push_candidates(&mut self, candidates: impl IntoIterator<Item = Candidate>) {
-        self.push_to_lane(Lane::Light, candidates);
-    }
-
-    fn push_to_lane(&mut self, lane: Lane, candidates: impl IntoIterator<Item = Candidate>) {
         let costs = self.ledger.read_costs();
         for candidate in candidates {
-            let lane = match lane {
-                Lane::Light => costs.select_lane(&candidate.transaction),
-                lane => lane,
-            };
-            let estimate = costs.estimate_cost(&candidate.transaction, lane);
-            let sender = candidate.transaction.sender;
-            let rank = self.holder_counts.entry(candidate.holder).or_default();
-            *rank += 1;
-            let item = Queued {
-                candidate,
-                estimate_ns: estimate.cost_ns,
-            };
-            self.queues[lane as usize].push(sender, estimate, *rank, item);
+            let lane = costs.select_lane(&candidate.transaction);
+            self.queues.push_candidate(&costs, lane, candidate);
         }
     }
 
     /// Queues the waiting candidates of `other`, whose block was discarded.
     pub fn inherit_candidates(&mut self, other: Self) {
-        for (lane, mut queue) in Lane::ALL.into_iter().zip(other.queues) {
-            self.push_to_lane(lane, std::iter::from_fn(|| Some(queue.pop()?.candidate)));
-        }
+        let queued = (other.queues.items.into_iter())
+            .flat_map(|mut items| std::iter::from_fn(move || items.pop()));
+        let items = other.parking_lot.into_items().chain(queued);
+        self.push_candidates(items.map(|item| item.candidate));
     }
 
-    /// Returns what to run now, if anything. Each batch goes to [`Self::settle_batch`] before the next call.
+    /// Returns what to run now, if anything. Batches go to [`Self::settle_batch`] in the same order.
     pub fn take_batch(&mut self, room: &BlockRoom) -> Option<Batch> {
-        let remaining = room.time_until_seal.as_micros() as f64 / SLOT_DURATION_US as f64;
-        let free_share = 1.0 - (1.0 - INITIAL_SHARE) * remaining.min(1.0) - room.used_share;
-        if free_share <= 0.0 {
-            return None;
+        self.time_until_seal = room.time_until_seal;
+        if let Some(batch) = self.take_parked_batch(room) {
+            return Some(batch);
         }
-        let [light_ns, heavy_ns, _] = self.used_ns;
-        let heavy_batch = (heavy_ns.saturating_mul(MIN_HEAVY_DIVISOR - 1) <= light_ns)
-            .then(|| self.take_heavy_batch(Lane::Heavy, room))
-            .flatten();
-        heavy_batch
-            .or_else(|| self.take_light_batch(room, free_share))
-            .or_else(|| self.take_heavy_batch(Lane::Heavy, room))
-            .or_else(|| self.take_heavy_batch(Lane::Uncharged, room))
+        let [proven_ns, unproven_ns, excess_ns, heavy_ns, _] = self.used_ns;
+        let is_owed = |used_ns: u64| used_ns * (MIN_SHARE_DIVISOR - 1) <= proven_ns;
+        let sources = [
+            (Queue::Heavy, Share::Heavy, is_owed(heavy_ns)),
+            (Queue::Unproven, Share::Unproven, is_owed(unproven_ns)),
+            (Queue::Proven, Share::Proven, true),
+            (Queue::Unproven, Share::Unproven, true),
+            (Queue::Heavy, Share::Heavy, heavy_ns <= excess_ns),
+            (Queue::Proven, Share::Excess, true),
+            (Queue::Unproven, Share::Excess, true),
+            (Queue::Heavy, Share::Heavy, true),
+            (Queue::Uncharged, Share::Uncharged, true),
+        ];
+        let mut sources = sources.into_iter().filter(|(_, _, is_due)| *is_due);
+        sources.find_map(|(queue, share, _)| match queue.get_lane() {
+            Lane::Light => self.take_light_batch(queue, share, room),
+            _ => self.take_heavy_batch(queue, share, room),
+        })
     }
 
-    fn take_light_batch(&mut self, room: &BlockRoom, free_share: f64) -> Option<Batch> {
-        let max_ns = match self.used_shares[Lane::Light as usize] {
-            0.0 => FIRST_BATCH_NS,
-            used => (self.light_estimate_ns as f64 * free_share / used) as u64,
-        };
+    fn is_exhausted(&self, share: Share) -> bool {
+        let [_, _, excess_ns, heavy_ns, uncharged_ns] = self.used_ns;
+        let [_, _, excess, heavy, uncharged] = self.used_fractions;
+        let is_restricted_exhausted = excess_ns + heavy_ns + uncharged_ns >= MAX_RESTRICTED_NS
+            || excess + heavy + uncharged >= MAX_RESTRICTED_FRACTION
+            || self.is_out_of_fuel;
+        match share {
+            Share::Proven | Share::Unproven => false,
+            Share::Excess | Share::Heavy => is_restricted_exhausted,
+            Share::Uncharged => {
+                is_restricted_exhausted
+                    || uncharged_ns >= MAX_UNCHARGED_NS
+                    || uncharged >= MAX_UNCHARGED_FRACTION
+            }
+        }
+    }
+
+    fn take_parked_batch(&mut self, room: &BlockRoom) -> Option<Batch> {
+        let due = self.parking_lot.take_due(room.time_until_seal);
+        let (queue, share) = due
+            .first()
+            .map(|(parked, _)| (parked.queue, parked.share))?;
+        let mut costs = self.ledger.write_costs();
+        let items = due.into_iter().map(|(parked, disk_ns)| {
+            let sender = parked.item.candidate.transaction.sender;
+            costs.accounts.record_disk_time(sender, disk_ns);
+            self.queues.items[queue as usize].correct_cost(&sender, 0, disk_ns);
+            self.used_ns[share as usize] += disk_ns;
+            parked.item
+        });
+        Some(Batch {
+            queue,
+            share,
+            is_suspect: false,
+            max_read_count: MAX_PROVEN_READ_COUNT,
+            start_share: room.used_share,
+            items: items.collect(),
+        })
+    }
+
+    fn take_light_batch(&mut self, queue: Queue, share: Share, room: &BlockRoom) -> Option<Batch> {
+        let max_read_count = match share {
+            Share::Proven => MAX_PROVEN_READ_COUNT,
+            _ => MAX_READ_COUNT,
+        }
+        .saturating_sub(self.parking_lot.get_read_count());
+        let (costs, is_exhausted) = (self.ledger.read_costs(), self.is_exhausted(share));
+        let is_in_share =
+            |_: &Item, used_ns| (used_ns > SENDER_SHARE_NS) == (share == Share::Excess);
         let (mut items, mut batch_ns) = (Vec::new(), 0);
-        while items.len() < MAX_BATCH_COUNT
-            && batch_ns <= max_ns
-            && let Some(item) = self.pop_fitting(Lane::Light, |_| true)
+        while max_read_count > 0
+            && items.len() < MAX_BATCH_COUNT
+            && batch_ns < STEP_TIME.as_nanos() as u64
+            && let Some(item) = self.queues.items[queue as usize].pop_if(is_in_share)
         {
-            batch_ns += item.estimate_ns;
-            items.push(item);
+            if is_exhausted {
+                continue;
+            }
+            // Only an overrun in this block can have changed the standing of a proven candidate.
+            if queue == Queue::Proven && self.overrun_ns == 0 {
+                batch_ns += item.estimate_ns;
+                items.push(item);
+                continue;
+            }
+            let transaction = &item.candidate.transaction;
+            let forecast = costs.accounts.get_forecast(transaction);
+            let action_overrun_ns = self.action_overrun_ns.get(&get_action_key(transaction));
+            let is_light = match forecast.standing {
+                Standing::Proven => action_overrun_ns.is_none_or(|time| *time < MAX_OVERRUN_NS),
+                Standing::Unproven => self.included_overrun_ns < MAX_OVERRUN_NS,
+                Standing::Suspect => {
+                    self.overrun_ns < MAX_SUSPECT_OVERRUN_NS
+                        && has_time_for_suspect(room.time_until_seal)
+                }
+            };
+            if is_light {
+                batch_ns += forecast.light_cost_ns;
+                items.push(item);
+            } else {
+                let sender = &transaction.sender;
+                self.queues.items[queue as usize].correct_cost(sender, item.estimate_ns, 0);
+                (self.queues).push_candidate(&costs, Lane::Heavy, item.candidate);
+            }
         }
         (!items.is_empty()).then_some(Batch {
-            trial: LIGHT_TRIAL,
-            lane: Lane::Light,
+            queue,
+            share,
+            is_suspect: false,
+            max_read_count,
             start_share: room.used_share,
-            is_limited_by_budget: false,
             items,
         })
     }
 
-    fn take_heavy_batch(&mut self, lane: Lane, room: &BlockRoom) -> Option<Batch> {
-        let [_, heavy_ns, uncharged_ns] = self.used_ns;
-        let [_, heavy_share, uncharged_share] = self.used_shares;
-        let other_ns = heavy_ns.saturating_add(uncharged_ns);
-        // A voter starts a transaction when the leader has finished it.
-        let window = room.time_until_seal.saturating_sub(SEAL_MARGIN) / 2;
-        let replay_margin_ns =
-            (self.replayed_unbilled_ns).saturating_mul(UNBILLED_REPLAY_FACTOR - 1);
-        if self.is_heavy_blocked
-            || other_ns.saturating_add(replay_margin_ns) >= MAX_HEAVY_NS
-            || heavy_share + uncharged_share >= MAX_HEAVY_SHARE
-            || window < MIN_HEAVY_WINDOW
-            || (lane == Lane::Uncharged
-                && (uncharged_ns >= MAX_UNCHARGED_NS || uncharged_share >= MAX_UNCHARGED_SHARE))
-        {
-            return None;
-        }
-        let window_ns = match other_ns {
-            0 if room.time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL => u64::MAX,
-            _ => window.as_nanos() as u64,
-        };
-        let item = self.pop_fitting(lane, |item| {
-            let byte_count = item.candidate.transaction.as_bytes().len();
-            // A transaction that does not fit would close the block for the light lane too.
-            compute_byte_cost_ns(byte_count) <= window_ns
-                && byte_count as u64 <= room.remaining_bytes / 3 * 2
-                && (item.estimate_ns <= MAX_HEAVY_NS
-                    || room.time_until_seal <= UNBILLED_TIME_UNTIL_SEAL)
-        })?;
-        let budget_fuel = (room.remaining_fuel.saturating_sub(self.reserved_light_fuel))
-            .max(room.remaining_fuel / MIN_HEAVY_DIVISOR * u64::from(other_ns == 0));
-        // A run that has drawn cannot be abandoned, so its fuel must fit at half of the usual speed.
-        let window_fuel = compute_fuel(window_ns / 2);
-        Some(Batch {
-            trial: TrialLimit {
-                fuel: budget_fuel.min(window_fuel),
-                elapsed_us: window_ns / 1_000,
-                slow_stop_us: window.max(MIN_SLOW_STOP).as_micros() as u64,
-            },
-            lane,
-            start_share: room.used_share,
-            is_limited_by_budget: budget_fuel <= window_fuel,
-            items: vec![item],
-        })
-    }
-
-    /// Removes the next item of `lane` if it `fits`. Items that are expected to be misfits move to
-    /// their lane without a run.
-    fn pop_fitting(&mut self, lane: Lane, fits: impl Fn(&Queued) -> bool) -> Option<Queued> {
+    fn take_heavy_batch(&mut self, queue: Queue, share: Share, room: &BlockRoom) -> Option<Batch> {
+        let limit = compute_heavy_limit(room.time_until_seal, room.remaining_fuel, false)
+            .filter(|_| !self.is_exhausted(share))?;
+        let costs = self.ledger.read_costs();
         loop {
-            let item = self.queues[lane as usize].pop_if(&fits)?;
-            match self.misfits.predict_lane(&item.candidate.transaction) {
-                Some(other) if other as usize > lane as usize => {
-                    self.push_to_lane(other, [item.candidate]);
-                }
-                _ => return Some(item),
+            let item = self.queues.items[queue as usize].pop_if(|item, _| {
+                let byte_count = item.candidate.transaction.as_bytes().len() as u64;
+                // A transaction that does not fit would close the block for the light lane too.
+                compute_byte_cost_ns(byte_count) / 1_000 <= limit.elapsed_us
+                    && byte_count <= room.remaining_bytes / 3 * 2
+            })?;
+            let forecast = costs.accounts.get_forecast(&item.candidate.transaction);
+            if !forecast.is_suspended {
+                return Some(Batch {
+                    queue,
+                    share,
+                    is_suspect: forecast.standing == Standing::Suspect,
+                    max_read_count: u64::MAX,
+                    start_share: room.used_share,
+                    items: vec![item],
+                });
             }
         }
     }
 
-    /// Accounts for the runs of `executed`. `used_share` is the block's afterwards.
-    pub fn settle_batch(&mut self, executed: ExecutedBatch, used_share: f64) {
-        let ExecutedBatch {
-            mut batch,
-            reached_count,
-            runs,
-            entries,
-        } = executed;
-        for item in batch.items.drain(reached_count..).rev() {
+    /// Books the runs of `executed`. `used_share` is the block's afterwards.
+    pub fn settle_batch(&mut self, mut executed: ExecutedBatch, used_share: f64) {
+        let batch = &mut executed.batch;
+        for item in batch.items.drain(executed.reached_count..).rev() {
             let sender = item.candidate.transaction.sender;
-            self.queues[batch.lane as usize].restore_item(&sender, item.estimate_ns, item);
+            self.queues.items[batch.queue as usize].restore_item(&sender, item.estimate_ns, item);
         }
-        let mut entries = entries.iter();
-        for run in &runs {
-            let entry = (run.status == RunStatus::Included).then(|| entries.next());
-            self.settle_run(&batch, run, entry.flatten());
-        }
-        self.used_shares[batch.lane as usize] += (used_share - batch.start_share).max(0.0);
-        if batch.lane == Lane::Light {
-            self.light_estimate_ns += batch.items.iter().map(|item| item.estimate_ns).sum::<u64>();
+        self.used_fractions[batch.share as usize] += (used_share - batch.start_share).max(0.0);
+        let ledger = self.ledger.clone();
+        let mut costs = ledger.write_costs();
+        for run in &executed.runs {
+            self.settle_run(&mut costs, &executed, run);
         }
     }
 
-    fn settle_run(&mut self, batch: &Batch, run: &RunReport, entry: Option<&BlockEntry>) {
-        let Queued {
-            candidate,
-            estimate_ns,
-        } = &batch.items[run.index];
-        let (lane, transaction) = (batch.lane, &candidate.transaction);
-        let byte_count = entry.map_or(0, get_encoded_length);
-        let bill_ns = entry.map_or(0, |entry| entry.receipt.cpu_us.saturating_mul(1_000));
-        let cost_ns = compute_cost_ns(run.cost.fuel, run.cost.elapsed_ns.max(bill_ns), byte_count);
-        self.used_ns[lane as usize] = self.used_ns[lane as usize].saturating_add(cost_ns);
-        self.queues[lane as usize].correct_cost(&transaction.sender, *estimate_ns, cost_ns);
-        // Such a transaction must keep its position until the bucket holds its fuel.
-        let is_blocked = run.status == RunStatus::Abandoned(AbandonReason::TrialFuel)
-            && batch.is_limited_by_budget;
-        if lane == Lane::Light {
-            self.reserved_light_fuel = self.reserved_light_fuel.saturating_sub(run.cost.fuel);
-        } else if !is_blocked {
-            let billed_ns = entry.map_or(0, compute_entry_cost_ns);
-            let unbilled_ns = cost_ns.saturating_sub(billed_ns.saturating_mul(BILLED_TIME_FACTOR));
-            if unbilled_ns > MAX_LIGHT_COST_NS {
-                self.ledger.record_unbilled_time(transaction, unbilled_ns);
-                self.replayed_unbilled_ns += entry.map_or(0, |_| unbilled_ns);
-            }
-        }
-        let is_rejected = run.status == RunStatus::RejectionShareExhausted
-            || entry.is_some_and(|entry| entry.receipt.outcome() == Outcome::Rejected);
-        let is_abandoned = matches!(run.status, RunStatus::Abandoned(_));
-        let proper_lane = match lane {
-            Lane::Light if is_abandoned || cost_ns / 1_000 > LIGHT_TRIAL.elapsed_us => Lane::Heavy,
-            Lane::Heavy if is_rejected => Lane::Uncharged,
-            lane => lane,
-        };
-        self.misfits.record_run(
-            transaction,
-            (proper_lane != lane).then_some(proper_lane),
-            cost_ns,
+    fn settle_run(&mut self, costs: &mut Costs, executed: &ExecutedBatch, run: &Run) {
+        let (batch, status, cost_ns) = (&executed.batch, run.report.status, run.cost_ns);
+        let item = &batch.items[run.report.index];
+        let (transaction, is_light) = (
+            &item.candidate.transaction,
+            batch.queue.get_lane() == Lane::Light,
         );
-        // An overdue run is in the block. If it costs every leader its view, it must not be offered for ever.
-        let is_stopped = run.status == RunStatus::Abandoned(AbandonReason::RealTimeStop);
-        match run.status {
-            _ if is_stopped => {}
-            RunStatus::Abandoned(_) if lane == Lane::Light => {
-                self.push_to_lane(Lane::Heavy, [candidate.clone()]);
+        let (is_overrun, items) = (
+            cost_ns >= MAX_LIGHT_COST_NS,
+            &mut self.queues.items[batch.queue as usize],
+        );
+        items.correct_cost(&transaction.sender, item.estimate_ns, cost_ns);
+        self.used_ns[batch.share as usize] += cost_ns;
+        if is_light && is_overrun {
+            self.overrun_ns += cost_ns;
+        }
+        if is_light && is_overrun && status == RunStatus::Included {
+            self.included_overrun_ns += cost_ns;
+            *self
+                .action_overrun_ns
+                .entry(get_action_key(transaction))
+                .or_default() += cost_ns;
+        }
+        // Such a transaction must keep its position until the bucket holds its fuel.
+        if status == RunStatus::Abandoned(AbandonReason::TrialFuel) && executed.is_limited_by_budget
+        {
+            self.is_out_of_fuel = true;
+            return;
+        }
+        let is_stopped = status == RunStatus::Abandoned(AbandonReason::RealTimeStop);
+        // A run that was cut short early says nothing about its action.
+        if status == RunStatus::Included || run.is_rejected || is_overrun {
+            let is_lost = is_overrun && (is_stopped || run.is_rejected);
+            costs.record_run(transaction, Charge { cost_ns, is_lost });
+        }
+        match status {
+            RunStatus::Abandoned(AbandonReason::PageMiss) if item.park_count < MAX_PARK_COUNT => {
+                let item = Item {
+                    candidate: item.candidate.clone(),
+                    estimate_ns: 0,
+                    park_count: item.park_count,
+                };
+                let (origin, read_count) = (
+                    (batch.queue, batch.share),
+                    run.report.cost.started_read_count,
+                );
+                (self.parking_lot).park_item(item, origin, read_count, self.time_until_seal);
             }
-            RunStatus::Abandoned(_) => self.is_heavy_blocked = is_blocked,
+            RunStatus::Abandoned(_) if is_light => {
+                (self.queues).push_candidate(costs, Lane::Heavy, item.candidate.clone());
+            }
             RunStatus::RejectionShareExhausted => {
-                (self.ledger).record_excess_rejection(transaction, run.cost.fuel);
+                costs.record_excess_rejection(transaction, run.report.cost.fuel);
                 // The sender's other transactions in this block go last.
-                self.queues[lane as usize].correct_cost(&transaction.sender, 0, MAX_HEAVY_NS);
+                items.correct_cost(&transaction.sender, 0, MAX_RESTRICTED_NS);
             }
             _ => {}
         }

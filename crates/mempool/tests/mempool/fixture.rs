@@ -1,14 +1,16 @@
 //! A one-producer chain with a mempool.
 
 use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use meterchain_chain::{BlockBuilder, BlockUsage, Chain, ChainState};
+use meterchain_chain::{BlockBuilder, BlockUsage, Chain, ChainState, RunReport, RunStatus};
 use meterchain_crypto::{ProducerKeys, SecretKey, derive_devnet_key, sign_transaction};
 use meterchain_leader::scheduler::{BlockRoom, Candidate, Scheduler};
 use meterchain_mempool::{AdmissionResult, Cursor, Lane, Mempool, MempoolConfig, Origin};
 use meterchain_platform::{Clocks, WorkerPool};
-use meterchain_state::State;
+use meterchain_state::{State, get_disk_wait_count};
 use meterchain_testkit::{create_genesis, create_steady_clocks, derive_producer_keys};
 use meterchain_types::*;
 
@@ -17,21 +19,60 @@ pub const PLAYER_COUNT: usize = 100;
 /// The player whose allowance covers exactly three pending transactions.
 pub const LIMITED_PLAYER: usize = PLAYER_COUNT - 1;
 
+/// The contracts of this many players have the code of `probe`.
+pub const COPY_COUNT: usize = 50;
+
 const CONTRACT: &str = r#"(module
+    (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
     (import "meterchain" "abort_overflow" (func $abort_overflow))
+    (import "meterchain" "reserve_fuel" (func $reserve_fuel (param i64)))
+    (import "meterchain" "draw_random" (func $draw_random (param i32 i32)))
+    (import "meterchain" "get_row" (func $get_row (param i32 i32 i32 i32) (result i32)))
     (memory (export "memory") 1)
     (func (export "play"))
     (func (export "trap") unreachable)
     (func $spin (param $count i32)
         (loop (br_if 0 (local.tee $count (i32.sub (local.get $count) (i32.const 1))))))
     (func (export "medium") (call $spin (i32.const 400000)))
-    (func (export "heavy") (call $spin (i32.const 2000000)))
-    (func (export "huge") (call $spin (i32.const 9000000)))
-    (func (export "heavy_overflow") (call $spin (i32.const 2000000)) call $abort_overflow)
+    (func (export "heavy") (call $spin (i32.const 4000000)))
+    (func (export "huge") (call $spin (i32.const 200000000)))
+    (func (export "heavy_overflow") (call $spin (i32.const 4000000)) call $abort_overflow)
+    (func $draw (param $fuel i64) (param $count i32)
+        (call $reserve_fuel (local.get $fuel))
+        (call $draw_random (i32.const 0) (i32.const 8))
+        (call $spin (local.get $count)))
+    (func (export "small_draw") (call $draw (i64.const 7000000) (i32.const 900000)))
+    (func (export "large_draw") (call $draw (i64.const 63000000) (i32.const 8000000)))
+    (func (export "endless_draw") (call $draw (i64.const 1000) (i32.const 0)))
+    (func (export "battle") (call $spin (i32.mul (i32.const 40000) (call $read_args (i32.const 0) (i32.const 0)))))
+    (func (export "follow_rows")
+        (drop (call $read_args (i32.const 0) (i32.const 8)))
+        (loop
+            (drop (call $get_row (i32.const 0) (i32.const 4) (i32.const 8) (i32.const 4000)))
+            (i32.store (i32.const 0) (i32.load (i32.const 8)))
+            (i32.store (i32.const 4) (i32.sub (i32.load (i32.const 4)) (i32.const 1)))
+            (br_if 0 (i32.load (i32.const 4)))))
     (func (export "overflow") call $abort_overflow))"#;
 
 pub fn get_player_name(player: usize) -> Name {
     format!("player{player}").parse().unwrap()
+}
+
+/// The time from the start of a block until its seal is due.
+pub const BUILD_TIME: Duration = Duration::from_millis(470);
+
+/// What happened while a block was built. Times count from its start.
+#[derive(Default)]
+pub struct Turn {
+    pub runs: Vec<RunReport>,
+    /// How often the leader waited for the disk before the seal.
+    pub disk_wait_count: u64,
+    /// The sum of the runs.
+    pub busy_time: Duration,
+    /// When the leader sealed.
+    pub leader_time: Duration,
+    /// When a voter of the same speed had replayed the last batch.
+    pub voter_time: Duration,
 }
 
 pub struct TestNode {
@@ -41,6 +82,8 @@ pub struct TestNode {
     pub clocks: Clocks,
     /// How long before the seal [`Self::produce_block_with`] submits its transactions.
     pub arrival_ms: u64,
+    /// The simulated time.
+    pub time_ns: Arc<AtomicU64>,
     producer_keys: ProducerKeys,
     player_keys: Vec<SecretKey>,
     next_salt: Cell<u64>,
@@ -53,15 +96,27 @@ impl TestNode {
     }
 
     pub fn with_rules(config: MempoolConfig, capacity: u64, rules: &Rules) -> Self {
+        Self::with_genesis(config, |genesis| {
+            genesis.protocol_version = rules.version;
+            genesis.parameters = Parameters::for_capacity(capacity);
+        })
+    }
+
+    pub fn with_genesis(config: MempoolConfig, modify: impl FnOnce(&mut Genesis)) -> Self {
         let mut genesis = create_genesis(1, PLAYER_COUNT);
-        genesis.protocol_version = rules.version;
-        genesis.parameters = Parameters::for_capacity(capacity);
+        genesis.parameters = Parameters::default();
         genesis.accounts[LIMITED_PLAYER].allowance_us = 3 * MAX_CPU_US;
-        genesis.contracts = vec![GenesisContract {
-            name: "probe".parse().unwrap(),
+        let names = (0..COPY_COUNT).map(|index| format!("player{index}"));
+        let create_contract = |name: String| GenesisContract {
+            name: name.parse().unwrap(),
             code: wat::parse_str(CONTRACT).unwrap(),
             rows: Vec::new(),
-        }];
+        };
+        genesis.contracts = names.chain(["probe".into()]).map(create_contract).collect();
+        for account in &mut genesis.accounts {
+            account.storage_quota_bytes = 1 << 40;
+        }
+        modify(&mut genesis);
         let chain = Chain::new(genesis.compute_chain_id(), WorkerPool::inline());
         let (_, final_state) = chain.create_genesis(&genesis, State::empty()).unwrap();
         Self {
@@ -69,7 +124,8 @@ impl TestNode {
             chain,
             final_state,
             clocks: create_steady_clocks(0, 0),
-            arrival_ms: 0,
+            arrival_ms: 20,
+            time_ns: Arc::default(),
             producer_keys: derive_producer_keys("p0"),
             player_keys: (0..PLAYER_COUNT)
                 .map(|player| derive_devnet_key(get_player_name(player).as_str()))
@@ -194,9 +250,9 @@ impl TestNode {
         self.produce_block_with(&[]).0
     }
 
-    /// Builds the next block in steps as a leader does, and submits `late_arrivals` before one of
-    /// them. Returns the final block and the fuel of all runs, abandoned ones included.
-    pub fn produce_block_with(&mut self, late_arrivals: &[SignedTransaction]) -> (Block, u64) {
+    /// Builds the next block as a leader does, in simulated time, and submits `late_arrivals` at
+    /// [`Self::arrival_ms`]. A run takes its measured time, or 1 ns for 10 fuel if that is longer.
+    pub fn produce_block_with(&mut self, late_arrivals: &[SignedTransaction]) -> (Block, Turn) {
         let mut builder = self.start_block(&self.final_state, 1);
         let initial = builder.get_usage();
         let compute_share = |usage: BlockUsage| {
@@ -207,14 +263,20 @@ impl TestNode {
             Scheduler::new(self.mempool.get_cost_ledger()),
             Lane::ALL.map(Cursor::new),
         );
-        let mut run_fuel = 0;
-        for milliseconds_until_seal in [450, 360, 270, 180, 90, 0] {
-            if milliseconds_until_seal == self.arrival_ms {
-                assert!(
-                    self.submit_batch(late_arrivals)
-                        .iter()
-                        .all(|code| *code == "pending")
-                );
+        let (mut turn, mut late_arrivals) = (Turn::default(), Some(late_arrivals));
+        let start_wait_count = get_disk_wait_count();
+        let start_ns = self.final_state.header.height * SLOT_DURATION_US * 1_000;
+        while turn.leader_time < BUILD_TIME || late_arrivals.is_some() {
+            (self.time_ns).store(
+                start_ns + turn.leader_time.as_nanos() as u64,
+                Ordering::Relaxed,
+            );
+            let time_until_seal = BUILD_TIME.saturating_sub(turn.leader_time);
+            if time_until_seal <= Duration::from_millis(self.arrival_ms)
+                && let Some(transactions) = late_arrivals.take()
+            {
+                let codes = self.submit_batch(transactions);
+                assert!(codes.iter().all(|code| *code == "pending"), "{codes:?}");
             }
             for cursor in &mut cursors {
                 let selected = self.mempool.select(cursor, usize::MAX, |_| false);
@@ -224,34 +286,33 @@ impl TestNode {
                     is_verified: true,
                 }));
             }
-            while !builder.is_full()
-                && let usage = builder.get_usage()
-                && let Some(batch) = scheduler.take_batch(&BlockRoom {
-                    time_until_seal: Duration::from_millis(milliseconds_until_seal),
-                    used_share: compute_share(usage),
-                    remaining_fuel: usage.remaining_fuel,
-                    remaining_bytes: usage.remaining_bytes,
-                })
-            {
-                // A leader ends a step after 25 ms, which are about 30 abandoned trials.
-                let mut run_count = 0;
-                let should_stop = |_| {
-                    run_count += 1;
-                    run_count == 30
-                };
-                let time_until_seal = Duration::from_millis(milliseconds_until_seal);
-                let executed = batch
-                    .execute(&mut builder, time_until_seal, should_stop)
-                    .unwrap();
-                run_fuel += executed
-                    .get_runs()
-                    .iter()
-                    .map(|run| run.cost.fuel)
-                    .sum::<u64>();
-                scheduler.settle_batch(executed, compute_share(builder.get_usage()));
+            let usage = builder.get_usage();
+            let room = BlockRoom {
+                time_until_seal,
+                used_share: compute_share(usage),
+                remaining_fuel: usage.remaining_fuel,
+                remaining_bytes: usage.remaining_bytes,
+            };
+            let Some(batch) = scheduler.take_batch(&room).filter(|_| !builder.is_full()) else {
+                turn.leader_time += Duration::from_millis(1);
+                continue;
+            };
+            let executed = batch
+                .execute(&mut builder, time_until_seal, |_| false)
+                .unwrap();
+            let mut replay_time = Duration::ZERO;
+            for run in executed.iter_runs() {
+                let time = Duration::from_nanos(run.cost.elapsed_ns.max(run.cost.fuel / 10));
+                turn.leader_time += time;
+                turn.busy_time += time;
+                replay_time += time * u32::from(run.status == RunStatus::Included);
+                turn.runs.push(*run);
             }
+            turn.voter_time = turn.voter_time.max(turn.leader_time) + replay_time;
+            scheduler.settle_batch(executed, compute_share(builder.get_usage()));
         }
-        (self.finalize_block(builder.seal().unwrap()), run_fuel)
+        turn.disk_wait_count = get_disk_wait_count() - start_wait_count;
+        (self.finalize_block(builder.seal().unwrap()), turn)
     }
 
     /// Finalizes an empty block `slot_count` slots later.

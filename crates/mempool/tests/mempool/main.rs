@@ -1,6 +1,7 @@
 //! Tests of the mempool against real blocks.
 
 mod admission;
+mod cold_reads;
 mod finalization;
 mod fixture;
 mod overload;

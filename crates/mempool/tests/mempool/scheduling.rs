@@ -1,21 +1,71 @@
+//! The mempool, the scheduler and the builder together, at the default budget.
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
+use meterchain_chain::{AbandonReason, RunStatus};
 use meterchain_mempool::MempoolConfig;
 use meterchain_platform::CpuClock;
-use meterchain_types::{Block, ErrorCode, Name, SignedTransaction};
+use meterchain_types::{Block, ErrorCode, Name, Parameters, Rules, SignedTransaction};
 
 use crate::fixture::*;
 
-/// The budget is 97 million fuel a slot.
-fn create_node() -> TestNode {
-    TestNode::new(MempoolConfig::default(), 1_000)
+const LIGHT_COUNT: usize = 40;
+/// A quarter of the p99 of an undisturbed chain.
+const MAX_LATENESS: Duration = Duration::from_millis(130);
+
+fn create_node(rules: &Rules) -> TestNode {
+    TestNode::with_rules(
+        MempoolConfig::default(),
+        Parameters::DEFAULT_CAPACITY,
+        rules,
+    )
 }
 
-fn count_by_sender(block: &Block, action: &str) -> BTreeMap<Name, usize> {
+/// A machine on which each reading of the work clock takes `step_ns`, and none of the CPU clock does.
+struct WaitingClock {
+    time_ns: AtomicU64,
+    step_ns: u64,
+}
+
+impl CpuClock for WaitingClock {
+    fn thread_cpu_ns(&self) -> u64 {
+        0
+    }
+
+    fn work_ns(&self) -> u64 {
+        self.time_ns.fetch_add(self.step_ns, Ordering::Relaxed)
+    }
+}
+
+/// Returns a node that needs `step_us` for each checkpoint. 400 is the speed of dependent loads.
+fn create_slow_node(rules: &Rules, step_us: u64) -> TestNode {
+    let mut node = create_node(rules);
+    let (time_ns, step_ns) = (0.into(), step_us * 1_000);
+    node.clocks.cpu = Arc::new(WaitingClock { time_ns, step_ns });
+    node
+}
+
+/// Signs calls of `action` by `senders`, each to another copy of the contract.
+fn sign_rotating(
+    node: &TestNode,
+    senders: impl Iterator<Item = usize>,
+    action: &str,
+) -> Vec<SignedTransaction> {
+    let sign_call = |(index, sender)| {
+        node.sign_modified(sender, |body| {
+            body.contract = get_player_name(index % COPY_COUNT);
+            (body.action, body.max_cpu_us) = (action.parse().unwrap(), 200_000);
+        })
+    };
+    senders.enumerate().map(sign_call).collect()
+}
+
+fn count_by_sender(blocks: &[Block], action: &str) -> BTreeMap<Name, usize> {
     let mut counts = BTreeMap::new();
-    for entry in block.entries.iter() {
+    for entry in blocks.iter().flat_map(|block| block.entries.iter()) {
         if entry.transaction.action.as_str() == action {
             *counts.entry(entry.transaction.sender).or_default() += 1;
         }
@@ -23,47 +73,84 @@ fn count_by_sender(block: &Block, action: &str) -> BTreeMap<Name, usize> {
     counts
 }
 
-/// Produces blocks beside `backlog`, and requires that each holds light transactions that arrive just
-/// before its seal. Returns the blocks.
+fn submit_pending(node: &TestNode, transactions: &[SignedTransaction]) {
+    assert_eq!(
+        node.submit_batch(transactions),
+        vec!["pending"; transactions.len()]
+    );
+}
+
+/// Produces blocks beside `backlog`. Each must be on time, and hold the light transactions of four
+/// busy senders that arrive just before its seal.
 fn produce_beside(
     node: &mut TestNode,
     backlog: &[SignedTransaction],
     block_count: usize,
 ) -> Vec<Block> {
-    assert!(
-        node.submit_batch(backlog)
-            .iter()
-            .all(|code| *code == "pending")
-    );
-    let produce_block = |index| {
-        // A busy light sender is told from the backlog once receipts have shown what each costs.
-        let sender_count = if index == 0 { 40 } else { 4 };
-        let light = node.sign_calls((0..40).map(|sender| sender % sender_count), "play");
-        let (block, _) = node.produce_block_with(&light);
-        assert_eq!(node.submit_batch(&light), ["final"; 40]);
+    submit_pending(node, backlog);
+    let produce_block = |_| {
+        let light = node.sign_calls((0..LIGHT_COUNT).map(|index| index % 4), "play");
+        let (block, turn) = node.produce_block_with(&light);
+        assert_eq!(node.submit_batch(&light), ["final"; LIGHT_COUNT]);
+        assert!(
+            turn.voter_time < BUILD_TIME + MAX_LATENESS,
+            "{:?}",
+            turn.voter_time
+        );
         block
     };
     (0..block_count).map(produce_block).collect()
 }
 
 #[test]
-fn light_transactions_enter_the_next_block_beside_any_backlog() {
-    for (action, count) in [
-        ("play", 20_000),
-        ("medium", 400),
-        ("heavy", 200),
-        ("heavy_overflow", 200),
-    ] {
-        for sender_count in [1, 50] {
-            let mut node = create_node();
+fn busy_light_senders_enter_the_next_block_beside_any_new_backlog() {
+    for (action, count) in [("medium", 5_000), ("heavy", 250), ("heavy_overflow", 250)] {
+        for (sender_count, is_rotating) in [(1, false), (50, false), (50, true)] {
+            let mut node = create_node(Rules::LATEST);
             let senders = (0..count).map(|index| 40 + index % sender_count);
-            let backlog = node.sign_unlimited(senders, action);
-            let blocks = produce_beside(&mut node, &backlog, 3);
-            let backlog_count: usize = blocks.iter().map(|block| block.entries.len() - 40).sum();
+            let backlog = match is_rotating {
+                true => sign_rotating(&node, senders, action),
+                false => node.sign_unlimited(senders, action),
+            };
+            let blocks = produce_beside(&mut node, &backlog, 2);
+            let backlog_count: usize = count_by_sender(&blocks, action).values().sum();
             assert!(
                 (1..count).contains(&backlog_count),
                 "{action}: {backlog_count}"
             );
+        }
+    }
+}
+
+#[test]
+fn one_sender_takes_at_most_half_of_a_slot() {
+    for (action, count) in [("medium", 2_000), ("heavy", 200)] {
+        let mut node = create_node(Rules::LATEST);
+        submit_pending(&node, &node.sign_unlimited(vec![50; count], action));
+        let busy_ms = node.produce_block_with(&[]).1.busy_time.as_millis();
+        assert!((200..250).contains(&busy_ms), "{action}: {busy_ms}");
+    }
+}
+
+#[test]
+fn long_calls_of_one_sender_do_not_demote_other_callers_of_the_action() {
+    let sign_battles = |node: &TestNode, senders: Vec<usize>, length| {
+        let sign_battle = |sender| {
+            node.sign_modified(sender, |body| {
+                (body.action, body.args) = ("battle".parse().unwrap(), vec![0; length]);
+                body.max_cpu_us = 8_000;
+            })
+        };
+        Vec::from_iter(senders.into_iter().map(sign_battle))
+    };
+    // The long calls end below and above the light lane's limit.
+    for length in [50, 200] {
+        let mut node = create_node(Rules::LATEST);
+        submit_pending(&node, &sign_battles(&node, vec![50; 600], length));
+        for _ in 0..3 {
+            let battles = sign_battles(&node, (0..LIGHT_COUNT).collect(), 2);
+            node.produce_block_with(&battles);
+            assert_eq!(node.submit_batch(&battles), ["final"; LIGHT_COUNT]);
         }
     }
 }
@@ -74,7 +161,7 @@ fn large_transactions_leave_room_in_the_block_and_in_the_pool() {
         max_bytes: 16 << 20,
         ..MempoolConfig::default()
     };
-    let mut node = TestNode::new(config, 6_000);
+    let mut node = TestNode::new(config, Parameters::DEFAULT_CAPACITY);
     let sign_large = |player| {
         node.sign_modified(player, |body| {
             (body.args, body.max_cpu_us) = (vec![0; 500_000], 200_000);
@@ -96,81 +183,96 @@ fn large_transactions_leave_room_in_the_block_and_in_the_pool() {
 
 #[test]
 fn heavy_senders_share_equally_across_blocks() {
-    let mut node = create_node();
-    let backlog = node.sign_unlimited(
-        [50; 60].into_iter().chain([51; 30]).chain([52; 30]),
-        "heavy",
-    );
-    let mut totals = BTreeMap::<Name, usize>::new();
-    for block in produce_beside(&mut node, &backlog, 8) {
-        for (sender, count) in count_by_sender(&block, "heavy") {
-            *totals.entry(sender).or_default() += count;
-        }
-    }
-    let counts = Vec::from_iter(totals.into_values());
+    let mut node = create_node(Rules::LATEST);
+    let senders = [50; 300].into_iter().chain([51; 150]).chain([52; 150]);
+    let backlog = node.sign_unlimited(senders, "heavy");
+    let blocks = produce_beside(&mut node, &backlog, 4);
+    let counts = Vec::from_iter(count_by_sender(&blocks, "heavy").into_values());
     let [lowest, highest] = [counts.iter().min(), counts.iter().max()].map(|count| *count.unwrap());
     assert!(
-        counts.len() == 3 && lowest >= 5 && highest - lowest <= 1,
+        counts.len() == 3 && lowest >= 50 && highest - lowest <= 2,
         "{counts:?}"
     );
 }
 
 #[test]
 fn huge_transaction_is_not_starved_by_smaller_heavy_ones() {
-    let mut node = create_node();
-    produce_beside_heavy(&mut node, 2);
+    let mut node = create_node(Rules::LATEST);
+    let backlog = node.sign_unlimited((0..400).map(|index| 50 + index % 4), "heavy");
+    produce_beside(&mut node, &backlog, 1);
     let huge = node.sign_unlimited([60], "huge");
-    node.submit_batch(&huge);
-    produce_beside_heavy(&mut node, 2);
+    produce_beside(&mut node, &huge, 2);
     assert_eq!(node.submit_batch(&huge), ["final"]);
 }
 
-fn produce_beside_heavy(node: &mut TestNode, block_count: usize) {
-    let backlog = node.sign_unlimited((0..40).map(|index| 50 + index % 4), "heavy");
-    produce_beside(node, &backlog, block_count);
-}
-
 #[test]
-fn heavy_lane_keeps_a_share_under_a_light_backlog() {
-    let mut node = create_node();
-    node.submit_batch(&node.sign_calls((0..20_000).map(|index| index % 40), "play"));
-    let heavy = node.sign_unlimited([60], "heavy");
-    node.submit_batch(&heavy);
+fn heavy_and_unproven_calls_keep_a_share_under_a_light_backlog() {
+    let mut node = create_node(Rules::LATEST);
+    submit_pending(
+        &node,
+        &node.sign_unlimited((0..5_000).map(|index| index % 50), "medium"),
+    );
     node.produce_block();
-    assert_eq!(node.submit_batch(&heavy), ["final"]);
+    let others = [
+        node.sign_unlimited([60], "heavy"),
+        node.sign_calls([61], "trap"),
+    ]
+    .concat();
+    submit_pending(&node, &others);
+    assert!(node.produce_block_with(&[]).1.busy_time >= BUILD_TIME);
+    assert_eq!(node.submit_batch(&others), ["final"; 2]);
 }
 
 #[test]
-fn abandoned_trials_and_heavy_rejections_take_a_bounded_part_of_a_block() {
-    let mut node = TestNode::new(MempoolConfig::default(), 60_000);
-    node.submit_batch(&node.sign_unlimited((0..1_000).map(|index| index % 90), "heavy_overflow"));
-    let (block, run_fuel) = node.produce_block_with(&[]);
-    assert!(!block.entries.is_empty());
-    assert!(run_fuel < 400_000_000, "{run_fuel}");
+fn no_draw_is_repeated_or_delays_the_seal_whenever_it_arrives() {
+    for rules in Rules::ALL {
+        for action in ["small_draw", "large_draw"] {
+            for arrival_ms in [470, 400, 399, 300, 200, 100, 30, 1] {
+                let mut node = create_slow_node(rules, 390);
+                node.arrival_ms = arrival_ms;
+                let draws = sign_rotating(&node, 40..43, action);
+                let mut turns = vec![node.produce_block_with(&draws).1];
+                turns.extend((0..3).map(|_| node.produce_block_with(&[]).1));
+                assert_eq!(node.submit_batch(&draws), ["final"; 3]);
+                for turn in turns {
+                    let case = format!("{action} at {arrival_ms} ms on version {}", rules.version);
+                    assert!(
+                        turn.voter_time < BUILD_TIME + MAX_LATENESS,
+                        "{case}: {:?}",
+                        turn.voter_time
+                    );
+                    let mut drawing_runs = turn.runs.iter().filter(|run| run.cost.has_drawn);
+                    assert!(
+                        drawing_runs.all(|run| run.status == RunStatus::Included),
+                        "{case}"
+                    );
+                }
+            }
+        }
+    }
 }
 
-/// A machine on which each checkpoint waits for a millisecond that the CPU meter does not see.
-#[derive(Default)]
-struct WaitingClock(AtomicU64);
-
-impl CpuClock for WaitingClock {
-    fn thread_cpu_ns(&self) -> u64 {
-        0
-    }
-
-    fn monotonic_ns(&self) -> u64 {
-        self.0.fetch_add(1_000_000, Ordering::Relaxed)
-    }
+#[test]
+fn sender_that_outgrows_its_reservation_pays_and_then_gets_no_time_after_the_seal() {
+    let mut node = create_slow_node(Rules::V3, 390);
+    node.arrival_ms = 1;
+    let (block, turn) = node.produce_block_with(&node.sign_unlimited([50], "endless_draw"));
+    let receipt = &block.entries[0].receipt;
+    assert!(
+        matches!(receipt.error_code, Some(ErrorCode::TimeExceeded { .. })) && receipt.cpu_us > 0
+    );
+    assert!(turn.voter_time < BUILD_TIME + MAX_LATENESS + Duration::from_millis(2));
+    let (block, _) = node.produce_block_with(&node.sign_unlimited([50], "endless_draw"));
+    assert!(block.entries.is_empty());
 }
 
 #[test]
 fn runs_without_a_receipt_do_not_starve_paying_heavy_senders() {
     for sender_count in [1, 40] {
-        let mut node = TestNode::new(MempoolConfig::default(), 6_000);
-        node.clocks.cpu = Arc::new(WaitingClock::default());
-        node.arrival_ms = 360;
+        let mut node = create_slow_node(Rules::V1, 1_000);
+        node.arrival_ms = 470;
         let senders = (0..40).map(|index| 40 + index % sender_count);
-        node.submit_batch(&node.sign_unlimited(senders, "huge"));
+        submit_pending(&node, &node.sign_unlimited(senders, "huge"));
         assert!(node.produce_block().entries.is_empty());
         for _ in 0..4 {
             let large = [node.sign_modified(0, |body| {
@@ -182,32 +284,58 @@ fn runs_without_a_receipt_do_not_starve_paying_heavy_senders() {
     }
 }
 
-/// A machine on which each reading of either clock takes 1 ms of CPU time.
-#[derive(Default)]
-struct SlowClock(AtomicU64);
-
-impl CpuClock for SlowClock {
-    fn thread_cpu_ns(&self) -> u64 {
-        self.0.fetch_add(1_000_000, Ordering::Relaxed)
-    }
-
-    fn monotonic_ns(&self) -> u64 {
-        self.thread_cpu_ns()
-    }
+#[test]
+fn sender_whose_runs_leave_no_receipt_is_suspended_until_its_account_has_decayed() {
+    let mut node = create_slow_node(Rules::V1, 1_000);
+    submit_pending(&node, &node.sign_unlimited([50], "huge"));
+    let has_stopped_run = |_| {
+        let runs = node.produce_block_with(&[]).1.runs;
+        (runs.iter()).any(|run| run.status == RunStatus::Abandoned(AbandonReason::RealTimeStop))
+    };
+    let stops = Vec::from_iter((0..40).map(has_stopped_run));
+    assert_eq!(stops[..5], [true, true, true, true, false]);
+    assert!((1..5).contains(&stops[5..].iter().filter(|has_stop| **has_stop).count()));
 }
 
 #[test]
 fn block_holds_one_call_that_is_far_slower_than_its_fuel() {
-    let mut node = TestNode::new(MempoolConfig::default(), 6_000);
-    node.clocks.cpu = Arc::new(SlowClock::default());
-    node.submit_batch(&node.sign_unlimited(40..60, "huge"));
-    for _ in 0..4 {
-        let block = node.produce_block();
-        let receipts = block.entries.iter().map(|entry| &entry.receipt);
-        let codes = Vec::from_iter(receipts.map(|receipt| receipt.error_code));
-        assert!(
-            matches!(codes[..], [Some(ErrorCode::TimeExceeded { .. })]),
-            "{codes:?}"
+    for rules in [Rules::V2, Rules::V3] {
+        let mut node = create_slow_node(rules, 1_000);
+        submit_pending(&node, &node.sign_unlimited(40..45, "huge"));
+        for _ in 0..4 {
+            let block = node.produce_block();
+            let codes = Vec::from_iter(block.entries.iter().map(|entry| entry.receipt.error_code));
+            assert!(
+                matches!(codes[..], [Some(ErrorCode::TimeExceeded { .. })]),
+                "{codes:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn replayed_blocks_identify_a_suspect_before_this_node_leads() {
+    for is_observed in [false, true] {
+        let mut node = create_slow_node(Rules::LATEST, 390);
+        let mut chain = node.chain.clone();
+        if is_observed {
+            let ledger = Arc::new(node.mempool.get_cost_ledger());
+            chain = chain.with_replay_observer(
+                Arc::new(WaitingClock {
+                    time_ns: 0.into(),
+                    step_ns: 25_000_000,
+                }),
+                ledger,
+            );
+        }
+        let (block, _) = node.build_block(
+            &node.final_state,
+            1,
+            &node.sign_unlimited([50], "small_draw"),
         );
+        let state = chain.apply_block(&node.final_state, &block).unwrap();
+        node.finalize_block((block, state));
+        let (block, _) = node.produce_block_with(&node.sign_unlimited([50], "small_draw"));
+        assert_eq!(block.entries.is_empty(), is_observed);
     }
 }

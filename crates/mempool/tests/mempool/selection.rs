@@ -41,12 +41,12 @@ fn a_backlog_of_one_sender_keeps_its_order_and_does_not_delay_others() {
 }
 
 #[test]
-fn senders_share_a_selection_by_the_cost_of_earlier_receipts() {
+fn senders_share_a_selection_by_the_cost_of_earlier_runs() {
     let mut node = TestNode::new(MempoolConfig::default(), 6_000);
     node.submit_batch(
         &[
-            node.sign_unlimited([0], "medium"),
-            node.sign_unlimited([0], "play"),
+            node.sign_unlimited(20..60, "medium"),
+            node.sign_unlimited([60; 400], "play"),
         ]
         .concat(),
     );

@@ -1,0 +1,194 @@
+//! The real time that each sender and each action has recently taken from this node.
+
+use ahash::HashMap;
+use meterchain_types::{Name, SignedTransaction, Transaction};
+
+use super::lane::{Lane, MAX_LIGHT_COST_NS};
+
+/// Cheaper runs open no sender account, which keeps the table small. Their sum counts only within
+/// the leader's own block.
+const MIN_RECORDED_NS: u64 = 250_000;
+/// A sender with this much in overruns is expected to overrun again.
+const SUSPECT_OVERRUN_NS: u64 = 20_000_000;
+/// A sender with this much lost time gets no heavy run.
+const SUSPENSION_NS: u64 = 1_000_000_000;
+/// An action counts as having had one more call of this cost, so trust takes volume.
+const PRIOR_NS: f64 = 32e6;
+/// One sender adds at most about this much to the account of an action.
+const MAX_CONTRIBUTION_NS: u64 = 16_000_000;
+/// An action is suspect only because of this many senders.
+const MIN_OFFENDER_COUNT: f64 = 2.5;
+const MAX_ACCOUNT_COUNT: usize = 65_536;
+/// Every this many blocks, all accounts lose an eighth, which halves them in 21 s.
+pub(super) const DECAY_PERIOD: u64 = 8;
+const DECAY_DIVISOR: u64 = 8;
+
+/// A contract and one of its actions.
+pub(crate) type ActionKey = (Name, Name);
+
+pub(crate) fn get_action_key(transaction: &Transaction) -> ActionKey {
+    (transaction.contract, transaction.action)
+}
+
+/// Time that one transaction has caused.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Charge {
+    pub cost_ns: u64,
+    /// Whether the run was heavy and nobody pays for it.
+    pub is_lost: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct SenderAccount {
+    used_ns: u64,
+    /// The part of `used_ns` that went to overruns.
+    overrun_ns: u64,
+    /// The time that all producers together are estimated to have lost.
+    lost_ns: u64,
+}
+
+/// The calls of senders that had used little before, so that no single sender defines it.
+#[derive(Clone, Copy, Default)]
+struct ActionAccount {
+    call_count: f64,
+    used_ns: f64,
+    lost_ns: f64,
+    /// The senders whose first overrun was a call of this action.
+    offender_count: f64,
+}
+
+/// How far the accounts justify a light run of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// Its action has had many cheap calls, and its sender is not suspect.
+    Proven,
+    /// Little is known.
+    Unproven,
+    /// Its sender, or several senders of its action, have overrun.
+    Suspect,
+}
+
+/// What the accounts say about one transaction.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Forecast {
+    pub standing: Standing,
+    pub is_suspended: bool,
+    /// The sender's use in about one [`DECAY_PERIOD`].
+    pub sender_used_ns: u64,
+    /// The expected cost of a light run.
+    pub light_cost_ns: u64,
+    /// The time lost to the action, if several senders caused it.
+    pub action_lost_ns: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Accounts {
+    senders: HashMap<Name, SenderAccount>,
+    actions: HashMap<ActionKey, ActionAccount>,
+}
+
+/// Returns the account of `key`, unless it is new and the table is full.
+fn open_account<K: Eq + std::hash::Hash, V: Default>(
+    accounts: &mut HashMap<K, V>,
+    key: K,
+) -> Option<&mut V> {
+    (accounts.len() < MAX_ACCOUNT_COUNT || accounts.contains_key(&key))
+        .then(|| accounts.entry(key).or_default())
+}
+
+impl Accounts {
+    /// Books one run. Only its leader sees a lost one, which each of `producer_count` leaders repeats.
+    pub fn record_run(
+        &mut self,
+        transaction: &SignedTransaction,
+        charge: Charge,
+        producer_count: u64,
+    ) {
+        let Charge { cost_ns, is_lost } = charge;
+        let sender = self.get_sender(&transaction.sender);
+        let is_overrun = cost_ns >= MAX_LIGHT_COST_NS;
+        // Size is known before a run, and any sender can pad any action.
+        if sender.used_ns < MAX_CONTRIBUTION_NS
+            && Lane::classify_size(transaction) == Lane::Light
+            && let Some(action) = open_account(&mut self.actions, get_action_key(transaction))
+        {
+            let contribution_ns = cost_ns.min(MAX_CONTRIBUTION_NS) as f64;
+            action.call_count += 1.0;
+            action.used_ns += contribution_ns;
+            action.lost_ns += if is_lost { contribution_ns } else { 0.0 };
+            action.offender_count += f64::from(is_overrun && sender.overrun_ns == 0);
+        }
+        if cost_ns >= MIN_RECORDED_NS
+            && let Some(sender) = open_account(&mut self.senders, transaction.sender)
+        {
+            sender.used_ns += cost_ns;
+            sender.overrun_ns += if is_overrun { cost_ns } else { 0 };
+            sender.lost_ns += if is_lost { cost_ns * producer_count } else { 0 };
+        }
+    }
+
+    /// Books time for which the disk worked for `sender` in the background.
+    pub fn record_disk_time(&mut self, sender: Name, disk_ns: u64) {
+        if let Some(sender) = open_account(&mut self.senders, sender) {
+            sender.used_ns += disk_ns;
+        }
+    }
+
+    fn get_sender(&self, sender: &Name) -> SenderAccount {
+        self.senders.get(sender).copied().unwrap_or_default()
+    }
+
+    pub fn get_sender_used_ns(&self, sender: &Name) -> u64 {
+        self.get_sender(sender).used_ns / DECAY_DIVISOR
+    }
+
+    pub fn get_forecast(&self, transaction: &Transaction) -> Forecast {
+        let sender = self.get_sender(&transaction.sender);
+        let action = self.actions.get(&get_action_key(transaction));
+        let action = action.copied().unwrap_or_default();
+        let mean_ns = ((action.used_ns + PRIOR_NS) / (action.call_count + 1.0)) as u64;
+        let has_offenders = action.offender_count >= MIN_OFFENDER_COUNT;
+        let is_suspect = sender.overrun_ns >= SUSPECT_OVERRUN_NS
+            || has_offenders && action.used_ns > action.call_count * MAX_LIGHT_COST_NS as f64;
+        Forecast {
+            standing: match is_suspect {
+                true => Standing::Suspect,
+                false if mean_ns > MAX_LIGHT_COST_NS / 2 => Standing::Unproven,
+                false => Standing::Proven,
+            },
+            is_suspended: sender.lost_ns >= SUSPENSION_NS,
+            sender_used_ns: sender.used_ns / DECAY_DIVISOR,
+            light_cost_ns: mean_ns.min(MAX_LIGHT_COST_NS),
+            action_lost_ns: if has_offenders {
+                action.lost_ns as u64
+            } else {
+                0
+            },
+        }
+    }
+
+    pub fn apply_decay(&mut self) {
+        self.senders.retain(|_, sender| {
+            for time_ns in [
+                &mut sender.used_ns,
+                &mut sender.overrun_ns,
+                &mut sender.lost_ns,
+            ] {
+                *time_ns -= time_ns.div_ceil(DECAY_DIVISOR);
+            }
+            sender.used_ns >= MIN_RECORDED_NS
+        });
+        self.actions.retain(|_, action| {
+            let ActionAccount {
+                call_count,
+                used_ns,
+                lost_ns,
+                offender_count,
+            } = action;
+            for value in [call_count, used_ns, lost_ns, offender_count] {
+                *value -= *value / DECAY_DIVISOR as f64;
+            }
+            action.call_count >= 0.5
+        });
+    }
+}

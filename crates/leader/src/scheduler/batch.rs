@@ -1,0 +1,142 @@
+//! Candidates on their way to the builder, and the measurements that come back.
+
+use std::time::Duration;
+
+use meterchain_chain::{BlockBuilder, BlockUsage, RunReport, RunStatus};
+use meterchain_types::{LocalFault, Name, Outcome, ResourceCost, SignedTransaction};
+
+use super::limits::{LIGHT_LIMIT, compute_heavy_limit};
+use super::{Queue, Share};
+use crate::cost::{MAX_LIGHT_COST_NS, compute_cost_ns};
+
+/// A transaction that is offered to the block.
+#[derive(Clone, Debug)]
+pub struct Candidate {
+    /// The transaction.
+    pub transaction: SignedTransaction,
+    /// The producer whose mempool holds it.
+    pub holder: Name,
+    /// Whether its signatures are known to be valid.
+    pub is_verified: bool,
+}
+
+pub(super) struct Item {
+    pub candidate: Candidate,
+    /// What its sender's usage in its queue counts for it, until a run replaces that.
+    pub estimate_ns: u64,
+    /// The number of its runs that ended at a page miss.
+    pub park_count: u8,
+}
+
+/// Candidates of one queue, to be run in one call of the builder.
+pub struct Batch {
+    pub(super) queue: Queue,
+    pub(super) share: Share,
+    pub(super) is_suspect: bool,
+    /// The batch ends once it has started this many disk reads.
+    pub(super) max_read_count: u64,
+    pub(super) start_share: f64,
+    pub(super) items: Vec<Item>,
+}
+
+/// One run, with the facts of its entry that the accounts need.
+pub(super) struct Run {
+    pub report: RunReport,
+    pub cost_ns: u64,
+    pub is_rejected: bool,
+}
+
+/// The measurements of [`Batch::execute`].
+pub struct ExecutedBatch {
+    pub(super) batch: Batch,
+    pub(super) reached_count: usize,
+    pub(super) runs: Vec<Run>,
+    /// Whether the runs could use all the fuel that the block had left.
+    pub(super) is_limited_by_budget: bool,
+}
+
+impl Batch {
+    /// Returns the candidates.
+    pub fn iter_candidates(&self) -> impl Iterator<Item = &Candidate> {
+        self.items.iter().map(|item| &item.candidate)
+    }
+
+    /// Keeps the candidates that `predicate` accepts, which may modify them.
+    pub fn retain_candidates(&mut self, mut predicate: impl FnMut(&mut Candidate) -> bool) {
+        self.items.retain_mut(|item| predicate(&mut item.candidate));
+    }
+
+    /// Runs the candidates, whose signatures must be valid, until `should_stop` returns true or a run
+    /// overruns. It needs no access to the scheduler, so it can be called on another thread.
+    pub fn execute(
+        mut self,
+        builder: &mut BlockBuilder,
+        time_until_seal: Duration,
+        mut should_stop: impl FnMut(BlockUsage) -> bool,
+    ) -> Result<ExecutedBatch, LocalFault> {
+        let remaining_fuel = builder.get_usage().remaining_fuel;
+        let limit = match self.queue {
+            Queue::Proven | Queue::Unproven => Some(LIGHT_LIMIT),
+            Queue::Heavy | Queue::Uncharged => {
+                compute_heavy_limit(time_until_seal, remaining_fuel, self.is_suspect)
+            }
+        };
+        let (mut runs, mut reached_count) = (Vec::with_capacity(self.items.len()), 0);
+        if let Some(limit) = limit {
+            let (transactions, mut read_count) = (self.order_transactions(builder), 0);
+            let report = builder.execute_until(&transactions, limit, |usage, cost| {
+                read_count += cost.started_read_count;
+                should_stop(usage)
+                    || compute_cost_ns(cost, 0) >= MAX_LIGHT_COST_NS
+                    || read_count >= self.max_read_count
+            })?;
+            reached_count = transactions.len() - report.remaining.len();
+            let mut entries = report.entries.iter();
+            runs.extend(report.runs.into_iter().map(|report| {
+                let entry = (report.status == RunStatus::Included).then(|| entries.next());
+                let entry = entry.flatten();
+                let byte_count = entry.map_or(0, |entry| ResourceCost::of_entry(entry).bytes);
+                Run {
+                    report,
+                    cost_ns: compute_cost_ns(report.cost, byte_count),
+                    is_rejected: report.status == RunStatus::RejectionShareExhausted
+                        || entry.is_some_and(|entry| entry.receipt.outcome() == Outcome::Rejected),
+                }
+            }));
+        }
+        Ok(ExecutedBatch {
+            batch: self,
+            reached_count,
+            runs,
+            is_limited_by_budget: limit.is_some_and(|limit| limit.fuel == remaining_fuel),
+        })
+    }
+
+    /// Puts the candidates in the order that suits `builder`, and returns their transactions.
+    fn order_transactions(&mut self, builder: &BlockBuilder) -> Vec<SignedTransaction> {
+        let transactions = self.items.iter().map(|item| &item.candidate.transaction);
+        if let Some(order) = builder.space_senders(transactions) {
+            let mut items: Vec<_> = self.items.drain(..).map(Some).collect();
+            self.items
+                .extend(order.into_iter().filter_map(|index| items[index].take()));
+        }
+        let candidates = self.iter_candidates();
+        candidates
+            .map(|candidate| candidate.transaction.clone())
+            .collect()
+    }
+}
+
+impl ExecutedBatch {
+    /// Returns every run, in order.
+    pub fn iter_runs(&self) -> impl Iterator<Item = &RunReport> {
+        self.runs.iter().map(|run| &run.report)
+    }
+
+    /// Returns the candidates that the builder reached for the first time. Those that it did not
+    /// reach go back into the queue.
+    pub fn iter_reached(&self) -> impl Iterator<Item = &Candidate> {
+        let items = self.batch.items[..self.reached_count].iter();
+        (items.filter(|item| item.park_count == 0)).map(|item| &item.candidate)
+    }
+}

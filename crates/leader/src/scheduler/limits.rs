@@ -1,0 +1,70 @@
+//! How long one run may take, so that it costs the leader neither its seal nor its view.
+//!
+//! A voter starts a transaction when the leader has finished it, so every run counts twice.
+
+use std::time::Duration;
+
+use meterchain_chain::TrialLimit;
+use meterchain_metering::LAST_RESORT_DELAY_US;
+
+use crate::cost::{FUEL_PER_NS, MAX_LIGHT_COST_NS};
+use crate::timing::{CERTIFICATION_TIMEOUT, LEADER_TIMEOUT, MAX_BUILD_TIME, MAX_LAG, STORE_TIME};
+
+/// Heavy runs must have been replayed by the voters this long before the seal.
+const SEAL_MARGIN: Duration = Duration::from_millis(30);
+const MIN_HEAVY_TIME: Duration = Duration::from_millis(5);
+/// A draw almost never needs its allowance, so this much of it may lie after the seal. Otherwise no
+/// game could play in the last part of a slot.
+const DRAW_GRACE_TIME: Duration = Duration::from_millis(64);
+/// While the seal is this far away, a heavy run gets the time of the longest valid transaction.
+const UNLIMITED_TIME_UNTIL_SEAL: Duration = Duration::from_millis(400);
+
+const _: () = {
+    // The slowest run that starts at the latest seal leaves the proposal and its replay in time.
+    let overrun_us = DRAW_GRACE_TIME.as_micros() + LAST_RESORT_DELAY_US as u128;
+    assert!(MAX_BUILD_TIME.as_micros() + overrun_us < LEADER_TIMEOUT.as_micros());
+    let voter_us = MAX_LAG.as_micros() + 2 * overrun_us + STORE_TIME.as_micros();
+    assert!(LEADER_TIMEOUT.as_micros() + voter_us < CERTIFICATION_TIMEOUT.as_micros());
+};
+
+/// The limit of a light run, at any time up to the seal.
+pub(super) const LIGHT_LIMIT: TrialLimit = TrialLimit {
+    fuel: MAX_LIGHT_COST_NS * FUEL_PER_NS,
+    elapsed_us: MAX_LIGHT_COST_NS / 1_000,
+    draw_elapsed_us: DRAW_GRACE_TIME.as_micros() as u64,
+    may_wait_for_disk: false,
+};
+
+fn compute_heavy_time(time_until_seal: Duration) -> Duration {
+    time_until_seal.saturating_sub(SEAL_MARGIN) / 2
+}
+
+/// Returns whether a light run that uses all of its allowance is replayed before the seal.
+pub(super) fn has_time_for_suspect(time_until_seal: Duration) -> bool {
+    compute_heavy_time(time_until_seal) >= DRAW_GRACE_TIME
+}
+
+/// Returns the limit of a heavy run, or `None` if none may start. A suspect gets no grace time.
+pub(super) fn compute_heavy_limit(
+    time_until_seal: Duration,
+    remaining_fuel: u64,
+    is_suspect: bool,
+) -> Option<TrialLimit> {
+    if time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL {
+        return Some(TrialLimit {
+            fuel: remaining_fuel,
+            ..TrialLimit::NONE
+        });
+    }
+    let time = compute_heavy_time(time_until_seal);
+    let draw_time = match is_suspect {
+        true => time,
+        false => time + DRAW_GRACE_TIME,
+    };
+    (time >= MIN_HEAVY_TIME).then_some(TrialLimit {
+        fuel: remaining_fuel.min(time.as_nanos() as u64 * FUEL_PER_NS),
+        elapsed_us: time.as_micros() as u64,
+        draw_elapsed_us: draw_time.as_micros() as u64,
+        may_wait_for_disk: true,
+    })
+}

@@ -1,0 +1,98 @@
+//! A leader whose state is on a disk of 3,000 IOPS.
+
+use meterchain_chain::{AbandonReason, RunStatus};
+use meterchain_mempool::MempoolConfig;
+use meterchain_testkit::ColdDisk;
+use meterchain_types::{GenesisRow, SignedTransaction};
+
+use crate::fixture::*;
+
+const ROW_COUNT: u32 = 16_384;
+const READ_NS: u64 = 333_000;
+
+/// Each row is about as large as a page, and starts with the key of another one.
+fn create_node() -> (TestNode, ColdDisk) {
+    let mut node = TestNode::with_genesis(MempoolConfig::default(), |genesis| {
+        let create_row = |index: u32| GenesisRow {
+            key: index.to_le_bytes().into(),
+            value: ((index + 1) % ROW_COUNT).to_le_bytes().repeat(1_000),
+        };
+        genesis.contracts.last_mut().unwrap().rows = (0..ROW_COUNT).map(create_row).collect();
+    });
+    let disk = ColdDisk::new(node.time_ns.clone(), READ_NS);
+    node.final_state.state = disk.store_state(&node.final_state.state);
+    (node, disk)
+}
+
+/// Signs a call that follows a chain of `row_count` rows from `first_index`.
+fn sign_reads(
+    node: &TestNode,
+    sender: usize,
+    first_index: u32,
+    row_count: u32,
+) -> SignedTransaction {
+    node.sign_modified(sender, |body| {
+        body.action = "follow_rows".parse().unwrap();
+        body.args = [first_index, row_count].map(u32::to_le_bytes).concat();
+        body.max_cpu_us = 200_000;
+    })
+}
+
+#[test]
+fn leader_parks_a_call_instead_of_waiting_and_gets_the_same_block() {
+    let (mut node, disk) = create_node();
+    let parent = node.final_state.clone();
+    let calls =
+        Vec::from_iter((0..80).map(|index| sign_reads(&node, index, 100 * index as u32, 1)));
+    node.submit_batch(&calls);
+    let (block, turn) = node.produce_block_with(&[]);
+    assert_eq!((block.entries.len(), turn.disk_wait_count), (80, 0));
+    let miss = RunStatus::Abandoned(AbandonReason::PageMiss);
+    assert!(disk.get_read_count() >= 80 && turn.runs.iter().any(|run| run.status == miss));
+    assert!(
+        block
+            .entries
+            .iter()
+            .all(|entry| entry.receipt.error_code.is_none())
+    );
+    node.chain.apply_block(&parent, &block).unwrap();
+}
+
+#[test]
+fn long_chain_of_dependent_reads_runs_in_the_heavy_lane() {
+    let (mut node, _) = create_node();
+    node.submit_batch(&[sign_reads(&node, 0, 0, 100)]);
+    let (block, turn) = node.produce_block_with(&[]);
+    assert_eq!(block.entries[0].receipt.error_code, None);
+    assert!(turn.runs.len() < 12, "{}", turn.runs.len());
+}
+
+#[test]
+fn one_sender_gets_about_half_of_the_disk_and_delays_no_other_cold_read() {
+    let (mut node, disk) = create_node();
+    let flood = Vec::from_iter((0..6_000).map(|index| sign_reads(&node, 50, index, 1)));
+    node.submit_batch(&flood);
+    node.arrival_ms = 100;
+    for block_index in 0..4 {
+        let sign_call = |index| {
+            sign_reads(
+                &node,
+                index,
+                10_000 + 1_000 * block_index + 20 * index as u32,
+                1,
+            )
+        };
+        let (others, start_count) = (
+            Vec::from_iter((0..20).map(sign_call)),
+            disk.get_read_count(),
+        );
+        node.produce_block_with(&others);
+        assert_eq!(node.submit_batch(&others), ["final"; 20]);
+        // The disk can do 1,500 reads in a slot.
+        let read_count = disk.get_read_count() - start_count;
+        assert!(
+            (500..1_000).contains(&read_count),
+            "block {block_index}: {read_count}"
+        );
+    }
+}
