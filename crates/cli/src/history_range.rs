@@ -15,19 +15,25 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Covers the error of the estimate of the chain's time.
 const CLOCK_TOLERANCE_SLOTS: u64 = 4;
 
-/// Selects a node after whose final block no block can precede `end_slot`, and returns its status.
-pub async fn wait_for_range_end(network: &Network, end_slot: u64) -> anyhow::Result<NodeStatus> {
+/// Selects a node after whose final block no block can precede `end_slot`, or without one a node
+/// that is up to date, and returns its status.
+pub async fn wait_for_range_end(
+    network: &Network,
+    end_slot: Option<u64>,
+) -> anyhow::Result<NodeStatus> {
     let deadline = Instant::now() + FINALITY_TIMEOUT;
     loop {
         let status = network.select_node().await?;
-        if end_slot <= status.final_slot + 1 {
+        if end_slot.map_or(status.ready, |slot| slot <= status.final_slot + 1) {
             return Ok(status);
         }
+        let current_slot = network.client.get_current_slot();
+        let end_slot = end_slot.unwrap_or(current_slot);
         ensure!(
-            end_slot <= network.client.get_current_slot() + CLOCK_TOLERANCE_SLOTS
-                && Instant::now() < deadline,
-            "the range ends at {}, but the blocks after {} are not final yet; omit --to for the blocks so far",
+            end_slot <= current_slot + CLOCK_TOLERANCE_SLOTS && Instant::now() < deadline,
+            "the range ends at {}, but the blocks after height {} are not final yet at any node; for the blocks so far, pass --to {}",
             format_slot_time(end_slot),
+            status.final_height,
             format_slot_time(status.final_slot)
         );
         tokio::time::sleep(POLL_INTERVAL).await;

@@ -70,9 +70,8 @@ impl HistoryOptions {
             encode_query(paging.iter().chain(&filters))
         };
         if let Some(name) = self.name.filter(|_| self.totals) {
-            if let Some(time) = self.to {
-                wait_for_range_end(&network, time.resolve_slot(current_slot)).await?;
-            }
+            let end_slot = self.to.map(|time| time.resolve_slot(current_slot));
+            wait_for_range_end(&network, end_slot).await?;
             return print_totals(
                 &network,
                 name,

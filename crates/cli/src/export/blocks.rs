@@ -209,13 +209,10 @@ impl BlockSelection {
         let current_slot = network.client.get_current_slot();
         let [start_slot, end_slot] =
             [self.from, self.to].map(|time| time.map(|time| time.resolve_slot(current_slot)));
-        // An open range ends at the final block, so its start must not be after that.
-        let status = wait_for_range_end(network, end_slot.or(start_slot).unwrap_or(0)).await?;
-        ensure!(
-            status.ready || end_slot.or(self.to_height).is_some(),
-            "no node is up to date, so the blocks after height {0} may be missing; pass --to-height {0} to end there",
-            status.final_height
-        );
+        let status = match self.to_height {
+            Some(_) => network.select_node().await?,
+            None => wait_for_range_end(network, end_slot).await?,
+        };
         let stored = find_first_height(network, &status).await..status.final_height + 1;
         // Each block has its own slot, so no earlier block needs to be read.
         let find_by_slot = |slot: u64| {

@@ -124,13 +124,20 @@ impl HistoryStore {
             return Ok(false);
         }
         let start_height = self.get_pack_heights(end_height - 1).start;
-        // A damaged pack must not keep the older ones from being indexed.
-        self.0.tagged_height.store(start_height, Ordering::Relaxed);
-        let pack = self.open_local_pack(start_height)?;
-        if pack.has_tags()? {
-            return Ok(true);
+        let result = self
+            .open_local_pack(start_height)
+            .and_then(|pack| ((!pack.has_tags()?).then(|| append_tags(&pack, source))).transpose());
+        // Other failures are retried, but a damaged pack must not keep the older ones from being indexed.
+        if result
+            .as_ref()
+            .err()
+            .is_none_or(HistoryError::is_corruption)
+        {
+            self.0.tagged_height.store(start_height, Ordering::Relaxed);
         }
-        let byte_count = append_tags(&pack, source)?;
+        let Some(byte_count) = result? else {
+            return Ok(true);
+        };
         self.0.local_packs.clear();
         if let Some(link) = &self.0.archive {
             (link.uploaded_height).fetch_min(start_height, Ordering::Relaxed);
