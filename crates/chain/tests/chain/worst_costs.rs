@@ -1,7 +1,7 @@
 //! The worst finds of the example `search_worst_cost`: version 3 bills them, and version 2 does not.
 
 use meterchain_testkit::{CostScenario, HostOperation, Mix, TestChain, Workload, create_genesis};
-use meterchain_types::{ErrorCode, Genesis, Receipt, Rules, Transaction};
+use meterchain_types::{ErrorCode, Receipt, ResourceCost, Rules, Transaction};
 use meterchain_vm::{Compilation, DEFAULT_CACHE_BYTES, Engine};
 
 /// Builds and replays one call of `scenario`, whose `max_cpu_us` is at most `limit_us`.
@@ -102,21 +102,22 @@ fn module_that_is_slow_to_instantiate_is_charged() {
 }
 
 #[test]
-fn arcade_pays_no_more_for_resources_under_version_3() {
-    let [old, new] = [Rules::V2, Rules::V3].map(|rules| {
-        let mut chain = TestChain::new(&Genesis {
-            protocol_version: rules.version,
-            ..create_genesis(1, 200)
-        });
-        let mut workload = Workload::new(Mix::Arcade, 200, 1);
-        let blocks = [(); 4].map(|()| {
-            let calls =
-                (0..200).map(|_| chain.sign_transaction(workload.create_transaction(&chain)));
-            chain.append_block(&Vec::from_iter(calls))
-        });
-        let entries = blocks.iter().flat_map(|block| block.entries.iter());
-        Vec::from_iter(entries.map(|entry| entry.receipt.resource_us))
-    });
-    assert_eq!(old.len(), 800);
-    assert!(old.iter().zip(&new).all(|(old, new)| new <= old));
+fn arcade_pays_only_for_its_entries_and_cold_keys() {
+    let mut chain = TestChain::new(&create_genesis(1, 200));
+    let mut workload = Workload::new(Mix::Arcade, 200, 1);
+    let prices = Rules::V2.resources.as_ref().unwrap();
+    for _ in 0..4 {
+        let calls = (0..200).map(|_| chain.sign_transaction(workload.create_transaction(&chain)));
+        let block = chain.append_block(&Vec::from_iter(calls));
+        assert_eq!(block.entries.len(), 200);
+        for entry in block.entries.iter() {
+            let cost = ResourceCost::of_entry(entry);
+            let expected_ns =
+                prices.bytes.compute_ns(cost.bytes) + prices.cold_keys.compute_ns(cost.cold_keys);
+            assert_eq!(
+                u64::from(entry.receipt.resource_us),
+                expected_ns.div_ceil(1_000)
+            );
+        }
+    }
 }
