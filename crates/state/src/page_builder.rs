@@ -13,7 +13,7 @@ use crate::{
 };
 
 // These limits have no effect on the root, and pages written under other limits stay readable.
-const MAX_LEAF_PAGE_BYTES: usize = 8192;
+const MAX_LEAF_PAGE_BYTES: usize = 4096;
 /// Loading a page of the hashed tree computes four hashes per entry.
 const MAX_HASHED_LEAF_PAGE_BYTES: usize = 1024;
 const MAX_CHILD_PAGES: u8 = 32;
