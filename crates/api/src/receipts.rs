@@ -231,6 +231,9 @@ impl<'a> ReceiptDecoder<'a> {
                 name: event.name,
                 data,
                 data_hex,
+                topics: abi.map_or(Vec::new(), |abi| {
+                    abi.list_topics(event.name.as_str(), &event.data)
+                }),
             }
         };
         events.iter().map(decode_event).collect()

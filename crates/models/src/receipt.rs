@@ -202,6 +202,9 @@ pub struct Event {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = schema::Hex, required = false)]
     pub data_hex: Option<String>,
+    /// The values of its topic fields, as the filter `topic` takes them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub topics: Vec<String>,
 }
 
 /// A JSON value as text, which is how the ABI decoder writes it.

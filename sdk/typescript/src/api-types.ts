@@ -450,6 +450,8 @@ export interface components {
       data_hex?: components["schemas"]["Hex"];
       /** @description The event's name. */
       name: components["schemas"]["Name"];
+      /** @description The values of its topic fields, as the filter `topic` takes them. */
+      topics?: string[];
     };
     /** @description A call after a draw that failed. It wrote nothing, and from protocol version 3 on it stays owed. */
     FailedCall: {
