@@ -125,3 +125,26 @@ test("removing the key takes effect in every tab, even in one that has missed th
   });
   expect(linkCount).toBe(0);
 });
+
+test("the staff recover an account whose key is lost, with the command that the page shows", async () => {
+  const { page: lostDevice, name } = await startGuest();
+  await devnet.runCommand("account set-role player2 --recover-accounts 5000000 --actions-per-day 5");
+  const page = await openOtherDevice();
+  await page.getByLabel("Guest name").fill(name);
+  await clickButton(page, "I lost my key");
+  const command = await page.locator("pre").innerText();
+  expect(await page.evaluate(() => document.documentElement.scrollWidth)).toBe(PHONE_VIEWPORT.width);
+  await saveScreenshot(page, "game-recovery");
+  await devnet.runCommand(command.replace("meterchain ", "").replace("STAFF", "player2"));
+  await clickButton(page, `Continue as ${name}`);
+  await expectText(getField(page, "Items")).toBe("5");
+
+  const device = await openOtherDevice();
+  await device.getByLabel("Choose your key file").setInputFiles(await saveKey(page));
+  await expectText(getField(device, "Items")).toBe("5");
+
+  await lostDevice.getByText("Your session key was removed").waitFor();
+  await clickButton(lostDevice, "End session");
+  await clickButton(lostDevice, `Continue as ${name}`);
+  await lostDevice.getByText(`This key no longer belongs to ${name}`).waitFor();
+});

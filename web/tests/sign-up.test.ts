@@ -1,12 +1,13 @@
 /** `meterchain account serve-sign-up`, and the game's sign-up through it. */
 
 import { readFile } from "node:fs/promises";
+import { join } from "node:path";
 
 import { Client, SecretKey } from "@meterchain/client";
 import type { Browser } from "playwright-core";
 import { beforeAll, expect, test } from "vitest";
 
-import { BINARY, Devnet, runProgram } from "../../sdk/typescript/tests/devnet.js";
+import { BINARY, Devnet, REPOSITORY, runProgram } from "../../sdk/typescript/tests/devnet.js";
 import {
   clickButton,
   expectText,
@@ -81,6 +82,22 @@ test("a new player signs up in one click, plays, and returns to the same account
   await clickButton(page, "Remove the key");
   await getButton(page, SIGN_UP_LABEL).waitFor();
   expect(await page.evaluate(() => localStorage.length)).toBe(0);
+});
+
+test("the steps in docs/explorer.md start a service", async () => {
+  const manual = await readFile(join(REPOSITORY, "docs/explorer.md"), "utf8");
+  const script =
+    /### Sign-up.*?```sh\n(.*?)```/s.exec(manual)?.[1]?.replace(/--listen \S+/, "--listen 127.0.0.1:0") ?? "";
+  const shell = startProgram(
+    devnet.directory,
+    "bash",
+    ["-euc", `meterchain() { "$0" "$@"; }\n${script}`, BINARY],
+    {
+      ...process.env,
+      METERCHAIN_DEVNET: "devnet",
+    },
+  );
+  expect((await requestAccount(await shell.waitForOutput(/http:[/\d.]+:\d+(?=\/game)/))).status).toBe(200);
 });
 
 test("a retry after a lost response and a reload creates no second account", async () => {

@@ -1,10 +1,18 @@
+import { hex } from "@scure/base";
+
 import { parseValue } from "./abi/parse.js";
 import type { Abi } from "./abi/schema.js";
 import { createAddKeyAction } from "./account.js";
 import { checkCompatibility, Contract } from "./contract.js";
 import { DeploymentCache, getContractPath } from "./deployments.js";
 import { ExecutionError, MeterchainError } from "./errors.js";
-import { createFilterQuery, getFirstHeight, type HistoryFilter, mergeTotals } from "./history.js";
+import {
+  createFilterQuery,
+  getFirstHeight,
+  type HistoryFilter,
+  mergeTotals,
+  type PageOptions,
+} from "./history.js";
 import { deriveDevnetKey, SecretKey, type Signer } from "./keys.js";
 import type {
   Account,
@@ -14,15 +22,18 @@ import type {
   Action,
   Block,
   BlockSummary,
+  CallInfo,
   ChainInfo,
   ContractInfo,
   EpochInfo,
   Json,
   NodeStatus,
+  OwedCall,
   Proof,
   Receipt,
   SignedTransaction,
   Simulation,
+  TopicHistory,
   TransactionResult,
 } from "./models.js";
 import type { QueryParameters } from "./node-url.js";
@@ -38,7 +49,7 @@ import {
 } from "./planner.js";
 import { type StateRootSource, verifyAccountProof } from "./proof.js";
 import { type ReceiptFilter, streamBlocks, type SubscriptionOptions } from "./subscription.js";
-import { formatTopic } from "./topics.js";
+import { formatTopic, type TopicValue } from "./topics.js";
 import { BYTES_32, signTransaction } from "./transaction.js";
 import {
   type ApiRequest,
@@ -50,6 +61,8 @@ import {
 } from "./transport.js";
 
 const DEFAULT_SESSION_SECONDS = 3_600;
+/** A transaction's id, and the index of the call. */
+const CALL_ID_TYPE = { array: { element: "u8", length: 33 } } as const;
 
 /** A client of one chain. Each read reflects every earlier read, receipt and streamed block. */
 export class Client {
@@ -163,24 +176,20 @@ export class Client {
     );
   }
 
-  /** Returns a page of the account's transactions, newest first, from the node with the longest history. */
-  async getAccountHistory(
-    name: string,
-    { limit, cursor, ...filter }: HistoryFilter & { limit?: number; cursor?: string | null } = {},
-  ): Promise<AccountHistory> {
-    const page = await this.#transport.requestAnyNode<Json<AccountHistory>>(
-      { path: `${getAccountPath(name)}/history`, query: { limit, cursor, ...createFilterQuery(filter) } },
-      { getFirstHeight },
-    );
-    const transactions = page.transactions.map((entry) => ({
-      ...entry,
-      scaled_usage_after: BigInt(entry.scaled_usage_after),
-      used_us_after: entry.used_us_after === null ? null : BigInt(entry.used_us_after),
-    }));
-    return { ...page, transactions };
+  /** Returns a page of the transactions that the account sent or sponsored, newest first, from the node with the longest history. */
+  async getAccountHistory(name: string, options: HistoryFilter & PageOptions = {}): Promise<AccountHistory> {
+    return this.#readHistory(`${getAccountPath(name)}/history`, options);
   }
 
-  /** Adds up all of the account's matching transactions by action. It takes a request for each 4,000 that it reads. */
+  /** Returns a page of the transactions with an event that has `topic`, newest first. A subscription from `height + 1` continues it. */
+  async getTopicHistory(
+    topic: TopicValue,
+    options: Omit<HistoryFilter, "topic"> & PageOptions = {},
+  ): Promise<TopicHistory> {
+    return this.#readHistory("v1/history", { ...options, topic });
+  }
+
+  /** Adds up all of the account's matching transactions by action. It fails if no node has the whole range. */
   async getAccountTotals(name: string, filter: HistoryFilter = {}): Promise<AccountTotals> {
     const requestPage = (cursor: string | null) =>
       this.#transport.requestAnyNode<AccountTotals>(
@@ -193,6 +202,39 @@ export class Client {
       result = { ...page, height: result.height, totals: mergeTotals([...result.totals, ...page.totals]) };
     }
     return result;
+  }
+
+  /** Describes the call after a draw whose id is `id`. It needs protocol version 3, like the next two methods. */
+  async getCall(id: string): Promise<CallInfo> {
+    return this.#transport.requestAnyNode({
+      path: `v1/calls/${hex.encode(parseValue(CALL_ID_TYPE, id, "id"))}`,
+    });
+  }
+
+  /** Yields the calls after a draw that have failed and not succeeded since, by the contract that owes them or by player. */
+  async *listOwedCalls({
+    debtor,
+    sender,
+  }: { debtor?: string; sender?: string } = {}): AsyncGenerator<OwedCall> {
+    let cursor: string | null | undefined;
+    while (cursor !== null) {
+      const page: { calls: OwedCall[]; next_cursor: string | null } = await this.#transport.requestAnyNode({
+        path: "v1/owed-calls",
+        query: { debtor, sender, cursor },
+      });
+      yield* page.calls;
+      cursor = page.next_cursor;
+    }
+  }
+
+  /** Runs an owed call again, at `signer`'s cost. It succeeds at most once; later retries throw `call_not_owed`. */
+  async retryCall(signer: Signer, id: string, options?: SendOptions): Promise<Receipt> {
+    const encodedArgs = parseValue(CALL_ID_TYPE, id, "id");
+    return this.sendAction(
+      signer,
+      { contract: "system", action: "retry_call", args: { id }, encodedArgs },
+      options,
+    );
   }
 
   async getContractInfo(name: string): Promise<ContractInfo> {
@@ -362,6 +404,22 @@ export class Client {
     const fromHeight = options.fromHeight ?? (await this.#getReadyStatus()).final_height + 1;
     parseValue("u64", fromHeight, "fromHeight");
     yield* streamBlocks<B>(this.#transport, query, { ...options, fromHeight });
+  }
+
+  async #readHistory(
+    path: string,
+    { limit, cursor, ...filter }: HistoryFilter & PageOptions,
+  ): Promise<AccountHistory> {
+    const page = await this.#transport.requestAnyNode<Json<AccountHistory>>(
+      { path, query: { limit, cursor, ...createFilterQuery(filter) } },
+      { getFirstHeight },
+    );
+    const transactions = page.transactions.map((entry) => ({
+      ...entry,
+      scaled_usage_after: BigInt(entry.scaled_usage_after),
+      used_us_after: entry.used_us_after === null ? null : BigInt(entry.used_us_after),
+    }));
+    return { ...page, transactions };
   }
 
   #getReadyStatus() {

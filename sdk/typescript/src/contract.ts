@@ -19,10 +19,11 @@ import type { Client } from "./client.js";
 import type { DeploymentCache } from "./deployments.js";
 import { AbiError, ApiError, ExecutionError, UndecodableResultError } from "./errors.js";
 import type { Signer } from "./keys.js";
-import type { Action, Proof, Receipt } from "./models.js";
+import type { Action, FailedCall, Proof, Receipt } from "./models.js";
 import type { SendOptions } from "./planner.js";
 import { type StateRootSource, verifyRowProof } from "./proof.js";
 import type { SubscriptionOptions } from "./subscription.js";
+import { formatTopic, type TopicValue } from "./topics.js";
 import type { Transport } from "./transport.js";
 
 const MAX_PAGE_SIZE = 1_000;
@@ -97,15 +98,18 @@ export class Contract<A extends Abi = Abi> {
     };
   }
 
-  /** Sends an action and waits until it is final. Throws unless it was executed. */
+  /**
+   * Sends an action and waits until it is final. Throws unless it was executed. If `failedCalls` is not
+   * empty, the action and its draw stand, but those calls after the draw, such as a payout, had no effect.
+   */
   async callAction<Name extends ActionName<A>>(
     signer: Signer,
     action: Name,
     args: ActionArgs<A, Name>,
     options?: SendOptions,
-  ): Promise<{ value: ActionResult<A, Name>; receipt: Receipt }> {
+  ): Promise<{ value: ActionResult<A, Name>; receipt: Receipt; failedCalls: FailedCall[] }> {
     const receipt = await this.#client.sendAction(signer, this.createAction(action, args), options);
-    return { value: this.getReturnValue(receipt, action), receipt };
+    return { value: this.getReturnValue(receipt, action), receipt, failedCalls: receipt.failed_calls ?? [] };
   }
 
   /** Runs a view on a node's final state. It needs no sender and costs nothing. */
@@ -133,11 +137,17 @@ export class Contract<A extends Abi = Abi> {
     }
   }
 
-  /** Returns the data of this contract's events `event` in `receipt`. */
-  getEvents<Name extends EventName<A>>(receipt: Receipt, event: Name): EventData<A, Name>[] {
+  /** Returns the data of this contract's events `event` in `receipt`, or only of those that have `topic`. */
+  getEvents<Name extends EventName<A>>(
+    receipt: Receipt,
+    event: Name,
+    topic?: TopicValue,
+  ): EventData<A, Name>[] {
     const type = createStructType(event, getDeclaration(this.abi, "events", event).fields);
+    const topicText = formatTopic(topic);
     return receipt.events
       .filter(({ contract, name }) => contract === this.name && name === event)
+      .filter(({ topics }) => topicText === undefined || topics?.includes(topicText))
       .map(
         ({ data, data_hex }) =>
           parseField(type, data, data_hex, `${event} at height ${receipt.height}`) as EventData<A, Name>,
@@ -147,12 +157,12 @@ export class Contract<A extends Abi = Abi> {
   /** Yields each final `event` once and in order, across node failures. */
   async *subscribeEvents<Name extends EventName<A>>(
     event: Name,
-    options: SubscriptionOptions & { sender?: string } = {},
+    options: SubscriptionOptions & { sender?: string; topic?: TopicValue } = {},
   ): AsyncGenerator<{ data: EventData<A, Name>; receipt: Receipt }> {
     getDeclaration(this.abi, "events", event);
     for await (const block of this.#client.subscribeBlocks({ ...options, contract: this.name, event })) {
       for (const receipt of block.transactions) {
-        for (const data of this.getEvents(receipt, event)) yield { data, receipt };
+        for (const data of this.getEvents(receipt, event, options.topic)) yield { data, receipt };
       }
     }
   }

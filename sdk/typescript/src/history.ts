@@ -1,19 +1,37 @@
-/** The filters and totals of an account's history. */
+/** The filters and totals of a history. */
 
 import type { ActionTotal } from "./models.js";
+import { formatTopic, type TopicValue } from "./topics.js";
 
 export interface HistoryFilter {
   /** Only blocks at or after this time. */
   from?: Date;
   /** Only blocks before this time. */
   to?: Date;
+  /** The called contract. With `topic` or `event`, the one that emitted the event. */
   contract?: string;
   action?: string;
+  event?: string;
+  /** The value of any topic field of an event. */
+  topic?: TopicValue;
 }
 
-export function createFilterQuery({ from, to, contract, action }: HistoryFilter) {
+export interface PageOptions {
+  limit?: number;
+  /** The `next_cursor` of the previous page. */
+  cursor?: string | null;
+}
+
+export function createFilterQuery({ from, to, contract, action, event, topic }: HistoryFilter) {
   const convertTime = (time?: Date) => time && BigInt(time.getTime()) * 1_000n;
-  return { from_time_us: convertTime(from), to_time_us: convertTime(to), contract, action };
+  return {
+    from_time_us: convertTime(from),
+    to_time_us: convertTime(to),
+    contract,
+    action,
+    event,
+    topic: formatTopic(topic),
+  };
 }
 
 /** Only the last page of a history can lack anything. */

@@ -8,7 +8,7 @@ export { Client } from "./client.js";
 export type { ActionArgs, ActionResult, Contract, EventData, Row, RowRange, RowValue } from "./contract.js";
 export * from "./errors.js";
 export { SecretKey, type Signer, type SigningKey } from "./keys.js";
-export type { HistoryFilter } from "./history.js";
+export type { HistoryFilter, PageOptions } from "./history.js";
 export type * from "./models.js";
 export type { PendingTransaction, TransactionWatcher } from "./outbox.js";
 export type { SendOptions } from "./planner.js";

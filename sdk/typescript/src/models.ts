@@ -66,6 +66,16 @@ export interface AccountHistory extends Omit<Schemas["AccountHistory"], "transac
   transactions: HistoryEntry[];
 }
 
+export interface TopicHistory extends Omit<Schemas["TopicHistory"], "transactions"> {
+  transactions: HistoryEntry[];
+}
+
+/** The first attempt of a call after a draw, and whether the call is still owed. */
+export type CallInfo = Schemas["CallInfo"];
+export type CallReceipt = Schemas["CallReceipt"];
+export type FailedCall = Schemas["FailedCall"];
+export type OwedCall = Schemas["OwedCall"];
+
 export type AccountTotals = Schemas["AccountTotals"];
 
 export type ActionTotal = Schemas["ActionTotal"];

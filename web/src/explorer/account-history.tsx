@@ -19,6 +19,7 @@ import { updateParameters, useRoute } from "./route.js";
 const HISTORY_COLUMNS: Column<HistoryEntry>[] = [
   RECEIPT_COLUMNS.id,
   { title: "Time", renderCell: (entry) => formatTime(entry.time_us) },
+  RECEIPT_COLUMNS.sender,
   RECEIPT_COLUMNS.action,
   RECEIPT_COLUMNS.outcome,
   RECEIPT_COLUMNS.charge,
@@ -34,7 +35,13 @@ const TOTAL_COLUMNS: Column<ActionTotal>[] = [
   { title: "Executed", isNumeric: true, renderCell: (total) => formatInteger(total.executed_count) },
   { title: "Failed", isNumeric: true, renderCell: (total) => formatInteger(total.failed_count) },
   { title: "Rejected", isNumeric: true, renderCell: (total) => formatInteger(total.rejected_count) },
-  { title: "Charged", isNumeric: true, renderCell: (total) => formatMicroseconds(total.charged_us) },
+  { title: "Failed calls", isNumeric: true, renderCell: (total) => formatInteger(total.failed_call_count) },
+  { title: "Paid", isNumeric: true, renderCell: (total) => formatMicroseconds(total.charged_us) },
+  {
+    title: "Paid by sponsors",
+    isNumeric: true,
+    renderCell: (total) => formatMicroseconds(total.sponsored_us),
+  },
 ];
 
 const FILTER_NAMES = ["contract", "action", "from", "to"] as const;
@@ -146,10 +153,12 @@ export function AccountHistory({ name }: { name: string }) {
 }
 
 function Totals({ name, texts }: { name: string; texts: string[] }) {
-  const loadTotals = useCallback(
-    async () => client.getAccountTotals(name, await parseFilter(texts)),
-    [name, texts],
-  );
+  const loadTotals = useCallback(async () => {
+    const { to, ...filter } = await parseFilter(texts);
+    const { time_us } = await client.getBlockSummary((await client.getStatus()).final_height);
+    // A node refuses a range that has not ended. The note below says how far the totals reach.
+    return client.getAccountTotals(name, to && to.getTime() * 1_000 <= time_us ? { ...filter, to } : filter);
+  }, [name, texts]);
   return (
     <QueryResult query={useQuery(loadTotals)}>
       {({ totals, height, first_height }) => (

@@ -21,6 +21,7 @@ export function RolePanel({
   const limit = `with an allowance of up to ${formatMicroseconds(rights.max_allowance_us)}`;
   const descriptions = [
     rights.can_create_accounts && `Create accounts ${limit}`,
+    rights.can_recover && `Recover accounts ${limit}`,
     rights.can_ban && "Ban and unban accounts",
     rights.can_pause && "Pause and resume contracts",
   ];

@@ -7,6 +7,7 @@ import { formatMicroseconds, formatTime } from "../common/format.js";
 import { useQuery } from "../common/query.js";
 import { AccountHistory } from "./account-history.js";
 import { RolePanel, SponsoredWindows, SponsorshipPanel } from "./account-roles.js";
+import { OwedCalls } from "./calls.js";
 import { type Column, Link, REFRESH_INTERVAL_MS, Table } from "./components.js";
 import { RefillChart } from "./refill-chart.js";
 
@@ -60,6 +61,7 @@ export function AccountPage({ id, chain: { parameters } }: { id: string; chain: 
               ...(account.unpaid_us && { Unpaid: formatMicroseconds(account.unpaid_us) }),
             }}
           />
+          <OwedCalls sender={id} />
           {account.role && <RolePanel role={account.role} />}
           {account.sponsorship && <SponsorshipPanel sponsorship={account.sponsorship} />}
           <Panel title="Allowance refill while idle">

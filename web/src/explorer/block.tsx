@@ -5,7 +5,15 @@ import { client } from "../common/client.js";
 import { Panel, QueryResult } from "../common/components.js";
 import { formatInteger, formatMicroseconds, formatTime } from "../common/format.js";
 import { useQuery } from "../common/query.js";
-import { Details, FilterInput, Link, PAGE_SIZE, PagedTable, RECEIPT_COLUMNS } from "./components.js";
+import {
+  describeCause,
+  Details,
+  FilterInput,
+  Link,
+  PAGE_SIZE,
+  PagedTable,
+  RECEIPT_COLUMNS,
+} from "./components.js";
 import { useRoute } from "./route.js";
 import { matchesShortId } from "./short-id.js";
 
@@ -51,7 +59,7 @@ export function BlockPage({ id }: { id: string }) {
 /** Returns whether each word of `filter` is in a column of the receipt's row. */
 function matchesFilter(receipt: Receipt, filter: string): boolean {
   const { sender, contract, action, outcome, sponsor = "" } = receipt;
-  const text = `${sender} ${contract}.${action} ${outcome}: ${receipt.error_details?.name ?? receipt.error_code ?? ""} ${sponsor}`;
+  const text = `${sender} ${contract}.${action} ${outcome}: ${describeCause(receipt) ?? ""} ${sponsor} ${receipt.failed_calls ? "failed calls:" : ""}`;
   return filter.split(/\s+/).every((word) => text.includes(word) || matchesShortId(receipt, word));
 }
 

@@ -22,7 +22,7 @@ export function Link({
   id,
   label,
 }: {
-  to: "accounts" | "blocks" | "contracts" | "transactions";
+  to: "accounts" | "blocks" | "calls" | "contracts" | "transactions";
   id: string | number;
   label?: ComponentChildren;
 }) {
@@ -182,18 +182,29 @@ export function JsonValue({ value, undecodedHex }: { value: unknown; undecodedHe
   );
 }
 
+/** Returns the name of the contract's error, or else the error code. */
+export function describeCause({
+  error_code,
+  error_details,
+}: {
+  error_code: string | null;
+  error_details?: object;
+}) {
+  return (error_details as Receipt["error_details"])?.name ?? error_code;
+}
+
 export function OutcomeBadge({ receipt }: { receipt: Receipt }) {
-  const cause = receipt.error_details?.name ?? receipt.error_code;
+  const cause = describeCause(receipt);
   const failedCallCount = receipt.failed_calls?.length ?? 0;
   return (
     <>
-      <span class={`badge ${receipt.outcome}`}>
+      <span class={`badge ${failedCallCount > 0 ? "" : receipt.outcome}`}>
         {cause ? `${receipt.outcome}: ${cause}` : receipt.outcome}
       </span>
       {failedCallCount > 0 && (
         <>
           {" "}
-          <span class="badge">failed calls: {failedCallCount}</span>
+          <span class="badge failed">failed calls: {failedCallCount}</span>
         </>
       )}
     </>

@@ -13,6 +13,7 @@ import { client } from "../common/client.js";
 import { Panel, QueryResult } from "../common/components.js";
 import { formatInteger, formatTime } from "../common/format.js";
 import { useQuery } from "../common/query.js";
+import { OwedCalls } from "./calls.js";
 import {
   type Column,
   Details,
@@ -48,6 +49,7 @@ export function ContractPage({ id, chain }: { id: string; chain: ChainInfo }) {
               its tables stay readable.
             </p>
           )}
+          <OwedCalls debtor={info.name} />
           <Panel title="Deployment">
             <Details
               values={{

@@ -7,6 +7,7 @@ import { useQuery } from "../common/query.js";
 import { StaleNotice, useNodeStatus } from "../common/status.js";
 import { AccountPage } from "./account.js";
 import { BlockPage } from "./block.js";
+import { CallPage } from "./calls.js";
 import type { PageProps } from "./components.js";
 import { ContractPage } from "./contract.js";
 import { OverviewPage } from "./overview.js";
@@ -20,6 +21,7 @@ const PAGES = new Map<string, ComponentType<PageProps>>([
   ["", OverviewPage],
   ["accounts", AccountPage],
   ["blocks", BlockPage],
+  ["calls", CallPage],
   ["contracts", ContractPage],
   ["transactions", TransactionPage],
 ]);
@@ -30,6 +32,7 @@ function findRoute(searchText: string): string {
   const text = searchText.trim().toLowerCase();
   if (text === "") return "#/";
   if (isShortId(text)) return `#/transactions/${encodeURIComponent(text)}`;
+  if (/^[0-9a-f]{66}$/.test(text)) return `#/calls/${text}`;
   // No account name is this long, so a mistyped id is reported as one.
   if (/^(0x)?[0-9a-z]{33,}$/.test(text)) return `#/transactions/${text.replace(/^0x/, "")}`;
   if (/^#?\d[\d, ]*$/.test(text)) return `#/blocks/${text.replace(/\D/g, "")}`;

@@ -6,6 +6,7 @@ import { Panel, QueryResult } from "../common/components.js";
 import { formatInteger, formatMicroseconds, formatTime } from "../common/format.js";
 import { useQuery } from "../common/query.js";
 import { computeFuelBand, describeBill, hasResourceCharge } from "./bill.js";
+import { ReceiptCalls } from "./calls.js";
 import {
   type Column,
   Details,
@@ -36,12 +37,6 @@ const INPUT_COLUMNS: Column<[number, RecordedInput]>[] = [
 const EVENT_COLUMNS: Column<Receipt["events"][number]>[] = [
   { title: "Event", renderCell: (event) => `${event.contract}.${event.name}` },
   { title: "Data", renderCell: (event) => <JsonValue value={event.data} undecodedHex={event.data_hex} /> },
-];
-
-const FAILED_CALL_COLUMNS: Column<NonNullable<Receipt["failed_calls"]>[number]>[] = [
-  { title: "Index", renderCell: (call) => call.index },
-  { title: "Error", renderCell: (call) => call.error_code },
-  { title: "Details", renderCell: (call) => call.error_details && <JsonValue value={call.error_details} /> },
 ];
 
 function formatInput(input: RecordedInput): string {
@@ -152,6 +147,7 @@ function ReceiptDetails({ receipt, slotDurationUs }: { receipt: Receipt; slotDur
           }}
         />
       </Panel>
+      <ReceiptCalls receipt={receipt} />
       <div class="columns">
         <BillingPanel receipt={receipt} />
         <Panel title="Recorded inputs">
@@ -161,15 +157,6 @@ function ReceiptDetails({ receipt, slotDurationUs }: { receipt: Receipt; slotDur
           </p>
         </Panel>
       </div>
-      {receipt.failed_calls && (
-        <Panel title="Failed calls">
-          <Table columns={FAILED_CALL_COLUMNS} rows={receipt.failed_calls} />
-          <p class="note">
-            These calls followed a random draw and had no effect. The draw and the rest of the transaction
-            stand.
-          </p>
-        </Panel>
-      )}
       <Panel title="Events">
         <Table columns={EVENT_COLUMNS} rows={receipt.events} />
       </Panel>

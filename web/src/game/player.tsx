@@ -7,6 +7,7 @@ import { useQuery } from "../common/query.js";
 import { type Item, ItemList } from "./artwork.js";
 import { BANNED_MESSAGE, isRestrictionError, PAUSED_MESSAGE } from "./messages.js";
 import { ChestOffer, PackOffer } from "./offers.js";
+import { OwedPayouts } from "./owed-payouts.js";
 import { type Purchase, usePurchases } from "./purchases.js";
 import { checkKeyStatus, type GameContext } from "./session.js";
 import { ApprovalRequest } from "./sign-in.js";
@@ -100,6 +101,11 @@ export function PlayerView({ arcade, chain, session, isLive }: GameContext & { i
               <ChestOffer {...offerProps} revealHeight={chest?.reveal_height} />
             </div>
             {purchase && <ResultPanel key={purchase.receipt.id} arcade={arcade} {...purchase} />}
+            <OwedPayouts
+              key={`owed ${purchase?.receipt.failed_calls ? purchase.receipt.id : ""}`}
+              chain={chain}
+              session={session}
+            />
             <Inventory {...inventory} onNavigate={setInventoryEnd} />
           </>
         ) : (
@@ -158,6 +164,13 @@ function ResultPanel({ arcade, receipt, latencyMs }: Purchase & Pick<GameContext
   return (
     <section ref={panelRef} class="panel reveal" role="status">
       {items.length > 0 ? <ItemList items={items} /> : <h2>The chest is paid for</h2>}
+      {receipt.failed_calls && (
+        <p role="alert" class="warning">
+          {receipt.calls
+            ? "A payout of this draw failed, so it was recorded as owed to you."
+            : "A payout of this draw failed. Show this receipt to the arcade's staff."}
+        </p>
+      )}
       <p class="note">
         <a href={`explorer#/transactions/${receipt.id}`}>Final at height {receipt.height}</a>
         {latencyMs !== undefined && ` after ${formatInteger(latencyMs)} ms`}, charged{" "}

@@ -53,7 +53,7 @@ export function SignUpPanel({ chain, onSignIn }: SignUpProps) {
             This device has made a new key for {account}. Once the staff have run this command, you can
             continue here. It contains no secret.
           </p>
-          <pre>{`meterchain account recover ${account} --public-key ${recoveryKey}`}</pre>
+          <pre>{`meterchain account recover ${account} --public-key ${recoveryKey} --sender STAFF`}</pre>
         </>
       ) : (
         <button class="primary" disabled={isRunning} onClick={() => runTask(startSession)}>

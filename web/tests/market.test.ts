@@ -1,0 +1,114 @@
+/** The marketplace example's page, and a player's feed in the client. */
+
+import { join } from "node:path";
+
+import { Client } from "@meterchain/client";
+import { beforeAll, expect, onTestFinished, test } from "vitest";
+import { WebSocket } from "ws";
+
+import { BINARY, collectItems, Devnet, REPOSITORY, runProgram } from "../../sdk/typescript/tests/devnet.js";
+import {
+  clickButton,
+  expectText,
+  launchBrowser,
+  openPage,
+  PHONE_VIEWPORT,
+  saveScreenshot,
+} from "./browser.js";
+import { startProgram } from "./process.js";
+
+let devnet: Devnet;
+let client: Client;
+
+beforeAll(async () => {
+  devnet = await Devnet.start();
+  return () => devnet.stop();
+});
+
+beforeAll(async () => {
+  client = new Client(devnet.urls, { retryTimeoutMs: 60_000 });
+  for (const name of ["token", "market"])
+    await runProgram(join(REPOSITORY, "contracts", name), BINARY, [
+      "contract",
+      "deploy",
+      "--devnet",
+      join(devnet.directory, "devnet"),
+    ]);
+  const players = ["player0", "player1", "player2", "player3"];
+  await callAction("token", "token", "mint", { amounts: players.map((player) => [player, 100]) });
+  await Promise.all(
+    players.map((player) => callAction(player, "token", "approve", { spender: "market", amount: 100 })),
+  );
+});
+
+async function callAction(sender: string, contract: string, action: string, args: Record<string, unknown>) {
+  return (await client.loadContract(contract)).callAction(await client.getDevnetSigner(sender), action, args);
+}
+
+/** Returns the description of the item. */
+async function sellItem(seller: string, buyer: string, price: number): Promise<string> {
+  const [id, item] = (await callAction(seller, "market", "open_chest", {})).value as [bigint, object];
+  await callAction(seller, "market", "offer_item", { id, price });
+  await callAction(buyer, "market", "buy_item", { id, price });
+  return `${Object.keys(item).join()} ${id}`;
+}
+
+test("a player sees each payment and sale once, across a restart of the node and a reload", async () => {
+  const browser = await launchBrowser();
+  onTestFinished(() => browser.close());
+  const args = ["contract", "serve", join(REPOSITORY, "contracts/market/web"), "--devnet", "devnet"];
+  const url = await startProgram(devnet.directory, BINARY, args).waitForOutput(/(?<= at )http\S+/);
+  await callAction("player1", "token", "transfer", { to: "player0", amount: 1 });
+  const page = await openPage(browser, url, PHONE_VIEWPORT);
+  await page.getByLabel("Player").fill(" Player0");
+  await clickButton(page, "Follow");
+  await expectText(page.getByRole("status")).toBe("player0 has 101 tokens");
+
+  await callAction("player1", "token", "transfer", { to: "player2", amount: 2 });
+  const item = await sellItem("player0", "player1", 30);
+  await devnet.controlNodes("kill p0");
+  await devnet.controlNodes("up --detach");
+  await callAction("player1", "token", "transfer", { to: "player0", amount: 3 });
+  const expectedEntries = [
+    "Received 3 from player1",
+    `Sold ${item} to player1 for 30`,
+    "Received 30 from player1",
+    ...(item.startsWith("potion") ? ["Received 10 from market"] : []),
+    "Paid 10 to market",
+    "Received 1 from player1",
+  ];
+  await expect.poll(() => page.getByRole("listitem").allInnerTexts()).toEqual(expectedEntries);
+  await expectText(page.getByRole("status")).toBe(
+    `player0 has ${item.startsWith("potion") ? 134 : 124} tokens`,
+  );
+  await saveScreenshot(page, "market-feed");
+  await page.reload();
+  await expect.poll(() => page.getByRole("listitem").allInnerTexts()).toEqual(expectedEntries);
+});
+
+test("subscriptions on both transports and the history select the same events by topic", async () => {
+  const fromHeight = (await client.getStatus()).final_height + 1;
+  await callAction("player2", "token", "transfer", { to: "player1", amount: 4 });
+  await callAction("player2", "token", "transfer", { to: "player3", amount: 5 });
+  await sellItem("player3", "player2", 6);
+  const range = { fromHeight, toHeight: (await client.getStatus()).final_height + 1 };
+  for (const options of [{ WebSocket }, { WebSocket: null }]) {
+    const token = await new Client(devnet.urls, options).loadContract("token");
+    const events = await collectItems(token.subscribeEvents("transferred", { ...range, topic: "player3" }));
+    expect(events.map(({ data }) => data).filter(({ from }) => from !== "market")).toEqual([
+      { from: "player2", to: "player3", amount: 5n },
+      { from: "player3", to: "market", amount: 10n },
+      { from: "player2", to: "player3", amount: 6n },
+    ]);
+    const { transactions } = await client.getTopicHistory("player3", {
+      contract: "token",
+      event: "transferred",
+    });
+    expect(
+      transactions.reverse().flatMap((receipt) => token.getEvents(receipt, "transferred", "player3")),
+    ).toEqual(events.map(({ data }) => data));
+    expect(transactions.flatMap((receipt) => token.getEvents(receipt, "transferred", "player1"))).toEqual([]);
+  }
+  const { transactions } = await client.getAccountHistory("player2", { topic: "player3", event: "sold" });
+  expect(transactions).toMatchObject([{ action: "buy_item" }]);
+});
