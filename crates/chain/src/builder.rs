@@ -13,13 +13,13 @@ use meterchain_types::{
 };
 
 use crate::batch::{Attempt, Batch};
-use crate::execution::{Environment, TransactionOutput, run_transaction};
+use crate::execution::{Environment, TransactionOutput, check_sponsor_exposure, run_transaction};
 use crate::executor::Executor;
 use crate::open_block::OpenBlock;
 use crate::sender_spacing::compute_spaced_order;
 use crate::speculation::MIN_HEAVY_FUEL;
 use crate::transaction_state::{PendingWrites, TransactionState};
-use crate::{BlockError, Chain, ChainState};
+use crate::{BlockError, Chain, ChainState, InvalidBlock};
 
 /// A run that only starts disk reads takes at most this long.
 const MAX_DRY_RUN_US: u64 = 8_000;
@@ -93,6 +93,12 @@ impl Batch for RecordedBatch {
         is_cancelled: &dyn Fn() -> bool,
     ) -> Result<Attempt, BlockError> {
         let transaction = &self.transactions[index];
+        check_sponsor_exposure(environment.rules, transaction, &sender).map_err(|refusal| {
+            InvalidBlock::InvalidTransaction {
+                id: transaction.id(),
+                refusal: refusal.into(),
+            }
+        })?;
         let source = Recorder::new(&self.config, transaction.id(), transaction.max_cpu_us);
         let mut watchdog = Watchdog::new(is_cancelled);
         watchdog.set_kind(self.kind);
@@ -119,7 +125,7 @@ pub enum RunStatus {
     /// It is a rejection that does not fit in the rejections' share of the block. Later blocks skip
     /// it without a run, and report it with no cost, until one has room for it.
     RejectionShareExhausted,
-    /// It breaks R2 on this branch, so it did not run.
+    /// It breaks R2 on this branch, or would bill its sponsor for other debts, so it did not run.
     Invalid,
     /// It has no receipt and no effect. It can be offered to this block again.
     Abandoned(AbandonReason),

@@ -11,7 +11,7 @@ use meterchain_types::{
 
 use crate::abi_check::has_matching_abi;
 use crate::authorization::check_transaction;
-use crate::execution::PayerWindows;
+use crate::execution::{PayerWindows, check_sponsor_exposure};
 use crate::{RecentHistory, records};
 
 /// The chain as of one block. Cloning is cheap.
@@ -102,6 +102,9 @@ impl ChainState {
             let sponsor = transaction.get_payer();
             return Ok(Err(Refusal::NotSponsored { sponsor, contract }));
         };
+        if let Err(refusal) = check_sponsor_exposure(rules, transaction, &sender) {
+            return Ok(Err(refusal));
+        }
         (self.check_allowance(&windows, transaction.max_cpu_us))
             .map_err(|error| to_corruption(&transaction.get_payer(), error))
     }

@@ -51,6 +51,14 @@ pub enum Refusal {
     #[error("account {sponsor} does not sponsor calls of contract {contract}")]
     NotSponsored { sponsor: Name, contract: Name },
     #[error(
+        "account {account} has {unpaid_us} us of unpaid charges, which a sponsor would pay under this protocol version; send a call without a sponsor first"
+    )]
+    UnpaidCharges {
+        account: Name,
+        #[serde(with = "crate::decimal")]
+        unpaid_us: u64,
+    },
+    #[error(
         "the arguments of {contract}.{action} were encoded for an incompatible ABI; load the contract's current ABI and build the transaction again"
     )]
     AbiMismatch { contract: Name, action: Name },

@@ -46,9 +46,9 @@ impl<R: Data> Call<R> {
 
     /// Runs the action on `contract` and discards its return value.
     ///
-    /// Before a draw, it runs at once, and its failure fails the transaction. After a draw, it runs
-    /// when this action has returned, within the reserved fuel, and its failure drops only its own
-    /// effects. That needs protocol version 2.
+    /// Before a draw, it runs at once, and its failure fails the transaction. After a draw, it is a
+    /// transaction of its own that runs when this action has returned, within the reserved fuel. If
+    /// it fails there, the action stands and the call stays owed until a retry succeeds.
     pub fn send_to(&self, contract: &Name) {
         if !self.is_view {
             refuse_in_view("call an action");
@@ -70,6 +70,7 @@ impl<R: Data> Call<R> {
     /// Runs the action on `contract`. If it fails or draws, the whole transaction fails.
     ///
     /// After a draw there is no return value, so use [`send_to`](Self::send_to) there.
+    /// `meterchain contract build` and `deploy` refuse a contract in which this can follow a draw.
     pub fn invoke(&self, contract: &Name) -> R {
         self.send_to(contract);
         // SAFETY: `read_call_result` follows the `output, capacity` convention.

@@ -2,9 +2,12 @@
 
 use meterchain_metering::window::{WindowOverflow, compute_usage};
 use meterchain_state::StateReader;
-use meterchain_types::{Account, LocalFault, Name, Rules, Transaction, UsageWindow};
+use meterchain_types::{Account, LocalFault, Name, Refusal, Rules, Transaction, UsageWindow};
 
 use crate::records::{read_account, read_sponsored_unpaid_us, read_sponsored_usage};
+
+/// About one bill. Refusing less would lock out a player who has no allowance.
+const MAX_SPONSORED_UNPAID_US: u64 = 100;
 
 /// The usage windows that a transaction is charged to.
 pub(crate) struct PayerWindows {
@@ -81,4 +84,22 @@ pub(crate) fn find_sponsored_unpaid_us(
         .filter(|_| rules.has_sponsored_unpaid))
     .map(|sponsor| read_sponsored_unpaid_us(state, &sponsor, &transaction.sender))
     .transpose()
+}
+
+/// Protects a sponsor from the sender's other debts under rules that would bill it for them. This is
+/// the policy of admission and of leaders, and no rule of validity.
+pub(crate) fn check_sponsor_exposure(
+    rules: &Rules,
+    transaction: &Transaction,
+    sender: &Account,
+) -> Result<(), Refusal> {
+    let has_other_payer = transaction.get_payer() != transaction.sender;
+    if has_other_payer && !rules.has_sponsored_unpaid && sender.unpaid_us > MAX_SPONSORED_UNPAID_US
+    {
+        return Err(Refusal::UnpaidCharges {
+            account: transaction.sender,
+            unpaid_us: sender.unpaid_us,
+        });
+    }
+    Ok(())
 }

@@ -204,16 +204,24 @@ impl<S: InputSource> Meter<S> {
         self.read_source(|source| source.record_reservation(total_fuel))
     }
 
-    /// `max_cpu_us` is not checked, so the fuel is charged as a resource, which can stay unpaid.
     pub fn extend_reservation(&mut self, fuel: u64) {
         self.reserved_fuel = self.reserved_fuel.saturating_add(fuel);
-        if let Some(resources) = &mut self.resources {
-            resources.add_growth(self.band, fuel);
+    }
+
+    /// `max_cpu_us` was not checked for the extension, so the part of it that `execution` used is
+    /// charged as a resource, which can stay unpaid.
+    fn charge_extension(&mut self, execution: &Execution) {
+        let covered_fuel = self.reserved_fuel.saturating_sub(execution.extension_fuel);
+        let excess_fuel =
+            (execution.fuel.saturating_sub(covered_fuel)).min(execution.extension_fuel);
+        if let Some(resources) = self.resources.as_mut().filter(|_| excess_fuel > 0) {
+            resources.add_growth(self.band, excess_fuel);
         }
     }
 
     /// Runs the exit checkpoint, where `cpu_exceeded` takes precedence over the action's result.
     pub fn into_receipt(mut self, execution: Execution) -> Result<Receipt, S::Error> {
+        self.charge_extension(&execution);
         let mut receipt = Receipt {
             fuel: execution.fuel,
             events: execution.events,

@@ -28,7 +28,9 @@ use meterchain_types::{
 use meterchain_vm::{Call, Engine, Execution, Halt, Host, LogEntry};
 use parking_lot::Mutex;
 
-pub(crate) use self::allowance::{PayerWindows, compute_available_us, find_sponsored_unpaid_us};
+pub(crate) use self::allowance::{
+    PayerWindows, check_sponsor_exposure, compute_available_us, find_sponsored_unpaid_us,
+};
 use self::host::TransactionHost;
 use self::meter::Meter;
 use self::required_cost::{compute_required_cost, describe_draw};

@@ -134,7 +134,7 @@ fn cpu_exceeded_takes_precedence_at_exit() {
 
 #[test]
 fn bill_is_the_measured_time_clamped_to_the_band() {
-    let mut chain = TestChain::with_rules(meterchain_types::Rules::V2);
+    let mut chain = TestChain::default();
     let (band, fuel) = (get_band(&chain), chain.run_script(&[Loop(50_000)]).fuel);
     let (floor_us, ceiling_us) = (band.compute_floor_us(fuel), band.compute_ceiling_us(fuel));
     for (measured_us, expected_us) in [

@@ -2,23 +2,13 @@
 
 use meterchain_chain::SimulationWarning;
 use meterchain_chain::records::compute_code_bytes;
-use meterchain_state::StateReader;
 use meterchain_testkit::Step::{self, *};
 use meterchain_testkit::{TestChain, compile_probe, parse_name};
-use meterchain_types::{ErrorCode, FailedCall, Hash, Rules, SystemAction, state_key};
+use meterchain_types::{ErrorCode, FailedCall, Hash, Rules, SystemAction};
 
 use crate::support::*;
 
 const DRAW: [Step; 2] = [Reserve(2_000_000), Draw(1)];
-
-fn has_row(chain: &TestChain, contract: &str, key: u8) -> bool {
-    let key = state_key::row(&parse_name(contract), &[key]);
-    chain.head.state.get(&key).unwrap().is_some()
-}
-
-fn create_call(steps: &[Step]) -> Vec<Step> {
-    [&[CallNested(steps.len() as u8)], steps].concat()
-}
 
 #[test]
 fn calls_run_in_order_after_the_action() {

@@ -437,3 +437,95 @@ fn format_2_without_a_new_field_does_not_decode() {
         );
     }
 }
+
+#[test]
+fn formats_of_version_3_are_stable() {
+    let (debtor, sender) = (parse_name("duel"), parse_name("player0"));
+    let id = CallId::new(TransactionId([5; 32]), 1);
+    let call = DeferredCall {
+        contract: parse_name("token"),
+        action: parse_name("pay"),
+        args: vec![1, 2],
+    };
+    let calls =
+        [(None, 1), (Some(ErrorCode::ArithmeticOverflow), 0)].map(|(error_code, event_count)| {
+            CallReceipt {
+                call: call.clone(),
+                error_code,
+                fuel: 3,
+                event_count,
+            }
+        });
+    let event = Event {
+        contract: call.contract,
+        name: parse_name("paid"),
+        data: vec![4],
+    };
+    let receipts = [
+        Receipt {
+            events: vec![event],
+            resource_us: 6,
+            calls: calls.into(),
+            ..Receipt::default()
+        },
+        Receipt {
+            error_code: Some(ErrorCode::CallNotOwed),
+            ..Receipt::default()
+        },
+    ];
+    assert_encoding("v3_receipts", &receipts);
+    let record = OwedCall {
+        version: Version,
+        debtor,
+        sender,
+        height: 7,
+        call,
+        error_code: ErrorCode::ContractPaused,
+    };
+    assert_encoding("v3_owed_call", &record);
+    let keys = [
+        state_key::owed_call(&id),
+        state_key::sponsored_unpaid(&debtor, &sender),
+    ];
+    assert_encoding("v3_state_keys", &keys.map(Vec::from));
+    let role = Some(Role {
+        can_recover: true,
+        max_allowance_us: 8,
+        actions_per_day: 9,
+        ..Role::default()
+    });
+    let actions = [
+        SystemAction::RetryCall { id },
+        SystemAction::SetRole {
+            account: sender,
+            role,
+        },
+    ];
+    assert_encoding(
+        "v3_system_actions",
+        &actions.map(|action| (action.name(), action.encode_args())),
+    );
+
+    let compute_input = |rules, view, slot| {
+        let context = BlockContext {
+            epoch: 1,
+            view,
+            parent_view: 10,
+            slot,
+        };
+        compute_seed_input(rules, &Hash([1; 32]), &context, &Hash([2; 32]))
+    };
+    assert_golden("v3_resumed_seed_input", compute_input(Rules::V3, 43, 11));
+    assert_ne!(
+        compute_input(Rules::V3, 43, 11),
+        compute_input(Rules::V3, 43, 12)
+    );
+    assert_eq!(
+        compute_input(Rules::V3, 42, 11),
+        compute_input(Rules::V2, 42, 12)
+    );
+    assert_eq!(
+        compute_input(Rules::V2, 43, 11),
+        compute_input(Rules::V2, 43, 12)
+    );
+}

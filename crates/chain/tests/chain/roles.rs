@@ -5,7 +5,7 @@ use meterchain_testkit::Step::*;
 use meterchain_testkit::{TestChain, derive_full_key, parse_name};
 use meterchain_types::ErrorCode::{self, *};
 use meterchain_types::SystemAction::{self, *};
-use meterchain_types::{Role, WINDOW_SLOTS, state_key};
+use meterchain_types::{Role, Rules, Sponsorship, WINDOW_SLOTS, state_key};
 
 use crate::support::*;
 
@@ -232,4 +232,105 @@ fn paused_contract_runs_no_call_keeps_its_rows_and_can_be_upgraded() {
         None
     );
     assert_eq!(chain.run_script(&[CallNested(0)]).error_code, None);
+}
+
+const RECOVERY: Role = Role {
+    can_create_accounts: false,
+    can_recover: true,
+    actions_per_day: 2,
+    ..SIGN_UP
+};
+
+fn replace_keys(account: &str) -> SystemAction {
+    SetKeys {
+        account: parse_name(account),
+        keys: vec![derive_full_key("new")],
+        threshold: 1,
+    }
+}
+
+#[test]
+fn recovery_is_a_right_of_its_own_with_a_rate_limit() {
+    let mut chain = TestChain::default();
+    assert_eq!(
+        run_action(&mut chain, "operator", &create_account("guest", 9_000)),
+        None
+    );
+    let recover = |chain: &mut TestChain| run_action(chain, "player0", &replace_keys("guest"));
+    set_role(&mut chain, "player0", Some(SIGN_UP));
+    assert_eq!(recover(&mut chain), Some(Unauthorized));
+    set_role(&mut chain, "player0", Some(RECOVERY));
+    assert_eq!(
+        run_action(&mut chain, "player0", &create_account("other", 1)),
+        Some(Unauthorized)
+    );
+    assert_eq!(
+        [(); 3].map(|()| recover(&mut chain)),
+        [None, None, Some(RoleLimitExceeded)]
+    );
+    assert_eq!(chain.get_account("guest").keys, [derive_full_key("new")]);
+    set_role(&mut chain, "player0", None);
+    assert_eq!(recover(&mut chain), Some(Unauthorized));
+}
+
+#[test]
+fn recovery_reaches_only_plain_players() {
+    let mut chain = TestChain::default();
+    let unlimited = Role {
+        max_allowance_us: u64::MAX,
+        ..RECOVERY
+    };
+    set_role(&mut chain, "player0", Some(unlimited));
+    set_role(&mut chain, "player1", Some(RECOVERY));
+    let sponsorship = Some(Sponsorship {
+        contract: parse_name("arcade"),
+        player_allowance_us: 1,
+    });
+    assert_eq!(
+        run_action(&mut chain, "player2", &SetSponsorship { sponsorship }),
+        None
+    );
+    for (account, can_deploy) in [("player3", true), ("arcade", false)] {
+        let account = parse_name(account);
+        assert_eq!(
+            run_action(
+                &mut chain,
+                "operator",
+                &SetDeployPermission {
+                    account,
+                    can_deploy
+                }
+            ),
+            None
+        );
+    }
+    for account in ["operator", "player1", "player2", "player3", "arcade"] {
+        assert_eq!(
+            run_action(&mut chain, "player0", &replace_keys(account)),
+            Some(Unauthorized),
+            "{account}"
+        );
+    }
+    // This player's allowance is above the limit of only one of the roles.
+    assert_eq!(
+        run_action(&mut chain, "player1", &replace_keys("player4")),
+        Some(Unauthorized)
+    );
+    assert_eq!(
+        run_action(&mut chain, "player0", &replace_keys("player4")),
+        None
+    );
+}
+
+#[test]
+fn version_2_has_no_recovery_right() {
+    let action = SetRole {
+        account: parse_name("player0"),
+        role: Some(RECOVERY),
+    };
+    let mut chain = TestChain::with_rules(Rules::V2);
+    assert_eq!(
+        run_action(&mut chain, "operator", &action),
+        Some(InvalidArguments)
+    );
 }

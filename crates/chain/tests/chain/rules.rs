@@ -311,7 +311,7 @@ fn r7_bill_lies_in_the_band_and_within_max_cpu() {
 #[test]
 fn r7_reading_lies_in_the_band_of_its_own_fuel() {
     let script = [Loop(20_000), ReadCpu, Loop(20_000)];
-    let chain = TestChain::with_rules(meterchain_types::Rules::V2);
+    let chain = TestChain::default();
     let [fast_block, slow_block] = [&chain, &create_slow_producer(&chain)]
         .map(|chain| build_script_block(chain, &script, 5_000));
     let (&[Input::Cpu(floor_us)], &[Input::Cpu(ceiling_us)]) = (
@@ -351,7 +351,7 @@ fn check_cpu_exceeded(
 
 #[test]
 fn r7_cpu_exceeded_lies_between_the_slowest_and_the_fastest_stop() {
-    let chain = TestChain::with_rules(meterchain_types::Rules::V2);
+    let chain = TestChain::default();
     let blocks = [&create_slow_producer(&chain), &chain]
         .map(|chain| build_script_block(chain, &[Loop(u64::MAX)], 1_000));
     let [first_index, last_index] =

@@ -1,11 +1,12 @@
 //! A sponsor pays for its players, within its own window and one for each player.
 
 use meterchain_chain::Chain;
+use meterchain_chain::records::read_sponsored_unpaid_us;
 use meterchain_platform::WorkerPool;
 use meterchain_testkit::Step::{self, *};
 use meterchain_testkit::{TestChain, parse_name};
 use meterchain_types::{
-    ErrorCode, Receipt, Refusal, SignedTransaction, Sponsorship, SystemAction, Transaction,
+    ErrorCode, Receipt, Refusal, Rules, SignedTransaction, Sponsorship, SystemAction, Transaction,
 };
 
 use crate::support::*;
@@ -208,4 +209,75 @@ fn parallel_execution_equals_serial_execution_while_the_sponsor_runs_out() {
         (1..1_000).contains(&rejection_count),
         "{rejection_count} rejections"
     );
+}
+
+/// Returns a call whose output after the draw costs more than the 500 us that it allows.
+fn create_underpaid_call(chain: &TestChain) -> Transaction {
+    let script = [&[Reserve(1_000_000)][..], &[Draw(256); 50]].concat();
+    Transaction {
+        max_cpu_us: 500,
+        ..chain.create_script("player0", &script)
+    }
+}
+
+#[test]
+fn sponsor_pays_nothing_that_the_player_left_unpaid_elsewhere() {
+    let mut chain = TestChain::default();
+    set_sponsorship(&mut chain, Some(100_000));
+    let roll = |chain: &mut TestChain| {
+        let script = [Reserve(10_000), Draw(1)];
+        chain.run_transaction(add_sponsor(chain.create_script("player0", &script), 2_000))
+    };
+    let usual_us = roll(&mut chain).cpu_us;
+    chain.run_transaction(create_underpaid_call(&chain));
+    let unpaid_us = chain.get_account("player0").unpaid_us;
+    assert!(unpaid_us > 2_000);
+    let receipt = roll(&mut chain);
+    assert_eq!((receipt.error_code, receipt.cpu_us), (None, usual_us));
+    assert_eq!(chain.get_account("player0").unpaid_us, unpaid_us);
+}
+
+#[test]
+fn sponsor_pays_what_its_own_bills_left_unpaid() {
+    let mut chain = create_sponsored_chain(100_000, 100_000);
+    let get_unpaid_us = |chain: &TestChain| {
+        let (sponsor, player) = (parse_name("callee"), parse_name("player0"));
+        read_sponsored_unpaid_us(&chain.head.state, &sponsor, &player).unwrap()
+    };
+    let receipt = chain.run_transaction(add_sponsor(create_underpaid_call(&chain), 500));
+    let unpaid_us = u64::from(receipt.resource_us) - 500;
+    assert_eq!(
+        (
+            get_unpaid_us(&chain),
+            chain.get_account("player0").unpaid_us
+        ),
+        (unpaid_us, 0)
+    );
+    let transaction = add_sponsor(chain.create_script("player0", &[]), 0);
+    let max_cpu_us = suggest_limit(&chain, &transaction);
+    let receipt = chain.run_transaction(Transaction {
+        max_cpu_us,
+        ..transaction
+    });
+    assert_eq!(receipt.cpu_us, unpaid_us + u64::from(receipt.resource_us));
+    assert_eq!(get_unpaid_us(&chain), 0);
+}
+
+#[test]
+fn nodes_of_version_2_keep_a_debt_from_the_sponsor() {
+    let mut chain = TestChain::with_rules(Rules::V2);
+    set_sponsorship(&mut chain, Some(100_000));
+    let sponsored = sign_sponsored(&chain, "player0", &[], 50_000);
+    let underpaid = chain.sign_transaction(create_underpaid_call(&chain));
+    assert_eq!(
+        chain
+            .append_block(&[underpaid, sponsored.clone()])
+            .entries
+            .len(),
+        1
+    );
+    let refusal = chain.head.check_admission(&sponsored).unwrap().unwrap_err();
+    assert_eq!(refusal.code(), "unpaid_charges");
+    chain.append_block(&[sign_script(&chain, &[], 50_000)]);
+    assert_eq!(chain.append_block(&[sponsored]).entries.len(), 1);
 }

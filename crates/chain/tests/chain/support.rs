@@ -3,12 +3,13 @@
 use meterchain_chain::BlockError;
 use meterchain_metering::FuelBand;
 use meterchain_metering::window::{Usage, compute_usage};
+use meterchain_state::StateReader;
 use meterchain_testkit::{
     Step, TestChain, create_steady_clocks, derive_full_key, parse_name, rebuild_block, sign_block,
 };
 use meterchain_types::{
     AccountKey, Block, BlockEntry, BlockHeader, Hash, KeyScope, Receipt, SignedTransaction,
-    Transaction, decode,
+    Transaction, decode, state_key,
 };
 use proptest::test_runner::{Config, RngSeed};
 
@@ -150,4 +151,14 @@ pub fn deploy_module(chain: &mut TestChain, name: &str, text: &str) {
     let receipt = chain.run_system_action(name, &meterchain_types::SystemAction::Deploy { code });
     assert_eq!(receipt.error_code, None);
     chain.next_slot += chain.head.epoch.parameters.deployment_delay_slots;
+}
+
+pub fn has_row(chain: &TestChain, contract: &str, key: u8) -> bool {
+    let key = state_key::row(&parse_name(contract), &[key]);
+    chain.head.state.get(&key).unwrap().is_some()
+}
+
+/// Returns the steps that run `steps` in the contract `callee`.
+pub fn create_call(steps: &[Step]) -> Vec<Step> {
+    [&[Step::CallNested(steps.len() as u8)], steps].concat()
 }

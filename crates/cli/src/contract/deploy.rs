@@ -10,6 +10,7 @@ use meterchain_types::{AccountKey, Hash, Name, Rules, SLOT_DURATION_US, SystemAc
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::draw_paths::check_draw_paths;
 use super::module::read_module;
 use super::project::Project;
 use crate::options::Network;
@@ -68,6 +69,7 @@ impl DeployOptions {
                     rules.version
                 )
             })?;
+            check_draw_paths(rules, &code)?;
         }
         if is_sent && chain.is_devnet {
             set_up_devnet_account(&network, account).await?;

@@ -2,6 +2,7 @@
 
 mod call;
 mod deploy;
+mod draw_paths;
 mod harness;
 mod module;
 mod project;

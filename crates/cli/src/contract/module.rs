@@ -8,10 +8,11 @@ use meterchain_sdk::{ContractError, SdkError};
 use meterchain_types::Rules;
 use wasmparser::{Operator, Parser, Payload};
 
+use super::draw_paths::check_draw_paths;
 use super::toolchain::STACK_BYTES;
 
-/// Reads a module, and checks that some protocol version accepts it, that it has a valid ABI and
-/// that it does not wrap.
+/// Reads a module, and checks that some protocol version accepts it, that it has a valid ABI,
+/// that it does not wrap and that no call in it cancels a draw.
 pub fn read_module(path: &Path) -> Result<Vec<u8>> {
     let code = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let describe_failure = || format!("{} is not a valid contract", path.display());
@@ -22,6 +23,7 @@ pub fn read_module(path: &Path) -> Result<Vec<u8>> {
     }
     (Abi::from_wasm(&code).and_then(|abi| abi.check_topics())).with_context(describe_failure)?;
     check_overflow_protection(&code).with_context(describe_failure)?;
+    check_draw_paths(Rules::LATEST, &code).with_context(describe_failure)?;
     Ok(code)
 }
 
@@ -30,14 +32,17 @@ pub fn read_module(path: &Path) -> Result<Vec<u8>> {
 /// The SDK refuses such a build itself, but a project can have a copy of the first release's SDK.
 /// Overflow checks leave no certain trace in a module. The stack size, which the same flags set, does.
 pub fn check_overflow_protection(code: &[u8]) -> Result<()> {
-    let sdk_error_code = SdkError::InvalidArguments.get_code();
-    let uses_rust_sdk =
-        Abi::from_wasm(code).is_ok_and(|abi| abi.get_error_name(sdk_error_code).is_some());
     ensure!(
-        !uses_rust_sdk || find_stack_pointer(code).is_none_or(|address| address == STACK_BYTES),
+        !uses_rust_sdk(code)
+            || find_stack_pointer(code).is_none_or(|address| address == STACK_BYTES),
         "the Rust module was built without the contract flags, so its arithmetic can wrap; build it with `meterchain contract build`"
     );
     Ok(())
+}
+
+pub fn uses_rust_sdk(code: &[u8]) -> bool {
+    let sdk_error_code = SdkError::InvalidArguments.get_code();
+    Abi::from_wasm(code).is_ok_and(|abi| abi.get_error_name(sdk_error_code).is_some())
 }
 
 /// The linker makes the stack pointer the first global, and puts the stack at address 0.

@@ -7,8 +7,10 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use meterchain_sdk::testing::protocol::{BINARY_VARIABLE, CONTRACT_VARIABLE, MODULE_VARIABLE};
 use meterchain_types::Name;
+use meterchain_types::Rules;
 use serde::Deserialize;
 
+use super::draw_paths::check_draw_paths;
 use super::module::read_module;
 use super::toolchain::{WASM_TARGET, create_wasm_cargo_command, list_contract_flags};
 use crate::output::Output;
@@ -115,8 +117,12 @@ impl Project {
             })
             .context("cargo reported no .wasm file")?;
         let path = self.directory.join(format!("{}.wasm", self.name));
-        fs::write(&path, read_module(&artifact)?)
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        let code = read_module(&artifact)?;
+        check_draw_paths(
+            Rules::find(protocol_version).unwrap_or(Rules::LATEST),
+            &code,
+        )?;
+        fs::write(&path, code).with_context(|| format!("cannot write {}", path.display()))?;
         Ok(path)
     }
 

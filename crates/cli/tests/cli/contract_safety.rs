@@ -108,28 +108,36 @@ fn no_build_wraps_and_dependencies_can_use_std() {
 }
 
 #[test]
-fn invoke_after_a_draw_does_not_compile() {
+fn call_that_would_cancel_a_draw_does_not_build() {
     let workspace = Workspace::new();
     workspace.run_json("contract new game");
-    let build_action = |body: &str| {
-        let body = body
-            .replace("DRAW", "reserve_fuel(1_000_000).next_below(2)")
-            .replace(
-                "INVOKE",
-                r#"Call::<u32>::new("take").invoke(&get_sender())"#,
-            );
-        let source = format!("#[action] pub fn play(mode: u8) -> u32 {{ {body} }}");
+    let build_action = |body: &str, options: &str| {
+        let source = format!(
+            r#"#[inline(never)] fn take() -> u32 {{ INVOKE }}
+               #[inline(never)] fn roll() -> u32 {{ DRAW }}
+               #[action] pub fn play(mode: u8) -> u32 {{ {body} }}"#
+        );
+        let source = (source.replace("DRAW", "reserve_fuel(1_000_000).next_below(2)"))
+            .replace("INVOKE", "CALL.invoke(&get_sender())")
+            .replace("CALL", r#"Call::<u32>::new("take")"#);
         write_source(&workspace, "game", &source);
-        run_offline(&workspace, "game", "contract build")
+        run_offline(&workspace, "game", &format!("contract build {options}"))
     };
     for body in [
         "if DRAW == 0 { INVOKE } else { 0 }",
         "match u32::min(DRAW, 1) { 0 => 0, _ => INVOKE }",
+        "let has_lost = { roll() == 0 }; if has_lost { take() } else { 0 }",
+        "(0..mode).map(|_| take() + roll()).sum()",
+        "let steps: [fn() -> u32; 2] = core::hint::black_box([take, roll]); steps[roll() as usize]()",
     ] {
-        build_action(body).expect_failure("`invoke` after `reserve_fuel`");
+        build_action(body, "").expect_failure("action play can reach `invoke` after a draw");
     }
-    build_action("if mode == 0 { return DRAW; } match mode { 1 => INVOKE + DRAW, _ => INVOKE }")
-        .expect_success();
+    let body = "if mode == 0 { return DRAW; } match mode { 1 => INVOKE + DRAW, _ => take() }";
+    build_action(body, "--protocol-version 1").expect_success();
+
+    let body = "if roll() == 0 { CALL.send_to(&get_sender()) } 0";
+    build_action(body, "").expect_success();
+    build_action(body, "--protocol-version 1").expect_failure("can call a contract after a draw");
 }
 
 #[test]

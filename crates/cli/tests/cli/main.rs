@@ -22,6 +22,7 @@ mod investigation;
 mod lost_disks;
 mod monitoring;
 mod operator_errors;
+mod owed_calls;
 mod protocol_upgrade;
 #[cfg(target_os = "linux")]
 mod proxies;

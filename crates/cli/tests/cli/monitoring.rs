@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::support::{RUNTIME, TestDevnet, create_request, is_ready, wait_until};
 
-fn read_metrics(devnet: &TestDevnet, node_name: &str) -> String {
+pub fn read_metrics(devnet: &TestDevnet, node_name: &str) -> String {
     let node = NodeClient::new(&devnet.get_url(node_name)).unwrap();
     String::from_utf8(
         RUNTIME

@@ -3,23 +3,16 @@
 //! Each one passes its item to a declarative macro in the SDK's `expand` module, so that the
 //! compiler does the parsing and this crate needs no dependency.
 
-use proc_macro::{Delimiter, Group, Span, TokenStream, TokenTree};
+use proc_macro::{Delimiter, Group, TokenStream, TokenTree};
 
 /// Exports a function as an action and adds it to the ABI.
 ///
 /// The parameters implement `Data`. The function returns nothing, a `Data` value, or a `Result`
 /// whose error is a `ContractError`. The attribute also defines `name::call(arguments)`, which
 /// builds a typed `Call` for tests and for other contracts.
-///
-/// The function does not compile if its body has `invoke` after `reserve_fuel`.
 #[proc_macro_attribute]
 pub fn action(_attribute: TokenStream, item: TokenStream) -> TokenStream {
-    let error = find_invoke_after_draw(item.clone(), &mut false).map(create_invoke_error);
-    TokenStream::from_iter([
-        item.clone(),
-        forward_item("__expand_action", item),
-        error.unwrap_or_default(),
-    ])
+    TokenStream::from_iter([item.clone(), forward_item("__expand_action", item)])
 }
 
 /// Like [`macro@action`], for a function that only reads. Clients call it without a sender.
@@ -77,44 +70,6 @@ pub fn __export(attribute: TokenStream, item: TokenStream) -> TokenStream {
     arguments.extend(attribute);
     let condition = append_group("cfg_attr", Delimiter::Parenthesis, arguments);
     TokenStream::from_iter([append_group("#", Delimiter::Bracket, condition), item])
-}
-
-/// Finds a `.invoke` that follows `reserve_fuel` in the same block or match arm, or in an enclosing one.
-fn find_invoke_after_draw(tokens: TokenStream, has_drawn: &mut bool) -> Option<Span> {
-    let has_drawn_at_start = *has_drawn;
-    let mut previous = String::new();
-    for token in tokens {
-        if let TokenTree::Group(group) = &token {
-            let mut has_drawn_in_group = *has_drawn;
-            if let Some(span) = find_invoke_after_draw(group.stream(), &mut has_drawn_in_group) {
-                return Some(span);
-            }
-            // A block may be a branch that excludes the code after it.
-            *has_drawn |= has_drawn_in_group && group.delimiter() != Delimiter::Brace;
-            previous.clear();
-            continue;
-        }
-        let text = token.to_string();
-        match (previous.as_str(), text.as_str()) {
-            (_, "reserve_fuel") => *has_drawn = true,
-            ("=", ">") => *has_drawn = has_drawn_at_start,
-            (".", "invoke") if *has_drawn => return Some(token.span()),
-            _ => {}
-        }
-        previous = text;
-    }
-    None
-}
-
-fn create_invoke_error(span: Span) -> TokenStream {
-    let error = r#"::core::compile_error!(
-        "`invoke` after `reserve_fuel` has no return value and would abort, which lets a player cancel a loss; use `send_to`, or call before `reserve_fuel`"
-    );"#;
-    let set_span = |mut token: TokenTree| {
-        token.set_span(span);
-        token
-    };
-    parse_tokens(error).into_iter().map(set_span).collect()
 }
 
 fn forward_item(macro_name: &str, item: TokenStream) -> TokenStream {

@@ -1,0 +1,260 @@
+//! Nothing that a player's contract or input uses up before a draw is missing after it.
+
+use meterchain_chain::records::compute_code_bytes;
+use meterchain_testkit::Step::{self, *};
+use meterchain_testkit::{TestChain, compile_probe, parse_name};
+use meterchain_types::*;
+
+use crate::support::*;
+
+const DRAW: [Step; 2] = [Reserve(500_000), Draw(1)];
+
+fn has_drawn(receipt: &Receipt) -> bool {
+    (receipt.inputs.iter()).any(|input| matches!(input, Input::Random(_)))
+}
+
+fn run_checked(chain: &TestChain, transaction: Transaction) -> Receipt {
+    let (block, _) = chain.build_block(&[chain.sign_transaction(transaction)]);
+    assert_eq!(get_verdict(chain, &block), Ok(()));
+    block.entries[0].receipt.clone()
+}
+
+fn run_limited(chain: &TestChain, script: &[Step], max_cpu_us: u64) -> Receipt {
+    run_checked(
+        chain,
+        Transaction {
+            max_cpu_us,
+            ..chain.create_script("player0", script)
+        },
+    )
+}
+
+/// Returns a chain whose producers bill at the ceiling, which the tightest limit needs to bind.
+fn create_chain_at_ceiling(rules: &Rules) -> TestChain {
+    TestChain::with_genesis(|genesis| {
+        genesis.protocol_version = rules.version;
+        genesis.parameters.max_fuel_per_us = genesis.parameters.min_fuel_per_us;
+    })
+}
+
+/// Returns the receipt of `run` with the lowest `max_cpu_us` at which it draws.
+fn run_with_tightest_limit(run: impl Fn(u64) -> Receipt) -> Receipt {
+    let limits_us = Vec::from_iter(200..20_000);
+    run(limits_us[limits_us.partition_point(|limit_us| !has_drawn(&run(*limit_us)))])
+}
+
+#[test]
+fn callee_uses_up_neither_events_nor_inputs() {
+    let cases = [
+        (
+            create_call(&[EmitEvent; 128]).repeat(4),
+            EmitEvent,
+            ErrorCode::EventLimitExceeded,
+        ),
+        (
+            create_call(&[ReadTime; 255]),
+            ReadTime,
+            ErrorCode::InputLimitExceeded,
+        ),
+    ];
+    for (callback, loss, error_code) in cases {
+        let script = [&callback[..], &DRAW, &[loss]].concat();
+        for (rules, expected) in [(Rules::V2, Some(error_code)), (Rules::V3, None)] {
+            let receipt = run_limited(&TestChain::with_rules(rules), &script, 100_000);
+            assert_eq!(receipt.error_code, expected);
+        }
+    }
+}
+
+#[test]
+fn limits_start_anew_only_at_the_first_draw() {
+    for (step, expected) in [
+        (EmitEvent, ErrorCode::EventLimitExceeded),
+        (ReadTime, ErrorCode::InputLimitExceeded),
+    ] {
+        let half = [&[step; 200][..], &[Draw(1)]].concat();
+        let script = [&DRAW[..], &half.repeat(3)].concat();
+        assert_eq!(
+            run_limited(&TestChain::default(), &script, 100_000).error_code,
+            Some(expected)
+        );
+    }
+}
+
+#[test]
+fn tightest_limit_covers_the_loss_whatever_precedes_the_draw() {
+    let many_keys = Vec::from_iter((0..60).flat_map(|key| [GetRow(key), GetNextKey(key)]));
+    let scripts = [
+        // The callee runs between the reservation and the draw.
+        [
+            &[DRAW[0]][..],
+            &create_call(&[Loop(40_000)]),
+            &[DRAW[1], Loop(30_000)],
+        ]
+        .concat(),
+        // Only the losing path reserves again, and needs none of it.
+        [&DRAW[..], &[Reserve(5_000_000), Loop(30_000)]].concat(),
+    ];
+    for script in scripts {
+        for (rules, expected) in [(Rules::V2, false), (Rules::V3, true)] {
+            let chain = create_chain_at_ceiling(rules);
+            let receipt =
+                run_with_tightest_limit(|limit_us| run_limited(&chain, &script, limit_us));
+            assert_eq!(receipt.error_code.is_none(), expected, "{script:?}");
+        }
+    }
+    let chain = create_chain_at_ceiling(Rules::V3);
+    let script = [
+        &create_call(&many_keys)[..],
+        &DRAW,
+        &create_call(&[SetRow(1)]),
+        &[SetRow(1)],
+    ]
+    .concat();
+    let receipt = run_with_tightest_limit(|limit_us| run_limited(&chain, &script, limit_us));
+    assert_eq!(
+        (receipt.error_code, receipt.iter_failed_calls().count()),
+        (None, 0)
+    );
+}
+
+/// Grows its memory by as many pages as the arguments have bytes, draws, and grows by one more.
+const GROWING_GAME: &str = r#"(module
+    (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
+    (import "meterchain" "reserve_fuel" (func $reserve_fuel (param i64)))
+    (import "meterchain" "draw_random" (func $draw_random (param i32 i32)))
+    (memory 1)
+    (func (export "play")
+        (drop (memory.grow (call $read_args (i32.const 0) (i32.const 0))))
+        (call $reserve_fuel (i64.const 50000))
+        (call $draw_random (i32.const 0) (i32.const 1))
+        (if (i32.eq (memory.grow (i32.const 1)) (i32.const -1)) (then unreachable))))"#;
+
+#[test]
+fn input_that_fills_the_memory_cancels_no_draw() {
+    let mut chain = create_chain_at_ceiling(Rules::V3);
+    deploy_module(&mut chain, "probe", GROWING_GAME);
+    let play = |page_count: usize, max_cpu_us| {
+        let transaction = chain.create_transaction("player0", "probe", "play", vec![0; page_count]);
+        run_checked(
+            &chain,
+            Transaction {
+                max_cpu_us,
+                ..transaction
+            },
+        )
+    };
+    let receipt = run_with_tightest_limit(|limit_us| play(1, limit_us));
+    assert_eq!(receipt.error_code, None);
+    assert!(receipt.resource_us >= 250, "the page is paid for");
+    for (page_count, expected) in [
+        (15, None),
+        (16, Some(ErrorCode::ReservationExceeded)),
+        (31, Some(ErrorCode::ReservationExceeded)),
+    ] {
+        let receipt = play(page_count, 100_000);
+        assert_eq!(
+            (receipt.error_code, has_drawn(&receipt)),
+            (expected, expected.is_none())
+        );
+    }
+}
+
+fn create_chain_with_full_quotas() -> TestChain {
+    TestChain::with_genesis(|genesis| {
+        for account in genesis.accounts.iter_mut().rev().take(2) {
+            account.storage_quota_bytes = compute_code_bytes(&compile_probe()).into();
+        }
+    })
+}
+
+#[test]
+fn full_quota_stops_wins_and_losses_alike() {
+    let mut chain = create_chain_with_full_quotas();
+    let loss = [&DRAW[..], &[SetRow(1)], &create_call(&[Trap])].concat();
+    let receipt = chain.run_script(&loss);
+    assert_eq!(
+        (receipt.error_code, receipt.iter_failed_calls().count()),
+        (None, 1)
+    );
+    assert!(has_row(&chain, "probe", 1));
+    for script in [&DRAW[..], &loss, &[DRAW[0], DRAW[1], RemoveRow(1)]] {
+        assert_eq!(
+            chain.run_script(script).error_code,
+            Some(ErrorCode::QuotaExceeded)
+        );
+    }
+    assert_eq!(chain.run_script(&[RemoveRow(1)]).error_code, None);
+
+    let (account, storage_quota_bytes) = (parse_name("probe"), 1 << 20);
+    chain.run_system_action(
+        "operator",
+        &SystemAction::SetQuota {
+            account,
+            storage_quota_bytes,
+        },
+    );
+    assert_eq!(chain.run_script(&loss).error_code, None);
+}
+
+#[test]
+fn callee_cannot_free_its_quota_only_after_a_win() {
+    let mut chain = create_chain_with_full_quotas();
+    let (fill, free) = (create_call(&[SetRow(1)]), create_call(&[RemoveRow(1)]));
+    for after_draw in [&free[..], &[]] {
+        let receipt = chain.run_script(&[&fill[..], &DRAW, after_draw].concat());
+        assert_eq!(receipt.error_code, Some(ErrorCode::QuotaExceeded));
+    }
+}
+
+#[test]
+fn invalid_name_from_the_player_fails_only_its_call() {
+    let mut chain = TestChain::default();
+    let game = r#"(module
+        (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
+        (import "meterchain" "reserve_fuel" (func $reserve_fuel (param i64)))
+        (import "meterchain" "draw_random" (func $draw_random (param i32 i32)))
+        (import "meterchain" "call_contract" (func $call (param i32 i32 i32 i32 i32 i32) (result i32)))
+        (memory 1)
+        (data (i32.const 100) "run")
+        (func (export "play")
+            (call $reserve_fuel (i64.const 100000))
+            (call $draw_random (i32.const 0) (i32.const 1))
+            (drop (call $call (i32.const 0) (call $read_args (i32.const 0) (i32.const 64))
+                (i32.const 100) (i32.const 3) (i32.const 0) (i32.const 0)))))"#;
+    deploy_module(&mut chain, "probe", game);
+    let receipt = run_checked(
+        &chain,
+        chain.create_transaction("player0", "probe", "play", b"No Name".into()),
+    );
+    assert_eq!(
+        (receipt.error_code, receipt.calls[0].error_code),
+        (None, Some(ErrorCode::UnknownContract))
+    );
+}
+
+#[test]
+fn producer_may_end_any_run_but_bills_only_the_ceiling_of_its_fuel() {
+    let chain = TestChain::default();
+    let script = [Reserve(4_000_000), Draw(1), Loop(300_000)];
+    let block = build_script_block(&create_slow_producer(&chain), &script, 100_000);
+    let receipt = &block.entries[0].receipt;
+    assert!(matches!(
+        receipt.error_code,
+        Some(ErrorCode::TimeExceeded { .. })
+    ));
+    assert_eq!(
+        receipt.cpu_us,
+        get_band(&chain).compute_ceiling_us(receipt.fuel)
+    );
+    assert_eq!(get_verdict(&chain, &block), Ok(()));
+    let verdict = check_rebuilt(&chain, &block, |entry| {
+        entry.receipt.error_code = Some(ErrorCode::TimeExceeded {
+            checkpoint_index: 0,
+        });
+        entry.receipt.cpu_us = 51;
+    });
+    assert_eq!(verdict, Ok(()), "the first checkpoint is not protected");
+    let verdict = check_edited(&chain, &block, |_, entries| entries[0].receipt.cpu_us += 1);
+    assert_eq!(verdict, Err("R10"));
+}

@@ -1,0 +1,294 @@
+//! A call after a draw is a transaction of its own, which stays owed until it succeeds.
+
+use meterchain_chain::records::{
+    compute_code_bytes, list_owed_calls, read_owed_call, read_storage_usage,
+};
+use meterchain_testkit::Step::{self, *};
+use meterchain_testkit::{TestChain, compile_probe, parse_name};
+use meterchain_types::*;
+
+use crate::support::*;
+
+const DRAW: [Step; 2] = [Reserve(2_000_000), Draw(1)];
+
+fn set_paused(chain: &mut TestChain, contract: &str, is_paused: bool) {
+    let contract = parse_name(contract);
+    let action = SystemAction::SetPaused {
+        contract,
+        is_paused,
+    };
+    assert_eq!(
+        chain.run_system_action("operator", &action).error_code,
+        None
+    );
+}
+
+fn get_storage_usage(chain: &TestChain) -> u64 {
+    read_storage_usage(&chain.head.state, &parse_name("probe")).unwrap()
+}
+
+/// Draws, calls `steps` in `callee`, and returns the id of that call with the receipt.
+fn play_with_call(chain: &mut TestChain, steps: &[Step]) -> (CallId, Receipt) {
+    let script = [&DRAW[..], &create_call(steps), &[SetRow(1)]].concat();
+    let transaction = sign_script(chain, &script, 5_000);
+    let id = CallId::new(transaction.id(), 0);
+    let block = chain.append_block(&[transaction]);
+    (id, block.entries[0].receipt.clone())
+}
+
+fn sign_retry(chain: &TestChain, sender: &str, id: CallId) -> SignedTransaction {
+    chain.sign_transaction(Transaction {
+        max_cpu_us: 5_000,
+        ..chain.create_system_transaction(sender, &SystemAction::RetryCall { id })
+    })
+}
+
+fn retry_call(chain: &mut TestChain, id: CallId) -> Receipt {
+    let block = chain.append_block(&[sign_retry(chain, "player1", id)]);
+    block.entries[0].receipt.clone()
+}
+
+#[test]
+fn each_call_has_its_own_outcome_fuel_and_events() {
+    let mut chain = TestChain::default();
+    let calls = [
+        create_call(&[SetRow(1), EmitEvent, EmitEvent]),
+        create_call(&[RemoveRow(1), EmitEvent, Abort(7)]),
+        create_call(&[SetRow(2), Overflow]),
+        create_call(&[EmitEvent]),
+    ];
+    let receipt = chain.run_script(&[&DRAW[..], &calls.concat(), &[EmitEvent]].concat());
+    let results = (receipt.iter_calls()).map(|(_, call, events)| (call.outcome(), events.len()));
+    let expected = [
+        (Outcome::Executed, 2),
+        (Outcome::Failed, 0),
+        (Outcome::Rejected, 0),
+        (Outcome::Executed, 1),
+    ];
+    assert_eq!(Vec::from_iter(results), expected);
+    assert_eq!((receipt.error_code, receipt.events.len()), (None, 4));
+    assert!(
+        receipt
+            .calls
+            .iter()
+            .all(|call| (1..receipt.fuel).contains(&call.fuel))
+    );
+    assert_eq!(
+        [1, 2].map(|key| has_row(&chain, "callee", key)),
+        [true, false]
+    );
+    let owed_calls = list_owed_calls(&chain.head.state, None, 10).unwrap();
+    assert_eq!(
+        Vec::from_iter(owed_calls.iter().map(|(id, _)| id.index())),
+        [1, 2]
+    );
+}
+
+#[test]
+fn no_callee_cancels_the_draw_and_every_failure_stays_owed() {
+    let callee_quota = u64::from(compute_code_bytes(&compile_probe())) + 100;
+    let base = TestChain::with_genesis(|genesis| {
+        genesis.accounts.last_mut().unwrap().storage_quota_bytes = callee_quota;
+    });
+    let cases: [(&[Step], &str); 8] = [
+        (&[Abort(1)], "aborted"),
+        (&[Trap], "unreachable"),
+        (&[Overflow], "arithmetic_overflow"),
+        (&[Reserve(1 << 40), Loop(u64::MAX)], "reservation_exceeded"),
+        (&[Draw(1)], "nested_draw"),
+        (&[SetRow(3), GetNextKey(0)], "quota_exceeded"),
+        (&[ReadSeed(u64::MAX)], "seed_unavailable"),
+        (&[CallNested(0)], "reentrant_call"),
+    ];
+    for (steps, expected) in cases {
+        let mut chain = base.clone();
+        let (id, receipt) = play_with_call(&mut chain, &[&[SetRow(2), EmitEvent], steps].concat());
+        assert_eq!(
+            (receipt.error_code, receipt.events.len()),
+            (None, 0),
+            "{expected}"
+        );
+        assert!(has_row(&chain, "probe", 1) && !has_row(&chain, "callee", 2));
+        let record = read_owed_call(&chain.head.state, &id).unwrap().unwrap();
+        assert_eq!(record.error_code.as_str(), expected);
+
+        let receipt = retry_call(&mut chain, id);
+        assert!(receipt.error_code.is_some() && !has_row(&chain, "callee", 2));
+        assert_eq!(
+            read_owed_call(&chain.head.state, &id).unwrap(),
+            Some(record)
+        );
+    }
+}
+
+#[test]
+fn retry_that_overflows_is_rejected_and_writes_nothing() {
+    let mut chain = TestChain::default();
+    let (id, _) = play_with_call(&mut chain, &[SetRow(2), Overflow]);
+    let root = chain.head.state.root();
+    let receipt = retry_call(&mut chain, id);
+    assert_eq!(receipt.error_code, Some(ErrorCode::ArithmeticOverflow));
+    assert_eq!((receipt.charged_us(), chain.head.state.root()), (0, root));
+}
+
+#[test]
+fn anyone_retries_and_the_call_runs_only_once() {
+    let mut chain = TestChain::default();
+    chain.run_script(&[SetRow(1)]);
+    let usage_bytes = get_storage_usage(&chain);
+    set_paused(&mut chain, "callee", true);
+    let (id, receipt) = play_with_call(&mut chain, &[SetRow(2), EmitEvent]);
+    assert_eq!(receipt.calls[0].error_code, Some(ErrorCode::ContractPaused));
+    assert!(
+        get_storage_usage(&chain) > usage_bytes + 100,
+        "the debtor pays"
+    );
+    assert_eq!(
+        retry_call(&mut chain, id).error_code,
+        Some(ErrorCode::ContractPaused)
+    );
+
+    set_paused(&mut chain, "callee", false);
+    set_paused(&mut chain, "probe", true);
+    assert_eq!(
+        retry_call(&mut chain, id).error_code,
+        Some(ErrorCode::ContractPaused)
+    );
+    set_paused(&mut chain, "probe", false);
+
+    let retries = ["player1", "player2"].map(|sender| sign_retry(&chain, sender, id));
+    let block = chain.append_block(&retries);
+    let results =
+        (block.entries.iter()).map(|entry| (entry.receipt.error_code, entry.receipt.events.len()));
+    assert_eq!(
+        Vec::from_iter(results),
+        [(None, 1), (Some(ErrorCode::CallNotOwed), 0)]
+    );
+    assert!(has_row(&chain, "callee", 2));
+    assert_eq!(get_storage_usage(&chain), usage_bytes);
+}
+
+#[test]
+fn retry_has_the_sender_and_the_caller_of_the_first_attempt() {
+    let mut chain = TestChain::default();
+    let callee = r#"(module
+        (import "meterchain" "get_sender" (func $get_sender (param i32 i32) (result i32)))
+        (import "meterchain" "get_caller" (func $get_caller (param i32 i32) (result i32)))
+        (import "meterchain" "emit_event" (func $emit_event (param i32 i32 i32 i32)))
+        (memory 1)
+        (func (export "run")
+            (call $emit_event (i32.const 0) (call $get_sender (i32.const 0) (i32.const 32))
+                (i32.const 32) (call $get_caller (i32.const 32) (i32.const 32)))))"#;
+    let (id, _) = play_with_call(&mut chain, &[Trap]);
+    deploy_module(&mut chain, "callee", callee);
+    let event = retry_call(&mut chain, id).events.remove(0);
+    assert_eq!(
+        (event.name.as_str(), &event.data[..]),
+        ("player0", &b"probe"[..])
+    );
+}
+
+#[test]
+fn retry_has_the_limit_of_a_contract_call_and_needs_version_3() {
+    let mut chain = TestChain::default();
+    let retry = SystemAction::RetryCall { id: CallId::ZERO };
+    let transaction = chain.sign_transaction(Transaction {
+        max_cpu_us: chain.head.epoch.parameters.max_transaction_cpu_us + 1,
+        ..chain.create_system_transaction("player0", &retry)
+    });
+    let refusal = chain.head.check_admission(&transaction).unwrap();
+    assert_eq!(refusal.unwrap_err().code(), "invalid_max_cpu");
+    chain = TestChain::with_rules(Rules::V2);
+    assert_eq!(
+        retry_call(&mut chain, CallId::ZERO).error_code,
+        Some(ErrorCode::UnknownAction)
+    );
+}
+
+#[test]
+fn producer_that_is_out_of_time_ends_only_the_calls() {
+    let chain = create_slow_producer(&TestChain::default());
+    let calls = [create_call(&[Loop(300_000)]), create_call(&[SetRow(2)])].concat();
+    let script = [&[Reserve(4_000_000), Draw(1)][..], &calls, &[SetRow(1)]].concat();
+    let block = build_script_block(&chain, &script, 5_000);
+    let BlockEntry {
+        transaction,
+        receipt,
+    } = &block.entries[0];
+    let codes = receipt
+        .iter_failed_calls()
+        .map(|call| call.error_code.as_str());
+    assert_eq!(Vec::from_iter(codes), ["time_exceeded"; 2]);
+    assert_eq!((receipt.error_code, receipt.calls[1].fuel), (None, 0));
+
+    let mut replica = TestChain::default();
+    replica.apply_block(&block).unwrap();
+    assert!(has_row(&replica, "probe", 1) && !has_row(&replica, "callee", 2));
+    assert_eq!(
+        retry_call(&mut replica, CallId::new(transaction.id(), 1)).error_code,
+        None
+    );
+    assert!(has_row(&replica, "callee", 2));
+}
+
+#[test]
+fn r10_covers_every_field_of_a_call() {
+    let chain = TestChain::default();
+    let script = [&DRAW[..], &create_call(&[EmitEvent]), &create_call(&[Trap])].concat();
+    let block = build_script_block(&chain, &script, 5_000);
+    let edits: [fn(&mut Vec<CallReceipt>); 7] = [
+        |calls| drop(calls.pop()),
+        |calls| calls[0].error_code = Some(ErrorCode::Unreachable),
+        |calls| {
+            calls[0].error_code = Some(ErrorCode::TimeExceeded {
+                checkpoint_index: 9,
+            })
+        },
+        |calls| calls[0].event_count = 0,
+        |calls| calls[0].fuel += 1,
+        |calls| calls[1].error_code = None,
+        |calls| calls[1].call.args.clear(),
+    ];
+    assert_eq!(get_verdict(&chain, &block), Ok(()));
+    for edit in edits {
+        let verdict = check_edited(&chain, &block, |_, entries| {
+            edit(&mut entries[0].receipt.calls)
+        });
+        assert_eq!(verdict, Err("R10"));
+    }
+}
+
+#[test]
+fn an_action_queues_128_calls_with_64_kib_of_arguments() {
+    let mut chain = TestChain::default();
+    let game = r#"(module
+        (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
+        (import "meterchain" "reserve_fuel" (func $reserve_fuel (param i64)))
+        (import "meterchain" "draw_random" (func $draw_random (param i32 i32)))
+        (import "meterchain" "call_contract" (func $call (param i32 i32 i32 i32 i32 i32) (result i32)))
+        (memory 1)
+        (data (i32.const 100) "missing")
+        (func (export "play") (local $count i32)
+            (drop (call $read_args (i32.const 0) (i32.const 8)))
+            (call $reserve_fuel (i64.const 30000000))
+            (call $draw_random (i32.const 8) (i32.const 1))
+            (loop $next
+                (drop (call $call (i32.const 100) (i32.const 7) (i32.const 100) (i32.const 7)
+                    (i32.const 0) (i32.load (i32.const 4))))
+                (local.set $count (i32.add (local.get $count) (i32.const 1)))
+                (br_if $next (i32.lt_u (local.get $count) (i32.load (i32.const 0)))))))"#;
+    deploy_module(&mut chain, "probe", game);
+    for (call_count, byte_count, expected) in [(128_u32, 512_u32, 128), (129, 0, 0), (128, 513, 0)]
+    {
+        let args = encode(&(call_count, byte_count));
+        let receipt = chain.run_transaction(Transaction {
+            max_cpu_us: 100_000,
+            ..chain.create_transaction("player0", "probe", "play", args)
+        });
+        assert_eq!(
+            receipt.error_code,
+            (expected == 0).then_some(ErrorCode::CallAfterDraw)
+        );
+        assert_eq!(receipt.calls.len(), expected);
+    }
+}

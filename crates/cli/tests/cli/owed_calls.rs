@@ -1,0 +1,117 @@
+//! Calls after a draw and account recovery, before and after a running chain moves to version 3.
+
+use serde_json::{Value, json};
+
+use crate::contract::run_offline;
+use crate::contract_safety::write_source;
+use crate::monitoring::read_metrics;
+use crate::support::{TestDevnet, wait_until};
+
+/// It is deployed as the game and as the vault that pays its prizes.
+const SOURCE: &str = r#"
+    #[table] const TOTALS: Table<Name, u8> = Table::new("totals");
+    #[action] pub fn play(prize: u8) {
+        reserve_fuel(500_000).next_u64();
+        pay::call(get_sender(), prize).send_to(&Name::new("vault"));
+    }
+    #[action] pub fn pay(to: Name, amount: u8) { TOTALS.update(&to, |total| *total += amount) }"#;
+
+#[test]
+fn prizes_stay_owed_once_a_live_chain_has_moved_to_version_3() {
+    let devnet =
+        TestDevnet::start("--producers 4 --followers 1 --accounts 100 --protocol-version 2");
+    devnet.run_json("contract new game");
+    write_source(&devnet, "game", SOURCE);
+    for account in ["game", "vault"] {
+        let command = format!("contract deploy --devnet ../net --account {account}");
+        run_offline(&devnet, "game", &command).expect_success();
+    }
+    let run_json = |command: &str| devnet.run_json(&format!("{command} --devnet net"));
+    let run_command = |command: &str| devnet.run_command(&format!("{command} --devnet net"));
+    let play = |prize: u8| -> Value {
+        let args = json!({ "prize": prize });
+        let request = json!({
+            "sender": "player99", "contract": "game", "action": "play", "args": args, "max_cpu_us": 5_000,
+        });
+        let signed = devnet.sign_requests(&[request]);
+        let brief = devnet
+            .submit_signed("f0", &signed, "?wait=final&receipts=brief")
+            .remove(0);
+        assert_eq!(brief["receipt"]["outcome"], "executed");
+        assert_eq!(brief["receipt"]["failed_call_count"], 1);
+        devnet.submit_signed("f0", &signed, "?wait=final")[0]["receipt"].take()
+    };
+    let set_role = "account set-role player98 --recover-accounts 5000 --actions-per-day 5";
+
+    run_json("contract pause vault");
+    devnet.run_under_load(|| {
+        assert_eq!(play(1)["calls"], Value::Null);
+        run_command(set_role).expect_failure("protocol version 2");
+        run_json("epoch schedule --protocol-version 3");
+        wait_until("version 3 starts", || {
+            devnet.get_json("f0", "/v1/chain")["protocol_version"] == 3
+        });
+        assert_eq!(run_json("tx list-owed"), json!([]));
+    });
+
+    let call = play(200)["calls"][0].take();
+    assert_eq!(call["error_code"], "contract_paused");
+    assert_eq!(call["args"], json!({ "to": "player99", "amount": 200 }));
+    let id = call["id"].as_str().unwrap();
+    let status = run_json(&format!("tx get {id}"));
+    assert_eq!(
+        (&status["is_owed"], &status["receipt"]),
+        (&json!(true), &call)
+    );
+    let retry = format!("tx retry {id} --sender player97");
+    run_command(&retry).expect_failure("contract_paused");
+    run_json("contract resume vault");
+    let retry_id = run_json(&retry)["id"].take();
+    run_command(&retry).expect_failure("call_not_owed");
+    assert_eq!(run_json(&format!("tx get {id}"))["is_owed"], false);
+    run_json(&format!("tx replay {}", retry_id.as_str().unwrap()));
+
+    // The total overflows, so these two calls write nothing and stay owed.
+    let calls = [100, 101].map(|prize| play(prize)["calls"][0].take());
+    assert_eq!(calls[0]["outcome"], "rejected");
+    assert_eq!(
+        run_json("contract query vault totals player99")["value"],
+        200
+    );
+    let owed_calls = run_json("tx list-owed --debtor game --sender player99");
+    assert_eq!(owed_calls.as_array().unwrap().len(), 2);
+    assert_eq!(run_json("tx list-owed --debtor vault"), json!([]));
+    let first_page = devnet.get_json("f0", "/v1/owed-calls?limit=1");
+    let cursor = first_page["next_cursor"].as_str().unwrap();
+    let second_page = devnet.get_json("f0", &format!("/v1/owed-calls?limit=1&cursor={cursor}"));
+    assert_eq!(
+        json!([first_page["calls"][0], second_page["calls"][0]]),
+        owed_calls
+    );
+    assert_eq!(second_page["next_cursor"], Value::Null);
+    run_command(&format!("tx get {}01", &id[..64])).expect_failure("unknown_call");
+    for expected in [
+        "meterchain_failed_calls_total 4",
+        "meterchain_settled_calls_total 1",
+    ] {
+        wait_until(expected, || {
+            read_metrics(&devnet, "f0")
+                .lines()
+                .any(|line| line == expected)
+        });
+    }
+
+    run_json(set_role);
+    run_json("account create guest --allowance-us 5000");
+    let key = devnet.run_json("key generate guest.key")["public_key"].take();
+    let recover = |name: &str| {
+        let key = key.as_str().unwrap();
+        run_command(&format!(
+            "account recover {name} --public-key {key} --sender player98"
+        ))
+    };
+    recover("game").expect_failure("unauthorized");
+    recover("guest").expect_success();
+    run_json("contract call arcade roll --sender guest --key-file guest.key");
+    run_json("verify --timeout 180");
+}
