@@ -96,6 +96,9 @@ pub trait InputSource {
     /// it has ended. Every protocol version reports them, whether or not it prices them.
     fn add_deferred_work(&mut self, _estimated_ns: u64) {}
 
+    /// Learns that loading code can take up to `estimated_ns` between two later checkpoints.
+    fn expect_load(&mut self, _estimated_ns: u64) {}
+
     /// Returns microseconds since the Unix epoch.
     fn read_time_us(&mut self) -> Result<u64, Self::Error>;
 

@@ -109,6 +109,9 @@ struct Limits {
     paused_ns: u64,
     /// The longest interval between two checks after the draw, with a running meter.
     longest_stall_ns: u64,
+    /// The time that loading code can take without a checkpoint: before the draw for the game's own
+    /// code, and afterwards for that of its callees.
+    expected_load_ns: u64,
 }
 
 impl Limits {
@@ -122,6 +125,7 @@ impl Limits {
             .max(protected_fuel / PROTECTED_FUEL_PER_US)
             .max(interpreted_fuel / INTERPRETED_FUEL_PER_US)
             .saturating_add(BASE_DRAW_ALLOWANCE_US)
+            .saturating_add(self.expected_load_ns / 1_000)
             .min(self.max_run_us)
     }
 
@@ -146,7 +150,7 @@ impl Limits {
                 && elapsed_us > limit_us.saturating_add(LAST_RESORT_DELAY_US);
             return match is_last_resort {
                 true => Err(AbandonReason::RealTimeStop),
-                false => Ok(elapsed_us > limit_us),
+                false => Ok(elapsed_us.saturating_add(self.expected_load_ns / 1_000) > limit_us),
             };
         }
         if cost.fuel.max(cost.reserved_fuel) > self.trial.fuel {
@@ -217,6 +221,7 @@ impl<'a> Watchdog<'a> {
             checked_ns: 0,
             paused_ns: 0,
             longest_stall_ns: 0,
+            expected_load_ns: 0,
         });
         self.start_stopwatch(clock);
     }
@@ -353,12 +358,21 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
         *deferred_ns = deferred_ns.saturating_add(estimated_ns);
     }
 
+    fn expect_load(&mut self, estimated_ns: u64) {
+        if let Some(limits) = &mut self.watchdog.limits {
+            limits.expected_load_ns = limits.expected_load_ns.saturating_add(estimated_ns);
+        }
+    }
+
     fn read_time_us(&mut self) -> Result<u64, Self::Error> {
         self.source.read_time_us().map_err(Interruption::Input)
     }
 
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Self::Error> {
         (self.watchdog.permit_draw()).map_err(Interruption::Abandoned)?;
+        if let Some(limits) = &mut self.watchdog.limits {
+            limits.expected_load_ns = 0;
+        }
         self.source.draw_random(output).map_err(Interruption::Input)
     }
 

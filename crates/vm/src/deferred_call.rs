@@ -3,7 +3,7 @@
 //! A callee that could fail the transaction could cancel a loss. These calls therefore run after the
 //! action has returned, within its reservation, and a failure drops only the call's own effects.
 
-use meterchain_types::{CallReceipt, DeferredCall, ErrorCode, FailedCall, Name};
+use meterchain_types::{CallReceipt, DeferredCall, ErrorCode, FailedCall, Hash, Name};
 
 use crate::frame::Frame;
 use crate::limits::MAX_DEFERRED_ARGUMENT_BYTES;
@@ -85,6 +85,18 @@ impl Session<'_> {
         Ok(())
     }
 
+    /// Runs a checkpoint before a deferred call enters a module, at any depth. The run can no longer
+    /// be abandoned, so this is where a producer without the time for `load_ns` ends the call.
+    pub fn check_deferred_entry(&mut self, code_hash: Hash, load_ns: u64) -> Result<(), Halt> {
+        if !(self.has_drawn && self.call.rules.has_isolated_draws) {
+            return Ok(());
+        }
+        if load_ns > 0 && self.expected_loads.insert(code_hash) {
+            self.host.expect_load(load_ns);
+        }
+        self.host.check_meter(self.get_fuel())
+    }
+
     fn run_deferred_call(&mut self, call: &QueuedCall) -> Result<(), Halt> {
         if call.contract == *self.call.contract {
             return Err(ErrorCode::ReentrantCall.into());
@@ -92,10 +104,6 @@ impl Session<'_> {
         self.callers.clear();
         self.callers.push(*self.call.contract);
         self.run_within_reservation(|session| {
-            if session.call.rules.has_isolated_draws {
-                // A producer that is out of time ends the call here, before it loads any code.
-                session.host.check_meter(session.get_fuel())?;
-            }
             Frame::new(session, &call.contract, &call.args)
                 .run_action(&call.action)
                 .map(drop)

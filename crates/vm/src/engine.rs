@@ -22,6 +22,11 @@ use crate::{Call, CompilerProcess, Execution, Halt, Host};
 /// The default capacity of the code cache.
 pub const DEFAULT_CACHE_BYTES: usize = 256 << 20;
 
+/// The time to instrument and to translate one instrumented byte of the slowest kind of code.
+const LOAD_NS_PER_BYTE: u64 = 80;
+/// How much instrumentation lengthens such code.
+const MAX_CODE_EXPANSION: usize = 8;
+
 static SHARED_ENGINE: OnceLock<Engine> = OnceLock::new();
 
 /// When and where an [`Engine`] compiles. A contract without native code is interpreted.
@@ -130,25 +135,58 @@ impl Engine {
         name: &Name,
     ) -> Result<LoadedContract, Halt> {
         let code_hash = (session.host.find_code_hash(name)?).ok_or(ErrorCode::UnknownContract)?;
-        let rules = session.call.rules;
-        let key = CodeKey::new(rules, code_hash);
-        let loaded = if let Some(loaded) = LoadedContract::take_idle(self.cache.id, &key) {
-            loaded
-        } else if let Some(contract) = self.cache.find_contract(&key) {
-            LoadedContract::new(contract)
-        } else {
-            let was_paused = session.set_meter_paused(true);
-            let host = &mut *session.host;
-            let contract =
-                (host.load_code(name, &code_hash).map_err(Halt::from)).and_then(|code| {
-                    self.prepare_contract(rules, code_hash, &code, || host.check_interruption())
-                });
-            session.set_meter_paused(was_paused);
-            LoadedContract::new(contract?)
+        let key = CodeKey::new(session.call.rules, code_hash);
+        let cached = LoadedContract::take_idle(self.cache.id, &key)
+            .or_else(|| self.cache.find_contract(&key).map(LoadedContract::new));
+        let loaded = match cached {
+            Some(loaded) => {
+                session
+                    .check_deferred_entry(code_hash, estimate_translation_ns(&loaded.contract))?;
+                loaded
+            }
+            None => LoadedContract::new(self.load_from_state(session, name, code_hash)?),
         };
         self.cache.record_use(&loaded.contract);
+        if let (true, load_ns @ 1..) = (
+            session.callers.is_empty(),
+            estimate_translation_ns(&loaded.contract),
+        ) {
+            session.host.expect_load(load_ns);
+        }
         (session.host).record_module(&code_hash, loaded.contract.module.size)?;
         Ok(loaded)
+    }
+
+    /// A sender does not pay for this node's cache misses, so the meter is paused.
+    fn load_from_state(
+        &self,
+        session: &mut Session<'_>,
+        name: &Name,
+        code_hash: Hash,
+    ) -> Result<Arc<Contract>, Halt> {
+        let was_paused = session.set_meter_paused(true);
+        let mut load_contract = || {
+            let code = session.host.load_code(name, &code_hash)?;
+            let load_ns = match *self.compiler {
+                // What a reproducible engine has cached must not decide an outcome.
+                Compiler::Inline(_) => 0,
+                _ => estimate_load_ns(code.len().saturating_mul(MAX_CODE_EXPANSION)),
+            };
+            session
+                .check_deferred_entry(code_hash, load_ns)
+                .inspect_err(|_| {
+                    // Otherwise every later call after a draw would be ended for the same reason.
+                    if let Compiler::Background(queue) = &*self.compiler {
+                        queue.add_prefetch(session.call.rules, code_hash, code.clone());
+                    }
+                })?;
+            self.prepare_contract(session.call.rules, code_hash, &code, || {
+                session.host.check_interruption()
+            })
+        };
+        let contract = load_contract();
+        session.set_meter_paused(was_paused);
+        contract
     }
 
     /// Runs an action of a contract that [`Self::load_contract`] returned.
@@ -210,4 +248,16 @@ impl Engine {
         };
         Ok(self.cache.insert_contract(Arc::new(module), code))
     }
+}
+
+/// The interpreter translates each function at its first call.
+fn estimate_translation_ns(contract: &Contract) -> u64 {
+    match contract.code {
+        Code::Native(_) => 0,
+        Code::Interpreted(_) => estimate_load_ns(contract.module.instrumented.len()),
+    }
+}
+
+fn estimate_load_ns(instrumented_bytes: usize) -> u64 {
+    LOAD_NS_PER_BYTE.saturating_mul(instrumented_bytes.try_into().unwrap_or(u64::MAX))
 }

@@ -105,6 +105,10 @@ pub trait Host {
     /// the code cache, so an error must abandon the run and never become its outcome.
     fn check_interruption(&mut self) -> Result<(), Halt>;
 
+    /// Called for a module without native code that can run after a draw: the transaction's own, or
+    /// a deferred callee before its checkpoint. Loading it can take `estimated_ns` and almost no fuel.
+    fn expect_load(&mut self, _estimated_ns: u64) {}
+
     /// Called at each entry into the module with `code_hash`, whether or not it was cached.
     fn record_module(&mut self, code_hash: &Hash, size: ModuleSize) -> Result<(), Halt>;
 

@@ -1,6 +1,10 @@
 //! The state that all contracts of one transaction share.
 
-use meterchain_types::{CallReceipt, ErrorCode, Event, FailedCall, FuelSchedule, LocalFault, Name};
+use std::collections::BTreeSet;
+
+use meterchain_types::{
+    CallReceipt, ErrorCode, Event, FailedCall, FuelSchedule, Hash, LocalFault, Name,
+};
 
 use crate::counter::{Counter, STACK_OVERFLOW_BIT};
 use crate::deferred_call::QueuedCall;
@@ -24,6 +28,8 @@ pub(crate) struct Session<'a> {
     pub event_bytes: usize,
     pub logs: Vec<LogEntry>,
     pub has_drawn: bool,
+    /// The modules for which [`Host::expect_load`] has been called.
+    pub expected_loads: BTreeSet<Hash>,
     pub reserved_fuel: Option<u64>,
     /// The largest argument of the top-level contract's `reserve_fuel` calls.
     pub requested_fuel: u64,
@@ -61,6 +67,7 @@ impl<'a> Session<'a> {
             event_bytes: 0,
             logs: Vec::new(),
             has_drawn: false,
+            expected_loads: BTreeSet::new(),
             reserved_fuel: None,
             requested_fuel: 0,
             extension_fuel: 0,

@@ -142,6 +142,10 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
         self.finish_access(())
     }
 
+    fn expect_load(&mut self, estimated_ns: u64) {
+        self.meter.source.expect_load(estimated_ns);
+    }
+
     fn record_module(&mut self, code_hash: &Hash, size: ModuleSize) -> Result<(), Halt> {
         if self.entered_modules.record_entry(code_hash) {
             self.meter

@@ -14,7 +14,8 @@ use meterchain_metering::{
 use meterchain_platform::{CpuClock, WorkerPool};
 use meterchain_testkit::Step::{self, *};
 use meterchain_testkit::TestChain;
-use meterchain_types::{Hash, Rules};
+use meterchain_types::{ErrorCode, Hash, Rules};
+use meterchain_vm::{Compilation, DEFAULT_CACHE_BYTES, Engine};
 
 use crate::support::*;
 
@@ -350,5 +351,58 @@ fn run_that_is_too_slow_is_failed_unless_it_waited_for_its_code() {
             .map(|result| result.map_err(|Interruption::Abandoned(reason)| reason));
         let result = results.find(|result| !matches!(result, Ok(MeterValue::Within(_))));
         assert_eq!(result, Some(expected));
+    }
+}
+
+/// Returns a chain without native code, on which the contract at `index` has 900 large functions more.
+fn create_interpreting_chain(index: usize) -> TestChain {
+    let padding = format!("(func {})", "(loop)".repeat(60)).repeat(900);
+    let probe = include_str!("../../../testkit/src/probe.wat").trim_end();
+    let text = format!("{} {padding})", probe.strip_suffix(')').unwrap());
+    let mut chain = TestChain::with_genesis(|genesis| {
+        genesis.contracts[index].code = wat::parse_str(text).unwrap();
+    });
+    chain.chain =
+        (chain.chain).with_engine(Engine::new(Compilation::Disabled, DEFAULT_CACHE_BYTES));
+    chain
+}
+
+#[test]
+fn call_after_a_draw_is_ended_before_a_callee_that_could_take_too_long_to_load() {
+    let chain = create_interpreting_chain(2);
+    let script = [Reserve(2_000_000), Draw(1), CallNested(1), SetRow(1)];
+    let transaction = sign_script(&chain, &script, 20_000);
+    // The second run has the time for the callee, and the third finds it in the cache.
+    for (trial, is_ended) in [
+        (LIGHT_LIMIT, true),
+        (TrialLimit::NONE, false),
+        (LIGHT_LIMIT, true),
+    ] {
+        let mut builder = chain.start_block();
+        (builder.execute_batch(std::slice::from_ref(&transaction), trial, |_| false)).unwrap();
+        let (block, _) = builder.seal().unwrap();
+        let receipt = &block.entries[0].receipt;
+        assert_eq!(receipt.error_code, None);
+        let error_code = receipt
+            .iter_failed_calls()
+            .next()
+            .map(|call| call.error_code);
+        assert_eq!(
+            matches!(error_code, Some(ErrorCode::TimeExceeded { .. })),
+            is_ended
+        );
+        assert_eq!(get_verdict(&chain, &block), Ok(()));
+    }
+}
+
+#[test]
+fn game_draws_only_if_translating_its_own_code_fits() {
+    let chain = create_interpreting_chain(1);
+    for (trial, expected) in [
+        (LIGHT_LIMIT, Abandoned(TrialTime)),
+        (TrialLimit::NONE, Included),
+    ] {
+        let runs = run_batch(&chain, trial, &[&[Reserve(100_000), Draw(1)]]);
+        assert_eq!(list_statuses(&runs), [expected]);
     }
 }
