@@ -54,3 +54,14 @@ replays, because it may hold the only copy of its blocks.
   about 3,000 at the start of the same chain. The cause was not investigated.
 - A process that is killed during an upload to a directory leaves its `.upload-*` file, which nothing deletes.
 - Not tried: S3 under power loss, and states above 6 million entries.
+
+## Later
+
+| Open item | Now |
+|---|---|
+| Past heights and the young stream ignore `min_free_bytes` | Both count only the space above twice that floor. The young stream takes at most a third of it; that bound was not measured on a small disk |
+| An empty node replays an archive that has no snapshot | It asks its peers if the chain is older than four hours. A younger chain can lack a snapshot for good reason, and must still sync from the archive alone |
+| `.upload-*` files stay | Uploads start in the chain's directory, and each removes those that have been idle for an hour |
+| The migration's demand for disk | Unchanged |
+
+The review found no wrong answer because it never recovered a network that had an archive; see `one-history.md`.
