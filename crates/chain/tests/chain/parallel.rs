@@ -173,7 +173,8 @@ fn builder_takes_results_from_workers() {
     );
 }
 
-/// Each transaction charges the sponsor, so a recorded read of its window would void every result.
+/// Each transaction charges the sponsor and checks the quota for its draw. A recorded read of the
+/// sponsor's account would void every result.
 #[test]
 fn builder_takes_results_from_workers_when_one_sponsor_pays_for_all() {
     let (mut chain, sponsor) = (
@@ -189,13 +190,18 @@ fn builder_takes_results_from_workers_when_one_sponsor_pays_for_all() {
     let band = get_band(&chain);
     assert!((0..5_000).any(|_| {
         let transactions = Vec::from_iter((0..100).map(|index| {
-            let mut transaction =
-                chain.create_script(&format!("player{}", index % 8), &[Loop(100_000)]);
+            let mut transaction = chain.create_script(
+                &format!("player{}", index % 8),
+                &[Reserve(1_200_000), Draw(1), Loop(100_000)],
+            );
             transaction.options.sponsor = Some(sponsor);
             chain.sign_transaction(transaction)
         }));
-        (chain.append_block(&transactions).entries.iter())
-            .any(|entry| entry.receipt.cpu_us == band.compute_ceiling_us(entry.receipt.fuel))
+        let block = chain.append_block(&transactions);
+        let worker_results = (block.entries.iter())
+            .filter(|entry| entry.receipt.cpu_us == band.compute_ceiling_us(entry.receipt.fuel));
+        // One result could also have survived by running between two commits.
+        worker_results.count() >= 10
     }));
 }
 
