@@ -6,7 +6,7 @@ import type { NodeUrl, QueryParameters } from "./node-url.js";
 
 /** These three are fractions of the response timeout. A result or a block normally arrives within the first. */
 const PROBE_DELAY_RATIO = 0.6;
-const PROBE_TIMEOUT_RATIO = 0.25;
+const PROBE_TIMEOUT_RATIO = 0.15;
 const MAX_BLOCK_AGE_RATIO = 0.9;
 /** For a connection that expects no message. Tens of thousands of them probe one node. */
 const IDLE_PROBE_DELAY_MS = 15_000;

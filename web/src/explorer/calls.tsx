@@ -35,8 +35,8 @@ const CALL_COLUMNS: Column<Call>[] = [
 ];
 
 const RECEIPT_CALL_COLUMNS: Column<CallReceipt & { isOwed: boolean }>[] = [
-  ...CALL_COLUMNS,
   { title: "State", renderCell: (call) => <CallBadge receipt={call} isOwed={call.isOwed} /> },
+  ...CALL_COLUMNS,
 ];
 
 const OWED_CALL_COLUMNS: Column<OwedCall>[] = [

@@ -163,7 +163,7 @@ function ResultPanel({ arcade, receipt, latencyMs }: Purchase & Pick<GameContext
   }, []);
   return (
     <section ref={panelRef} class="panel reveal" role="status">
-      {items.length > 0 ? <ItemList items={items} /> : <h2>The chest is paid for</h2>}
+      {receipt.action === "buy_chest" ? <h2>The chest is paid for</h2> : <ItemList items={items} />}
       {receipt.failed_calls && (
         <p role="alert" class="warning">
           {receipt.calls
