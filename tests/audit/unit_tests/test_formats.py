@@ -4,6 +4,8 @@ import unittest
 from pathlib import Path
 
 from audit.checker.formats import (
+    Call,
+    CallReceipt,
     FormatError,
     Reader,
     decode_final_block,
@@ -49,6 +51,14 @@ class FormatsTest(unittest.TestCase):
         )
         _, authority, unpaid_us = decode_account(read_vector("v2_account"))
         self.assertEqual((len(authority.keys), unpaid_us), (2, 11))
+
+    def test_version_3_calls_decode(self) -> None:
+        reader = Reader(read_vector("v3_receipts"))
+        receipts = [read_receipt(reader), read_receipt(reader)]
+        self.assertEqual(reader.offset, len(reader.data))
+        call = Call("token", "pay", b"\1\2")
+        expected = [CallReceipt(call, None, 3, 1), CallReceipt(call, "arithmetic_overflow", 3, 0)]
+        self.assertEqual([receipt.calls for receipt in receipts], [expected, []])
 
     def test_ordered_proof_must_hold_the_entry(self) -> None:
         entries = {b"a": b"1", b"b": b"x" * 1024}

@@ -137,8 +137,8 @@ class ChainModel:
 
         check_inputs(report, header, transaction.id, receipt)
         check_resources(report, header.protocol_version, transaction, receipt)
-        parameters = self.epochs.current.parameters
-        check_bill(report, parameters, transaction, receipt, self.unpaid_us[transaction.sender])
+        unpaid_us = self.unpaid_us[transaction.sender]
+        check_bill(report, self.epochs.current, transaction, receipt, unpaid_us)
         self.keys.check_authorization(header, transaction)
         self.deployments.check_call(header, transaction, receipt)
         self.charge_sender(header.slot, transaction, receipt)
@@ -201,6 +201,7 @@ class ChainModel:
         if receipt.error_code in (
             "allowance_exceeded",
             "cpu_exceeded",
+            "time_exceeded",
             "resources_exceeded",
             "invalid_arguments",
         ):

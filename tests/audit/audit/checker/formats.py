@@ -16,7 +16,7 @@ ERROR_CODES = (
     "quota_exceeded", "unknown_contract", "unknown_action", "invalid_arguments",
     "unauthorized", "account_exists", "unknown_account", "invalid_module", "deployment_too_soon",
     "time_exceeded", "resources_exceeded", "abi_mismatch", "contract_paused",
-    "role_limit_exceeded", "stale_epoch_change",
+    "role_limit_exceeded", "stale_epoch_change", "call_not_owed",
 )  # fmt: skip
 PARAMETER_NAMES = (
     "min_fuel_per_us", "max_fuel_per_us", "min_transaction_cpu_us", "max_transaction_cpu_us",
@@ -86,8 +86,38 @@ class Transaction:
     size_bytes: int
 
 
+@dataclass(frozen=True, slots=True)
+class Event:
+    contract: str
+    name: str
+    data: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class Call:
+    contract: str
+    action: str
+    args: bytes
+
+
+@dataclass(slots=True)
+class CallReceipt:
+    call: Call
+    error_code: str | None
+    fuel: int
+    event_count: int
+
+
+def get_outcome(error_code: str | None) -> str:
+    if error_code in ("allowance_exceeded", "arithmetic_overflow", "abi_mismatch"):
+        return "rejected"
+    return "failed" if error_code else "executed"
+
+
 @dataclass(slots=True)
 class Receipt:
+    """`failed_calls` holds error codes by call index, and only under protocol version 2."""
+
     error_code: str | None
     fuel: int
     cpu_us: int
@@ -99,12 +129,13 @@ class Receipt:
     resource_us: int = 0
     cold_key_count: int = 0
     size_bytes: int = 0
+    events: list[Event] = field(default_factory=list)
+    failed_calls: dict[int, str] = field(default_factory=dict)
+    calls: list[CallReceipt] = field(default_factory=list)
 
     @property
     def outcome(self) -> str:
-        if self.error_code in ("allowance_exceeded", "arithmetic_overflow", "abi_mismatch"):
-            return "rejected"
-        return "failed" if self.error_code else "executed"
+        return get_outcome(self.error_code)
 
     @property
     def charged_us(self) -> int:
@@ -199,9 +230,19 @@ def read_error_code(reader: Reader) -> str:
     return error_code
 
 
+def read_call(reader: Reader) -> Call:
+    return Call(reader.read_name(), reader.read_name(), reader.read_bytes())
+
+
+def read_call_receipt(reader: Reader) -> CallReceipt:
+    call = read_call(reader)
+    error_code = read_error_code(reader) if reader.read_integer(1) else None
+    return CallReceipt(call, error_code, reader.read_integer(), reader.read_integer(2))
+
+
 def read_receipt(reader: Reader) -> Receipt:
     start = reader.offset
-    if (flags := reader.read_integer(1)) > 3:
+    if (flags := reader.read_integer(1)) > 7:
         raise FormatError(f"unknown receipt flags {flags} at offset {start}")
     error_code = read_error_code(reader) if flags & 1 else None
     fuel, cpu_us = reader.read_integer(), reader.read_integer()
@@ -217,15 +258,15 @@ def read_receipt(reader: Reader) -> Receipt:
             case variant:
                 raise FormatError(f"unknown input variant {variant}")
     receipt.return_value = reader.read_bytes()
-    for _ in reader.read_count():  # events
-        reader.read_name()
-        reader.read_name()
-        reader.read_bytes()
+    for _ in reader.read_count():
+        receipt.events.append(Event(reader.read_name(), reader.read_name(), reader.read_bytes()))
     if flags & 2:
         receipt.resource_us, receipt.cold_key_count = reader.read_integer(4), reader.read_integer(4)
-        for _ in reader.read_count():  # failed calls
-            reader.read_integer(1)
-            read_error_code(reader)
+        for _ in reader.read_count():
+            index = reader.read_integer(1)
+            receipt.failed_calls[index] = read_error_code(reader)
+    if flags & 4:
+        receipt.calls = [read_call_receipt(reader) for _ in reader.read_count()]
     receipt.size_bytes = reader.offset - start
     return receipt
 

@@ -1,6 +1,6 @@
 """Checks one receipt's recorded times, CPU readings, bill and draws."""
 
-from audit.checker.formats import Header, Receipt, Transaction, hash_bytes
+from audit.checker.formats import Epoch, Header, Receipt, Transaction, hash_bytes
 from audit.checker.report import Promise, Report
 from audit.checker.window import divide_rounding_up
 
@@ -39,7 +39,10 @@ def check_inputs(report: Report, header: Header, transaction_id: str, receipt: R
 
 
 def compute_resource_us(transaction: Transaction, receipt: Receipt) -> int:
-    """Returns the charge for the entry's bytes and cold keys, and the least one for compilation."""
+    """Returns the charge for the entry's bytes and cold keys, and the least one for compilation.
+
+    The audit's contracts stay within the free amounts of the other prices of version 3.
+    """
     size_bytes, key_count = transaction.size_bytes + receipt.size_bytes, receipt.cold_key_count
     charge_ns = 32 * min(size_bytes, 1024) + 250 * max(0, size_bytes - 1024)
     charge_ns += 500 * min(key_count, 8) + 20_000 * max(0, key_count - 8)
@@ -54,6 +57,11 @@ def is_deployment(transaction: Transaction) -> bool:
 def check_resources(
     report: Report, protocol_version: int, transaction: Transaction, receipt: Receipt
 ) -> None:
+    is_valid = (protocol_version == 2 or not receipt.failed_calls) and (
+        protocol_version >= 3 or not receipt.calls
+    )
+    template = "{} lists its calls in the form of another protocol version than {}"
+    report.require(Promise.VALID_BLOCKS, is_valid, template, transaction.id, protocol_version)
     expected_us = 0
     if protocol_version == 1:
         has_extension = transaction.has_extension or receipt.cold_key_count > 0
@@ -71,11 +79,12 @@ def check_resources(
 
 def check_bill(
     report: Report,
-    parameters: dict[str, int],
+    epoch: Epoch,
     transaction: Transaction,
     receipt: Receipt,
     unpaid_us: int,
 ) -> None:
+    parameters = epoch.parameters
     floor_us = max(1, receipt.fuel // parameters["max_fuel_per_us"])
     ceiling_us = max(1, divide_rounding_up(receipt.fuel, parameters["min_fuel_per_us"]))
     charge_us = min(receipt.resource_us + unpaid_us, transaction.max_cpu_us)
@@ -88,7 +97,12 @@ def check_bill(
         limit_us = receipt.resource_us + MAX_DROPPED_OUTPUT_US
         is_valid = receipt.resource_us > 0 and receipt.cpu_us == transaction.max_cpu_us < limit_us
     elif receipt.error_code == "time_exceeded":
-        is_unprotected = receipt.fuel > MIN_PROTECTED_FUEL or receipt.cold_key_count > 512
+        # Only version 2 protects short runs.
+        is_unprotected = (
+            epoch.protocol_version >= 3
+            or receipt.fuel > MIN_PROTECTED_FUEL
+            or receipt.cold_key_count > 512
+        )
         is_valid = receipt.resource_us > 0 and is_unprotected and receipt.cpu_us == highest_us
     else:
         is_valid = max(floor_us, charge_us) <= receipt.cpu_us <= highest_us

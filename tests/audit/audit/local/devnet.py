@@ -81,7 +81,7 @@ class Devnet:
         return self.nodes.fetch_json(self.nodes.names[0], "/v1/chain")
 
     def fetch_producers(self) -> list[str]:
-        """Returns the current producers in the order of their keys."""
+        """Returns the current producers in the order in which they lead."""
         return [producer["name"] for producer in self.fetch_chain()["producers"]]
 
     def get_node_file(self, node: str, name: str) -> Path:

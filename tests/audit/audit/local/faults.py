@@ -13,6 +13,7 @@ from audit.recorder.collection import wait_until
 from audit.recorder.mutable_accounts import encode_custom_section
 
 DAY_MS = 86_400_000
+NEWEST_PROTOCOL_VERSION = 3
 
 logger = logging.getLogger(__name__)
 
@@ -301,17 +302,19 @@ def redeploy_arcade(devnet: Devnet, random: Random) -> None:
 
 
 def upgrade_protocol(devnet: Devnet, random: Random) -> None:
-    """Schedules protocol version 2, while a minority misses the switch."""
-    if devnet.fetch_chain()["protocol_version"] == 2:
+    """Schedules the next protocol version, while a minority misses the switch."""
+    expected = devnet.fetch_chain()["protocol_version"] + 1
+    if expected > NEWEST_PROTOCOL_VERSION:
         return
     nodes = choose_minority(devnet, random)
     devnet.run_verb("kill", nodes)
-    devnet.run_command("epoch", "schedule", "--protocol-version=2")
+    devnet.run_command("epoch", "schedule", f"--protocol-version={expected}")
     hold_fault(random)
     devnet.run_verb("start", nodes)
     devnet.wait_for_recovery()
-    if (version := devnet.fetch_chain()["protocol_version"]) != 2:
-        raise AuditError(f"the chain runs protocol version {version}, expected 2")
+    if (version := devnet.fetch_chain()["protocol_version"]) != expected:
+        raise AuditError(f"the chain runs protocol version {version}, expected {expected}")
+    devnet.producers = devnet.fetch_producers()
 
 
 FAULTS: dict[str, Callable[[Devnet, Random], None]] = {
@@ -350,7 +353,8 @@ def inject_faults(devnet: Devnet, seed: int, fault_names: list[str], round_count
         names = random.sample(fault_names, len(fault_names))
         if upgrade_protocol.__name__ in names:  # Most faults should hit the newest version.
             names.remove(upgrade_protocol.__name__)
-            names.insert(len(names) // 4, upgrade_protocol.__name__)
+            for index in (len(names) // 3, len(names) // 6):
+                names.insert(index, upgrade_protocol.__name__)
         for name in names:
             logger.info("fault: %s", name)
             time.sleep(random.uniform(0, 0.5))
