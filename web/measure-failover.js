@@ -122,9 +122,8 @@ async function measureFault(directory) {
     if (options.fault === "drain") process.kill(followers[0]?.pid ?? NaN, "SIGTERM");
     else controlNodes(`${options.fault} f0`);
 
-    const records = /** @type {PlayerRecord[]} */ (
-      (await Promise.all(workers)).map((values) => values.slice(0, 1)).flat(2)
-    );
+    const messages = /** @type {[PlayerRecord[]][]} */ (await Promise.all(workers));
+    const records = messages.flatMap(([workerRecords]) => workerRecords);
     /** @type {(from: number, to: number) => string} */
     const formatMoves = (from, to) =>
       formatDistribution(

@@ -26,7 +26,7 @@ export class CpuProfile {
   #samples: Sample[] = [];
   /** Set once a limit has proved unsafe. Every later call is simulated. */
   #isUnpredictable = false;
-  /** What remains of the allowance that the latest refusal named. */
+  /** What remains of the allowance that the latest refusal named or implied. */
   #availableUs = Infinity;
 
   /**

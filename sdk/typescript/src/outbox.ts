@@ -80,7 +80,7 @@ export class Outbox {
     // Another tab may have stored one during the signing.
     const [duplicate] = this.#listDuplicates(chainId, decodeTransaction(transaction));
     if (duplicate) throw new PendingTransactionError(duplicate);
-    const submission = new Submission(transaction, this.#exclusiveMs);
+    const submission = new Submission(transaction, this.#exclusiveMs, isReplaced);
     this.#storage[getStorageKey(transaction.id)] = `${chainId} ${transaction.transaction}`;
     this.#awaitedIds.add(transaction.id);
     this.#notifyListeners();

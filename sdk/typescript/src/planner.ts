@@ -18,8 +18,15 @@ const MIN_SLOTS_BEFORE_UPGRADE = 4;
 const FIRST_FINGERPRINT_PROTOCOL_VERSION = 2;
 /** Bounds the memory of a client that signs for many accounts. */
 const MAX_PROFILE_COUNT = 100_000;
+const PENDING_LIMIT_DIVISOR = 8;
 /** The refusals and rejections that an outdated estimate can cause. The action has not run. */
-const ESTIMATE_ERROR_CODES = ["allowance_exceeded", "invalid_max_cpu", "expiry_too_far", "abi_mismatch"];
+const ESTIMATE_ERROR_CODES = [
+  "allowance_exceeded",
+  "pending_limit",
+  "invalid_max_cpu",
+  "expiry_too_far",
+  "abi_mismatch",
+];
 
 export interface SendOptions {
   /** The largest bill to accept. By default the client chooses one that the action does not exceed. */
@@ -111,7 +118,7 @@ export class Planner {
     };
   }
 
-  recordOutcome({ profile }: Plan, outcome: Receipt | MeterchainError): void {
+  recordOutcome({ profile, transaction }: Plan, outcome: Receipt | MeterchainError): void {
     const parameters = this.#chain?.parameters;
     if (!parameters) return;
     if (!(outcome instanceof MeterchainError)) {
@@ -122,6 +129,9 @@ export class Planner {
     const refusal = findRefusal(outcome);
     if (refusal?.code === "allowance_exceeded")
       profile?.recordAllowance(Number(refusal.details.available_us));
+    // Other pending calls, such as those of a sponsor's other players, need part of the allowance.
+    if (refusal?.code === "pending_limit")
+      profile?.recordAllowance(Number(transaction.max_cpu_us) / PENDING_LIMIT_DIVISOR);
     // An epoch may have changed the parameters.
     if (refusal?.code === "invalid_max_cpu") this.#chain = undefined;
   }

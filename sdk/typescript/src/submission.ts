@@ -28,10 +28,16 @@ export class Submission {
    */
   #exclusiveUntil: number;
   #lastError: MeterchainError | undefined;
+  readonly #isReplaced: ((error: MeterchainError) => boolean) | undefined;
   readonly #prunedNodes = new Set<NodeUrl>();
 
-  /** After `exclusiveMs`, someone else may send the transaction too. */
-  constructor(transaction: SignedTransaction, exclusiveMs = Infinity) {
+  /** After `exclusiveMs`, someone else may send the transaction too. A refusal for which `isReplaced` is true is not retried. */
+  constructor(
+    transaction: SignedTransaction,
+    exclusiveMs = Infinity,
+    isReplaced?: (error: MeterchainError) => boolean,
+  ) {
+    this.#isReplaced = isReplaced;
     this.transaction = transaction;
     this.#exclusiveUntil = markAsSent(transaction) ? performance.now() + exclusiveMs : -Infinity;
   }
@@ -75,7 +81,7 @@ export class Submission {
   recordError(error: MeterchainError, isConclusive: boolean): void {
     this.#lastError = error;
     if (!isConclusive) this.#exclusiveUntil = -Infinity;
-    const isRetryable: boolean = isNodeSpecific(error);
+    const isRetryable: boolean = isNodeSpecific(error) && !this.#isReplaced?.(error);
     if (this.#isExclusive() && !isRetryable) this.result = error;
   }
 

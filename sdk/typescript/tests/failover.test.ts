@@ -19,7 +19,20 @@ beforeEach(async () => {
   await devnet.controlNodes("up --detach");
 });
 
-async function injectFault(fault: "kill" | "pause" | "partition") {
+async function getNodeStatus() {
+  const { nodes } = JSON.parse(await devnet.controlNodes("status --json")) as {
+    nodes: [{ pid: number | null }];
+  };
+  return nodes[0];
+}
+
+async function injectFault(fault: "drain" | "kill" | "pause" | "partition") {
+  if (fault === "drain") {
+    const { pid } = await getNodeStatus();
+    process.kill(pid ?? NaN, "SIGTERM");
+    await expect.poll(async () => (await getNodeStatus()).pid).toBeNull();
+    return;
+  }
   await devnet.controlNodes(`${fault} p0`);
   if (fault === "kill") return;
   onTestFinished(async () => {
@@ -75,11 +88,12 @@ test.each([
 });
 
 test.each([
+  ["drain", "player10"],
   ["kill", "player11"],
   ["pause", "player12"],
   ["partition", "player13"],
 ] as const)(
-  "on a WebSocket, moves and a subscription have no gap or repeat across `devnet %s`",
+  "on a WebSocket, moves and a subscription have no gap or repeat across a %s of their node",
   async (fault, name) => {
     const socketOrigins = new Set<string>();
     class RecordedSocket extends WebSocket {

@@ -33,7 +33,7 @@ function createError(code: string, retryable = false) {
 const REFUSED = { status: "refused", ...createError("allowance_exceeded") };
 const EXECUTED = {
   status: "final",
-  receipt: { outcome: "executed", height: 100, inputs: [], return_value: null },
+  receipt: { outcome: "executed", height: 100, slot: 100, charged_us: 0, inputs: [], return_value: null },
 };
 
 /** A node whose slot equals its height. */
@@ -44,6 +44,9 @@ class ScriptedNode {
   isStale = false;
   isDown = false;
   hasHeaders = true;
+  protocolVersion = 1;
+  /** A transaction with a higher `max_cpu_us` is refused as `pending_limit`. */
+  unreservedUs = Infinity;
   versions = [{ activation_slot: 0, abi: createAbi(["attack", "heal"]) }];
   /** The status of every transaction. One with only `error` fails the whole request. */
   result: object = { status: "pending" };
@@ -72,6 +75,8 @@ class ScriptedNode {
     const { height, versions } = this;
     if (pathname === "/v1/transactions") {
       this.submissions.push(...(JSON.parse(init.body as string) as { transactions: string[] }).transactions);
+      if (decodeTransaction({ transaction: this.submissions.at(-1) ?? "" }).max_cpu_us > this.unreservedUs)
+        return { results: [{ status: "refused", ...createError("pending_limit", true) }] };
       return "status" in this.result ? { results: [this.result] } : this.result;
     }
     if (pathname.startsWith("/v1/transactions/"))
@@ -81,7 +86,11 @@ class ScriptedNode {
       return versions.findLast((version) => version.activation_slot <= height)?.abi ?? {};
     if (pathname.endsWith("/nobody")) return createError("unknown_account");
     return {
-      ...{ chain_id: this.chainId, parameters: { slot_duration_us: 500_000, max_lifetime_slots: 600 } },
+      ...{
+        chain_id: this.chainId,
+        parameters: { slot_duration_us: 500_000, max_lifetime_slots: 600, max_transaction_cpu_us: 200_000 },
+        protocol_version: this.protocolVersion,
+      },
       ...{
         height,
         slot: height,
@@ -233,6 +242,37 @@ test("nothing is signed from stale state", async () => {
   for (const options of [{}, { maxCpuUs: 100 }])
     expect(await getOutcome(client.sendAction(PLAYER, heal, options))).toMatchObject({ code: "node_stale" });
   expect(node.submissions).toEqual([]);
+});
+
+describe("a repeated action", () => {
+  async function playFirstMove() {
+    const node = new ScriptedNode({ protocolVersion: 2, result: EXECUTED });
+    const { client, heal } = await connectPlayer([node]);
+    const playMove = async () => {
+      node.submissions.length = 0;
+      expect(await getOutcome(client.sendAction(PLAYER, heal))).toEqual(EXECUTED.receipt);
+      return node.submissions.map((transaction) => decodeTransaction({ transaction }));
+    };
+    await playMove();
+    return { node, playMove };
+  }
+
+  test("lowers its limit instead of waiting for other pending calls", async () => {
+    const { node, playMove } = await playFirstMove();
+    expect(await playMove()).toMatchObject([{ max_cpu_us: 200_000n }]);
+    node.unreservedUs = 50_000;
+    expect(await playMove()).toMatchObject([{ max_cpu_us: 200_000n }, { max_cpu_us: 100n }]);
+    expect(await playMove()).toMatchObject([{ max_cpu_us: 12_500n }]);
+  });
+
+  test("counts its expiry on the monotonic clock, and asks a node after the device has slept", async () => {
+    const { node, playMove } = await playFirstMove();
+    await vi.advanceTimersByTimeAsync(600_000);
+    expect(await playMove()).toMatchObject([{ expiry_slot: 100n + 1_200n + 120n }]);
+    node.height = 9_001;
+    vi.setSystemTime(Date.now() + 1_800_000);
+    expect(await playMove()).toMatchObject([{ expiry_slot: 9_000n + 120n }]);
+  });
 });
 
 describe("after an upgrade", () => {
