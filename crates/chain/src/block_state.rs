@@ -6,7 +6,7 @@ use meterchain_types::LocalFault;
 use parking_lot::Mutex;
 
 use crate::scan_index::{ScanIndex, ScanQuery};
-use crate::versioned_map::{VersionedMap, WriteVersion, to_bytes};
+use crate::versioned_map::{KeyId, VersionedMap, WriteVersion, to_bytes};
 
 /// What a block adds to its parent's state.
 pub(crate) struct BlockWrites {
@@ -44,6 +44,25 @@ pub(crate) struct BlockState<'a> {
     pub writes: &'a BlockWrites,
 }
 
+impl BlockState<'_> {
+    /// Counts the inner nodes of the parent's tree that are on the path of the key `id`, but neither
+    /// among its first `free_count` nor on the path of `previous`.
+    pub fn count_new_nodes(
+        &self,
+        id: KeyId,
+        previous: Option<KeyId>,
+        free_count: u64,
+    ) -> Result<u64, LocalFault> {
+        let map = &self.writes.map;
+        let depth = u64::from(map.get_parent_path(id).depth);
+        let shared_count = match previous.filter(|_| depth > free_count) {
+            Some(previous) => self.count_shared_nodes([previous, id].map(|id| map.get_key(id)))?,
+            None => 0,
+        };
+        Ok(depth.saturating_sub(free_count.max(shared_count.into())))
+    }
+}
+
 impl StateReader for BlockState<'_> {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
         let map = &self.writes.map;
@@ -57,6 +76,10 @@ impl StateReader for BlockState<'_> {
 
     fn get_with_path(&self, key: &[u8]) -> Result<(Option<Bytes>, KeyPath), LocalFault> {
         Ok((self.get(key)?, self.parent.get_with_path(key)?.1))
+    }
+
+    fn count_shared_nodes(&self, keys: [&[u8]; 2]) -> Result<u16, LocalFault> {
+        self.parent.count_shared_nodes(keys)
     }
 
     fn scan_in_order(

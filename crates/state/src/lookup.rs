@@ -7,7 +7,7 @@ use meterchain_types::{Hash, LocalFault};
 
 use crate::{
     MAX_KEY_BYTES,
-    key_bits::find_first_difference,
+    key_bits::{find_first_difference, is_bit_set},
     node::{Bucket, Node},
     tree::{Leaf, Tree},
 };
@@ -69,4 +69,30 @@ pub(crate) fn look_up_key(
             KeyPath::new(bucket, *depth),
         ))
     })
+}
+
+/// Returns the number of inner nodes of `root` that are on the paths of both `keys`.
+pub(crate) fn count_shared_nodes(
+    tree: Tree<'_>,
+    root: &Node,
+    keys: [&[u8]; 2],
+) -> Result<u16, LocalFault> {
+    let (mut node, mut loaded, mut node_count) = (root, None, 0_u16);
+    loop {
+        node = match node {
+            Node::Bucket(_) => return Ok(node_count),
+            Node::Inner(inner) => {
+                node_count = node_count.saturating_add(1);
+                let [side, other_side] = keys.map(|key| is_bit_set(key, inner.bit_index));
+                if side != other_side {
+                    return Ok(node_count);
+                }
+                &inner.children[usize::from(side)]
+            }
+            Node::Page(page) => {
+                let top = tree.load_page(page)?;
+                loaded.insert(top)
+            }
+        };
+    }
 }

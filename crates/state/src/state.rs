@@ -11,7 +11,7 @@ use crate::{
     ChangeSet, KeyPath, Lease, Pager, ScanOrder, Summary,
     changes::{Change, ChangeLink},
     checkpoint::Generation,
-    lookup::look_up_key,
+    lookup::{count_shared_nodes, look_up_key},
     node::{Entry, Node},
     scan::KeyRange,
     tree::Tree,
@@ -30,6 +30,11 @@ pub trait StateReader {
     /// state below them, and a reader without a tree gives the default.
     fn get_with_path(&self, key: &[u8]) -> Result<(Option<Bytes>, KeyPath), LocalFault> {
         Ok((self.get(key)?, KeyPath::default()))
+    }
+
+    /// Returns the number of inner nodes that are on the paths of both `keys`.
+    fn count_shared_nodes(&self, _keys: [&[u8]; 2]) -> Result<u16, LocalFault> {
+        Ok(0)
     }
 
     /// Calls `visit` with the value of `key`, which an implementation need not copy.
@@ -330,6 +335,11 @@ impl StateReader for State {
             return Ok((None, KeyPath::default()));
         };
         look_up_key(self.get_tree(Commitment::Ordered), root, key)
+    }
+
+    fn count_shared_nodes(&self, keys: [&[u8]; 2]) -> Result<u16, LocalFault> {
+        let tree = self.get_tree(Commitment::Ordered);
+        (self.trees.ordered.as_ref()).map_or(Ok(0), |root| count_shared_nodes(tree, root, keys))
     }
 
     fn scan_in_order(

@@ -40,14 +40,14 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
     /// Returns the id of a key that a contract accesses, and counts it if it is new.
     fn access_key(&mut self, key: &[u8]) -> Result<KeyId, Halt> {
         let id = self.state.intern_key(key)?;
-        let map = &self.state.get_block_state().writes.map;
-        if self.environment.rules.resources.is_some() {
-            let access = self.accessed_keys.record_access(id, map);
+        let state = self.state.get_block_state();
+        if let Some(rules) = &self.environment.rules.resources {
+            let previous = self.accessed_keys.get_previous();
+            let access = self.accessed_keys.record_access(id, &state.writes.map);
             if access != KeyAccess::Repeated {
-                self.meter.count_path(
-                    map.get_parent_path(id).depth,
-                    access == KeyAccess::OtherLeaf,
-                )?;
+                let node_count =
+                    state.count_new_nodes(id, previous, rules.path_nodes.ordinary_count)?;
+                (self.meter).count_path(node_count, access == KeyAccess::OtherLeaf)?;
             }
             if access == KeyAccess::Cold {
                 self.meter.count_cold_key()?;
@@ -77,15 +77,13 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
     ) -> Result<(), Halt> {
         // A failure below ends the transaction, which discards this write.
         let id = with_row_key(contract, row_key, |key| self.access_key(key))?;
-        let (map, value_bytes) = (
-            &self.state.get_block_state().writes.map,
-            value.map_or(0, <[u8]>::len),
-        );
-        (self.meter.source).add_deferred_work(self.accessed_keys.estimate_write_ns(
+        let value_bytes = value.map_or(0, <[u8]>::len);
+        let write_ns = (self.accessed_keys).estimate_write_ns(
             id,
             value_bytes,
-            map,
-        ));
+            self.state.get_block_state(),
+        )?;
+        self.meter.source.add_deferred_work(write_ns);
         self.meter.count_written_bytes(value_bytes)?;
         self.replace_counted_value(contract, id, row_key, value)?;
         self.finish_access(())
@@ -195,13 +193,20 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
             .state
             .scan_in_order(order, &prefix, cursor.as_deref(), 1)?
             .pop();
-        if self.environment.rules.resources.is_some() {
+        if let Some(rules) = &self.environment.rules.resources {
             // A scan accesses the key that it finds, or else the key at which it starts.
             let start = cursor.as_ref().unwrap_or(&prefix);
             if row.is_some() {
-                let map = &self.state.get_block_state().writes.map;
-                let path = map.get_parent_path(self.state.intern_key(start)?);
-                self.meter.count_path(path.depth, false)?;
+                let (id, previous) = (
+                    self.state.intern_key(start)?,
+                    self.accessed_keys.get_previous(),
+                );
+                let node_count = (self.state.get_block_state()).count_new_nodes(
+                    id,
+                    previous,
+                    rules.path_nodes.ordinary_count,
+                )?;
+                self.meter.count_path(node_count, false)?;
             }
             self.access_key(row.as_ref().map_or(start, |(key, _)| key))?;
         }

@@ -100,10 +100,10 @@ impl<S: InputSource> Meter<S> {
         (self.stop_guard.as_ref()).map_or(Ok(()), |guard| guard.check_cold_keys(previous_count))
     }
 
-    /// Counts the path of a key, which has `depth` inner nodes.
-    pub fn count_path(&mut self, depth: u16, changes_leaf: bool) -> Result<(), ErrorCode> {
+    /// Counts the path of a key, which has `node_count` inner nodes that are not free.
+    pub fn count_path(&mut self, node_count: u64, changes_leaf: bool) -> Result<(), ErrorCode> {
         if (self.resources.as_mut())
-            .is_some_and(|resources| resources.add_path(depth, changes_leaf))
+            .is_some_and(|resources| resources.add_path(node_count, changes_leaf))
         {
             self.use_resources(|_| ())?;
         }

@@ -3,17 +3,20 @@
 use std::collections::BTreeSet;
 
 use meterchain_metering::FuelBand;
-use meterchain_types::{Hash, Name, ResourceCost, ResourceRules, SignedTransaction};
+use meterchain_types::{Hash, LocalFault, Name, ResourceCost, ResourceRules, SignedTransaction};
 use meterchain_vm::ModuleSize;
 use smallvec::SmallVec;
 
+use crate::block_state::BlockState;
 use crate::versioned_map::{KeyId, VersionedMap};
 
 /// A usual transaction accesses no more keys, and so needs no allocation for them.
 const INLINE_KEY_COUNT: usize = 8;
 
 /// The writes of a block share about this many levels of the tree, which are hashed once.
-const SHARED_PATH_NODES: u16 = 20;
+const SHARED_PATH_NODES: u64 = 20;
+/// Only a deeper path is worth a second walk, which finds the nodes that the previous write shares.
+const MAX_ORDINARY_DEPTH: u16 = 64;
 /// The time to copy, hash and store one inner node.
 const PATH_NODE_NS: u64 = 500;
 /// A written byte is stored twice, on a disk that may write only 125 MB a second.
@@ -57,17 +60,28 @@ impl AccessedKeys {
         }
     }
 
+    /// Returns the key of the latest access.
+    pub fn get_previous(&self) -> Option<KeyId> {
+        self.previous
+    }
+
     /// Records a write, and estimates the time to hash and to store it. Only scheduling uses that.
-    pub fn estimate_write_ns(&mut self, id: KeyId, value_bytes: usize, map: &VersionedMap) -> u64 {
-        let previous = self.previous_written.replace(id);
-        let path_ns = match compare_keys(previous, id, map) {
+    pub fn estimate_write_ns(
+        &mut self,
+        id: KeyId,
+        value_bytes: usize,
+        state: BlockState<'_>,
+    ) -> Result<u64, LocalFault> {
+        let (previous, map) = (self.previous_written.replace(id), &state.writes.map);
+        let node_count = match compare_keys(previous, id, map) {
             KeyAccess::Repeated | KeyAccess::SameLeaf => 0,
             KeyAccess::OtherLeaf | KeyAccess::Cold => {
-                let node_count = (map.get_parent_path(id).depth).saturating_sub(SHARED_PATH_NODES);
-                PATH_NODE_NS.saturating_mul(node_count.into())
+                let is_deep = map.get_parent_path(id).depth > MAX_ORDINARY_DEPTH;
+                state.count_new_nodes(id, previous.filter(|_| is_deep), SHARED_PATH_NODES)?
             }
         };
-        (to_u64(value_bytes).saturating_mul(WRITTEN_BYTE_NS)).saturating_add(path_ns)
+        Ok((to_u64(value_bytes).saturating_mul(WRITTEN_BYTE_NS))
+            .saturating_add(PATH_NODE_NS.saturating_mul(node_count)))
     }
 }
 
@@ -159,10 +173,10 @@ impl ResourceCounter {
         self.rules.written_bytes.compute_ns(self.written_byte_count) > 0
     }
 
-    /// Counts the path of one key, which has `depth` inner nodes.
-    pub fn add_path(&mut self, depth: u16, changes_leaf: bool) -> bool {
+    /// Counts the path of one key, which has `node_count` inner nodes that are not free.
+    pub fn add_path(&mut self, node_count: u64, changes_leaf: bool) -> bool {
         self.leaf_change_count = self.leaf_change_count.saturating_add(changes_leaf.into());
-        let path_ns = self.rules.path_nodes.compute_ns(depth.into());
+        let path_ns = self.rules.path_nodes.excess_ns.saturating_mul(node_count);
         self.path_ns = self.path_ns.saturating_add(path_ns);
         path_ns > 0 || self.rules.leaf_changes.compute_ns(self.leaf_change_count) > 0
     }

@@ -54,6 +54,29 @@ fn each_level_of_a_deep_path_is_charged_for_every_kind_of_access() {
 }
 
 #[test]
+fn absent_keys_that_follow_one_deep_path_pay_for_it_once() {
+    let scenario = CostScenario {
+        operation: HostOperation::SetRow,
+        operation_count: 30,
+        key_bytes: 96,
+        sibling_count: 700,
+        ..CostScenario::default()
+    };
+    let mut genesis = scenario.create_genesis(Rules::V3, 1);
+    let rows = &mut genesis.contracts.last_mut().unwrap().rows;
+    rows.retain(|row| row.key[0] == 0);
+    let mut chain = TestChain::new(&genesis);
+    let receipt = chain.run_transaction(Transaction::clone(&scenario.sign_call(&chain, 0)));
+    assert_eq!(receipt.error_code, None);
+    // 22 keys cost 20 µs each, and the path has about 690 nodes.
+    assert!(
+        (1_000..1_200).contains(&receipt.resource_us),
+        "{}",
+        receipt.resource_us
+    );
+}
+
+#[test]
 fn adjacent_keys_in_distinct_leaves_are_charged() {
     let scenario = CostScenario {
         operation_count: 250,

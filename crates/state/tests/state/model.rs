@@ -63,6 +63,16 @@ impl ModelledState {
             assert!(self.state.prove(key).unwrap().verify(&root, key, value));
             // Depths are priced, so they must not depend on pages or on the order of writes.
             if self.state.get_commitment() == Commitment::Ordered {
+                let [steps, other_steps] =
+                    [key, &probe_keys[0]].map(|key| self.state.prove(key).unwrap().steps);
+                let equal_count = (steps.iter().zip(&other_steps))
+                    .take_while(|(left, right)| left == right)
+                    .count();
+                let shared_count = self
+                    .state
+                    .count_shared_nodes([key, &probe_keys[0]])
+                    .unwrap();
+                assert_eq!(usize::from(shared_count), steps.len().min(equal_count + 1));
                 let depth = self.state.get_with_path(key).unwrap().1.depth;
                 assert_eq!(
                     usize::from(depth),

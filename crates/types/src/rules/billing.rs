@@ -46,7 +46,8 @@ pub struct ResourceRules {
     pub cold_keys: TieredPrice,
     /// The price of the values that contracts write.
     pub written_bytes: TieredPrice,
-    /// The price of the inner nodes on the path of one key, in the tree of the block's parent.
+    /// The price of the inner nodes on the path of one key, in the tree of the block's parent. The
+    /// ordinary ones are free, and so are those on the path of the key before it.
     pub path_nodes: TieredPrice,
     /// The price of the keys that are not cold, but lie in another leaf than the key before them.
     pub leaf_changes: TieredPrice,
