@@ -71,7 +71,7 @@ impl SignatureStage {
                         self.stream_output.send(event).await.ok()?;
                     }
                 }
-                progress = self.inbox.wait_for_backlog(&self.progress) => self.inbox.prefetch_transactions(&progress),
+                () = self.inbox.wait_for_work() => self.inbox.prepare_ahead(),
                 blocks = self.range_input.recv() => {
                     self.range_output.send(self.verify_range(blocks?, &streams)).await.ok()?;
                 }

@@ -221,11 +221,16 @@ impl ChunkSigner {
 
     /// Returns the stream's next chunk.
     pub fn sign_chunk(&mut self, entries: &[BlockEntry], key: &SecretKey) -> Chunk {
+        self.sign_encoded(encode(entries), key)
+    }
+
+    /// Like [`Self::sign_chunk`], for the encoding of the entries.
+    pub fn sign_encoded(&mut self, entries: Vec<u8>, key: &SecretKey) -> Chunk {
         let mut chunk = Chunk {
             position: self.position,
             index: self.chunk_count,
             previous_digest: self.previous_digest,
-            entries: encode(entries),
+            entries,
             signature: Signature::ZERO,
         };
         self.previous_digest = chunk.compute_digest(&self.chain_id);

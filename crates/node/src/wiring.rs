@@ -33,7 +33,7 @@ use crate::relay_host::RelayHost;
 use crate::resources::{NodeListener, NodeResources};
 use crate::signature_stage::{SignatureStage, VerifiedRange};
 use crate::snapshots::{SnapshotImporter, SnapshotRequests, SnapshotServer, SnapshotWriter};
-use crate::stream::{StreamEvent, StreamFeedback, StreamReceiver};
+use crate::stream::{StreamEvent, StreamFeedback, StreamPublisher, StreamReceiver};
 use crate::sync::{StatusPublisher, create_local_status, find_epoch_start};
 use crate::task_set::TaskSet;
 use crate::wire::Round;
@@ -230,7 +230,11 @@ impl<E: RuntimeContext> Wiring<'_, E> {
         connections: &Connections,
         mesh_messages: Option<MeshReceiver>,
     ) -> Inbox {
-        let inbox = Inbox::new(connections.mesh.clone(), self.chain.verifier().clone());
+        let inbox = Inbox::new(
+            connections.mesh.clone(),
+            self.mempool.clone(),
+            self.chain.verifier(),
+        );
         let forwarder = Forwarder::new(
             self.mempool.clone(),
             connections.mesh.clone(),
@@ -335,7 +339,10 @@ impl<E: RuntimeContext> Wiring<'_, E> {
         if let Some(mesh) = &connections.mesh {
             clocks.wall = mesh.status.get_corrected_clock();
         }
+        let (publisher, task) = StreamPublisher::start();
+        self.tasks.spawn_shared("publisher", task.map(Ok));
         let services = LedgerServices {
+            publisher,
             history: self.resources.history.clone(),
             timers: self.feedback.timers.clone(),
             feedback: self.feedback.clone(),

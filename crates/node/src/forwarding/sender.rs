@@ -149,7 +149,7 @@ impl Forwarder {
             Ok(ForwardMessage::Transactions {
                 round,
                 transactions,
-            }) => self.inbox.push(peer, round, transactions),
+            }) => self.inbox.push_batch(peer, round, transactions),
             Ok(ForwardMessage::Omitted(_)) => {}
             Ok(ForwardMessage::Credit { round, limit }) => {
                 if matches!(self.target, Target::Leader { name, round: target_round, .. } if (name, target_round) == (peer, round))
@@ -234,7 +234,10 @@ impl Forwarder {
                 self.send_to_leader(progress, name, round, self.get_light_limit(admitted_count))
             }
             Target::Parent { .. } => self.send_to_parent(progress),
-            Target::Local => false,
+            Target::Local => {
+                self.inbox.record_admissions(admitted_count);
+                false
+            }
         }
     }
 

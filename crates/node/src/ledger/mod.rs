@@ -44,7 +44,7 @@ use crate::peers::Mesh;
 use crate::progress::Progress;
 use crate::recovery::RecoveredChain;
 use crate::signature_stage::VerifiedRange;
-use crate::stream::{ReplayedChunk, StreamEvent, StreamFeedback};
+use crate::stream::{ReplayedChunk, StreamEvent, StreamFeedback, StreamPublisher};
 use crate::timer::{Timer, TimerSource, Uptime};
 use crate::wire::{BlockMessage, BlockPart, FlowMessage, Round, encode_message};
 
@@ -77,6 +77,7 @@ pub(crate) struct LedgerServices {
     pub clocks: Clocks,
     pub timers: TimerSource,
     pub feedback: StreamFeedback,
+    pub publisher: StreamPublisher,
     pub history: HistoryStore,
     pub mempool: Mempool,
     pub inbox: Inbox,
@@ -149,6 +150,7 @@ impl Ledger {
                 Some(range) = inputs.ranges.recv(), if deadline != Some(Uptime::ZERO) => {
                     self.apply_range(range).await?;
                 }
+                () = self.services.inbox.wait_for_candidates() => self.proposer.end_pause(),
                 () = timer.wait() => {}
             }
             // A build step is long, so everything that is queued is recorded before the next one.

@@ -2,9 +2,11 @@
 
 mod assembly;
 mod feedback;
+mod publisher;
 mod receiver;
 mod sender;
 
 pub(crate) use feedback::{ReplayedChunk, StreamFeedback};
+pub(crate) use publisher::StreamPublisher;
 pub(crate) use receiver::{StreamEvent, StreamReceiver};
 pub(crate) use sender::StreamSender;

@@ -6,15 +6,13 @@ use bytes::Bytes;
 use meterchain_consensus::Channel;
 use meterchain_network::Network;
 use meterchain_platform::{NodeEvent, emit_event};
-use meterchain_types::{BlockEntry, Name, SignedHeader};
+use meterchain_types::{BlockEntry, Name, SignedHeader, encode};
 use tracing::debug;
 
 use super::StreamFeedback;
 use crate::peers::Mesh;
-use crate::wire::{BlockMessage, Chunk, ChunkSigner, Round, encode_message, split_by_size};
+use crate::wire::{BlockMessage, Chunk, ChunkSigner, Round, encode_message};
 
-/// A chunk ends before the entry that would take it past this size.
-const CHUNK_BYTES: usize = 256 * 1024;
 /// Sending a larger chunk to every peer costs the leader more time than a relay's extra hop.
 const MIN_RELAYED_CHUNK_BYTES: usize = 40 * 1024;
 /// Each relay sends the chunk to everyone, so one may fail.
@@ -60,18 +58,14 @@ impl StreamSender {
         }
     }
 
-    pub fn send_entries(&mut self, entries: &[BlockEntry]) {
-        split_by_size(entries, CHUNK_BYTES).for_each(|entries| self.append_chunk(entries));
-    }
-
     /// Sends an empty chunk, which tells the voters to compute the state root while the leader does.
     pub fn announce_root(&mut self) {
         if self.signer.chunk_count() > 0 {
-            self.append_chunk(&[]);
+            self.append_chunk(encode(&Vec::<BlockEntry>::new()), 0);
         }
     }
 
-    pub fn send_seal(self, header: Arc<SignedHeader>) {
+    pub fn send_seal(&self, header: Arc<SignedHeader>) {
         let chunk_count = self.signer.chunk_count();
         let seal = BlockMessage::Seal {
             header,
@@ -80,9 +74,10 @@ impl StreamSender {
         self.publish_message(&self.peers, encode_message(&seal));
     }
 
-    fn append_chunk(&mut self, entries: &[BlockEntry]) {
-        let chunk = (self.signer).sign_chunk(entries, self.mesh.keys.signing_key());
-        self.entry_count += entries.len();
+    /// Appends `entries`, the encoding of `entry_count` entries.
+    pub fn append_chunk(&mut self, entries: Vec<u8>, entry_count: usize) {
+        let chunk = (self.signer).sign_encoded(entries, self.mesh.keys.signing_key());
+        self.entry_count += entry_count;
         match &mut self.withheld_chunks {
             Some(chunks) => chunks.push((chunk, self.entry_count)),
             None => self.send_chunk(chunk, self.entry_count),

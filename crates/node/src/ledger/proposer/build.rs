@@ -15,17 +15,14 @@ use super::BuildPlan;
 use crate::forwarding::TransactionSource;
 use crate::ledger::LedgerServices;
 use crate::peers::Mesh;
-use crate::stream::{StreamFeedback, StreamSender};
+use crate::stream::{StreamFeedback, StreamPublisher, StreamSender};
 use crate::timer::{TimerSource, Uptime};
 use crate::wire::{ChunkSigner, Round, StreamPosition};
-
-/// How often a pausing leader checks whether a backlog has formed.
-const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(in crate::ledger) struct Build {
     round: Round,
     builder: BlockBuilder,
-    stream: StreamSender,
+    stream: StreamPublisher,
     source: TransactionSource,
     feedback: StreamFeedback,
     timers: TimerSource,
@@ -39,8 +36,6 @@ pub(in crate::ledger) struct Build {
     has_waited: bool,
     /// Whether the last step ended with transactions waiting.
     has_backlog: bool,
-    /// When the next step is due unless a backlog forms earlier.
-    pause_end_time: Uptime,
 }
 
 impl Build {
@@ -68,22 +63,24 @@ impl Build {
         let own_name = mesh.get_own_name(&parent.epoch).unwrap_or(Name::SYSTEM);
         let peers = mesh.list_peers(&parent.epoch);
         services.feedback.begin_stream(mesh, round, &peers);
+        services.inbox.open_round(round, own_name, parent);
+        services.publisher.begin_stream(StreamSender::new(
+            round,
+            ChunkSigner::new(services.chain.id(), position),
+            mesh.clone(),
+            peers,
+            services.network.clone(),
+            services.feedback.clone(),
+        ));
         Ok(Self {
             round,
             limits: SizeLimits::new(builder.get_usage()),
             builder,
-            stream: StreamSender::new(
-                round,
-                ChunkSigner::new(services.chain.id(), position),
-                mesh.clone(),
-                peers,
-                services.network.clone(),
-                services.feedback.clone(),
-            ),
+            stream: services.publisher.clone(),
             source: TransactionSource::new(
                 round,
                 own_name,
-                services.mempool.clone(),
+                services.mempool.get_cost_ledger(),
                 services.inbox.clone(),
             ),
             timers: services.timers.clone(),
@@ -93,7 +90,6 @@ impl Build {
             execution_time: Duration::ZERO,
             has_waited: false,
             has_backlog: false,
-            pause_end_time: Uptime::ZERO,
         })
     }
 
@@ -110,15 +106,12 @@ impl Build {
     pub fn publish(&mut self) {
         (self.feedback.capacity.lock()).publish_stream(self.timers.get_uptime());
         self.stream.release_chunks();
-        (self.pause_end_time, self.has_waited) = (Uptime::ZERO, false);
+        self.has_waited = false;
     }
 
     /// Executes and streams transactions for a bounded time. Returns when the next step is due.
     pub fn execute_step(&mut self, seal_time: Uptime) -> Result<Uptime, LocalFault> {
         let start_time = self.timers.get_uptime();
-        if start_time < self.pause_end_time.min(seal_time) && !self.has_waiting_arrivals() {
-            return Ok(self.pause_end_time.min(start_time + POLL_INTERVAL));
-        }
         let time_until_seal = seal_time.saturating_sub(start_time);
         let allowance = {
             let capacity = self.feedback.capacity.lock();
@@ -132,12 +125,14 @@ impl Build {
                 return Ok(start_time + time);
             }
         };
-        if !self.is_full() {
-            self.source
-                .collect_arrivals(self.has_backlog, |id| self.builder.contains(id));
-        }
         self.has_backlog = false;
-        while !self.has_backlog && self.execute_batch(seal_time, end_time)? {
+        if !self.is_full() {
+            self.source.collect_arrivals();
+        }
+        while !self.has_backlog
+            && (self.execute_batch(seal_time, end_time)?
+                || self.has_waiting_arrivals() && self.source.collect_arrivals())
+        {
             self.has_backlog = self.timers.get_uptime() >= end_time;
         }
         let entries = self.builder.get_entries();
@@ -145,11 +140,10 @@ impl Build {
         self.source.answer_holders();
         self.limit_unhashed_writes(seal_time)?;
         self.record_step(start_time);
-        self.pause_end_time = match self.has_backlog || self.has_waiting_arrivals() {
+        Ok(match self.has_backlog || self.has_waiting_arrivals() {
             true => start_time,
             false => start_time + compute_pause(time_until_seal),
-        };
-        Ok(self.pause_end_time.min(start_time + POLL_INTERVAL))
+        })
     }
 
     /// Tells the capacity estimate about the entries of the step that began at `start_time`.
@@ -170,7 +164,7 @@ impl Build {
     }
 
     fn has_waiting_arrivals(&self) -> bool {
-        !self.is_full() && self.source.has_waiting_arrivals()
+        !self.is_full() && self.source.inbox.has_backlog()
     }
 
     /// Returns whether more is waiting than the arrivals of the last few milliseconds.
@@ -179,9 +173,11 @@ impl Build {
         if self.is_full() {
             return false;
         }
-        self.source
-            .collect_arrivals(self.has_backlog, |id| self.builder.contains(id));
-        self.has_backlog || self.source.get_backlog_count() >= MIN_BACKLOG_COUNT
+        if self.has_backlog {
+            return true;
+        }
+        self.source.collect_arrivals();
+        self.source.get_backlog_count() >= MIN_BACKLOG_COUNT
     }
 
     fn is_full(&self) -> bool {
@@ -206,10 +202,7 @@ impl Build {
             remaining_fuel: usage.remaining_fuel,
             remaining_bytes: usage.remaining_bytes,
         };
-        let Some(batch) = self
-            .source
-            .take_batch(&room, |id| self.builder.contains(id))
-        else {
+        let Some(batch) = self.source.scheduler.take_batch(&room) else {
             return Ok(false);
         };
         let start_time = self.timers.get_uptime();
@@ -250,7 +243,7 @@ impl Build {
         self.stream.announce_root();
         let (block, state) = self.builder.seal()?;
         self.stream.send_seal(block.header.clone());
-        self.source.close();
+        self.source.inbox.close_round(self.round);
         let slowdown = self.feedback.capacity.lock().get_quorum_slowdown();
         let (view, entry_count) = (self.round.view, block.entries.len());
         debug!(height = block.header.height, view, entry_count, ?limit, ?self.execution_time, slowdown, "sealed a block");

@@ -115,6 +115,11 @@ impl Proposer {
         }
     }
 
+    /// Makes the next step due now.
+    pub fn end_pause(&mut self) {
+        self.finish_step(Uptime::ZERO, Uptime::ZERO, || false);
+    }
+
     /// Takes the time of the next step. `is_behind` returns whether transactions are waiting.
     pub fn finish_step(
         &mut self,
