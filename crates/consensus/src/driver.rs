@@ -25,6 +25,7 @@ use crate::gate::journal::{self, BUFFER_BYTES};
 use crate::gate::poll::Poller;
 use crate::gate::record::VotingRecord;
 use crate::gate::rules::{DiskState, PollResult, VoteLimits};
+use crate::journal_store::JournalStore;
 use crate::layered_context::LayeredContext;
 use crate::mesh::Mesh;
 use crate::reporter::EngineReporter;
@@ -120,7 +121,7 @@ impl<A: Application> Driver<A> {
             gate: Arc::default(),
         };
         scheme.gate.lock().is_disk_lost = disk_state == DiskState::Lost;
-        journal::load_journal(&context, epoch, &scheme).await?;
+        let store = journal::load_journal(&context, epoch, &scheme).await?;
         let local_key = get_private_key(&self.config.keys).public_key();
         let own_index = scheme
             .participants()
@@ -173,13 +174,13 @@ impl<A: Application> Driver<A> {
         self.application.report(Event::Synchronized { epoch, view });
 
         let engine_task = self
-            .start_engine(&context, &start, scheme, turns, polled_certificates)
+            .start_engine(&context, &start, scheme, store, turns, polled_certificates)
             .await?;
         poller.forward_certificates();
         context.child("stalls").spawn(|_| poller.resolve_stalls());
         // The previous engine may still be completing a write, so its journal stays for one epoch.
         if let Some(old_epoch) = epoch.checked_sub(2) {
-            journal::remove_partition(&context, &journal::get_partition(old_epoch)).await?;
+            journal::remove_journal(&context, old_epoch).await?;
         }
         let recovery = async {
             if disk_state == DiskState::Lost {
@@ -244,11 +245,12 @@ impl<A: Application> Driver<A> {
         (poller, polled_certificates)
     }
 
-    async fn start_engine(
+    async fn start_engine<E: RuntimeContext>(
         &self,
-        context: &impl RuntimeContext,
+        context: &E,
         start: &EpochStart,
         scheme: GatedScheme,
+        store: JournalStore<E>,
         turns: Turns,
         polled_certificates: mpsc::Receiver<Message<PublicKey>>,
     ) -> Result<Handle<()>, ConsensusError> {
@@ -292,7 +294,7 @@ impl<A: Application> Driver<A> {
             reporter,
             track_historical_votes: false,
             strategy: Sequential,
-            partition: journal::get_partition(epoch),
+            partition: journal::PARTITION.to_owned(),
             mailbox_size: NZUsize!(256),
             epoch: Epoch::new(epoch),
             floor,
@@ -319,7 +321,10 @@ impl<A: Application> Driver<A> {
             .await;
         let resolver = self.mesh.resolver.open_epoch(epoch, None).await;
         let context = LayeredContext {
-            inner: context.child("engine"),
+            inner: LayeredContext {
+                inner: context.child("engine"),
+                layer: store,
+            },
             layer: ViewTimerLayer {
                 turns,
                 control,

@@ -9,7 +9,7 @@ use commonware_runtime::telemetry::metrics::{Metric, Registered};
 use commonware_runtime::{
     Blob, BlobVersion, Clock, Error, Handle, Metrics, Name, Resolver, Spawner, Storage, Supervisor,
 };
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, FutureExt};
 use rand::{TryCryptoRng, TryRng};
 
 /// A blob with its length and version.
@@ -31,16 +31,37 @@ pub trait ContextLayer: Clone + Send + Sync + 'static {
     }
 
     /// Replaces [`Clock::sleep_until`].
-    fn sleep_until(&self, inner: &impl Clock, deadline: SystemTime) -> BoxFuture<'static, ()>;
+    fn sleep_until(&self, inner: &impl Clock, deadline: SystemTime) -> BoxFuture<'static, ()> {
+        inner.sleep_until(deadline).boxed()
+    }
 
     /// Replaces [`Storage::open_versioned`].
-    fn open_blob<E: Storage + Spawner + Clock>(
+    fn open_blob<E: Storage>(
         &self,
         inner: &E,
         partition: &str,
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> impl Future<Output = OpenResult<Self::Blob<E::Blob>>> + Send;
+
+    /// Replaces [`Storage::remove`].
+    fn remove_blobs(
+        &self,
+        inner: &impl Storage,
+        partition: &str,
+        name: Option<&[u8]>,
+    ) -> impl Future<Output = Result<(), Error>> + Send {
+        inner.remove(partition, name)
+    }
+
+    /// Replaces [`Storage::scan`].
+    fn scan_blobs(
+        &self,
+        inner: &impl Storage,
+        partition: &str,
+    ) -> impl Future<Output = Result<Vec<Vec<u8>>, Error>> + Send {
+        inner.scan(partition)
+    }
 }
 
 /// The context `E` with the changes of `L`, which its children inherit.
@@ -155,7 +176,7 @@ impl<E: Resolver, L: ContextLayer> Resolver for LayeredContext<E, L> {
     }
 }
 
-impl<E: Storage + Spawner + Clock, L: ContextLayer> Storage for LayeredContext<E, L> {
+impl<E: Storage, L: ContextLayer> Storage for LayeredContext<E, L> {
     type Blob = L::Blob<E::Blob>;
 
     async fn open_versioned(
@@ -170,11 +191,11 @@ impl<E: Storage + Spawner + Clock, L: ContextLayer> Storage for LayeredContext<E
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.inner.remove(partition, name).await
+        self.layer.remove_blobs(&self.inner, partition, name).await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.inner.scan(partition).await
+        self.layer.scan_blobs(&self.inner, partition).await
     }
 }
 

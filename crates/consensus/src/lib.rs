@@ -12,7 +12,7 @@ mod driver;
 mod duplicate_key;
 mod elector;
 pub mod gate;
-mod journal_files;
+mod journal_store;
 mod layered_context;
 mod limited_blob;
 pub mod mesh;

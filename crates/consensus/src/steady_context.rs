@@ -4,18 +4,15 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::time::{Instant, SystemTime};
 
-use commonware_runtime::{
-    Blob, BlobVersion, Clock, Error, Network, SinkOf, Spawner, Storage, StreamOf,
-};
+use commonware_runtime::{Blob, BlobVersion, Clock, Error, Network, SinkOf, Storage, StreamOf};
 use futures::future::{BoxFuture, FutureExt};
 use meterchain_transport::{Limited, SocketListener, bind_listener, dial_socket, limit_connection};
 
-use crate::journal_files::JournalFiles;
 use crate::layered_context::{ContextLayer, LayeredContext};
 use crate::limited_blob::LimitedBlob;
 
-/// Gives a production context a monotonic clock and sockets with a bounded segment size, creates
-/// journal files ahead of time, and applies a devnet's limits to the sockets and the journal.
+/// Gives a production context a monotonic clock and sockets with a bounded segment size, and
+/// applies a devnet's limits to the sockets and the journal.
 ///
 /// Commonware's Tokio runtime computes deadlines and rate limits from the system's time of day.
 /// After that clock steps back by an hour, its rate limiters drop every message for an hour.
@@ -25,7 +22,6 @@ pub type SteadyContext<E> = LayeredContext<E, SteadyLayer>;
 #[derive(Clone)]
 pub struct SteadyLayer {
     origin: (SystemTime, Instant),
-    journal_files: JournalFiles,
 }
 
 impl<E: Clock> SteadyContext<E> {
@@ -33,7 +29,6 @@ impl<E: Clock> SteadyContext<E> {
     pub fn new(inner: E) -> Self {
         let layer = SteadyLayer {
             origin: (inner.current(), Instant::now()),
-            journal_files: JournalFiles::default(),
         };
         Self { inner, layer }
     }
@@ -51,17 +46,14 @@ impl ContextLayer for SteadyLayer {
         inner.sleep(duration.unwrap_or_default()).boxed()
     }
 
-    async fn open_blob<E: Storage + Spawner + Clock>(
+    async fn open_blob<E: Storage>(
         &self,
         inner: &E,
         partition: &str,
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(LimitedBlob<E::Blob>, u64, BlobVersion), Error> {
-        let (blob, length, version) = self
-            .journal_files
-            .open_blob(inner, partition, name, versions)
-            .await?;
+        let (blob, length, version) = inner.open_versioned(partition, name, versions).await?;
         Ok((LimitedBlob(blob), length, version))
     }
 }

@@ -7,21 +7,20 @@ use commonware_consensus::simplex::types::Artifact;
 use commonware_cryptography::certificate::Verifier;
 use commonware_cryptography::sha256::Digest;
 use commonware_runtime::buffer::paged::CacheRef;
-use commonware_runtime::{Error as RuntimeError, ReadOptions};
+use commonware_runtime::{Error as RuntimeError, ReadOptions, Storage};
 use commonware_storage::journal::Error as JournalError;
 use commonware_storage::journal::segmented::variable::{Config, Journal};
 use commonware_utils::{NZU16, NZUsize};
 
+use crate::journal_store::{JournalStore, get_partitions};
+use crate::layered_context::LayeredContext;
 use crate::scheme::{GatedScheme, ViewCertificate};
 use crate::{ConsensusError, RuntimeContext};
 
 /// The size of the journal's read buffer, and of the write buffer of each view.
 pub(crate) const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
-pub(crate) const PARTITION_PREFIX: &str = "votes-";
-
-pub(crate) fn get_partition(epoch: u64) -> String {
-    format!("{PARTITION_PREFIX}{epoch}")
-}
+/// The [`JournalStore`] has only this partition.
+pub(crate) const PARTITION: &str = "votes";
 
 pub(crate) fn create_page_cache() -> CacheRef {
     // With its 12-byte checksum record, a page fills one 4 KiB disk block.
@@ -29,13 +28,20 @@ pub(crate) fn create_page_cache() -> CacheRef {
 }
 
 pub(crate) async fn remove_partition(
-    context: &impl RuntimeContext,
+    context: &impl Storage,
     partition: &str,
 ) -> Result<(), RuntimeError> {
     match context.remove(partition, None).await {
         Err(RuntimeError::PartitionMissing(_)) => Ok(()),
         result => result,
     }
+}
+
+pub(crate) async fn remove_journal(context: &impl Storage, epoch: u64) -> Result<(), RuntimeError> {
+    for partition in get_partitions(epoch) {
+        remove_partition(context, &partition).await?;
+    }
+    Ok(())
 }
 
 pub(super) fn is_corruption(error: &RuntimeError) -> bool {
@@ -50,35 +56,46 @@ pub(super) fn is_corruption(error: &RuntimeError) -> bool {
 
 /// Loads the journal of `epoch` into the gate, so that polls are answered before the engine runs.
 /// A corrupt journal is deleted: the gate makes an empty one safe.
-pub(crate) async fn load_journal(
-    context: &impl RuntimeContext,
+pub(crate) async fn load_journal<E: RuntimeContext>(
+    context: &E,
     epoch: u64,
     scheme: &GatedScheme,
-) -> Result<(), ConsensusError> {
-    match replay_journal(context, epoch, scheme).await {
-        Ok(()) => Ok(()),
-        Err(JournalError::Runtime(error)) if !is_corruption(&error) => Err(error.into()),
-        Err(error) => {
-            tracing::warn!(epoch, %error, "deleting the corrupt consensus journal");
-            Ok(remove_partition(context, &get_partition(epoch)).await?)
+) -> Result<JournalStore<E>, ConsensusError> {
+    let mut has_deleted = false;
+    loop {
+        match replay_journal(context, epoch, scheme).await {
+            Ok(store) => return Ok(store),
+            Err(JournalError::Runtime(error)) if !is_corruption(&error) => return Err(error.into()),
+            Err(error) if has_deleted => {
+                return Err(RuntimeError::from(std::io::Error::other(error)).into());
+            }
+            Err(error) => {
+                tracing::warn!(epoch, %error, "deleting the corrupt consensus journal");
+                remove_journal(context, epoch).await?;
+                has_deleted = true;
+            }
         }
     }
 }
 
-async fn replay_journal(
-    context: &impl RuntimeContext,
+async fn replay_journal<E: RuntimeContext>(
+    context: &E,
     epoch: u64,
     scheme: &GatedScheme,
-) -> Result<(), JournalError> {
+) -> Result<JournalStore<E>, JournalError> {
+    let store = JournalStore::open(context, epoch, scheme.gate.clone()).await?;
+    let context = LayeredContext {
+        inner: context.child("journal"),
+        layer: store.clone(),
+    };
     let config = Config {
-        partition: get_partition(epoch),
+        partition: PARTITION.to_owned(),
         compression: None,
         codec_config: scheme.certificate_codec_config(),
         page_cache: create_page_cache(),
         write_buffer: BUFFER_BYTES,
     };
-    let journal =
-        Journal::<_, Artifact<GatedScheme, Digest>>::init(context.child("journal"), config).await?;
+    let journal = Journal::<_, Artifact<GatedScheme, Digest>>::init(context, config).await?;
     let mut replay = journal
         .replay(0, 0, BUFFER_BYTES, ReadOptions::default())
         .await?;
@@ -101,5 +118,5 @@ async fn replay_journal(
             Artifact::Certification(_, false) | Artifact::Nullify(_) | Artifact::Finalize(_) => {}
         }
     }
-    Ok(())
+    Ok(store)
 }

@@ -22,6 +22,8 @@ pub(crate) struct Gate {
     pub notarize_view: u64,
     /// The highest view of this process's finalize votes.
     pub finalize_view: u64,
+    /// Whether a vote has been signed since the last write to the journal.
+    pub has_unwritten_vote: bool,
     /// The highest view entered, according to the journal or the running engine.
     pub current_view: u64,
     /// The view of the running engine, or 0 before it starts.
@@ -45,6 +47,7 @@ impl Default for Gate {
             highest_finalization: None,
             notarize_view: 0,
             finalize_view: 0,
+            has_unwritten_vote: false,
             current_view: 1,
             engine_view: 0,
         }
@@ -55,6 +58,7 @@ impl Gate {
     /// Returns whether the vote may be signed. A notarize vote is recorded before it can be sent.
     pub fn authorize_vote(&mut self, kind: VoteKind, view: u64) -> bool {
         let is_permitted = self.limits.permits_vote(kind, view);
+        self.has_unwritten_vote |= is_permitted;
         match kind {
             VoteKind::Notarize if is_permitted => self.notarize_view = self.notarize_view.max(view),
             VoteKind::Finalize if is_permitted => self.finalize_view = self.finalize_view.max(view),

@@ -56,7 +56,7 @@ fn all_producers_restart_with_an_empty_disk_and_then_a_corrupt_journal() {
     cluster.wait_for_views(10);
 
     cluster.processes.clear();
-    for file in std::fs::read_dir(cluster.directories[2].path().join("votes-0")).unwrap() {
+    for file in std::fs::read_dir(cluster.directories[2].path().join("journal-0")).unwrap() {
         std::fs::write(file.unwrap().path(), [0x5a; 10_000]).unwrap();
     }
     (0..4).for_each(|index| cluster.start_producer(index));
@@ -73,27 +73,6 @@ fn producer_with_an_empty_disk_restores_a_lost_quorum() {
     cluster.records[2].lock().final_certificate = None;
     cluster.start_producer(2);
     cluster.wait_for_views(10);
-}
-
-#[test]
-fn journal_file_of_the_next_view_exists_before_its_first_vote() {
-    let mut cluster = Cluster::start(&[&[0, 1]]);
-    cluster.wait_for_views(3);
-    cluster.processes.remove(&1);
-    let directory = cluster.directories[0].path().join("votes-0");
-    wait_until("the last journal file holds only its 4 KiB header", || {
-        let last_path = std::fs::read_dir(&directory)
-            .unwrap()
-            .map(|file| file.unwrap().path())
-            .max();
-        !cluster
-            .get_consensus(0)
-            .status
-            .is_peer_active(&create_name(1))
-            && last_path.unwrap().metadata().unwrap().len() == 4_096
-    });
-    cluster.start_producer(1);
-    cluster.wait_for_views(3);
 }
 
 #[test]

@@ -105,6 +105,28 @@ fn one_or_six_degraded_producers_of_21_keep_the_99th_percentile_within_650_or_75
     }
 }
 
+#[test]
+fn slow_disks_in_every_quorum_keep_the_99th_percentile_within_850_ms() {
+    [3, 7].into_par_iter().for_each(|slow_count| {
+        let mut scenario = create_loaded_network(7, 20_000);
+        // The last machine stays fast, as the follower through which players submit.
+        scenario.follower_count = 1;
+        degrade_machines(
+            &mut scenario,
+            slow_count,
+            20_000,
+            (Fault::SlowDisk { sync_ms: 100 }, None),
+        );
+        let report = run_checked(&scenario);
+        let latency_ms = report.get_latency_ms(99);
+        assert!(
+            latency_ms <= 850,
+            "{latency_ms} ms with {slow_count} slow disks: {:?}",
+            report.producers
+        );
+    });
+}
+
 /// In one of the runs of each phase, the machine that stops is the leader.
 #[test]
 fn leader_that_stops_in_any_phase_of_its_slot_delays_no_transaction_beyond_900_ms() {
