@@ -24,7 +24,6 @@ fn main() {
     let candidates = Vec::from_iter((0..SENDER_COUNT).map(|index| Candidate {
         transaction: chain.sign_roll(&format!("player{index}")),
         holder: format!("p{}", index / 50 % 21).parse().unwrap(),
-        is_verified: true,
     }));
     let ledger = CostLedger::new(&chain.head.epoch);
     let room = BlockRoom {

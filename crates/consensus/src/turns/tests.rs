@@ -23,9 +23,9 @@ fn create_zeroed<T: borsh::BorshDeserialize>() -> T {
 impl Fixture {
     /// Starts after two healthy rotations, at the turn of producer 0.
     fn new() -> Self {
-        let producer = Producer {
+        let create_producer = |index: usize| Producer {
             name: "producer".parse().unwrap(),
-            public_key: create_zeroed(),
+            public_key: borsh::from_slice(&[index as u8; 32]).unwrap(),
             seed_key: create_zeroed(),
         };
         let epoch = EpochConfig {
@@ -33,7 +33,7 @@ impl Fixture {
             epoch: 0,
             activation_height: 0,
             protocol_version: 1,
-            producers: vec![producer; PRODUCER_COUNT],
+            producers: (0..PRODUCER_COUNT).map(create_producer).collect(),
             parameters: create_zeroed(),
         };
         let monitor = TurnMonitor::new(Arc::new(epoch), OWN_INDEX);

@@ -12,12 +12,10 @@ use crate::cost::{MAX_LIGHT_COST_NS, compute_cost_ns};
 /// A transaction that is offered to the block.
 #[derive(Clone, Debug)]
 pub struct Candidate {
-    /// The transaction.
+    /// The transaction, whose signatures are valid.
     pub transaction: SignedTransaction,
     /// The producer whose mempool holds it.
     pub holder: Name,
-    /// Whether its signatures are known to be valid.
-    pub is_verified: bool,
 }
 
 pub(super) struct Item {
@@ -61,12 +59,7 @@ impl Batch {
         self.items.iter().map(|item| &item.candidate)
     }
 
-    /// Keeps the candidates that `predicate` accepts, which may modify them.
-    pub fn retain_candidates(&mut self, mut predicate: impl FnMut(&mut Candidate) -> bool) {
-        self.items.retain_mut(|item| predicate(&mut item.candidate));
-    }
-
-    /// Runs the candidates, whose signatures must be valid, until `should_stop` returns true or a run
+    /// Runs the candidates until `should_stop` returns true or a run
     /// overruns. It needs no access to the scheduler, so it can be called on another thread.
     pub fn execute(
         mut self,

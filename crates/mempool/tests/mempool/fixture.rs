@@ -283,7 +283,6 @@ impl TestNode {
                 scheduler.push_candidates(selected.into_iter().map(|transaction| Candidate {
                     transaction,
                     holder: Name::SYSTEM,
-                    is_verified: true,
                 }));
             }
             let usage = builder.get_usage();

@@ -245,7 +245,6 @@ impl Inbox {
             .map(|transaction| Candidate {
                 transaction,
                 holder: turn.own_name,
-                is_verified: true,
             })
             .collect()
     }
@@ -259,7 +258,6 @@ impl Inbox {
             candidates.extend(transactions.map(|transaction| Candidate {
                 transaction,
                 holder,
-                is_verified: true,
             }));
         }
         let transactions: Vec<_> = candidates

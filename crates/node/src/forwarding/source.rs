@@ -47,7 +47,6 @@ impl TransactionSource {
         (self.scheduler).push_candidates(executed.map(|transaction| Candidate {
             transaction,
             holder,
-            is_verified: true,
         }));
         self.scheduler.inherit_candidates(draft.scheduler);
         self.credits = draft.credits;

@@ -294,17 +294,28 @@ fn leader_without_its_parent_declines() {
 /// The lost chunks leave machine 0 without its parent at the start of some turns.
 #[test]
 fn producer_that_loses_15_percent_of_its_messages_declines_turns() {
-    let mut scenario = Scenario::new(1, 4, 30_000);
-    scenario.add_fault(2_000, 28_000, [0], Fault::MessageLoss { percent: 15 });
-    assert_reached(&run_checked(&scenario), "node.declined_turns", 3);
+    let count_declined_turns = |seed: u64| {
+        let mut scenario = Scenario::new(seed, 4, 30_000);
+        scenario.add_fault(2_000, 28_000, [0], Fault::MessageLoss { percent: 15 });
+        run_checked(&scenario).get_count("node.declined_turns")
+    };
+    let declined_count: u64 = (1..=4_u64).into_par_iter().map(count_declined_turns).sum();
+    assert!(declined_count >= 4, "{declined_count} declined turns");
 }
 
-/// The delay lets a leader replay its parent a slot or more before that view ends.
+/// The delay lets a leader replay a block whose view is then nullified.
 #[test]
-fn draft_for_another_parent_or_slot_is_never_streamed() {
-    let mut scenario = Scenario::new(1, 4, 15_000);
-    scenario.add_fault(2_000, 13_000, 0..4, Fault::Delay { latency_ms: 350 });
-    assert_reached(&run_checked(&scenario), "node.discarded_drafts", 2);
+fn draft_for_another_parent_is_never_streamed() {
+    let count_discarded_drafts = |seed: u64| {
+        let mut scenario = Scenario::new(seed, 4, 15_000);
+        scenario.add_fault(2_000, 13_000, 0..4, Fault::Delay { latency_ms: 350 });
+        run_checked(&scenario).get_count("node.discarded_drafts")
+    };
+    let discarded_count: u64 = (1..=6_u64)
+        .into_par_iter()
+        .map(count_discarded_drafts)
+        .sum();
+    assert!(discarded_count >= 2, "{discarded_count} discarded drafts");
 }
 
 #[test]

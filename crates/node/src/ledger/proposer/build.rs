@@ -142,6 +142,7 @@ impl Build {
         self.record_step(start_time);
         Ok(match self.has_backlog || self.has_waiting_arrivals() {
             true => start_time,
+            false if self.source.scheduler.has_parked_candidates() => start_time + STEP_TIME / 8,
             false => start_time + compute_pause(time_until_seal),
         })
     }
