@@ -107,6 +107,15 @@ impl Chain {
         &self.verifier
     }
 
+    /// Returns a handle that verifies signatures on half as many threads, which leaves the other
+    /// cores to execution.
+    pub fn with_half_of_verifier_threads(&self) -> Self {
+        Self {
+            verifier: self.verifier.with_half_of_threads(),
+            ..self.clone()
+        }
+    }
+
     /// Checks the signatures, the stateless part of R2. `is_verified` may return true only for a
     /// transaction whose exact bytes this node has already verified.
     pub fn verify_signatures(

@@ -44,6 +44,14 @@ pub const STORE_TIME: Duration = scale_slot(240);
 /// retransmission or a longer route adds less.
 pub const MAX_TRANSIT_GROWTH: Duration = scale_slot(500);
 
+/// The pause between two messages that forward transactions, while they may be the last for a block.
+pub const FORWARDING_PAUSE: Duration = scale_slot(6);
+/// The same at any other time.
+pub const BULK_FORWARDING_PAUSE: Duration = scale_slot(64);
+/// The time before the seal from which transactions are forwarded promptly. It exceeds the way
+/// from a follower to a leader in another region.
+pub const FORWARDING_LEAD: Duration = scale_slot(300);
+
 /// A producer votes once its clock is at most this far before the block time.
 pub const EARLY_VOTE_TIME: Duration = scale_slot(200);
 /// A leader that has not replayed the parent after this long declines its turn.
@@ -83,6 +91,11 @@ const _: () = {
     assert!(is_sum_within(&[SEAL_LAG], MAX_LAG));
     // A next leader that is as fast as the quorum has the parent before it would decline.
     assert!(is_sum_within(&[SEAL_LAG, STEP_TIME], PARENT_TIMEOUT));
+    // A late block gets what was waiting at the other producers.
+    assert!(is_sum_within(
+        &[BULK_FORWARDING_PAUSE, STEP_TIME],
+        MIN_BUILD_TIME
+    ));
     // A full block leaves the next leader more than the time of a late one.
     assert!(is_sum_within(
         &[SEAL_LAG, STORE_TIME, MAX_LATE_BUILD_TIME],

@@ -7,8 +7,8 @@ use meterchain_types::get_slot;
 
 use crate::capacity::{Capacity, StorageBudget};
 use crate::timing::{
-    MAX_BUILD_TIME, MAX_LATE_BUILD_TIME, MAX_PAUSE, MIN_BUILD_TIME, Now, SEAL_LAG, STEP_TIME,
-    Uptime, get_time_until_slot,
+    BULK_FORWARDING_PAUSE, FORWARDING_LEAD, FORWARDING_PAUSE, MAX_BUILD_TIME, MAX_LATE_BUILD_TIME,
+    MAX_PAUSE, MIN_BUILD_TIME, Now, SEAL_LAG, STEP_TIME, Uptime, get_time_until_slot,
 };
 
 /// More than 2,000 `arcade` transactions make, so that a usual block is not hashed early in its slot.
@@ -149,6 +149,18 @@ pub fn compute_pause(time_until_seal: Duration) -> Duration {
     (time_until_seal * 2 / 5).clamp(STEP_TIME, MAX_PAUSE)
 }
 
+/// Returns the pause between two messages that forward transactions, at the time `wall_us`.
+///
+/// Each message costs its recipient a packet, several wake-ups and a small batch of signatures.
+/// Only the last ones that reach a block affect latency, and under a backlog none does.
+pub fn compute_forwarding_pause(wall_us: u64, has_backlog: bool) -> Duration {
+    let time_until_seal = get_time_until_slot(get_slot(wall_us) + 1, wall_us);
+    match has_backlog || time_until_seal > FORWARDING_LEAD + BULK_FORWARDING_PAUSE {
+        true => BULK_FORWARDING_PAUSE,
+        false => FORWARDING_PAUSE,
+    }
+}
+
 /// Decides when the writes so far are hashed in the background.
 ///
 /// A write to a row on disk costs far more to hash than to execute. Hashing such writes during the
@@ -201,6 +213,21 @@ mod tests {
             pauses.len() <= 12 && *pauses.last().unwrap() <= STEP_TIME,
             "{pauses:?}"
         );
+    }
+
+    #[test]
+    fn forwarding_is_prompt_before_the_seal_unless_there_is_a_backlog() {
+        let pauses = [
+            (10, false),
+            (310, false),
+            (330, false),
+            (499, false),
+            (499, true),
+        ]
+        .map(|(ms, has_backlog)| {
+            compute_forwarding_pause(7_000_000 + ms * 1_000, has_backlog).as_millis()
+        });
+        assert_eq!(pauses, [32, 32, 3, 3, 32]);
     }
 
     #[test]

@@ -95,7 +95,8 @@ impl SignatureStage {
                 if self.is_obsolete(round) || !streams.is_next_chunk(round, offset) {
                     return None;
                 }
-                let verified = self.verify_entries(entries.clone()).ok()?;
+                let chain = self.chain.with_half_of_verifier_threads();
+                let verified = self.verify_entries(&chain, entries.clone()).ok()?;
                 streams.add_chunk(round, entries, &self.progress.borrow());
                 StreamEvent::Entries {
                     position,
@@ -119,16 +120,19 @@ impl SignatureStage {
                 let entries = final_block.block.entries.clone();
                 let entries = match streams.contains_block(&final_block.block) {
                     true => self.chain.verify_signatures(entries, |_| true),
-                    false => self.verify_entries(entries),
+                    false => self.verify_entries(&self.chain, entries),
                 };
                 (final_block, entries)
             })
             .collect()
     }
 
-    fn verify_entries(&self, entries: Arc<Vec<BlockEntry>>) -> Result<VerifiedEntries, BlockError> {
-        self.chain
-            .verify_signatures(entries, |transaction| self.mempool.is_verified(transaction))
+    fn verify_entries(
+        &self,
+        chain: &Chain,
+        entries: Arc<Vec<BlockEntry>>,
+    ) -> Result<VerifiedEntries, BlockError> {
+        chain.verify_signatures(entries, |transaction| self.mempool.is_verified(transaction))
     }
 }
 

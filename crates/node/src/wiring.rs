@@ -13,6 +13,7 @@ use meterchain_consensus::{
 };
 use meterchain_mempool::{Admission, Mempool};
 use meterchain_network::{LocalStatus, Network, NetworkConfig};
+use meterchain_platform::WallClock;
 use meterchain_storage::snapshot::TrustAnchor;
 use meterchain_types::{BlockEntry, FinalBlock, LocalFault};
 use tokio::sync::{mpsc, watch};
@@ -242,9 +243,22 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             inbox.clone(),
         );
         let progress = self.status.progress.subscribe();
-        let task = forwarder.run(self.context.child("clock"), progress, mesh_messages);
+        let task = forwarder.run(
+            self.context.child("clock"),
+            self.get_wall_clock(connections),
+            progress,
+            mesh_messages,
+        );
         self.tasks.spawn_shared("forwarder", task.map(Ok));
         inbox
+    }
+
+    /// Returns the clock that selects slots.
+    fn get_wall_clock(&self, connections: &Connections) -> Arc<dyn WallClock> {
+        match &connections.mesh {
+            Some(mesh) => mesh.status.get_corrected_clock(),
+            None => self.resources.clocks.wall.clone(),
+        }
     }
 
     pub fn start_signature_stage(
@@ -336,9 +350,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
         committer: mpsc::Sender<Commit>,
     ) {
         let mut clocks = self.resources.clocks.clone();
-        if let Some(mesh) = &connections.mesh {
-            clocks.wall = mesh.status.get_corrected_clock();
-        }
+        clocks.wall = self.get_wall_clock(&connections);
         let (publisher, task) = StreamPublisher::start();
         self.tasks.spawn_shared("publisher", task.map(Ok));
         let services = LedgerServices {

@@ -24,7 +24,8 @@ use crate::wire::{ForwardMessage, Round};
 const MAX_BYTES_PER_PEER: usize = 16 << 20;
 /// The transactions that are prepared together for each verifying thread, and that end a pause.
 const PREPARED_COUNT: usize = 2 * BATCH_TRANSACTION_COUNT;
-/// Nothing is prepared while this many batches wait to run, since many of them will not.
+/// While this many batches wait to run, many of them will not, so each step prepares only a small
+/// one. That keeps a surplus of slow transactions from hiding later arrivals.
 const MAX_PREPARED_BATCH_COUNT: usize = 6;
 
 /// Clones share their contents.
@@ -106,14 +107,14 @@ impl Inbox {
             queue.transaction_count += count_transactions(&batch);
             queue.batches.push_back(batch);
         }
-        self.request_work(&queues, PREPARED_COUNT);
+        self.request_work(&queues);
     }
 
     /// Takes the number of transactions that the mempool has admitted so far.
     pub fn record_admissions(&self, admitted_count: u64) {
         let mut queues = self.0.queues.lock();
         queues.admitted_count = queues.admitted_count.max(admitted_count);
-        self.request_work(&queues, PREPARED_COUNT);
+        self.request_work(&queues);
     }
 
     /// Starts or restarts the preparation for this node's child of `parent` in `round`.
@@ -151,8 +152,11 @@ impl Inbox {
         let mut queues = self.0.queues.lock();
         let candidates = std::mem::take(&mut queues.candidates);
         queues.held_count = held_count + candidates.len();
-        let is_busy = queues.held_count >= PREPARED_COUNT;
-        self.request_work(&queues, if is_busy { 1 } else { PREPARED_COUNT });
+        if queues.held_count >= PREPARED_COUNT && queues.count_waiting() > 0 {
+            self.0.work_requested.notify_one();
+        } else {
+            self.request_work(&queues);
+        }
         candidates
     }
 
@@ -179,7 +183,7 @@ impl Inbox {
         if !queues.candidates.is_empty() {
             self.0.candidates_ready.notify_one();
         }
-        self.request_work(&queues, PREPARED_COUNT);
+        self.request_work(&queues);
     }
 
     pub fn send_reply(&self, peer: Name, message: &ForwardMessage) {
@@ -188,15 +192,17 @@ impl Inbox {
         }
     }
 
-    fn get_batch_size(&self) -> usize {
-        PREPARED_COUNT * self.0.verifier.thread_count()
+    /// Returns how many transactions to prepare next, which is few if the scheduler has too many.
+    fn get_batch_size(&self, queues: &Queues) -> usize {
+        let batch_size = PREPARED_COUNT * self.0.verifier.thread_count();
+        match queues.held_count + queues.candidates.len() < MAX_PREPARED_BATCH_COUNT * batch_size {
+            true => batch_size,
+            false => PREPARED_COUNT / 4,
+        }
     }
 
-    fn request_work(&self, queues: &Queues, min_waiting_count: usize) {
-        let prepared_count = queues.held_count + queues.candidates.len();
-        if prepared_count < MAX_PREPARED_BATCH_COUNT * self.get_batch_size()
-            && queues.count_waiting() >= min_waiting_count
-        {
+    fn request_work(&self, queues: &Queues) {
+        if self.get_batch_size(queues).min(queues.count_waiting()) >= PREPARED_COUNT {
             self.0.work_requested.notify_one();
         }
     }
@@ -206,7 +212,8 @@ impl Inbox {
         let Some(turn) = queues.turn.clone() else {
             return;
         };
-        let batches = queues.take_batches(turn.round, self.get_batch_size());
+        let batch_size = self.get_batch_size(&queues);
+        let batches = queues.take_batches(turn.round, batch_size);
         let admitted_count = queues.admitted_count;
         drop(queues);
         // The local pool counts as one more peer, and fills what the others leave.
@@ -214,8 +221,9 @@ impl Inbox {
             .iter()
             .map(|(_, batch)| count_transactions(batch))
             .sum();
-        let local_count = (self.get_batch_size().saturating_sub(forwarded_count))
-            .max(BATCH_TRANSACTION_COUNT / 2);
+        let local_count = batch_size
+            .saturating_sub(forwarded_count)
+            .max(batch_size / 4);
         let mut candidates = self.select_local(&turn, local_count);
         let is_selection_complete = candidates.len() < local_count;
         candidates.extend(self.verify_batches(&turn, batches));
@@ -353,9 +361,18 @@ mod tests {
             inbox.prepare_ahead();
         }
         assert!(inbox.wait_for_candidates().now_or_never().is_some());
-        let counts = [(); 2].map(|()| inbox.take_candidates(0).len() / PREPARED_COUNT);
-        assert_eq!(counts, [MAX_PREPARED_BATCH_COUNT - 1, 1]);
-        assert!(inbox.has_backlog());
+        let count = inbox.take_candidates(0).len();
+        assert_eq!(count, (MAX_PREPARED_BATCH_COUNT - 1) * PREPARED_COUNT);
+        for _ in 0..2 {
+            inbox.take_candidates(10 * PREPARED_COUNT);
+            while inbox.wait_for_work().now_or_never().is_some() {
+                inbox.prepare_ahead();
+            }
+            assert_eq!(
+                inbox.0.queues.lock().candidates.len(),
+                BATCH_TRANSACTION_COUNT
+            );
+        }
     }
 
     #[test]

@@ -1,11 +1,14 @@
 //! Sends this node's pending transactions to the leader, or from a follower to its relay parent.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_runtime::Clock;
 use meterchain_consensus::{Channel, MeshReceiver};
+use meterchain_leader::turn::compute_forwarding_pause;
 use meterchain_mempool::Mempool;
 use meterchain_network::Network;
+use meterchain_platform::WallClock;
 use meterchain_types::{Name, SignedTransaction, encode};
 use tokio::sync::watch;
 use tracing::debug;
@@ -18,13 +21,6 @@ use crate::progress::Progress;
 use crate::timer::{Timer, TimerSource};
 use crate::wire::{ForwardMessage, Round, decode_message};
 
-/// The minimum time between two sends, which lets transactions share a message.
-const SEND_INTERVAL: Duration = Duration::from_millis(3);
-/// Each message costs the leader a packet, a decryption and several wake-ups, and all producers send
-/// to it. They use this longer interval while it delays nothing: early in a view, or under a backlog.
-const BULK_SEND_INTERVAL: Duration = Duration::from_millis(25);
-/// The part of a view in which the seal is far away.
-const EARLY_VIEW_TIME: Duration = Duration::from_millis(250);
 /// A follower sends again what has been pending for a whole period of this many blocks, in case its
 /// parent dropped it.
 const RESEND_BLOCK_COUNT: u64 = 4;
@@ -40,7 +36,7 @@ enum Target {
     Parent {
         uplink_generation: u64,
     },
-    /// This node is the leader and reads its mempool directly.
+    /// This node is the leader, whose inbox reads the mempool.
     Local,
 }
 
@@ -88,6 +84,7 @@ impl Forwarder {
     pub async fn run(
         mut self,
         clock: impl Clock,
+        wall_clock: Arc<dyn WallClock>,
         mut progress: watch::Receiver<Progress>,
         mut mesh_messages: Option<MeshReceiver>,
     ) {
@@ -95,19 +92,17 @@ impl Forwarder {
         let mut admissions = self.mempool.subscribe();
         let mut network_status = self.network.subscribe();
         let mut pause = Timer::default();
-        let mut target_time = timers.get_uptime();
         loop {
             let uplink_generation = network_status.borrow().uplink_generation;
             if self.select_target(&progress.borrow(), uplink_generation) != self.target {
-                (pause, target_time) = (Timer::default(), timers.get_uptime());
+                pause = Timer::default();
             }
             if !pause.is_running() {
                 let admitted_count = *admissions.borrow_and_update();
                 let progress = progress.borrow_and_update().clone();
                 let uplink_generation = network_status.borrow_and_update().uplink_generation;
                 if self.send_pending(&progress, uplink_generation, admitted_count) {
-                    let view_time = timers.get_uptime() - target_time;
-                    pause = timers.start(self.select_interval(view_time, admitted_count));
+                    pause = timers.start(self.select_pause(wall_clock.now_us(), admitted_count));
                 }
             }
             tokio::select! {
@@ -128,15 +123,11 @@ impl Forwarder {
         }
     }
 
-    /// Returns the pause after a send, `view_time` after the target changed.
-    fn select_interval(&self, view_time: Duration, admitted_count: u64) -> Duration {
-        let has_backlog = self.offers.get_light_count() >= self.get_light_limit(admitted_count);
-        match self.target {
-            Target::Leader { .. } if has_backlog || view_time < EARLY_VIEW_TIME => {
-                BULK_SEND_INTERVAL
-            }
-            _ => SEND_INTERVAL,
-        }
+    /// Returns the pause after a send. More credit ends it early.
+    fn select_pause(&self, wall_us: u64, admitted_count: u64) -> Duration {
+        let has_backlog = matches!(self.target, Target::Leader { .. })
+            && self.offers.get_light_count() >= self.get_light_limit(admitted_count);
+        compute_forwarding_pause(wall_us, has_backlog)
     }
 
     /// Admission bounds the rate of new transactions, so they need no round trip for credit.

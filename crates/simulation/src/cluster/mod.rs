@@ -2,7 +2,7 @@
 
 mod faults;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -262,7 +262,7 @@ impl<'a> Cluster<'a> {
     /// F3: whatever branches come and go, an accepted transaction stays pooled and billed.
     fn check_pools(&mut self) {
         let mut checker = self.checker.lock();
-        let mut pending_count = 0;
+        let mut pending_ids = BTreeSet::new();
         for (index, process) in self.list_processes() {
             let transactions = self.submissions.list_outstanding(&checker, index);
             let bills: BTreeMap<_, _> = transactions
@@ -282,13 +282,14 @@ impl<'a> Cluster<'a> {
                 actual_us >= required_us,
                 "machine {index} has pending bills of {actual_us} µs, expected at least {required_us}"
             );
-            pending_count += bills.len();
+            pending_ids.extend(bills.into_keys());
         }
         let fork_switch_count: u64 = self
             .list_processes()
             .map(|(_, process)| process.count_fork_switches())
             .sum();
         let previous_count = std::mem::replace(&mut self.fork_switch_count, fork_switch_count);
+        let pending_count = pending_ids.len();
         self.pending_count = pending_count;
         // In a scenario with a larger backlog, only forks with 50,000 pending transactions count.
         if pending_count >= 50_000 || (1..50_000).contains(&self.scenario.backlog_count) {
@@ -305,6 +306,7 @@ impl<'a> Cluster<'a> {
     }
 
     /// Sends each request to a random ready node. A third of the small ones also go to a second node.
+    /// A hundredth of a large one goes to all nodes, so that competing leaders take the same transactions.
     fn send_transactions(&mut self) {
         let ready_processes = self
             .list_processes()
@@ -321,6 +323,10 @@ impl<'a> Cluster<'a> {
                 .sample(&mut self.context, node_count)
             {
                 self.submit_request(index, request);
+            }
+            let shared = &request[..request.len() / 100];
+            for index in ready_indexes.iter().filter(|_| !shared.is_empty()) {
+                self.submit_request(*index, shared);
             }
         }
     }
