@@ -47,7 +47,7 @@ impl PeerClock {
     }
 
     pub fn get_round_trip(&self) -> Option<Duration> {
-        let &(round_trip_us, _) = self.samples.iter().min()?;
+        let &(round_trip_us, _) = self.samples.iter().rev().take(2).min()?;
         Some(Duration::from_micros(round_trip_us))
     }
 }

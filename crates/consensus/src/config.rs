@@ -7,6 +7,7 @@ use std::sync::Arc;
 use meterchain_crypto::ProducerKeys;
 use meterchain_leader::timing::{CERTIFICATION_TIMEOUT, LEADER_TIMEOUT};
 use meterchain_platform::{Clocks, PeerFilter};
+use meterchain_transport::DatagramSocket;
 use meterchain_types::{Hash, Name};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,8 @@ pub struct ConsensusConfig {
     pub keys: ProducerKeys,
     /// The mesh's listening socket.
     pub listen_address: SocketAddr,
+    /// The UDP socket at `listen_address`. Without one, distant producers are reached over TCP.
+    pub datagram_socket: Option<Arc<dyn DatagramSocket>>,
     /// Each producer's `host:port`. A producer without an entry can still connect to this one.
     pub peer_addresses: BTreeMap<Name, String>,
     /// Applies to every message sent or received.

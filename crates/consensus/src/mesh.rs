@@ -3,6 +3,7 @@
 mod dial_schedule;
 mod epoch_channel;
 mod inbound_queue;
+mod link_host;
 mod network_config;
 
 use std::num::NonZeroUsize;
@@ -18,12 +19,14 @@ use commonware_runtime::{Handle, IoBuf, IoBufs, Quota};
 use commonware_utils::NZU32;
 use commonware_utils::ordered::Set;
 use meterchain_crypto::get_vote_namespace;
+use meterchain_transport::{FRAME_MARKER, LinkPeer, Links};
 use meterchain_types::{EpochConfig, Name};
 use tokio::sync::{Mutex, Notify, watch};
 
 use self::dial_schedule::{PeerSet, schedule_dials};
 pub use self::epoch_channel::{EngineChannel, EpochReceiver, EpochSender};
 use self::inbound_queue::InboundQueue;
+use self::link_host::MeshLinkHost;
 pub use self::network_config::MAX_MESSAGE_BYTES;
 use self::network_config::create_network_config;
 pub(crate) use self::network_config::parse_addresses;
@@ -48,36 +51,71 @@ pub struct MeshSender {
 
 impl MeshSender {
     /// Queues `message` for `recipients` other than this node, without blocking. It is dropped for
-    /// a recipient that is disconnected, over its rate limit or too far behind.
+    /// a recipient that is disconnected, over its rate limit or too far behind. On the way to a
+    /// distant recipient, it can overtake an earlier message or be overtaken.
     ///
     /// # Panics
     /// If `message` is longer than [`MAX_MESSAGE_BYTES`].
     pub fn send(&self, channel: Channel, recipients: &[Name], message: Bytes) {
+        let (sender, keys) = self.select_recipients(channel, recipients);
+        sender.send_to_keys(keys, message.into());
+    }
+
+    /// Like [`Self::send`], but the messages of these calls arrive in order.
+    pub fn send_in_order(&self, channel: Channel, recipients: &[Name], message: Bytes) {
+        let (sender, keys) = self.select_recipients(channel, recipients);
+        (sender.send_over_tcp)(keys, message.into());
+    }
+
+    /// Returns the datagram links, which also know the regions.
+    pub fn get_links(&self) -> &Links {
+        &self.blocks.links
+    }
+
+    fn select_recipients(
+        &self,
+        channel: Channel,
+        recipients: &[Name],
+    ) -> (&ChannelSender, Vec<PublicKey>) {
         let sender = match channel {
             Channel::Blocks => &self.blocks,
             Channel::Transactions => &self.transactions,
         };
-        let keys = sender
-            .status
-            .select_reachable(|_, name| recipients.contains(name));
-        sender.send_to_keys(keys, message.into());
+        (
+            sender,
+            (sender.status).select_reachable(|_, name| recipients.contains(name)),
+        )
     }
 }
 
+/// The first four channels are the engine's, and the other two are the application's.
+const CHANNEL_COUNT: u8 = 6;
+/// The index of [`Channel::Blocks`], which also carries the links' frames.
+const BLOCKS_INDEX: u8 = 4;
 /// The bytes that may wait in each of the engine's channels, from all peers together.
 const ENGINE_QUEUE_BYTES: usize = 4 << 20;
 /// The same for each of the application's channels.
 const DATA_QUEUE_BYTES: usize = 64 << 20;
 
-/// A queue, and the signal that it has a new message.
-type SharedQueue = Arc<(
-    parking_lot::Mutex<InboundQueue<(PublicKey, Name), IoBuf>>,
-    Notify,
-)>;
+/// One channel's received messages, and the signal that there is a new one.
+struct ChannelQueue {
+    messages: parking_lot::Mutex<InboundQueue<(PublicKey, Name), IoBuf>>,
+    arrival_signal: Notify,
+}
+
+impl ChannelQueue {
+    fn push_message(&self, key: PublicKey, name: Name, message: IoBuf) {
+        self.messages.lock().push((key, name), message);
+        self.arrival_signal.notify_one();
+    }
+}
+
+/// Erases the runtime's type, so that the mesh's users need no type parameter.
+type TcpSender = Arc<dyn Fn(Vec<PublicKey>, IoBufs) + Send + Sync>;
 
 /// Receives one channel, without the messages that the peer filter drops.
 pub struct MeshReceiver {
-    queue: SharedQueue,
+    queue: Arc<ChannelQueue>,
     capacity: NonZeroUsize,
 }
 
@@ -94,20 +132,23 @@ impl MeshReceiver {
     fn start(
         context: impl RuntimeContext,
         mut receiver: lookup::Receiver<PublicKey>,
-        status: ConsensusStatus,
-        max_byte_count: usize,
+        sender: ChannelSender,
+        queue: Arc<ChannelQueue>,
     ) -> Self {
-        let queue: SharedQueue =
-            Arc::new((InboundQueue::new(max_byte_count).into(), Notify::new()));
         let mesh_receiver = Self {
             queue: queue.clone(),
             capacity: receiver.capacity(),
         };
-        context.spawn(|_| async move {
+        context.spawn(move |_| async move {
             while let Ok((key, message)) = receiver.recv().await {
-                if let Some(name) = status.accept_message(&key) {
-                    queue.0.lock().push((key, name), message);
-                    queue.1.notify_one();
+                sender.status.record_connection_activity(&key);
+                let Some(name) = sender.status.accept_message(&key) else {
+                    continue;
+                };
+                if sender.index == BLOCKS_INDEX && message.as_ref().first() == Some(&FRAME_MARKER) {
+                    sender.links.handle_frame(&key, message.into());
+                } else {
+                    queue.push_message(key, name, message);
                 }
             }
         });
@@ -123,13 +164,13 @@ impl MeshReceiver {
     /// As [`Self::recv`], with the sender's key.
     pub async fn recv_with_key(&mut self) -> Option<(PublicKey, Name, IoBuf)> {
         loop {
-            if let Some(((key, name), message)) = self.queue.0.lock().pop() {
+            if let Some(((key, name), message)) = self.queue.messages.lock().pop() {
                 return Some((key, name, message));
             }
             if Arc::strong_count(&self.queue) == 1 {
                 return None;
             }
-            self.queue.1.notified().await;
+            self.queue.arrival_signal.notified().await;
         }
     }
 
@@ -138,10 +179,12 @@ impl MeshReceiver {
     }
 }
 
-/// Sends on one channel. It erases the runtime's type, so that its users need no type parameter.
+/// Sends on one channel.
 #[derive(Clone)]
 pub struct ChannelSender {
-    send: Arc<dyn Fn(Vec<PublicKey>, IoBufs) + Send + Sync>,
+    index: u8,
+    send_over_tcp: TcpSender,
+    links: Links,
     status: ConsensusStatus,
 }
 
@@ -156,10 +199,10 @@ impl ChannelSender {
     }
 
     /// Sends to `keys`, which must have passed the peer filter.
-    pub fn send_to_keys(&self, keys: Vec<PublicKey>, message: IoBufs) {
-        if !keys.is_empty() {
-            (self.send)(keys, message);
-        }
+    pub fn send_to_keys(&self, mut keys: Vec<PublicKey>, message: IoBufs) {
+        let message = Bytes::from(message.coalesce());
+        self.links.send_message(&mut keys, self.index, &message);
+        (self.send_over_tcp)(keys, message.into());
     }
 }
 
@@ -212,6 +255,11 @@ impl Mesh {
             peer_set.push((key.clone(), addresses.get(name).cloned()));
         }
         self.status.set_peers(&peers);
+        let link_peers = peers.into_iter().map(|(key, name)| {
+            let address = config.peer_addresses.get(&name).cloned();
+            LinkPeer { key, name, address }
+        });
+        self.control.sender.links.set_peers(link_peers.collect());
         self.peer_sets.send_replace(peer_set);
         Ok(scheme)
     }
@@ -236,44 +284,65 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
     let status = ConsensusStatus::new(config);
     let network_config = create_network_config(config);
     let (mut network, oracle) = lookup::Network::new(context.child("network"), network_config);
-    let mut register_channel = |index: u64, quota: Quota, is_priority: bool| {
-        let (sender, receiver) = network.register(index, quota);
-        let sender = parking_lot::Mutex::new(sender);
-        let send = Arc::new(move |keys, message: IoBufs| {
-            sender
-                .lock()
-                .send(Recipients::Some(keys), message, is_priority);
-        });
-        let status = status.clone();
-        let queue_bytes = if is_priority {
-            ENGINE_QUEUE_BYTES
+    let register_channel = |index: u8| {
+        let is_priority = index < BLOCKS_INDEX;
+        let (quota, queue_bytes) = if is_priority {
+            (
+                Quota::per_second(NZU32!(1_000)).allow_burst(NZU32!(32)),
+                ENGINE_QUEUE_BYTES,
+            )
         } else {
-            DATA_QUEUE_BYTES
+            (
+                Quota::per_second(NZU32!(10_000)).allow_burst(NZU32!(128)),
+                DATA_QUEUE_BYTES,
+            )
         };
-        (
-            ChannelSender {
-                send,
-                status: status.clone(),
-            },
-            MeshReceiver::start(
-                context.child("inbound").with_attribute("channel", index),
-                receiver,
-                status,
-                queue_bytes,
-            ),
-        )
+        let (sender, receiver) = network.register(index.into(), quota);
+        let sender = parking_lot::Mutex::new(sender);
+        let send_over_tcp: TcpSender = Arc::new(move |keys, message| {
+            if !keys.is_empty() {
+                (sender.lock()).send(Recipients::Some(keys), message, is_priority);
+            }
+        });
+        let queue = Arc::new(ChannelQueue {
+            messages: InboundQueue::new(queue_bytes).into(),
+            arrival_signal: Notify::new(),
+        });
+        (send_over_tcp, receiver, queue)
     };
-    let engine_quota = Quota::per_second(NZU32!(1_000)).allow_burst(NZU32!(32));
-    let [votes, certificates, resolver, control] = [0, 1, 2, 3].map(|index| {
-        let (sender, receiver) = register_channel(index, engine_quota, true);
-        EngineChannel {
-            sender,
-            receiver: Arc::new(Mutex::new(receiver)),
-        }
+    let channels = Vec::from_iter((0..CHANNEL_COUNT).map(register_channel));
+    let host = MeshLinkHost {
+        status: status.clone(),
+        send_over_tcp: channels[usize::from(BLOCKS_INDEX)].0.clone(),
+        queues: channels
+            .iter()
+            .map(|(_, _, queue)| Arc::downgrade(queue))
+            .collect(),
+    };
+    let links = Links::start(context.child("links"), config.datagram_socket.clone(), host);
+    let mut channels = (0..)
+        .zip(channels)
+        .map(|(index, (send_over_tcp, receiver, queue))| {
+            let sender = ChannelSender {
+                index,
+                send_over_tcp,
+                links: links.clone(),
+                status: status.clone(),
+            };
+            let context = context.child("inbound").with_attribute("channel", index);
+            (
+                sender.clone(),
+                MeshReceiver::start(context, receiver, sender, queue),
+            )
+        });
+    let mut take_channel = || channels.next().expect("every channel is registered");
+    let [votes, certificates, resolver, control] = [(); 4].map(|()| {
+        let (sender, receiver) = take_channel();
+        let receiver = Arc::new(Mutex::new(receiver));
+        EngineChannel { sender, receiver }
     });
-    let data_quota = Quota::per_second(NZU32!(10_000)).allow_burst(NZU32!(128));
-    let (blocks, block_receiver) = register_channel(4, data_quota, false);
-    let (transactions, transaction_receiver) = register_channel(5, data_quota, false);
+    let (blocks, block_receiver) = take_channel();
+    let (transactions, transaction_receiver) = take_channel();
     let (peer_sets, peer_set_receiver) = watch::channel(PeerSet::new());
     let (dial_oracle, local_key) = (oracle.clone(), get_private_key(&config.keys).public_key());
     context

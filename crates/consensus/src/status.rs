@@ -92,7 +92,7 @@ impl ConsensusStatus {
         peer.is_none_or(|peer| self.is_recent(peer, state.tick))
     }
 
-    /// Returns the shortest of the last few round trips to `name`, unless it has not answered lately.
+    /// Returns the shorter of the last two round trips to `name`, unless it has not answered lately.
     pub fn get_round_trip(&self, name: &Name) -> Option<Duration> {
         let state = self.state.lock();
         let peer = state.peers.values().find(|peer| peer.name == *name)?;
@@ -250,12 +250,24 @@ impl ConsensusStatus {
         peers.map(|(key, _)| key.clone()).collect()
     }
 
+    /// Records that the TCP connection to `key` works. Datagrams do not show that.
+    pub(crate) fn record_connection_activity(&self, key: &PublicKey) {
+        let mut state = self.state.lock();
+        let tick = Some(state.tick);
+        if let Some(peer) = state.peers.get_mut(key) {
+            peer.received_tick = tick;
+        }
+    }
+
+    pub(crate) fn get_key_round_trip(&self, key: &PublicKey) -> Option<Duration> {
+        self.state.lock().peers.get(key)?.clock.get_round_trip()
+    }
+
     /// Records a message from `key`. Returns the sender's name unless the message must be dropped.
     pub(crate) fn accept_message(&self, key: &PublicKey) -> Option<Name> {
         let mut state = self.state.lock();
         let tick = Some(state.tick);
         let peer = state.peers.get_mut(key)?;
-        peer.received_tick = tick;
         self.peer_filter.is_reachable(peer.name.as_str()).then(|| {
             peer.accepted_tick = tick;
             peer.name

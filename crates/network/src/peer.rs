@@ -1,11 +1,11 @@
 //! An outbound connection: handshake, verified status, and requests.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use commonware_runtime::{SinkOf, StreamOf};
+use meterchain_transport::resolve_address;
 
 use crate::address_book::Role;
 use crate::connection::{Connection, FrameReader, FrameWriter};
@@ -15,7 +15,6 @@ use crate::relay::Route;
 use crate::runtime::{Runtime, run_blocking, run_with_timeout};
 use crate::shared::Shared;
 
-const RESOLVE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(1500);
 pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_STATUS_BYTES: usize = 256 << 10;
@@ -251,19 +250,7 @@ async fn dial_address<E: Runtime>(
     address: &str,
 ) -> Result<(SinkOf<E>, StreamOf<E>), PeerError> {
     let mut error = PeerError::InvalidAddress(address.to_owned());
-    let sockets = if let Ok(socket) = address.parse() {
-        vec![socket]
-    } else if let Some((host, port)) = address.rsplit_once(':')
-        && let Ok(port) = port.parse()
-    {
-        let ips = run_with_timeout(context, RESOLVE_TIMEOUT, context.resolve(host)).await??;
-        ips.into_iter()
-            .map(|ip| SocketAddr::new(ip, port))
-            .collect()
-    } else {
-        Vec::new()
-    };
-    for socket in sockets {
+    for socket in resolve_address(context, address).await? {
         match run_with_timeout(context, HANDSHAKE_TIMEOUT, context.dial(socket)).await {
             Ok(Ok(halves)) => return Ok(halves),
             Ok(Err(failure)) => error = failure.into(),

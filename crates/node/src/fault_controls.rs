@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use anyhow::Context;
 use meterchain_platform::injected_faults::{
-    DOWNLINK_LIMIT, SEND_DELAY_MS, SYNC_LIMIT, UPLINK_LIMIT,
+    DOWNLINK_LIMIT, LOSS_PPM, SEND_DELAY_MS, SYNC_LIMIT, UPLINK_LIMIT,
 };
 use meterchain_platform::{PeerFilter, SystemClock, WallClock};
 use parking_lot::RwLock;
@@ -32,6 +32,8 @@ pub struct FaultControls {
 pub struct HardwareLimits {
     /// Added to everything that the node sends to other nodes.
     pub delay_ms: u32,
+    /// Of a million packets that the node sends to other nodes, how many are lost.
+    pub loss_ppm: u32,
     /// The node's traffic with other nodes, in each direction.
     pub link_mbit_per_second: u32,
     /// The time of each sync. Syncs wait for each other.
@@ -50,6 +52,7 @@ impl HardwareLimits {
         UPLINK_LIMIT.set_unit_time_ns(byte_time_ns.into());
         DOWNLINK_LIMIT.set_unit_time_ns(byte_time_ns.into());
         SYNC_LIMIT.set_unit_time_ns(u64::from(self.sync_ms) * 1_000_000);
+        LOSS_PPM.store(self.loss_ppm.into(), Ordering::Relaxed);
         SEND_DELAY_MS.store(self.delay_ms.into(), Ordering::Relaxed);
     }
 }

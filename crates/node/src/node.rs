@@ -166,6 +166,7 @@ impl Node {
             chain_id: self.chain.id(),
             keys: keys.clone(),
             listen_address: producer.listen_address,
+            datagram_socket: self.resources.datagram_socket.clone(),
             peer_addresses: producer.peers.clone(),
             peer_filter: self.resources.peer_filter.clone(),
             clocks: self.resources.clocks.clone(),

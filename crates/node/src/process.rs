@@ -10,6 +10,7 @@ use meterchain_chain::ChainState;
 use meterchain_consensus::SteadyContext;
 use meterchain_crypto::ProducerKeys;
 use meterchain_platform::{AllowAllPeers, Clocks, PeerFilter, WorkerPool};
+use meterchain_transport::bind_datagram_socket;
 use meterchain_types::{Block, FinalBlock};
 use tokio::net::TcpListener;
 use tracing::{info, warn};
@@ -168,7 +169,16 @@ fn open_resources(
         tokio::spawn(poll_fault_controls(injector));
     }
     let (history, state_store) = directory.open_stores(config)?;
+    let datagram_socket = config.producer.as_ref().and_then(|producer| {
+        let address = producer.listen_address;
+        bind_datagram_socket(address)
+            .inspect_err(|error| {
+                warn!("cannot listen on UDP {address}, so all traffic takes TCP: {error}")
+            })
+            .ok()
+    });
     Ok(NodeResources {
+        datagram_socket,
         network_keys: watch_network_keys(config.relay.network_key_file.clone(), is_devnet)?,
         producer_keys: config
             .producer

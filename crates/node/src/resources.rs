@@ -7,7 +7,7 @@ use meterchain_chain::ChainState;
 use meterchain_crypto::ProducerKeys;
 use meterchain_platform::{Clocks, PeerFilter, WorkerPool};
 use meterchain_storage::{FileSystem, HistoryStore, StateStore};
-use meterchain_transport::NetworkKeys;
+use meterchain_transport::{DatagramSocket, NetworkKeys};
 use meterchain_types::{Block, FinalBlock, PublicKey};
 
 /// Receives what a node may tell its clients.
@@ -31,6 +31,8 @@ pub struct NodeResources {
     pub producer_keys: Option<ProducerKeys>,
     /// The keys that `RelayConfig::network_key_file` refers to.
     pub network_keys: NetworkKeys,
+    /// The UDP socket at `ProducerConfig::listen_address`.
+    pub datagram_socket: Option<Arc<dyn DatagramSocket>>,
     /// The block log.
     pub history: HistoryStore,
     /// The state checkpoints.

@@ -12,6 +12,8 @@ pub static UPLINK_LIMIT: RateLimit = RateLimit::new();
 pub static DOWNLINK_LIMIT: RateLimit = RateLimit::new();
 /// The milliseconds by which everything that is sent to another node is delayed.
 pub static SEND_DELAY_MS: AtomicU64 = AtomicU64::new(0);
+/// Of a million packets that are sent to other nodes, how many are lost.
+pub static LOSS_PPM: AtomicU64 = AtomicU64::new(0);
 
 /// A device that does one unit of work at a time.
 pub struct RateLimit {

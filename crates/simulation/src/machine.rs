@@ -84,6 +84,12 @@ pub(crate) struct Conditions {
     /// The capacity of the machine's link in each direction, if it is limited.
     pub link_kbit_per_second: Option<u64>,
     pub loss_percent: u32,
+    /// Of a million packets that the machine sends, how many are lost.
+    pub packet_loss_ppm: u32,
+    /// The delay of the packets that the machine sends to each region, while regions are apart.
+    pub region_delays: Vec<Duration>,
+    pub region_index: usize,
+    pub blocks_datagrams: bool,
     pub paused_until: Option<SystemTime>,
     /// A change breaks the machine's connections.
     pub reset_count: u64,
@@ -207,13 +213,49 @@ impl Machine {
     }
 
     /// Returns how long `byte_count` bytes occupy the machine's link.
-    pub fn get_transfer_time(&self, byte_count: usize) -> Duration {
+    fn get_transfer_time(&self, byte_count: usize) -> Duration {
         let rate = self.conditions.lock().link_kbit_per_second;
         Duration::from_micros(rate.map_or(0, |rate| byte_count as u64 * 8_000 / rate))
     }
 
     pub fn draw_network_latency(&self) -> Duration {
         self.draw_duration(self.conditions.lock().network_latency)
+    }
+
+    /// Returns the time that a packet takes from this machine's link to that of `destination`.
+    pub fn draw_transit_time(&self, destination: &Self) -> Duration {
+        let region_index = destination.conditions.lock().region_index;
+        let fixed_delay = {
+            let conditions = self.conditions.lock();
+            let region_delay = conditions.region_delays.get(region_index).copied();
+            conditions.added_delay + region_delay.unwrap_or_default()
+        };
+        fixed_delay + self.draw_network_latency() + destination.draw_network_latency()
+    }
+
+    /// Returns whether any of the next `packet_count` packets is lost.
+    pub fn draw_packet_loss(&self, packet_count: usize) -> bool {
+        let loss_ppm = self.conditions.lock().packet_loss_ppm;
+        loss_ppm > 0 && (0..packet_count).any(|_| self.rng.lock().random_ratio(loss_ppm, 1_000_000))
+    }
+
+    /// Occupies both links with `byte_count` bytes, and returns when they reach `destination`.
+    pub fn transfer_bytes(
+        &self,
+        destination: &Self,
+        byte_count: usize,
+        transit_time: Duration,
+    ) -> SystemTime {
+        let departure_time = self.occupy(
+            Resource::Uplink,
+            self.clock.current(),
+            self.get_transfer_time(byte_count),
+        );
+        destination.occupy(
+            Resource::Downlink,
+            departure_time + transit_time,
+            destination.get_transfer_time(byte_count),
+        )
     }
 
     pub fn draw_sync_latency(&self) -> Duration {

@@ -124,6 +124,8 @@ impl NodeProcess {
                 .is_some()
                 .then(|| derive_producer_keys(&machine.name)),
             network_keys: NetworkKeys::new(&[[7; 32]]),
+            datagram_socket: (config.producer.as_ref())
+                .map(|producer| context.bind_datagram_socket(producer.listen_address)),
             history: history.clone(),
             state_store: StateStore::open(Arc::new(disk.state))?,
             clocks: machine.get_clocks(),

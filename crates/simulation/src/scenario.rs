@@ -79,6 +79,13 @@ pub enum Fault {
     SlowBlockLog { sync_ms: u64 },
     /// Every packet that the machines send is delayed by this long.
     FixedDelay { delay_ms: u64 },
+    /// The machines form three regions, each with a third of the producers in their order. The
+    /// round trips are those from the first to the second and third, and between the second and third.
+    Regions { round_trips_ms: [u64; 3] },
+    /// Of a million packets that the machines send, this many are lost. TCP sends them again.
+    PacketLoss { ppm: u32 },
+    /// No UDP datagram enters or leaves the machines.
+    BlockedDatagrams,
     /// The machines' links carry at most this much in each direction.
     SlowLink { kbit_per_second: u64 },
     /// The operator schedules a new epoch, which swaps the last producer and the first standby.

@@ -1,11 +1,17 @@
 //! Moves bytes between nodes, for the producers' mesh and the relay network. It knows neither blocks
 //! nor votes. `docs/network.md` describes the protocols.
 
+mod address;
+mod datagram_socket;
 mod limited_socket;
+mod links;
 mod network_keys;
 mod tcp;
 
+pub use address::resolve_address;
+pub use datagram_socket::{DatagramSocket, bind_datagram_socket};
 pub use limited_socket::{Limited, LimitedSink, limit_connection, wait_for_limit};
+pub use links::{FRAME_MARKER, LinkHost, LinkPeer, Links, RegionMap};
 pub use network_keys::{
     MAX_RECORD_BYTES, NetworkKey, NetworkKeys, SecureSink, SecureStream, create_handshake,
 };

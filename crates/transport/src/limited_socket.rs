@@ -1,20 +1,37 @@
 //! Sockets that obey the limits of [`meterchain_platform::injected_faults`].
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use commonware_runtime::{Buf, Error, IoBufs, Listener, Sink, Stream};
-use meterchain_platform::injected_faults::{DOWNLINK_LIMIT, SEND_DELAY_MS, UPLINK_LIMIT};
+use futures::future::{BoxFuture, FutureExt};
+use meterchain_platform::injected_faults::{DOWNLINK_LIMIT, LOSS_PPM, SEND_DELAY_MS, UPLINK_LIMIT};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::DatagramSocket;
 
 /// A send waits while the link has more than this queued, as it would for a socket buffer.
 const LINK_BUFFER_TIME: Duration = Duration::from_millis(200);
 /// Shorter waits accumulate in the limit, because timers have a resolution of a millisecond.
 const MIN_WAIT: Duration = Duration::from_millis(2);
 
-/// A listener or a stream.
+/// The bytes of a TCP segment on an ordinary network.
+const SEGMENT_BYTES: usize = 1_448;
+
+fn get_send_delay() -> Duration {
+    Duration::from_millis(SEND_DELAY_MS.load(Ordering::Relaxed))
+}
+
+/// Returns whether any of `packet_count` packets is lost.
+fn draw_loss(packet_count: usize) -> bool {
+    let loss_ppm = LOSS_PPM.load(Ordering::Relaxed);
+    loss_ppm > 0 && (0..packet_count).any(|_| rand::random_range(0..1_000_000) < loss_ppm)
+}
+
+/// A listener, a stream or a datagram socket.
 pub struct Limited<T>(pub T);
 
 /// Sends directly until the first limit is set, and from then on through a queue.
@@ -38,7 +55,9 @@ impl<S: Sink> Sink for LimitedSink<S> {
     async fn send(&mut self, bytes: impl Into<IoBufs> + Send) -> Result<(), Error> {
         let bytes = bytes.into();
         let link_time = UPLINK_LIMIT.reserve(bytes.remaining()).unwrap_or_default();
-        let delay = link_time + Duration::from_millis(SEND_DELAY_MS.load(Ordering::Relaxed));
+        // A retransmission takes a round trip, and holds up the bytes behind it.
+        let is_lost = draw_loss(bytes.remaining().div_ceil(SEGMENT_BYTES));
+        let delay = link_time + get_send_delay() * if is_lost { 3 } else { 1 };
         if let Some(sink) = self.direct.as_mut().filter(|_| delay.is_zero()) {
             return sink.send(bytes).await;
         }
@@ -93,5 +112,43 @@ impl<L: Listener> Listener for Limited<L> {
 
     fn local_addr(&self) -> std::io::Result<SocketAddr> {
         self.0.local_addr()
+    }
+}
+
+impl<S: DatagramSocket> DatagramSocket for Limited<Arc<S>> {
+    fn send_datagrams(
+        &self,
+        destination: SocketAddr,
+        mut bytes: Vec<u8>,
+        datagram_bytes: usize,
+    ) -> BoxFuture<'_, ()> {
+        let link_time = UPLINK_LIMIT.reserve(bytes.len()).unwrap_or_default();
+        if LOSS_PPM.load(Ordering::Relaxed) > 0 {
+            bytes = Vec::from_iter(bytes.chunks(datagram_bytes).filter(|_| !draw_loss(1))).concat();
+        }
+        let delay = link_time + get_send_delay();
+        if delay.is_zero() {
+            return self.0.send_datagrams(destination, bytes, datagram_bytes);
+        }
+        let socket = self.0.clone();
+        tokio::spawn(async move {
+            sleep(delay).await;
+            socket
+                .send_datagrams(destination, bytes, datagram_bytes)
+                .await;
+        });
+        wait_for_limit(link_time.checked_sub(LINK_BUFFER_TIME)).boxed()
+    }
+
+    fn receive_datagrams<'a>(
+        &'a self,
+        buffer: &'a mut Vec<u8>,
+    ) -> BoxFuture<'a, (SocketAddr, usize)> {
+        async move {
+            let received = self.0.receive_datagrams(buffer).await;
+            wait_for_limit(DOWNLINK_LIMIT.reserve(buffer.len())).await;
+            received
+        }
+        .boxed()
     }
 }

@@ -63,6 +63,14 @@ pub enum DevnetCommand {
         #[command(flatten)]
         selection: Selection,
     },
+    /// Drops packets that nodes send to other nodes, also across restarts
+    Loss {
+        /// The share of the packets, such as 0.1; 0 removes the loss
+        #[arg(long, value_name = "N")]
+        percent: f64,
+        #[command(flatten)]
+        selection: Selection,
+    },
     /// Caps the traffic between nodes, also across restarts
     Bandwidth {
         /// Each node's limit in each direction; 0 removes it
@@ -164,6 +172,15 @@ impl DevnetCommand {
             }),
             Self::Delay { ms, selection } => selection.apply_change(output, |devnet, names| {
                 devnet.change_limits(names, |limits| limits.delay_ms = ms)
+            }),
+            Self::Loss { percent, selection } => selection.apply_change(output, |devnet, names| {
+                anyhow::ensure!(
+                    (0.0..=100.0).contains(&percent),
+                    "--percent is {percent}, expected 0 to 100"
+                );
+                devnet.change_limits(names, |limits| {
+                    limits.loss_ppm = (percent * 1e4).round() as u32
+                })
             }),
             Self::Bandwidth {
                 mbit_per_second,

@@ -34,6 +34,8 @@ fn format_row(report: &NodeReport) -> [String; 7] {
         report.max_cores.map(|cores| format!("{cores} cores")),
         (report.clock_offset_ms != 0).then(|| format!("clock {:+} ms", report.clock_offset_ms)),
         (report.limits.delay_ms != 0).then(|| format!("delay {} ms", report.limits.delay_ms)),
+        (report.limits.loss_ppm != 0)
+            .then(|| format!("loss {}%", f64::from(report.limits.loss_ppm) / 1e4)),
         (report.limits.link_mbit_per_second != 0)
             .then(|| format!("link {} Mbit/s", report.limits.link_mbit_per_second)),
         (report.limits.sync_ms != 0).then(|| format!("sync {} ms", report.limits.sync_ms)),

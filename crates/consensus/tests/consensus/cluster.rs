@@ -242,6 +242,7 @@ impl Cluster {
             }),
         };
         let config = ConsensusConfig {
+            datagram_socket: None,
             chain_id: CHAIN_ID,
             keys: create_keys(index),
             listen_address: self.addresses[index],

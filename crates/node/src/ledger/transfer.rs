@@ -5,7 +5,7 @@ use meterchain_crypto::verify_signature;
 use meterchain_types::{Block, EpochConfig, Hash, Name, decode, encode};
 
 use crate::peers::Mesh;
-use crate::wire::{BlockMessage, BlockPart, Round};
+use crate::wire::{BlockMessage, BlockPart, Round, encode_message};
 
 const PART_BYTES: usize = 1 << 20;
 
@@ -27,7 +27,8 @@ pub(super) fn send_block(mesh: &Mesh, peer: Name, block: &Block) {
             is_last: offset + bytes.len() == encoded.len(),
             bytes: bytes.to_vec(),
         };
-        mesh.send_message(Channel::Blocks, &[peer], &BlockMessage::Part(part));
+        let message = encode_message(&BlockMessage::Part(part));
+        (mesh.sender).send_in_order(Channel::Blocks, &[peer], message);
     }
 }
 

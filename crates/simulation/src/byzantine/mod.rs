@@ -56,6 +56,7 @@ impl ByzantineProducer {
         attack_count: Arc<AtomicUsize>,
     ) -> Self {
         let config = ConsensusConfig {
+            datagram_socket: None,
             chain_id: checker.lock().chain.id(),
             keys: derive_producer_keys(&machine.name),
             listen_address: Machine::get_address(machine.index, MESH_PORT),

@@ -68,6 +68,21 @@ impl Cluster<'_> {
                 }
                 Fault::Partition => self.set_partitioned(index, &others, is_active),
                 Fault::OneWayPartition => self.network.set_blocked(&[index], &others, is_active),
+                Fault::Regions {
+                    round_trips_ms: [ab, ac, bc],
+                } => {
+                    let producer_count = self.scenario.producer_count;
+                    let region_index = match index.checked_sub(producer_count) {
+                        None => 3 * index / producer_count,
+                        Some(other_index) => other_index % 3,
+                    };
+                    let round_trips_ms = [[0, ab, ac], [ab, 0, bc], [ac, bc, 0]][region_index];
+                    let delays = round_trips_ms
+                        .map(|round_trip_ms| Duration::from_millis(round_trip_ms) / 2);
+                    let mut conditions = machine.conditions.lock();
+                    conditions.region_index = region_index;
+                    conditions.region_delays = if is_active { delays.into() } else { Vec::new() };
+                }
                 _ => update_conditions(&machine, scheduled, is_active),
             }
         }
@@ -154,6 +169,8 @@ fn update_conditions(machine: &Machine, scheduled: &ScheduledFault, is_active: b
         Fault::SlowLink { kbit_per_second } => {
             conditions.link_kbit_per_second = is_active.then_some(kbit_per_second)
         }
+        Fault::PacketLoss { ppm } => conditions.packet_loss_ppm = if is_active { ppm } else { 0 },
+        Fault::BlockedDatagrams => conditions.blocks_datagrams = is_active,
         Fault::ConnectionReset => conditions.reset_count += 1,
         Fault::ClockJump { offset_ms } => {
             conditions.clock_offset_ms = if is_active {

@@ -2,6 +2,7 @@
 
 mod blob;
 mod context;
+mod datagram;
 mod socket;
 mod wake_queue;
 

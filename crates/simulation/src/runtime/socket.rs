@@ -1,4 +1,4 @@
-//! TCP connections with latency, partitions and peers that vanish without closing.
+//! TCP connections with latency, loss, partitions and peers that vanish without closing.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
@@ -11,7 +11,10 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
 use super::ProcessContext;
-use crate::machine::{Machine, Resource};
+use super::datagram::DatagramQueue;
+use crate::machine::Machine;
+
+const SEGMENT_BYTES: usize = 1_448;
 
 type Connection = (SocketAddr, SimulatedSink, SimulatedStream);
 /// The indexes of a source machine and a destination machine.
@@ -26,6 +29,7 @@ struct Binding {
 #[derive(Default)]
 pub(crate) struct SimulatedNetwork {
     bindings: Mutex<BTreeMap<SocketAddr, Binding>>,
+    pub(super) datagram_queues: Mutex<BTreeMap<SocketAddr, Arc<DatagramQueue>>>,
     /// The number of active faults that block each link.
     blocked_links: Mutex<BTreeMap<Link, i32>>,
     /// Unlike a `watch` channel, it wakes its waiters in a fixed order.
@@ -44,13 +48,12 @@ impl SimulatedNetwork {
         self.link_changes.notify_waiters();
     }
 
+    pub(super) fn is_blocked(&self, link: Link) -> bool {
+        (self.blocked_links.lock().get(&link)).is_some_and(|count| *count > 0)
+    }
+
     async fn wait_for_link(&self, link: Link) {
-        while self
-            .blocked_links
-            .lock()
-            .get(&link)
-            .is_some_and(|count| *count > 0)
-        {
+        while self.is_blocked(link) {
             self.link_changes.notified().await;
         }
     }
@@ -101,19 +104,16 @@ impl Sink for SimulatedSink {
         }
         let [source, destination] = &self.endpoints;
         let bytes = bytes.into().coalesce();
-        let departure_time = source.occupy(
-            Resource::Uplink,
-            source.clock.current(),
-            source.get_transfer_time(bytes.len()),
+        let mut arrival_time = source.transfer_bytes(
+            destination,
+            bytes.len(),
+            source.draw_transit_time(destination),
         );
-        let added_delay = source.conditions.lock().added_delay;
-        let latency =
-            added_delay + source.draw_network_latency() + destination.draw_network_latency();
-        let arrival_time = destination.occupy(
-            Resource::Downlink,
-            departure_time + latency,
-            destination.get_transfer_time(bytes.len()),
-        );
+        // A retransmission takes a round trip, and holds up the bytes behind it.
+        if source.draw_packet_loss(bytes.len().div_ceil(SEGMENT_BYTES)) {
+            arrival_time +=
+                source.draw_transit_time(destination) + destination.draw_transit_time(source);
+        }
         self.packets
             .send((arrival_time, bytes))
             .map_err(|_| Error::SendFailed)
