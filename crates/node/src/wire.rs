@@ -8,8 +8,8 @@ use meterchain_consensus::ViewContext;
 use meterchain_crypto::SecretKey;
 use meterchain_leader::capacity::{StorageBudget, VoterReport};
 use meterchain_types::{
-    BlockContext, BlockEntry, BlockHeader, Certificate, DecodeError, Hash, Signature, SignedHeader,
-    TransactionId, Version, decode, encode, get_encoded_length,
+    BlockContext, BlockEntry, BlockHeader, Certificate, DecodeError, Hash, Name, Signature,
+    SignedHeader, TransactionId, Version, decode, encode, get_encoded_length,
 };
 
 /// Encodes `message` behind the wire format's version tag.
@@ -65,6 +65,13 @@ pub enum BlockMessage {
     RelayChunk(Chunk),
     /// Feedback between the leader of a round and one voter. A node that does not know it drops it.
     Flow(Round, FlowMessage),
+    /// A chunk that a producer passes on within its region.
+    RoutedChunk {
+        /// The producers to pass it to.
+        recipients: Vec<Name>,
+        /// An encoded `RelayChunk`.
+        message: Bytes,
+    },
 }
 
 /// Paces and repairs a stream. It affects no verdict.

@@ -1,6 +1,7 @@
 //! The block stream: sending, feedback, repair and reassembly.
 
 mod assembly;
+mod dissemination;
 mod feedback;
 mod publisher;
 mod receiver;

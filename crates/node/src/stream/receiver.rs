@@ -17,13 +17,14 @@ use tracing::debug;
 
 use super::StreamFeedback;
 use super::assembly::Assembly;
+use super::dissemination::forward_chunk;
 use crate::mailbox::{LedgerMailbox, LedgerMessage};
 use crate::peers::Mesh;
 use crate::progress::{Progress, VIEW_WINDOW};
 use crate::timer::Timer;
 use crate::wire::{BlockMessage, Chunk, FlowMessage, Round, StreamPosition, decode_message};
 
-/// How long a chunk may be overtaken before it is requested.
+/// How long a chunk may be overtaken before it is requested, besides the transit time from its leader.
 const REPAIR_DELAY: Duration = Duration::from_millis(50);
 const MAX_REPAIR_CHUNK_COUNT: usize = 16;
 
@@ -103,11 +104,20 @@ impl StreamReceiver {
 
     /// `peer` is the sending producer, or `None` for the relay parent.
     fn handle_message(&mut self, peer: Option<Name>, bytes: Bytes) {
-        let accepted_round = match (decode_message(&bytes), peer) {
+        let (message, bytes, route) = match decode_message(&bytes) {
+            Ok(BlockMessage::RoutedChunk {
+                recipients,
+                message,
+            }) if peer.is_some() => (decode_message(&message), message, Some(recipients)),
+            message => (message, bytes, None),
+        };
+        let accepted_round = match (message, peer) {
             (Ok(BlockMessage::Chunk(chunk)), _) => self.accept_chunk(chunk),
-            (Ok(BlockMessage::RelayChunk(chunk)), _) => self
-                .accept_chunk(chunk)
-                .inspect(|round| self.relay_chunk(peer, *round, &bytes)),
+            (Ok(BlockMessage::RelayChunk(chunk)), _) => {
+                let index = chunk.index;
+                (self.accept_chunk(chunk))
+                    .inspect(|round| self.relay_chunk(peer, (*round, index), route, &bytes))
+            }
             (
                 Ok(BlockMessage::Seal {
                     header,
@@ -176,8 +186,12 @@ impl StreamReceiver {
             assembly.list_missing_indexes().map(|index| (*round, index))
         });
         self.gaps = gaps.take(MAX_REPAIR_CHUNK_COUNT).collect();
-        if !self.gaps.is_empty() {
-            self.repair_timer = self.feedback.timers.start(REPAIR_DELAY);
+        if let Some((round, _)) = self.gaps.first() {
+            let epoch = self.progress.borrow().epoch.clone();
+            let round_trip = (self.mesh.as_ref().zip(epoch.get_leader(round.view)))
+                .and_then(|(mesh, leader)| mesh.status.get_round_trip(&leader.name));
+            let delay = REPAIR_DELAY + round_trip.unwrap_or_default() / 2;
+            self.repair_timer = self.feedback.timers.start(delay);
         }
     }
 
@@ -204,17 +218,33 @@ impl StreamReceiver {
         }
     }
 
-    /// Sends a chunk that came straight from the leader of `round` to the other producers.
-    fn relay_chunk(&self, peer: Option<Name>, round: Round, bytes: &Bytes) {
+    /// Passes a new chunk on to the producers of its `route`, or to all if `peer` is its leader.
+    fn relay_chunk(
+        &self,
+        peer: Option<Name>,
+        (round, index): (Round, u32),
+        route: Option<Vec<Name>>,
+        bytes: &Bytes,
+    ) {
         let epoch = self.progress.borrow().epoch.clone();
         let leader = epoch.get_leader(round.view).map(|producer| producer.name);
         if let Some(mesh) = &self.mesh
-            && peer == leader
+            && (route.is_some() || peer == leader)
         {
             let mut recipients = mesh.list_peers(&epoch);
-            recipients.retain(|name| Some(*name) != leader);
-            mesh.sender
-                .send(Channel::Blocks, &recipients, bytes.clone());
+            recipients.retain(|name| {
+                Some(*name) != leader && route.as_ref().is_none_or(|route| route.contains(name))
+            });
+            // The two relays of a chunk choose different producers in each region.
+            let own_name = mesh.get_own_name(&epoch);
+            let own_index =
+                (epoch.producers.iter()).position(|producer| Some(producer.name) == own_name);
+            forward_chunk(
+                mesh,
+                &recipients,
+                [index as usize + own_index.unwrap_or(0)],
+                bytes,
+            );
         }
     }
 

@@ -1,8 +1,7 @@
-//! Signs a leader's entries as chunks and sends them, directly or through relays.
+//! Signs a leader's entries as chunks and sends them.
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use meterchain_consensus::Channel;
 use meterchain_network::Network;
 use meterchain_platform::{NodeEvent, emit_event};
@@ -10,13 +9,9 @@ use meterchain_types::{BlockEntry, Name, SignedHeader, encode};
 use tracing::debug;
 
 use super::StreamFeedback;
+use super::dissemination::broadcast_chunk;
 use crate::peers::Mesh;
 use crate::wire::{BlockMessage, Chunk, ChunkSigner, Round, encode_message};
-
-/// Sending a larger chunk to every peer costs the leader more time than a relay's extra hop.
-const MIN_RELAYED_CHUNK_BYTES: usize = 40 * 1024;
-/// Each relay sends the chunk to everyone, so one may fail.
-const RELAY_COUNT: usize = 2;
 
 /// One block's outgoing stream. Nothing is sent before [`Self::release_chunks`].
 pub(crate) struct StreamSender {
@@ -71,7 +66,9 @@ impl StreamSender {
             header,
             chunk_count,
         };
-        self.publish_message(&self.peers, encode_message(&seal));
+        let message = encode_message(&seal);
+        (self.mesh.sender).send(Channel::Blocks, &self.peers, message.clone());
+        self.network.publish_stream(message);
     }
 
     /// Appends `entries`, the encoding of `entry_count` entries.
@@ -87,12 +84,7 @@ impl StreamSender {
     /// Sends `chunk`, after which the stream has `entry_count` entries.
     fn send_chunk(&self, chunk: Chunk, entry_count: usize) {
         let (Round { epoch, view }, index) = (self.round, chunk.index);
-        let relays = self.select_relays(&chunk);
-        let (message, recipients) = match relays.is_empty() {
-            true => (BlockMessage::Chunk(chunk), &self.peers),
-            false => (BlockMessage::RelayChunk(chunk), &relays),
-        };
-        let message = encode_message(&message);
+        let message = broadcast_chunk(&self.mesh, &self.peers, chunk);
         debug!(
             epoch,
             view,
@@ -104,28 +96,6 @@ impl StreamSender {
             emit_event(NodeEvent::StreamStarted { epoch, view });
         }
         (self.feedback).retain_chunk(self.round, message.clone(), entry_count);
-        self.publish_message(recipients, message);
-    }
-
-    /// Returns the peers that relay `chunk`, in rotation, or none if the leader sends it to all.
-    fn select_relays(&self, chunk: &Chunk) -> Vec<Name> {
-        if chunk.entries.len() < MIN_RELAYED_CHUNK_BYTES || self.peers.len() <= 2 * RELAY_COUNT {
-            return Vec::new();
-        }
-        self.mesh
-            .list_prompt_peers(&self.peers)
-            .into_iter()
-            .cycle()
-            .skip(chunk.index as usize * RELAY_COUNT)
-            .take(RELAY_COUNT)
-            .collect()
-    }
-
-    /// Sends `message` to `recipients` and to this node's direct followers.
-    fn publish_message(&self, recipients: &[Name], bytes: Bytes) {
-        self.mesh
-            .sender
-            .send(Channel::Blocks, recipients, bytes.clone());
-        self.network.publish_stream(bytes);
+        self.network.publish_stream(message);
     }
 }
