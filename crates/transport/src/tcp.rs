@@ -35,6 +35,12 @@ fn create_socket(address: SocketAddr) -> std::io::Result<TcpSocket> {
     if let Err(error) = SockRef::from(&socket).set_tcp_mss(MAX_SEGMENT_BYTES) {
         tracing::debug!(%error, "cannot limit the TCP segment size");
     }
+    #[cfg(target_os = "linux")]
+    if crate::is_switch_set("bbr")
+        && let Err(error) = SockRef::from(&socket).set_tcp_congestion(b"bbr")
+    {
+        tracing::warn!(%error, "cannot select BBR");
+    }
     Ok(socket)
 }
 
