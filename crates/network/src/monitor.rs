@@ -10,7 +10,7 @@ use std::time::Duration;
 use crate::SyncStatus;
 use crate::address_book::Role;
 use crate::peer::Peer;
-use crate::relay::{ParentCommand, is_clearly_longer, is_eligible_parent};
+use crate::relay::{ParentCommand, is_clearly_longer, is_usable_subtree};
 use crate::runtime::{Runtime, run_with_timeout};
 use crate::shared::{Shared, TICK};
 use crate::sync::SyncState;
@@ -143,10 +143,13 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
             lateness_score = 0;
             let command = ParentCommand::Replace("its blocks arrive later than other peers'");
             shared.tree.lock().request_parent_change(command);
-        } else if route.is_some_and(|route| offered_route.is_better_than(&route, scale))
+        } else if route.is_some_and(|route| match peer_status.has_vacancy {
+            true => offered_route.is_better_than(&route, scale),
+            false => is_clearly_longer(route.delay, offered_route.delay, scale),
+        })
             // The pongs of a node that is behind wait for its own processor.
             && shared.get_sync_status() < SyncStatus::Behind
-            && is_eligible_parent(&shared, &peer_status)
+            && is_usable_subtree(&shared, &peer_status)
             && !shared.addresses.lock().is_suspended(&address)
         {
             shared

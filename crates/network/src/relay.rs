@@ -11,7 +11,7 @@ mod tree;
 mod uplink;
 
 pub(crate) use child::serve_child;
-pub(crate) use join::is_eligible_parent;
+pub(crate) use join::is_usable_subtree;
 pub(crate) use parent::follow_parents;
 pub(crate) use recent::Segment;
 pub(crate) use route::{Route, is_clearly_longer};

@@ -22,7 +22,7 @@ const MAX_DEPTH: usize = 16;
 /// The producers that are asked, all at once, before any referral is followed.
 const PRODUCER_SAMPLE_SIZE: usize = 3;
 /// The rounds of connections in one search. Each round after the first has at most two.
-const MAX_ROUNDS_PER_SEARCH: usize = 5;
+pub(super) const MAX_ROUNDS_PER_SEARCH: usize = 5;
 /// A round waits this long after its first handshake for the others, so a frozen peer costs no more.
 const EXTRA_HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(20);
 /// Limits how much of a search one peer can direct.
@@ -37,11 +37,12 @@ pub(super) fn is_acyclic_path(shared: &Shared, path: &[NodeId]) -> bool {
 }
 
 /// Returns whether the peer with `status` can be this node's parent.
-pub(crate) fn is_eligible_parent(shared: &Shared, status: &PeerStatus) -> bool {
+fn is_eligible_parent(shared: &Shared, status: &PeerStatus) -> bool {
     status.has_vacancy && is_usable_subtree(shared, status)
 }
 
-fn is_usable_subtree(shared: &Shared, status: &PeerStatus) -> bool {
+/// Returns whether the peer with `status`, or a node below it, could be this node's parent.
+pub(crate) fn is_usable_subtree(shared: &Shared, status: &PeerStatus) -> bool {
     let certified_height = shared.verifier.get_certified_height();
     !status.path.is_empty()
         && is_acyclic_path(shared, &status.path)
@@ -158,7 +159,10 @@ async fn connect_to_nearest<E: Runtime>(
     peers
 }
 
-fn select_referrals(shared: &Shared, status: PeerStatus) -> impl Iterator<Item = (usize, String)> {
+pub(super) fn select_referrals(
+    shared: &Shared,
+    status: PeerStatus,
+) -> impl Iterator<Item = (usize, String)> {
     let mut referrals = status.referrals;
     // Nodes that join at the same time take different branches.
     let rotation = shared

@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::mpsc;
 
-use super::join::{find_parent, is_acyclic_path, subscribe_to_peer};
+use super::join::{
+    MAX_ROUNDS_PER_SEARCH, find_parent, is_acyclic_path, select_referrals, subscribe_to_peer,
+};
 use super::route::is_clearly_longer;
 use super::uplink::PingClock;
 use super::{ParentCommand, Segment};
@@ -101,24 +103,43 @@ async fn execute_commands<E: Runtime>(
                 return Some(replace_parent(context, shared, None, reason).await);
             }
             ParentCommand::MoveTo(address) => {
-                let Ok(mut peer) = Peer::connect(context, shared, &address).await else {
-                    continue;
-                };
-                // The second measurement keeps one fast handshake from causing a move.
-                let current = shared.tree.lock().get_route()?;
-                let scale = shared.tree.lock().get_threshold_scale();
-                if peer.get_route().is_better_than(&current, scale)
-                    && subscribe_to_peer(context, shared, &mut peer).await
+                if let Some(peer) = move_to_subtree(context, shared, parent_address, address).await
                 {
-                    if is_clearly_longer(current.delay, peer.get_route().delay, scale) {
-                        shared.tree.lock().record_slow_parent();
-                        (shared.addresses.lock()).record_delay(parent_address, current.delay);
-                    }
                     return Some(peer);
                 }
             }
         }
     }
+}
+
+/// Returns the peer at `address` if it still offers a better route and accepts this node. If it is
+/// full and clearly nearer than the parent, a vacancy below it serves as well.
+async fn move_to_subtree<E: Runtime>(
+    context: &E,
+    shared: &Arc<Shared>,
+    parent_address: &str,
+    mut address: String,
+) -> Option<Peer<E>> {
+    for _ in 0..MAX_ROUNDS_PER_SEARCH {
+        let mut peer = Peer::connect(context, shared, &address).await.ok()?;
+        // The second measurement keeps one fast handshake from causing a move.
+        let current = shared.tree.lock().get_route()?;
+        let scale = shared.tree.lock().get_threshold_scale();
+        let is_nearer = is_clearly_longer(current.delay, peer.get_route().delay, scale);
+        if peer.get_route().is_better_than(&current, scale)
+            && subscribe_to_peer(context, shared, &mut peer).await
+        {
+            if is_nearer {
+                shared.tree.lock().record_slow_parent();
+                (shared.addresses.lock()).record_delay(parent_address, current.delay);
+            }
+            return Some(peer);
+        }
+        (_, address) = select_referrals(shared, *peer.status)
+            .next()
+            .filter(|_| is_nearer)?;
+    }
+    None
 }
 
 /// Returns a new parent whose path avoids `excluded_id`, and suspends the current one.

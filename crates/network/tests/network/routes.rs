@@ -62,6 +62,24 @@ fn followers_spread_over_the_near_producers() {
 }
 
 #[test]
+fn followers_leave_distant_producers_when_the_near_ones_are_full() {
+    run_simulation(async |mut cluster| {
+        cluster.limits.producer_fan_out = 2;
+        for round_trip_ms in [160, 80, 2] {
+            add_producers_at(&mut cluster, 3, round_trip_ms).await;
+        }
+        cluster.run_slots(30).await;
+        cluster.add_followers(30).await;
+        // The distant producers have the lowest indexes.
+        let are_all_near =
+            |cluster: &Cluster| (9..39).all(|index| get_parent_index(cluster, index) >= Some(6));
+        cluster.run_until(30, are_all_near).await;
+        cluster.assert_stays_converged(10).await;
+        assert!(are_all_near(&cluster));
+    });
+}
+
+#[test]
 fn frozen_or_killed_parent_costs_less_than_400_ms_and_no_streamed_block() {
     for is_killed in [false, true] {
         run_simulation(async |mut cluster| {
