@@ -196,7 +196,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             mempool: self.mempool.clone(),
             history: self.resources.history.clone(),
             state_store: self.resources.state_store.clone(),
-            consensus: connections.mesh.as_ref().map(|mesh| mesh.status.clone()),
+            mesh: connections.mesh.clone(),
             local_status: self.status.local_status.subscribe(),
             network_status: connections.network.subscribe(),
             has_diverged: self.status.has_diverged.subscribe(),

@@ -256,6 +256,20 @@ impl Scenario {
                 .faults
                 .push(generator.generate_fault(rng, kind, duration_ms));
         }
+        let machine_indexes = 0..scenario.get_machine_count();
+        let round_trips_ms = [80, 120, 160];
+        let ppm = *[1_000, 10_000, 100_000].choose(rng).unwrap();
+        for fault in [
+            Fault::Regions { round_trips_ms },
+            Fault::PacketLoss { ppm },
+            Fault::BlockedDatagrams,
+        ] {
+            if rng.random_ratio(1, 4) {
+                let start_ms = rng.random_range(0..duration_ms);
+                let fault_duration_ms = rng.random_range(1..=duration_ms - start_ms);
+                scenario.add_fault(start_ms, fault_duration_ms, machine_indexes.clone(), fault);
+            }
+        }
         scenario
             .faults
             .retain(|fault| !fault.machine_indexes.is_empty());

@@ -144,3 +144,29 @@ fn second_node_with_a_producer_key_logs_a_warning() {
             .any(|log| log.contains("another node votes with this node's producer key"))
     });
 }
+
+#[test]
+fn producers_switch_to_datagrams_while_their_links_are_long_and_lossy() {
+    let devnet = TestDevnet::start("--producers 4 --followers 1 --accounts 100");
+    let node = meterchain_client::NodeClient::new(&devnet.get_url("p0")).unwrap();
+    let read_metrics = || {
+        let body = crate::support::RUNTIME.block_on(node.get_bytes("/metrics"));
+        String::from_utf8_lossy(&body.unwrap()).into_owned()
+    };
+    let wait_for_datagram_peers = |count: u32| {
+        let expected = format!("meterchain_datagram_peers {count}\n");
+        wait_until(&expected, || read_metrics().contains(&expected));
+    };
+    let report = devnet.run_under_load(|| {
+        devnet.run_verb("delay --ms 40 p0 p1 p2 p3");
+        let nodes = devnet.run_verb("loss --percent 0.5 p0 p1 p2 p3");
+        assert_eq!(nodes[0]["loss_ppm"], 5_000);
+        wait_for_datagram_peers(3);
+        devnet.wait_for_height("f0", devnet.get_height("p0") + 4);
+        devnet.run_verb("delay --ms 0 p0 p1 p2 p3");
+        wait_for_datagram_peers(0);
+    });
+    assert_eq!(report["lost_count"], 0);
+    (devnet.run_command("devnet loss --percent 101 p0 --dir net"))
+        .expect_failure("expected 0 to 100");
+}

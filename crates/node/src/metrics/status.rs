@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use commonware_runtime::Clock;
-use meterchain_consensus::{ConsensusStatus, GateState};
+use meterchain_consensus::GateState;
 use meterchain_mempool::Mempool;
 use meterchain_network::{LocalStatus, NetworkStatus};
 use meterchain_storage::{HistoryStore, StateStore};
 use tokio::sync::watch;
 
 use super::NodeMetrics;
+use crate::peers::Mesh;
 use crate::stall_monitor::Activities;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -87,16 +88,16 @@ const NODE_GAUGES: [GaugeDefinition<StatusSampler>; 12] = [
     ),
 ];
 
-const PRODUCER_GAUGES: [GaugeDefinition<ConsensusStatus>; 4] = [
-    ("voting", "1 while this producer votes", |status| {
-        (status.get_gate_state() == GateState::Voting).into()
+const PRODUCER_GAUGES: [GaugeDefinition<Mesh>; 6] = [
+    ("voting", "1 while this producer votes", |mesh| {
+        (mesh.status.get_gate_state() == GateState::Voting).into()
     }),
     (
         "gated",
         "1 while the rejoin gate keeps this producer from voting",
-        |status| {
+        |mesh| {
             matches!(
-                status.get_gate_state(),
+                mesh.status.get_gate_state(),
                 GateState::Polling | GateState::Observing
             )
             .into()
@@ -105,12 +106,22 @@ const PRODUCER_GAUGES: [GaugeDefinition<ConsensusStatus>; 4] = [
     (
         "quorum_margin",
         "Reachable producers, this one included, beyond a quorum",
-        |status| status.get_quorum_margin() as f64,
+        |mesh| mesh.status.get_quorum_margin() as f64,
     ),
     (
         "peer_clock_skew_seconds",
         "Median difference between the other producers' clocks and this one's",
-        |status| status.get_clock_skew_us().unwrap_or_default() as f64 / 1e6,
+        |mesh| mesh.status.get_clock_skew_us().unwrap_or_default() as f64 / 1e6,
+    ),
+    (
+        "datagram_peers",
+        "Distant producers that datagrams reach",
+        |mesh| mesh.sender.get_links().count_distant_peers().0 as f64,
+    ),
+    (
+        "distant_tcp_peers",
+        "Distant producers that only TCP reaches",
+        |mesh| mesh.sender.get_links().count_distant_peers().1 as f64,
     ),
 ];
 
@@ -118,7 +129,7 @@ pub(crate) struct StatusSampler {
     pub mempool: Mempool,
     pub history: HistoryStore,
     pub state_store: StateStore,
-    pub consensus: Option<ConsensusStatus>,
+    pub mesh: Option<Mesh>,
     pub local_status: watch::Receiver<LocalStatus>,
     pub network_status: watch::Receiver<NetworkStatus>,
     pub has_diverged: watch::Receiver<bool>,
@@ -133,9 +144,9 @@ impl StatusSampler {
     ) -> impl Future<Output = ()> + use<C> {
         let node_gauges = NODE_GAUGES
             .map(|(name, help, sample)| (metrics.registry.add_gauge(name, help), sample));
-        let producer_gauges = self.consensus.clone().map(|status| {
+        let producer_gauges = self.mesh.clone().map(|mesh| {
             (
-                status,
+                mesh,
                 PRODUCER_GAUGES
                     .map(|(name, help, sample)| (metrics.registry.add_gauge(name, help), sample)),
             )
@@ -148,11 +159,11 @@ impl StatusSampler {
                 node_gauges
                     .iter()
                     .for_each(|(gauge, sample)| gauge.set(sample(&self)));
-                if let Some((status, gauges)) = &producer_gauges {
-                    turns.record_reports(status.list_producer_reports());
+                if let Some((mesh, gauges)) = &producer_gauges {
+                    turns.record_reports(mesh.status.list_producer_reports());
                     gauges
                         .iter()
-                        .for_each(|(gauge, sample)| gauge.set(sample(status)));
+                        .for_each(|(gauge, sample)| gauge.set(sample(mesh)));
                 }
                 clock.sleep(SAMPLE_INTERVAL).await;
             }

@@ -7,6 +7,7 @@ mod degraded_producers;
 mod faults;
 mod followers;
 mod generated;
+mod long_links;
 mod lost_disks;
 mod protocol_upgrade;
 

@@ -10,6 +10,8 @@ mod inbox;
 mod outbox;
 mod regions;
 mod session;
+#[cfg(test)]
+mod tests;
 mod transmitter;
 mod wire;
 
