@@ -88,8 +88,6 @@ impl MeshSender {
     }
 }
 
-/// With the switch `split`, the application's channels have connections of their own at this port.
-const BULK_PORT_OFFSET: u16 = 100;
 /// The first four channels are the engine's, and the other two are the application's.
 const CHANNEL_COUNT: u8 = 6;
 /// The index of [`Channel::Blocks`], which also carries the links' frames.
@@ -286,14 +284,6 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
     let status = ConsensusStatus::new(config);
     let network_config = create_network_config(config);
     let (mut network, oracle) = lookup::Network::new(context.child("network"), network_config);
-    let is_split = meterchain_transport::is_switch_set("split");
-    let mut bulk = is_split.then(|| {
-        let mut bulk_config = create_network_config(config);
-        bulk_config
-            .listen
-            .set_port(config.listen_address.port() + BULK_PORT_OFFSET);
-        lookup::Network::new(context.child("bulk_network"), bulk_config)
-    });
     let register_channel = |index: u8| {
         let is_priority = index < BLOCKS_INDEX;
         let (quota, queue_bytes) = if is_priority {
@@ -306,10 +296,6 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
                 Quota::per_second(NZU32!(10_000)).allow_burst(NZU32!(128)),
                 DATA_QUEUE_BYTES,
             )
-        };
-        let network = match &mut bulk {
-            Some((bulk_network, _)) if !is_priority => bulk_network,
-            _ => &mut network,
         };
         let (sender, receiver) = network.register(index.into(), quota);
         let sender = parking_lot::Mutex::new(sender);
@@ -358,20 +344,10 @@ pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> Started
     let (blocks, block_receiver) = take_channel();
     let (transactions, transaction_receiver) = take_channel();
     let (peer_sets, peer_set_receiver) = watch::channel(PeerSet::new());
-    if let Some((bulk_network, bulk_oracle)) = bulk {
-        let (local_key, peer_sets) = (
-            get_private_key(&config.keys).public_key(),
-            peer_sets.subscribe(),
-        );
-        (context.child("bulk_dials")).spawn(|clock| {
-            schedule_dials(clock, bulk_oracle, local_key, peer_sets, BULK_PORT_OFFSET)
-        });
-        bulk_network.start();
-    }
     let (dial_oracle, local_key) = (oracle.clone(), get_private_key(&config.keys).public_key());
     context
         .child("dial_schedule")
-        .spawn(|clock| schedule_dials(clock, dial_oracle, local_key, peer_set_receiver, 0));
+        .spawn(|clock| schedule_dials(clock, dial_oracle, local_key, peer_set_receiver));
     let task = context.spawn(move |_| async move {
         let _ = network.start().await;
         ConsensusError::Stopped("mesh")

@@ -3,7 +3,6 @@
 
 mod address;
 mod datagram_socket;
-mod experiment;
 mod limited_socket;
 mod links;
 mod network_keys;
@@ -11,7 +10,6 @@ mod tcp;
 
 pub use address::resolve_address;
 pub use datagram_socket::{DatagramSocket, bind_datagram_socket};
-pub use experiment::is_switch_set;
 pub use limited_socket::{Limited, LimitedSink, limit_connection, wait_for_limit};
 pub use links::{FRAME_MARKER, LinkHost, LinkPeer, Links, RegionMap};
 pub use network_keys::{

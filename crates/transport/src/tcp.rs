@@ -1,4 +1,5 @@
-//! The TCP sockets of the mesh and the relay. Commonware's own do not expose the segment size.
+//! The TCP sockets of the mesh and the relay. Commonware's own expose neither the segment size
+//! nor the congestion control.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -35,11 +36,10 @@ fn create_socket(address: SocketAddr) -> std::io::Result<TcpSocket> {
     if let Err(error) = SockRef::from(&socket).set_tcp_mss(MAX_SEGMENT_BYTES) {
         tracing::debug!(%error, "cannot limit the TCP segment size");
     }
+    // Unlike CUBIC, BBR keeps its rate on a long link that loses packets. A kernel may refuse it.
     #[cfg(target_os = "linux")]
-    if crate::is_switch_set("bbr")
-        && let Err(error) = SockRef::from(&socket).set_tcp_congestion(b"bbr")
-    {
-        tracing::warn!(%error, "cannot select BBR");
+    if let Err(error) = SockRef::from(&socket).set_tcp_congestion(b"bbr") {
+        tracing::debug!(%error, "cannot select BBR");
     }
     Ok(socket)
 }

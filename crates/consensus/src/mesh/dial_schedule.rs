@@ -29,20 +29,11 @@ pub(super) async fn schedule_dials(
     mut oracle: Oracle<PublicKey>,
     local_key: PublicKey,
     mut peer_sets: watch::Receiver<PeerSet>,
-    port_offset: u16,
 ) {
     let mut is_suspended = false;
     for set_index in 0.. {
         let (mut dialled_peers, mut inbound_peers) = (Vec::new(), Vec::new());
-        for (key, mut address) in peer_sets.borrow_and_update().iter().cloned() {
-            match &mut address {
-                Some(Address::Symmetric(socket)) => socket.set_port(socket.port() + port_offset),
-                Some(Address::Asymmetric {
-                    ingress: commonware_p2p::Ingress::Dns { port, .. },
-                    ..
-                }) => *port += port_offset,
-                _ => {}
-            }
+        for (key, address) in peer_sets.borrow_and_update().iter().cloned() {
             match address {
                 Some(address) if !is_suspended || local_key < key => {
                     dialled_peers.push((key, address))

@@ -156,7 +156,7 @@ impl Links {
                 task_links.advance_tick();
             }
         });
-        if let Some(socket) = socket.filter(|_| !crate::is_switch_set("no-udp")) {
+        if let Some(socket) = socket {
             let (prober, receiver) = (links.clone(), links.clone());
             (context.child("probes")).spawn(|context| prober.send_probes(context));
             let transmitting = transmit_datagrams(socket.clone(), queue);
@@ -231,10 +231,6 @@ impl Links {
                     link.session = Some(Arc::new(Session::new(&link.own_secret, secret)));
                     link.inbox = Inbox::default();
                     link.outbox.reset_breaker();
-                    if crate::is_switch_set("warm") {
-                        self.host
-                            .send_frame(peer, vec![FRAME_MARKER; 1 << 20].into());
-                    }
                 }
             }
             Ok(Frame::Resent { id, channel }) if link.inbox.record_delivery(id) => {
@@ -249,7 +245,6 @@ impl Links {
     pub fn get_regions(&self) -> RegionMap {
         let state = self.state.lock();
         let distant_links = state.links.values().filter(|link| link.is_distant());
-        let distant_links = distant_links.filter(|_| !crate::is_switch_set("no-regions"));
         let distant_peers = distant_links.map(|link| {
             let near_peers = link
                 .is_announced(state.tick)
