@@ -118,6 +118,23 @@ fn tightest_limit_covers_the_loss_whatever_precedes_the_draw() {
     );
 }
 
+#[test]
+fn tightest_limit_survives_a_callee_that_takes_the_whole_reservation() {
+    let chain = create_chain_at_ceiling(Rules::V3);
+    for steps in [
+        &[Loop(u64::MAX)][..],
+        &[Loop(40_000), Trap],
+        &[Reserve(1 << 40), Loop(u64::MAX)],
+    ] {
+        let script = [&DRAW[..], &create_call(steps), &[SetRow(1)]].concat();
+        let receipt = run_with_tightest_limit(|limit_us| run_limited(&chain, &script, limit_us));
+        assert_eq!(
+            (receipt.error_code, receipt.iter_failed_calls().count()),
+            (None, 1)
+        );
+    }
+}
+
 /// Grows its memory by as many pages as the arguments have bytes, draws, and grows by one more.
 const GROWING_GAME: &str = r#"(module
     (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
