@@ -1,4 +1,4 @@
-//! The switch from protocol version 1 to 2, which changes bills, receipts and the state root.
+//! The switch to protocol version 3. From version 1 it changes bills, receipts and the state root.
 
 use meterchain_simulation::{DiskFault, Fault, Scenario};
 use meterchain_types::Rules;
@@ -6,9 +6,9 @@ use rayon::prelude::*;
 
 use crate::{assert_reached, run_checked};
 
-fn create_scenario(seed: u64) -> Scenario {
+fn create_scenario(genesis_rules: &'static Rules, seed: u64) -> Scenario {
     let mut scenario = Scenario {
-        genesis_rules: Rules::V1,
+        genesis_rules,
         follower_count: 2,
         ..Scenario::new(seed, 4, 16_000)
     };
@@ -18,8 +18,11 @@ fn create_scenario(seed: u64) -> Scenario {
 
 #[test]
 fn upgrade_survives_restarts_before_during_and_after_the_switch() {
-    (0..12).into_par_iter().for_each(|seed| {
-        let mut scenario = create_scenario(seed);
+    let cases = [Rules::V1, Rules::V2]
+        .into_par_iter()
+        .flat_map(|rules| (0..12).into_par_iter().map(move |seed| (rules, seed)));
+    cases.for_each(|(rules, seed)| {
+        let mut scenario = create_scenario(rules, seed);
         let fault = [DiskFault::Kill, DiskFault::PowerLoss][seed as usize % 2];
         // Either one producer or the whole network.
         let machine_count = if seed % 4 < 2 { 1 } else { 6 };
@@ -30,8 +33,12 @@ fn upgrade_survives_restarts_before_during_and_after_the_switch() {
             Fault::Crash(fault),
         );
         let report = run_checked(&scenario);
-        assert_reached(&report, "chain.version_1_blocks", 5);
-        assert_reached(&report, "chain.version_2_blocks", 5);
+        assert_reached(
+            &report,
+            &format!("chain.version_{}_blocks", rules.version),
+            5,
+        );
+        assert_reached(&report, "chain.version_3_blocks", 5);
     });
 }
 
@@ -41,11 +48,11 @@ fn empty_nodes_catch_up_across_the_switch() {
     [(1_000, 3_500), (1_000, 12_000), (4_000, 9_000)]
         .into_par_iter()
         .for_each(|(start_ms, duration_ms)| {
-            let mut scenario = create_scenario(1);
+            let mut scenario = create_scenario(Rules::V1, 1);
             scenario.add_fault(start_ms, duration_ms, [4], Fault::Crash(DiskFault::Wipe));
             scenario.add_fault(4_000, 8_000, [0], Fault::Crash(DiskFault::Wipe));
             let report = run_checked(&scenario);
             assert_reached(&report, "node.installed_snapshots", 1);
-            assert_reached(&report, "chain.version_2_blocks", 5);
+            assert_reached(&report, "chain.version_3_blocks", 5);
         });
 }
