@@ -36,7 +36,7 @@ pub struct ControlMessage {
 pub enum Body {
     /// Shows that the sender is alive.
     Heartbeat {
-        /// The sender's time of day.
+        /// The sender's time of day, which only release 0.2.0 reads.
         wall_time_us: u64,
     },
     /// Asks a producer in the same epoch what it knows.
@@ -182,14 +182,7 @@ impl<A: Application> ControlActor<A> {
         now_us: u64,
     ) {
         match body {
-            Body::Heartbeat { wall_time_us } => {
-                let skew_us = self
-                    .clocks
-                    .wall
-                    .now_us()
-                    .wrapping_sub(wall_time_us)
-                    .cast_signed();
-                self.status.set_clock_skew(&key, skew_us);
+            Body::Heartbeat { .. } => {
                 if epoch > self.sender.epoch {
                     self.application.report(Event::PeerAhead { epoch });
                 }

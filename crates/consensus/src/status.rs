@@ -42,7 +42,6 @@ struct Peer {
     received_tick: Option<u64>,
     /// The tick of the last message that passed the peer filter.
     accepted_tick: Option<u64>,
-    clock_skew_us: i64,
     clock: PeerClock,
     clock_reply_tick: u64,
 }
@@ -51,6 +50,7 @@ struct Peer {
 struct State {
     peers: BTreeMap<PublicKey, Peer>,
     tick: u64,
+    clock_skew_us: Option<i64>,
     gate: GateState,
     turns: Option<(Arc<EpochConfig>, Turns)>,
 }
@@ -101,7 +101,9 @@ impl ConsensusStatus {
 
     /// Returns the number of active producers other than this one.
     pub fn get_active_peer_count(&self) -> usize {
-        self.collect_active_skews().len()
+        let state = self.state.lock();
+        let is_active = |peer: &&Peer| self.is_recent(peer, state.tick);
+        state.peers.values().filter(is_active).count()
     }
 
     /// Returns how many more producers can fail before finality stops. Negative without a quorum.
@@ -115,12 +117,9 @@ impl ConsensusStatus {
         self.state.lock().gate
     }
 
-    /// Returns the median of the local clock minus an active peer's clock, including one network
-    /// delay, or `None` without an active peer.
+    /// Returns the median of the local clock minus a peer's clock, or `None` if no peer has answered.
     pub fn get_clock_skew_us(&self) -> Option<i64> {
-        let mut skews = self.collect_active_skews();
-        skews.sort_unstable();
-        skews.get(skews.len() / 2).copied()
+        self.state.lock().clock_skew_us
     }
 
     /// Returns the wall clock as a quorum of producers corrects it, which selects slots and times votes.
@@ -194,19 +193,14 @@ impl ConsensusStatus {
             .values()
             .filter_map(|peer| peer.clock.get_offset_us());
         let differences_us = offsets_us.map(|offset_us| offset_us.saturating_sub(own_offset_us));
-        let correction_us = compute_correction_us(differences_us.collect(), state.peers.len() + 1);
+        let mut differences_us = Vec::from_iter(differences_us);
+        differences_us.sort_unstable();
+        let median_us = differences_us.get(differences_us.len() / 2);
+        state.clock_skew_us = median_us.map(|median_us| median_us.saturating_neg());
+        let correction_us = compute_correction_us(differences_us, state.peers.len() + 1);
         self.clock
             .correction_us
             .store(correction_us, Ordering::Relaxed);
-    }
-
-    fn collect_active_skews(&self) -> Vec<i64> {
-        let state = self.state.lock();
-        let active_peers = state
-            .peers
-            .values()
-            .filter(|peer| self.is_recent(peer, state.tick));
-        active_peers.map(|peer| peer.clock_skew_us).collect()
     }
 
     fn is_recent(&self, peer: &Peer, current_tick: u64) -> bool {
@@ -227,7 +221,6 @@ impl ConsensusStatus {
                 name,
                 received_tick: None,
                 accepted_tick: None,
-                clock_skew_us: 0,
                 clock: PeerClock::default(),
                 clock_reply_tick: 0,
             };
@@ -272,12 +265,6 @@ impl ConsensusStatus {
             peer.accepted_tick = tick;
             peer.name
         })
-    }
-
-    pub(crate) fn set_clock_skew(&self, key: &PublicKey, clock_skew_us: i64) {
-        if let Some(peer) = self.state.lock().peers.get_mut(key) {
-            peer.clock_skew_us = clock_skew_us;
-        }
     }
 
     /// Counts one heartbeat interval. Returns the peers whose connections must be replaced.

@@ -24,7 +24,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_runtime::{Clock, Resolver, Spawner};
-use meterchain_types::{Name, Version, encode};
+use meterchain_types::{MAX_PRODUCERS, Name, Version, encode};
 use parking_lot::Mutex;
 use rand::CryptoRng;
 use tokio::sync::mpsc;
@@ -225,7 +225,8 @@ impl Links {
                 mut near_peers,
                 ..
             }) => {
-                near_peers.truncate(meterchain_types::MAX_PRODUCERS);
+                near_peers.truncate(MAX_PRODUCERS);
+                near_peers.shrink_to_fit();
                 (link.near_peers, link.announcement_tick) = (near_peers, tick);
                 if (link.session.as_ref()).is_none_or(|session| session.peer_secret != secret) {
                     link.session = Some(Arc::new(Session::new(&link.own_secret, secret)));
