@@ -101,6 +101,7 @@ fn choose_allowance(sender: &AccountInfo, requested_us: Option<u64>) -> Result<u
     let name = sender.name;
     let rights = (sender.role.as_ref().map(|role| &role.rights))
         .filter(|rights| rights.can_create_accounts && !rights.can_ban && !rights.can_pause)
+        .filter(|rights| !rights.can_recover)
         .filter(|_| name != Name::OPERATOR && !sender.can_deploy)
         .with_context(|| {
             format!(
