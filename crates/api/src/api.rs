@@ -32,6 +32,7 @@ impl Api {
     pub fn publish_certified(&self, block: &Block) {
         let applied_height = self.0.get_head().chain_state.header.height;
         (self.0.delivery).queue_certified_block(block, applied_height);
+        self.0.wake_moderator.end_pause();
     }
 
     /// Returns the topics of the events up to the last published block. It keeps that state in memory.

@@ -31,12 +31,9 @@ impl Caller {
 
     /// Returns once [`Self::check_availability`] fails.
     pub async fn wait_until_unavailable(&self) {
-        loop {
-            let status_change = self.connection.status_signal.notified();
-            if self.check_availability().is_err() {
-                return;
-            }
-            status_change.await;
-        }
+        (self
+            .connection
+            .wait_until(|| self.check_availability().is_err()))
+        .await;
     }
 }

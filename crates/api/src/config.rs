@@ -44,7 +44,7 @@ pub struct ApiConfig {
     pub max_refusal_rate: NonZeroU32,
     /// The number of open subscriptions and `/v1/stream` responses.
     pub max_streams: u32,
-    /// The number of threads that serve connections. The default is the number of cores, at most 4.
+    /// The number of threads that serve connections. The default is half the cores, at most 4.
     pub io_threads: Option<NonZeroUsize>,
     /// The number of threads that read state and history.
     pub read_threads: usize,

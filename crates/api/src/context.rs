@@ -17,6 +17,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::final_head::FinalHead;
 use crate::freshness::ArrivalEstimator;
 use crate::indexed_block::IndexedBlock;
+use crate::io_threads::WakeModerator;
 use crate::limits::{ClientRateLimiter, ConnectionTable, FairPool, RefusalBudget};
 use crate::postings::PostingsCache;
 use crate::services::Services;
@@ -45,6 +46,7 @@ pub(crate) struct Context {
     pub postings: PostingsCache,
     pub abis: AbiCache,
     pub delivery: Delivery,
+    pub wake_moderator: WakeModerator,
     bulk_permits: Semaphore,
     pub is_draining: watch::Sender<bool>,
     pub reload_signal: Notify,
@@ -65,6 +67,7 @@ impl Context {
         Self {
             chain_id_text: chain_id_text.expect("hex digits are a valid header value"),
             delivery: Delivery::new(chain_state.header.height),
+            wake_moderator: WakeModerator::default(),
             head: watch::Sender::new(Arc::new(FinalHead {
                 chain_state,
                 has_caught_up: false,
@@ -118,6 +121,7 @@ impl Context {
         let _previous_head = self.get_head();
         self.head.send_modify(|head| update(Arc::make_mut(head)));
         self.delivery.notify_head_change();
+        self.wake_moderator.end_pause();
     }
 
     pub fn get_head(&self) -> Arc<FinalHead> {

@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::{Condvar, Mutex};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::context::Context;
@@ -13,7 +14,7 @@ use crate::context::Context;
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 /// Under load, a thread wakes at most once in this time. A wake-up costs more than a request, so each
 /// then handles several, like a network card with interrupt moderation.
-const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(2);
+const MIN_WAKE_INTERVAL: Duration = Duration::from_millis(4);
 /// The number of watched transactions from which the node counts as under load.
 const MIN_MODERATED_WATCHERS: usize = 128;
 
@@ -24,15 +25,20 @@ impl IoThreads {
     pub fn start(context: &Arc<Context>) -> io::Result<(Self, Handle)> {
         let thread_count = match context.config.io_threads {
             Some(thread_count) => thread_count.get(),
-            None => std::thread::available_parallelism()?
-                .get()
-                .min(MAX_DEFAULT_THREAD_COUNT),
+            // On two cores a second thread mostly wakes the first, and takes the core of the replay.
+            None => {
+                (std::thread::available_parallelism()?.get() / 2).clamp(1, MAX_DEFAULT_THREAD_COUNT)
+            }
         };
         let context = context.clone();
         let runtime = Builder::new_multi_thread()
             .worker_threads(thread_count)
             .thread_name("api-io")
-            .on_thread_park(move || moderate_wake_rate(&context))
+            .on_thread_park(move || {
+                if context.delivery.get_watcher_count() >= MIN_MODERATED_WATCHERS {
+                    context.wake_moderator.pause_thread();
+                }
+            })
             .enable_all()
             .build()?;
         let handle = runtime.handle().clone();
@@ -48,17 +54,29 @@ impl Drop for IoThreads {
     }
 }
 
-/// Runs when a thread has no more work.
-fn moderate_wake_rate(context: &Context) {
-    thread_local! {
-        static NEXT_WAKE_TIME: Cell<Instant> = Cell::new(Instant::now());
+/// Lets a new block end the pause of the I/O threads, so that only input is delayed.
+#[derive(Default)]
+pub struct WakeModerator {
+    has_block: Mutex<bool>,
+    signal: Condvar,
+}
+
+impl WakeModerator {
+    pub fn end_pause(&self) {
+        *self.has_block.lock() = true;
+        self.signal.notify_all();
     }
-    if context.delivery.get_watcher_count() >= MIN_MODERATED_WATCHERS {
-        std::thread::sleep(
-            NEXT_WAKE_TIME
-                .get()
-                .saturating_duration_since(Instant::now()),
-        );
+
+    /// Runs when a thread has no more work.
+    fn pause_thread(&self) {
+        thread_local! {
+            static NEXT_WAKE_TIME: Cell<Instant> = Cell::new(Instant::now());
+        }
+        let mut has_block = self.has_block.lock();
+        if !*has_block {
+            self.signal.wait_until(&mut has_block, NEXT_WAKE_TIME.get());
+        }
+        *has_block = false;
         NEXT_WAKE_TIME.set(Instant::now() + MIN_WAKE_INTERVAL);
     }
 }

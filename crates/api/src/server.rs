@@ -236,7 +236,7 @@ impl Server {
             tokio::select! {
                 biased;
                 _ = http.as_mut() => return,
-                () = connection.wait_until_draining() => {}
+                () = connection.wait_until(|| connection.is_draining()) => {}
             }
             http.as_mut().graceful_shutdown();
             let _ = http.await;

@@ -1,7 +1,6 @@
 //! Watches transactions until each is final or expired, for sockets and for HTTP requests.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,6 +55,8 @@ pub struct TransactionTracker {
 }
 
 struct WatchedTransaction {
+    /// The calls of `watch_transaction` that have not been withdrawn.
+    request_count: u64,
     needs_lookup: bool,
     _lease: Lease,
 }
@@ -77,15 +78,39 @@ impl TransactionTracker {
 
     /// Watches `id`, and searches for it again if it is already watched.
     pub fn watch_transaction(&mut self, id: TransactionId) {
-        if let Entry::Vacant(entry) = self.watched.entry(id) {
-            let connection = &self.caller.connection;
-            entry.insert(WatchedTransaction {
+        let caller = &self.caller;
+        let watched = self.watched.entry(id).or_insert_with(|| {
+            caller.context.delivery.add_watcher(id, &self.inbox);
+            WatchedTransaction {
+                request_count: 0,
                 needs_lookup: false,
-                _lease: connection.acquire_lease(Resource::Bytes, RESULT_BYTES),
-            });
-            self.caller.context.delivery.add_watcher(id, &self.inbox);
-        }
+                _lease: (caller.connection).acquire_lease(Resource::Bytes, RESULT_BYTES),
+            }
+        });
+        watched.request_count += 1;
         self.due_ids.push_back(id);
+    }
+
+    /// Undoes one call of [`Self::watch_transaction`]. Returns false if `id` has a decision instead.
+    pub fn withdraw_transaction(&mut self, id: TransactionId) -> bool {
+        let Some(watched) = (self.watched.get_mut(&id)).filter(|entry| !entry.needs_lookup) else {
+            return false;
+        };
+        watched.request_count -= 1;
+        if watched.request_count == 0 {
+            self.remove_transaction(id);
+        }
+        true
+    }
+
+    fn remove_transaction(&mut self, id: TransactionId) {
+        self.watched.remove(&id);
+        (self.caller.context.delivery).remove_watcher(id, &self.inbox);
+        if self.is_empty() {
+            // One large batch must not leave its memory with a socket.
+            self.watched.shrink_to(3);
+            self.due_ids = VecDeque::new();
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -112,13 +137,7 @@ impl TransactionTracker {
             }
         };
         if let Some(id) = decision.result.id {
-            self.watched.remove(&id);
-            self.caller.context.delivery.remove_watcher(id, &self.inbox);
-        }
-        if self.is_empty() && self.due_ids.is_empty() {
-            // One large batch must not leave its memory with a socket.
-            self.watched.shrink_to(4);
-            self.due_ids.shrink_to(4);
+            self.remove_transaction(id);
         }
         Some(decision)
     }
@@ -162,8 +181,7 @@ impl TransactionTracker {
         let context = &self.caller.context;
         while let Some(&id) = self.due_ids.front() {
             if self.burst_bytes > MAX_BURST_BYTES
-                || (self.detail == ReceiptDetail::Full
-                    && context.connections.is_overdrawn(Resource::Bytes))
+                || context.connections.is_overdrawn(Resource::Bytes)
             {
                 return None;
             }

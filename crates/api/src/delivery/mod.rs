@@ -5,18 +5,21 @@
 
 mod registry;
 mod task;
+mod wake_queue;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
+use meterchain_models::TransactionResult;
 use meterchain_types::{Block, TransactionId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::registry::Registry;
 pub use self::task::deliver_blocks;
+use crate::limits::Lease;
 use crate::postings::{FilterField, FilterKey};
 
 /// The most certified blocks that are delivered or queued beyond the applied height.
@@ -29,7 +32,21 @@ pub struct Inbox {
     pub accepts_unapplied: bool,
     /// The watched transactions that a block may have decided.
     pub ids: Mutex<Vec<TransactionId>>,
+    /// The refusals of a socket's submissions.
+    pub refusals: Mutex<Vec<(TransactionResult, Lease)>>,
+    /// The latest height that any of its subscribers has marked.
+    pub marked_height: AtomicU64,
     pub signal: Notify,
+    awaits_broadcast: AtomicBool,
+}
+
+impl Inbox {
+    pub fn for_socket() -> Self {
+        Self {
+            accepts_unapplied: true,
+            ..Self::default()
+        }
+    }
 }
 
 /// The shared part of a subscription.
@@ -89,6 +106,7 @@ impl Delivery {
         self.system_call_height.load(Ordering::Acquire)
     }
 
+    /// Returns how many transactions were watched when the latest block arrived.
     pub fn get_watcher_count(&self) -> usize {
         self.watcher_count.load(Ordering::Relaxed)
     }
@@ -109,12 +127,10 @@ impl Delivery {
 
     /// Only blocks that are delivered or applied after this call give a notice.
     pub fn add_watcher(&self, id: TransactionId, inbox: &Arc<Inbox>) {
-        self.watcher_count.fetch_add(1, Ordering::Relaxed);
         self.registries.lock().watchers.add_member(id, inbox);
     }
 
     pub fn remove_watcher(&self, id: TransactionId, inbox: &Arc<Inbox>) {
-        self.watcher_count.fetch_sub(1, Ordering::Relaxed);
         self.registries.lock().watchers.remove_member(id, inbox);
     }
 

@@ -21,6 +21,10 @@ impl<K: Hash + Eq, T> Registry<K, T> {
         self.0.is_empty()
     }
 
+    pub fn get_key_count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn add_member(&mut self, key: K, member: &Arc<T>) {
         let members = self.0.entry(key).or_default();
         let index = members.partition_point(|other| Arc::as_ptr(other) < Arc::as_ptr(member));

@@ -8,25 +8,21 @@ use meterchain_types::{Block, Name, TransactionId};
 use tokio::task::yield_now;
 use tokio::time::timeout;
 
+use super::wake_queue::WakeQueue;
 use super::{Inbox, Interest, Registries, Subscriber};
 use crate::context::Context;
 use crate::indexed_block::IndexedBlock;
 use crate::postings::FilterField;
 
-/// A block can wake tens of thousands of tasks. New requests are served between batches of this size.
-const WAKE_BATCH_SIZE: usize = 64;
-
-/// The inboxes to wake. None is woken before all have their notices, so each writes once per block.
-#[derive(Default)]
-struct Wakeups(Vec<Arc<Inbox>>);
-
 /// Delivers each block when it is certified or applied, whichever comes first. It never returns.
 pub async fn deliver_blocks(context: Arc<Context>) {
     let delivery = &context.delivery;
     let (mut applied_height, mut status) = (delivery.get_height(), None);
+    // No inbox is woken before it has all of a block's notices, so each socket writes once.
+    let mut wakeups = WakeQueue::default();
     loop {
         let head = context.get_head();
-        let (header, mut wakeups) = (&head.chain_state.header, Wakeups::default());
+        let header = &head.chain_state.header;
         if header.height > applied_height {
             let heights = applied_height + 1..header.height + 1;
             deliver_applied_blocks(&context, heights, header.slot, &mut wakeups);
@@ -41,8 +37,8 @@ pub async fn deliver_blocks(context: Arc<Context>) {
         }
         let staleness_time = (!new_status.0).then(|| head.get_time_until_stale());
         drop(head);
-        wakeups.wake_inboxes().await;
         match staleness_time {
+            _ if wakeups.wake_batch() => yield_now().await,
             Some(duration) => drop(timeout(duration, delivery.signal.notified()).await),
             None => delivery.signal.notified().await,
         }
@@ -53,7 +49,7 @@ fn deliver_applied_blocks(
     context: &Context,
     heights: Range<u64>,
     slot: u64,
-    wakeups: &mut Wakeups,
+    wakeups: &mut WakeQueue,
 ) {
     let blocks: Option<Vec<_>> = (heights.clone())
         .map(|height| context.recent_blocks.get_block(height))
@@ -70,7 +66,7 @@ fn deliver_applied_blocks(
     }
     for (id, inboxes) in registries.watchers.iter_entries() {
         if has_gap || id.expiry_slot() < slot {
-            (inboxes.iter()).for_each(|inbox| wakeups.notify_watcher(inbox, *id));
+            notify_watchers(inboxes, *id, true, wakeups);
         }
     }
 }
@@ -99,7 +95,12 @@ fn list_system_actions(block: &Block) -> impl Iterator<Item = Name> {
         .map(|entry| entry.transaction.action)
 }
 
-fn deliver_block(context: &Context, block: &IndexedBlock, is_applied: bool, wakeups: &mut Wakeups) {
+fn deliver_block(
+    context: &Context,
+    block: &IndexedBlock,
+    is_applied: bool,
+    wakeups: &mut WakeQueue,
+) {
     let (delivery, height) = (&context.delivery, block.block.header.height);
     let is_new = height > delivery.get_height();
     if is_new {
@@ -107,19 +108,22 @@ fn deliver_block(context: &Context, block: &IndexedBlock, is_applied: bool, wake
         let counts = delivery.registries.lock().subscriber_counts;
         list_subscribed_fields(counts).for_each(|field| drop(block.get_postings(context, field)));
     }
-    let (registries, mut subscriber_wakeups) = (delivery.registries.lock(), Wakeups::default());
+    let registries = delivery.registries.lock();
     if is_new {
-        registries.mark_subscribers(context, block, &mut subscriber_wakeups);
+        registries.mark_subscribers(context, block, wakeups);
         delivery.height.store(height, Ordering::Release);
+        (delivery.watcher_count).store(registries.watchers.get_key_count(), Ordering::Relaxed);
     }
     if !registries.watchers.is_empty() {
         for id in (block.block.entries.iter()).map(|entry| entry.transaction.id()) {
-            (registries.watchers.get_members(&id).iter())
-                .filter(|inbox| is_applied || inbox.accepts_unapplied)
-                .for_each(|inbox| wakeups.notify_watcher(inbox, id));
+            notify_watchers(
+                registries.watchers.get_members(&id),
+                id,
+                is_applied,
+                wakeups,
+            );
         }
     }
-    wakeups.0.append(&mut subscriber_wakeups.0);
 }
 
 fn list_subscribed_fields(
@@ -129,13 +133,11 @@ fn list_subscribed_fields(
 }
 
 impl Registries {
-    fn mark_subscribers(&self, context: &Context, block: &IndexedBlock, wakeups: &mut Wakeups) {
+    fn mark_subscribers(&self, context: &Context, block: &IndexedBlock, wakeups: &mut WakeQueue) {
         let height = block.block.header.height;
         let heights = height..height + 1;
-        let mark_members = |interest: Interest, wakeups: &mut Wakeups| {
-            for subscriber in self.subscribers.get_members(&interest) {
-                wakeups.mark_subscriber(subscriber, &heights);
-            }
+        let mark_members = |interest: Interest, wakeups: &mut WakeQueue| {
+            mark_heights(self.subscribers.get_members(&interest), &heights, wakeups);
         };
         for field in list_subscribed_fields(self.subscriber_counts) {
             match block.get_postings(context, field) {
@@ -150,34 +152,31 @@ impl Registries {
         mark_members(Interest::EveryBlock, wakeups);
     }
 
-    fn mark_all_subscribers(&self, heights: &Range<u64>, wakeups: &mut Wakeups) {
-        for subscriber in (self.subscribers.iter_entries()).flat_map(|(_, members)| members) {
-            wakeups.mark_subscriber(subscriber, heights);
+    fn mark_all_subscribers(&self, heights: &Range<u64>, wakeups: &mut WakeQueue) {
+        for (_, subscribers) in self.subscribers.iter_entries() {
+            mark_heights(subscribers, heights, wakeups);
         }
     }
 }
 
-impl Wakeups {
-    fn notify_watcher(&mut self, inbox: &Arc<Inbox>, id: TransactionId) {
-        let mut ids = inbox.ids.lock();
-        ids.push(id);
-        // An inbox with earlier ids has a wake-up outstanding.
-        if ids.len() == 1 {
-            self.0.push(inbox.clone());
-        }
+fn notify_watchers(
+    inboxes: &[Arc<Inbox>],
+    id: TransactionId,
+    is_applied: bool,
+    wakeups: &mut WakeQueue,
+) {
+    for inbox in (inboxes.iter()).filter(|inbox| is_applied || inbox.accepts_unapplied) {
+        inbox.ids.lock().push(id);
+        wakeups.add_inbox(inbox, inboxes.len());
     }
+}
 
-    fn mark_subscriber(&mut self, subscriber: &Subscriber, heights: &Range<u64>) {
+fn mark_heights(subscribers: &[Arc<Subscriber>], heights: &Range<u64>, wakeups: &mut WakeQueue) {
+    for subscriber in subscribers {
         let mut marked_heights = subscriber.marked_heights.lock();
         let marked = marked_heights.get_or_insert(heights.clone());
         marked.end = marked.end.max(heights.end);
-        self.0.push(subscriber.inbox.clone());
-    }
-
-    async fn wake_inboxes(self) {
-        for batch in self.0.chunks(WAKE_BATCH_SIZE) {
-            batch.iter().for_each(|inbox| inbox.signal.notify_one());
-            yield_now().await;
-        }
+        (subscriber.inbox.marked_height).fetch_max(marked.end - 1, Ordering::Relaxed);
+        wakeups.add_inbox(&subscriber.inbox, subscribers.len());
     }
 }

@@ -44,7 +44,7 @@ pub struct Connection {
     pub is_admin: bool,
     pub is_from_proxy: bool,
     pub last_refusal: LastRefusal,
-    /// Wakes its waiters when the node's staleness or protocol version changes, and for a drain.
+    /// Wakes its waiters when the node's staleness or protocol version changes, and at a drain or a close.
     pub status_signal: Notify,
     table: Arc<ConnectionTable>,
     client: Mutex<IpAddr>,
@@ -135,6 +135,7 @@ impl Connection {
         if let Some(task) = &*self.task.lock() {
             task.abort();
         }
+        self.status_signal.notify_waiters();
     }
 
     /// Makes the connection finish what it has begun, and then close.
@@ -147,10 +148,11 @@ impl Connection {
         self.is_draining.load(Ordering::Relaxed)
     }
 
-    pub async fn wait_until_draining(&self) {
+    /// Returns once `condition` holds. It is checked at each `status_signal`.
+    pub async fn wait_until(&self, condition: impl Fn() -> bool) {
         loop {
             let status_change = self.status_signal.notified();
-            if self.is_draining() {
+            if condition() {
                 return;
             }
             status_change.await;
@@ -176,7 +178,7 @@ impl Connection {
             .attach_to(buffer)
     }
 
-    pub(super) fn is_closing(&self) -> bool {
+    pub fn is_closing(&self) -> bool {
         self.is_closing.load(Ordering::Relaxed)
     }
 

@@ -9,6 +9,7 @@ use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use super::frame_meter::FrameMeter;
 use crate::limits::{Connection, Lease, Resource};
 
 /// The memory of a message of up to this size is part of the connection's own.
@@ -19,9 +20,7 @@ pub struct BufferedIo {
     stream: TokioIo<Upgraded>,
     connection: Arc<Connection>,
     output: Option<Output>,
-    /// What has been read since the last complete message.
-    message_bytes: usize,
-    /// Covers the largest message so far, because the library never shrinks its read buffer.
+    input_meter: FrameMeter,
     input_lease: Lease,
 }
 
@@ -38,16 +37,12 @@ impl BufferedIo {
             input_lease: connection.acquire_lease(Resource::Bytes, 0),
             connection,
             output: None,
-            message_bytes: 0,
+            input_meter: FrameMeter::default(),
         }
     }
 
     pub fn get_output_bytes(&self) -> usize {
         self.output.as_ref().map_or(0, |output| output.bytes.len())
-    }
-
-    pub fn record_complete_message(&mut self) {
-        self.message_bytes = 0;
     }
 }
 
@@ -59,8 +54,8 @@ impl AsyncRead for BufferedIo {
     ) -> Poll<io::Result<()>> {
         let previous_length = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
-        self.message_bytes += buffer.filled().len() - previous_length;
-        let leased_bytes = self.message_bytes.saturating_sub(UNLEASED_INPUT_BYTES);
+        (self.input_meter).record_input(&buffer.filled()[previous_length..]);
+        let leased_bytes = (self.input_meter.get_peak_bytes()).saturating_sub(UNLEASED_INPUT_BYTES);
         self.input_lease.raise_amount(leased_bytes);
         Poll::Ready(Ok(()))
     }

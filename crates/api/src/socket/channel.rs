@@ -9,6 +9,7 @@ use futures::{SinkExt, StreamExt};
 use hyper::upgrade::Upgraded;
 use meterchain_models::ServerMessage;
 use meterchain_types::MAX_TRANSACTION_BYTES;
+use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::protocol::frame::Frame;
@@ -77,12 +78,7 @@ impl Channel {
 
     /// It is cancel safe.
     pub async fn receive_message(&mut self) -> SessionResult<Message> {
-        let message = self.socket.next().await.ok_or(SessionEnd::Disconnected)??;
-        // A control frame can arrive between the frames of a message.
-        if message.is_text() || message.is_binary() {
-            self.socket.get_mut().record_complete_message();
-        }
-        Ok(message)
+        Ok(self.socket.next().await.ok_or(SessionEnd::Disconnected)??)
     }
 
     pub fn queue_message(&mut self, message: &ServerMessage) -> SessionResult {
@@ -122,9 +118,20 @@ impl Channel {
         }
     }
 
-    /// Sends `error`, and waits briefly for the client's close. Closing the socket with unread input
-    /// would reset the connection, and could discard the error.
-    pub async fn close_with_error(mut self, error: ApiError) {
+    pub async fn close_connection(mut self, end: SessionEnd) {
+        let close = async {
+            if let SessionEnd::Dismissed(error) = end {
+                self.send_close(error).await;
+            }
+            // The library does not flush its reply to the client's close.
+            self.socket.get_mut().shutdown().await
+        };
+        let _ = timeout(CLOSE_TIMEOUT, close).await;
+    }
+
+    /// Sends `error`, and waits for the client's close. Closing the socket with unread input would
+    /// reset the connection, and could discard the error.
+    async fn send_close(&mut self, error: ApiError) {
         let code = match error.status {
             _ if error.is_draining() => CloseCode::Restart,
             _ if error.body.retryable => CloseCode::Again,
@@ -135,11 +142,8 @@ impl Channel {
         if !self.is_within_message {
             let _ = self.queue_message(&ServerMessage::Closing { error: *error.body });
         }
-        let close = async {
-            if (self.socket.close(Some(CloseFrame { code, reason })).await).is_ok() {
-                while self.receive_message().await.is_ok() {}
-            }
-        };
-        let _ = timeout(CLOSE_TIMEOUT, close).await;
+        if (self.socket.close(Some(CloseFrame { code, reason })).await).is_ok() {
+            while self.receive_message().await.is_ok() {}
+        }
     }
 }

@@ -3,6 +3,7 @@
 
 mod buffered_io;
 mod channel;
+mod frame_meter;
 mod session;
 
 pub use session::serve_socket;

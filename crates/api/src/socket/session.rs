@@ -4,15 +4,14 @@ use std::convert::Infallible;
 use std::io::Write;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use hyper::upgrade::OnUpgrade;
 use meterchain_models::{
     ClientMessage, ReceiptDetail, ServerMessage, SocketStatus, SubscribeRequest,
-    SubscriptionPosition, TransactionResult, TransactionStatus,
+    SubscriptionPosition, TransactionStatus,
 };
 use meterchain_types::{Refusal, SignedTransaction, decode};
 use serde::Deserialize;
@@ -36,8 +35,6 @@ use crate::transaction_tracker::{RESULT_BYTES, TransactionTracker, create_refuse
 /// Below the 60 s after which nginx closes a silent connection by default.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(45);
 const MAX_SUBSCRIPTION_COUNT: usize = 64;
-/// With this many batches in admission, the socket is not read.
-const MAX_ADMISSION_COUNT: usize = 256;
 /// The socket is not read beyond this many bytes before the session answers.
 const MAX_BATCH_BYTES: usize = 64 << 10;
 
@@ -45,8 +42,9 @@ struct Session {
     caller: Caller,
     channel: Channel,
     tracker: TransactionTracker,
-    admissions: FuturesUnordered<BoxFuture<'static, Vec<TransactionResult>>>,
     subscriptions: Vec<NumberedSubscription>,
+    /// The delivered height at which every subscription was last caught up.
+    caught_up_height: Option<u64>,
     /// The highest height that the client has required.
     required_height: u64,
     /// The highest height that the client has been sent.
@@ -73,9 +71,7 @@ pub async fn serve_socket(
     let connection = caller.connection.clone();
     if let Some(mut session) = Box::pin(Session::open(caller, upgrade, detail, min_height)).await {
         let Err(end) = session.serve_messages().await;
-        if let SessionEnd::Dismissed(error) = end {
-            Box::pin(session.close_with_error(error)).await;
-        }
+        Box::pin(session.close_connection(end)).await;
     }
     // Queued jobs can outlive the socket, and must not cause evictions.
     connection.close();
@@ -88,15 +84,12 @@ impl Session {
         detail: ReceiptDetail,
         min_height: u64,
     ) -> Option<Box<Self>> {
-        let inbox = Arc::new(Inbox {
-            accepts_unapplied: true,
-            ..Inbox::default()
-        });
+        let inbox = Arc::new(Inbox::for_socket());
         Some(Box::new(Self {
             channel: Channel::open(upgrade.await.ok()?, caller.connection.clone()).await,
             tracker: TransactionTracker::new(caller.clone(), inbox, detail),
             caller,
-            admissions: FuturesUnordered::new(),
+            caught_up_height: None,
             subscriptions: Vec::new(),
             required_height: min_height,
             sent_height: 0,
@@ -105,35 +98,31 @@ impl Session {
         }))
     }
 
-    fn close_with_error(self: Box<Self>, error: ApiError) -> impl Future<Output = ()> {
-        self.channel.close_with_error(error)
+    fn close_connection(self: Box<Self>, end: SessionEnd) -> impl Future<Output = ()> {
+        self.channel.close_connection(end)
     }
 
     async fn serve_messages(&mut self) -> SessionResult<Infallible> {
         let connection = self.caller.connection.clone();
         let mut heartbeat = pin!(sleep_until(self.get_heartbeat_time()));
+        let mut status_change = pin!(connection.status_signal.notified());
+        self.queue_changed_status()?;
         loop {
-            let status_change = connection.status_signal.notified();
-            self.queue_changed_status()?;
             let has_backlog = self.send_final_blocks().await?;
-            self.caller.check_availability()?;
             // A cancelled wait for a bulk turn would lose its position in the queue.
             if self.tracker.is_blocked() {
                 let _ = self.tracker.wait_for_progress().await;
                 continue;
             }
-            let can_read = self.admissions.len() < MAX_ADMISSION_COUNT;
             tokio::select! {
                 biased;
                 // A failed lookup is repeated.
                 _ = self.tracker.wait_for_progress() => {}
-                Some(results) = self.admissions.next(), if !self.admissions.is_empty() => {
-                    self.handle_admission(results)?;
+                () = &mut status_change => {
+                    status_change.set(connection.status_signal.notified());
+                    self.queue_changed_status()?;
                 }
-                message = self.channel.receive_message(), if can_read => {
-                    self.handle_messages(message?)?;
-                }
-                () = status_change => {}
+                message = self.channel.receive_message() => self.handle_messages(message?)?,
                 () = &mut heartbeat => {
                     if self.get_heartbeat_time() <= Instant::now() {
                         self.queue_status()?;
@@ -158,9 +147,27 @@ impl Session {
             (self.channel).queue_message(&ServerMessage::Result(decision.result))?;
             self.channel.flush_full_output().await?;
         }
+        let refusals = std::mem::take(&mut *self.tracker.inbox.refusals.lock());
+        for (result, _lease) in refusals {
+            if (result.id).is_some_and(|id| self.tracker.withdraw_transaction(id)) {
+                self.channel.queue_message(&ServerMessage::Result(result))?;
+            }
+        }
+        let marked_height = self.tracker.inbox.marked_height.load(Ordering::Relaxed);
+        if self.caught_up_height < Some(marked_height) {
+            self.send_subscribed_blocks().await?;
+        }
+        if self.channel.has_output() {
+            self.last_write_time = Instant::now();
+            self.channel.flush_output().await?;
+        }
+        Ok(self.caught_up_height.is_none())
+    }
+
+    async fn send_subscribed_blocks(&mut self) -> SessionResult {
+        let max_height = self.caller.context.delivery.get_height();
         let (mut has_backlog, mut index) = (false, 0);
         while index < self.subscriptions.len() {
-            let max_height = self.caller.context.delivery.get_height();
             let error = self.send_next_block(index, max_height).await?.err();
             let subscription = &mut self.subscriptions[index].subscription;
             has_backlog |= subscription.skip_unmarked_blocks(max_height);
@@ -171,11 +178,8 @@ impl Session {
                 index += 1;
             }
         }
-        if self.channel.has_output() {
-            self.last_write_time = Instant::now();
-            self.channel.flush_output().await?;
-        }
-        Ok(has_backlog)
+        self.caught_up_height = (!has_backlog).then_some(max_height);
+        Ok(())
     }
 
     /// The inner error ends only the subscription.
@@ -221,7 +225,7 @@ impl Session {
     /// Handles `message` and those that have arrived with it. Their transactions are one batch.
     fn handle_messages(&mut self, message: Message) -> SessionResult {
         let (mut next_message, mut transactions) = (Some(message), Vec::new());
-        let (mut byte_count, mut message_count) = (0, 0);
+        let (mut byte_count, mut message_count, mut outcome) = (0, 0, Ok(()));
         while let Some(message) = next_message.take() {
             (byte_count, message_count) = (byte_count + message.len(), message_count + 1);
             match message {
@@ -239,11 +243,14 @@ impl Session {
                 _ => {}
             }
             if byte_count < MAX_BATCH_BYTES && message_count < MAX_BATCH_SIZE {
-                next_message = self.channel.receive_message().now_or_never().transpose()?;
+                match self.channel.receive_message().now_or_never().transpose() {
+                    Ok(message) => next_message = message,
+                    Err(end) => outcome = Err(end),
+                }
             }
         }
         self.charge_requests(message_count - transactions.len())?;
-        self.submit_transactions(transactions, byte_count)
+        (self.submit_transactions(transactions, byte_count)).and(outcome)
     }
 
     fn charge_requests(&self, request_count: usize) -> ApiResult<()> {
@@ -261,11 +268,11 @@ impl Session {
         if let Err(error) = (self.charge_requests(transactions.len()))
             .and_then(|()| check_submissions_allowed(&self.caller))
         {
-            let ids = transactions.iter().map(SignedTransaction::id);
-            return self.handle_admission(
-                ids.map(|id| create_refused_result(Some(id), error.clone()))
-                    .collect(),
-            );
+            for transaction in transactions {
+                let result = create_refused_result(Some(transaction.id()), error.clone());
+                self.channel.queue_message(&ServerMessage::Result(result))?;
+            }
+            return Ok(());
         }
         let system_call_height = self.caller.context.delivery.get_system_call_height();
         let min_heights = MinHeights {
@@ -274,22 +281,28 @@ impl Session {
         };
         let (caller, amount) = (self.caller.clone(), transactions.len() * RESULT_BYTES);
         let lease = (caller.connection).acquire_lease(Resource::Bytes, byte_count + amount);
-        self.admissions.push(Box::pin(async move {
-            let _lease = lease;
-            admit_transactions(&caller, transactions, min_heights).await
-        }));
-        Ok(())
-    }
-
-    fn handle_admission(&mut self, results: Vec<TransactionResult>) -> SessionResult {
-        for result in results {
-            match (result.id, result.status) {
-                (Some(id), TransactionStatus::Pending | TransactionStatus::Unknown) => {
-                    self.tracker.watch_transaction(id);
-                }
-                _ => self.channel.queue_message(&ServerMessage::Result(result))?,
-            }
+        for transaction in &transactions {
+            self.tracker.watch_transaction(transaction.id());
         }
+        // Only a refusal wakes the session, whose memory has left the processor's cache by then.
+        let inbox = self.tracker.inbox.clone();
+        tokio::spawn(async move {
+            let connection = &caller.connection;
+            let results = tokio::select! {
+                // A transaction that arrived together with the close is still handed to admission.
+                biased;
+                results = admit_transactions(&caller, transactions, min_heights) => results,
+                () = connection.wait_until(|| connection.is_closing()) => return,
+            };
+            drop(lease);
+            for result in
+                (results.into_iter()).filter(|result| result.status == TransactionStatus::Refused)
+            {
+                let lease = connection.acquire_lease(Resource::Bytes, RESULT_BYTES);
+                inbox.refusals.lock().push((result, lease));
+                inbox.signal.notify_one();
+            }
+        });
         Ok(())
     }
 
@@ -351,6 +364,7 @@ impl Session {
         // Nearly every socket has one subscription.
         self.subscriptions.reserve_exact(1);
         self.subscriptions.push(entry);
+        self.caught_up_height = None;
         Ok(())
     }
 
@@ -374,7 +388,9 @@ impl Session {
         })
     }
 
+    /// Fails if the client must move to another node.
     fn queue_changed_status(&mut self) -> SessionResult {
+        self.caller.check_availability()?;
         let head = self.caller.context.get_head();
         let is_stale = self.caller.allows_stale && head.is_stale();
         match self.reported_status == Some((head.chain_state.epoch.protocol_version, is_stale)) {

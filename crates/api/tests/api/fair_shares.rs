@@ -169,9 +169,8 @@ fn unread_sockets_and_incomplete_messages_stay_within_the_memory_limit() {
                 if is_unread {
                     socket.start_subscription(1, json!({})).await;
                 } else {
-                    // A masked binary frame that announces 512 KiB, and has less.
-                    let mut bytes = vec![0x82, 0xff, 0, 0, 0, 0, 0, 8, 0, 0];
-                    bytes.resize(500_000, 0);
+                    // A masked binary frame that announces 512 KiB, and has no payload.
+                    let bytes = [0x82, 0xff, 0, 0, 0, 0, 0, 8, 0, 0, 0, 0, 0, 0];
                     let _ = socket.stream.get_mut().write_all(&bytes).await;
                 }
                 stalled.push(socket);

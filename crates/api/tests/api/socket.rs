@@ -74,6 +74,22 @@ fn refusals_arrive_at_once_and_expiry_with_its_block() {
 }
 
 #[test]
+fn refused_copy_does_not_end_the_wait_for_an_earlier_one() {
+    run_test(async |mut server| {
+        let mut socket = server.open_socket("").await;
+        let roll = server.chain.sign_roll("player0");
+        (socket.send_json(json!({ "type": "watch", "ids": [roll.id()] }))).await;
+        let copy = server
+            .chain
+            .sign_with_keys(roll.body().clone(), &["player2"]);
+        socket.submit_transaction(&copy).await;
+        assert_eq!(socket.receive_message("result").await["status"], "refused");
+        server.finalize_block(&[roll]);
+        assert_eq!(socket.receive_message("result").await["status"], "final");
+    });
+}
+
+#[test]
 fn many_and_large_transactions_share_one_socket() {
     run_test(async |mut server| {
         let mut socket = server.open_socket("").await;
@@ -261,6 +277,30 @@ fn invalid_message_closes_the_socket() {
         let message = Message::binary(vec![0; MAX_TRANSACTION_BYTES + 1]);
         socket.stream.send(message).await.unwrap();
         assert_eq!(socket.receive_close().await, "1009 request_too_large");
+    });
+}
+
+#[test]
+fn close_is_answered_and_loses_no_earlier_transaction() {
+    run_test(async |server| {
+        let (mut socket, roll) = (
+            server.open_socket("").await,
+            server.chain.sign_roll("player0"),
+        );
+        let messages = [
+            Message::binary(roll.as_bytes().to_vec()),
+            Message::Close(None),
+        ];
+        (socket
+            .stream
+            .send_all(&mut futures::stream::iter(messages.map(Ok)))
+            .await)
+            .unwrap();
+        assert_eq!(
+            socket.stream.next().await.unwrap().unwrap(),
+            Message::Close(None)
+        );
+        server.wait_until_pending(&roll).await;
     });
 }
 
