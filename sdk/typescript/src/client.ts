@@ -8,7 +8,7 @@ import { DeploymentCache, getContractPath } from "./deployments.js";
 import { ExecutionError, MeterchainError } from "./errors.js";
 import {
   createFilterQuery,
-  getFirstHeight,
+  createHistoryOptions,
   type HistoryFilter,
   mergeTotals,
   type PageOptions,
@@ -194,7 +194,7 @@ export class Client {
     const requestPage = (cursor: string | null) =>
       this.#transport.requestAnyNode<AccountTotals>(
         { path: `${getAccountPath(name)}/totals`, query: { cursor, ...createFilterQuery(filter) } },
-        { getFirstHeight },
+        createHistoryOptions(filter),
       );
     let result = await requestPage(null);
     while (result.next_cursor !== null) {
@@ -412,7 +412,7 @@ export class Client {
   ): Promise<AccountHistory> {
     const page = await this.#transport.requestAnyNode<Json<AccountHistory>>(
       { path, query: { limit, cursor, ...createFilterQuery(filter) } },
-      { getFirstHeight },
+      createHistoryOptions(filter),
     );
     const transactions = page.transactions.map((entry) => ({
       ...entry,

@@ -34,8 +34,12 @@ export function createFilterQuery({ from, to, contract, action, event, topic }: 
   };
 }
 
+export function createHistoryOptions({ event, topic }: HistoryFilter) {
+  return { getFirstHeight, needsNewNode: (event ?? topic) !== undefined };
+}
+
 /** Only the last page of a history can lack anything. */
-export function getFirstHeight(page: { first_height: number; next_cursor: string | null }): number {
+function getFirstHeight(page: { first_height: number; next_cursor: string | null }): number {
   return page.next_cursor === null ? page.first_height : 0;
 }
 

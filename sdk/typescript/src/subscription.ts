@@ -7,7 +7,7 @@ import type { Block, BlockSummary, ErrorBody } from "./models.js";
 import type { NodeUrl, QueryParameters } from "./node-url.js";
 import type { NodeSocket, SubscriptionItem } from "./socket.js";
 import type { TopicValue } from "./topics.js";
-import { type ApiRequest, isNodeSpecific, isPermanent, type Transport } from "./transport.js";
+import { type ApiRequest, isNodeSpecific, isPermanent, isUnsupported, type Transport } from "./transport.js";
 
 /** Covers one missed slot. Each failure extends it, for a slow node or a halted chain. */
 const BLOCK_WAIT_MS = 1_000;
@@ -72,9 +72,11 @@ export async function* streamBlocks<B extends BlockSummary>(
       continue;
     } catch (error) {
       // During an upgrade, some nodes do not know the parameter `topic`.
-      const isUnsupported = skipsEmpty && error instanceof ApiError && error.code === "malformed";
-      if (!isUnsupported && !isNodeSpecific(error)) throw error;
-      if ((isUnsupported || isPermanent(error)) && transport.includesAllNodes(exhaustedNodes.add(node)))
+      if (!isNodeSpecific(error) && !(skipsEmpty && isUnsupported(error))) throw error;
+      if (
+        (isPermanent(error) || isUnsupported(error)) &&
+        transport.includesAllNodes(exhaustedNodes.add(node))
+      )
         throw error;
     }
     if (socket && !socket.isClosed) refusingSocket = socket;

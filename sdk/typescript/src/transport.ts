@@ -73,6 +73,8 @@ export interface ReadOptions<T> {
   isImmutable?: (body: T) => boolean;
   /** Returns the first height that the answer covers, if a node with a longer history would add to it. */
   getFirstHeight?: (body: T) => number;
+  /** Set for a route or a parameter that some nodes may lack during an upgrade. */
+  needsNewNode?: boolean;
   /** Overrides the client's `allowStaleReads`. */
   allowStale?: boolean;
 }
@@ -151,7 +153,7 @@ export class Transport {
 
   /** Repeats `request` at one node after another until the answer does not depend on the node. */
   async requestAnyNode<T>(request: ApiRequest, options: ReadOptions<T> = {}): Promise<T> {
-    const { isImmutable, getFirstHeight, allowStale = this.#allowStaleReads } = options;
+    const { isImmutable, getFirstHeight, needsNewNode = false, allowStale = this.#allowStaleReads } = options;
     const deadline = performance.now() + this.retryTimeoutMs;
     const exhaustedNodes = new Set<NodeUrl>();
     /** Stale or incomplete answers, of which the best counts once every node has had its turn. */
@@ -164,15 +166,15 @@ export class Transport {
       try {
         const response = await this.requestJson<T>(node, { ...request, waitMs });
         const { body, freshnessError } = response;
-        if (isNodeSpecific(body)) throw body;
+        if (isNodeSpecific(body) || (needsNewNode && isUnsupported(body))) throw body;
         if (!(body instanceof ApiError) && isImmutable?.(body)) return body;
         if (freshnessError && !(allowStale && freshnessError.code === "node_stale")) throw freshnessError;
         const firstHeight = body instanceof ApiError ? 0 : (getFirstHeight?.(body) ?? 0);
         if (!freshnessError && firstHeight === 0) return this.#acceptResponse(response);
         candidates.push({ ...response, firstHeight });
       } catch (error) {
-        if (!isNodeSpecific(error)) throw error;
-        if (isPermanent(error)) exhaustedNodes.add(node);
+        if (!isNodeSpecific(error) && !(needsNewNode && isUnsupported(error))) throw error;
+        if (isPermanent(error) || isUnsupported(error)) exhaustedNodes.add(node);
         if (!reportedError || rankError(error) >= rankError(reportedError)) reportedError = error;
       }
       this.skipNode(node);
@@ -297,6 +299,11 @@ export class Transport {
 export function isNodeSpecific(error: unknown): error is MeterchainError {
   if (error instanceof ApiError && error.retryable) return error.code !== "allowance_exceeded";
   return error instanceof MeterchainError && NODE_SPECIFIC_CODES.includes(error.code);
+}
+
+/** Returns whether `error` is what a node answers to a route or a parameter that it lacks. */
+export function isUnsupported(error: unknown): error is ApiError {
+  return error instanceof ApiError && !error.retryable && ["not_found", "malformed"].includes(error.code);
 }
 
 /** Returns whether the same node will give this error again. */

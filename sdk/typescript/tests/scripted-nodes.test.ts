@@ -44,6 +44,7 @@ class ScriptedNode {
   isStale = false;
   isDown = false;
   hasHeaders = true;
+  hasTopics = true;
   protocolVersion = 1;
   /** A transaction with a higher `max_cpu_us` is refused as `pending_limit`. */
   unreservedUs = Infinity;
@@ -84,6 +85,7 @@ class ScriptedNode {
     if (pathname.startsWith("/v1/blocks/")) return { height: ++this.height };
     if (pathname.endsWith("/abi"))
       return versions.findLast((version) => version.activation_slot <= height)?.abi ?? {};
+    if (pathname === "/v1/history" && !this.hasTopics) return createError("not_found");
     if (pathname.endsWith("/nobody")) return createError("unknown_account");
     return {
       ...{
@@ -182,6 +184,13 @@ describe("a read", () => {
   test("does not report an account as unknown from stale state", async () => {
     const client = createClient([new ScriptedNode({ isStale: true })]);
     expect(await getOutcome(client.getAccount("nobody"))).toMatchObject({ code: "node_stale" });
+  });
+
+  test("by topic skips the nodes that lack topics", async () => {
+    const oldNode = new ScriptedNode({ hasTopics: false });
+    const readHistory = (nodes: ScriptedNode[]) => getOutcome(createClient(nodes).getTopicHistory("alice"));
+    expect(await readHistory([oldNode, new ScriptedNode()])).toMatchObject({ transactions: [] });
+    expect(await readHistory([oldNode, oldNode])).toMatchObject({ code: "not_found" });
   });
 
   test("of a history comes from the node with the longest one, in any order of URLs", async () => {
