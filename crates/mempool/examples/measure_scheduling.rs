@@ -20,7 +20,9 @@ fn measure_call<T>(total_ns: &mut u64, function: impl FnOnce() -> T) -> T {
 }
 
 fn main() {
-    let chain = TestChain::new(&create_genesis(4, SENDER_COUNT));
+    let mut genesis = create_genesis(4, SENDER_COUNT);
+    genesis.parameters = Default::default();
+    let chain = TestChain::new(&genesis);
     let candidates = Vec::from_iter((0..SENDER_COUNT).map(|index| Candidate {
         transaction: chain.sign_roll(&format!("player{index}")),
         holder: format!("p{}", index / 50 % 21).parse().unwrap(),
@@ -28,6 +30,7 @@ fn main() {
     let ledger = CostLedger::new(&chain.head.epoch);
     let room = BlockRoom {
         time_until_seal: Duration::from_millis(300),
+        is_parent_final: true,
         used_share: 0.0,
         remaining_fuel: u64::MAX,
         remaining_bytes: u64::MAX,

@@ -7,7 +7,7 @@ use super::lane::{Lane, MAX_LIGHT_COST_NS};
 
 /// Cheaper runs open no sender account, which keeps the table small. Their sum counts only within
 /// the leader's own block.
-const MIN_RECORDED_NS: u64 = 250_000;
+pub(crate) const MIN_RECORDED_NS: u64 = 250_000;
 /// A sender with this much in overruns is expected to overrun again.
 const SUSPECT_OVERRUN_NS: u64 = 20_000_000;
 /// A sender with this much lost time gets no heavy run.

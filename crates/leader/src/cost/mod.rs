@@ -14,7 +14,9 @@ use meterchain_types::{
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use self::accounts::{Accounts, DECAY_PERIOD};
-pub(crate) use self::accounts::{ActionKey, Charge, Forecast, Standing, get_action_key};
+pub(crate) use self::accounts::{
+    ActionKey, Charge, Forecast, MIN_RECORDED_NS, Standing, get_action_key,
+};
 pub use self::lane::Lane;
 pub(crate) use self::lane::{
     FUEL_PER_NS, MAX_LIGHT_COST_NS, compute_byte_cost_ns, compute_cost_ns,

@@ -8,7 +8,9 @@ use meterchain_chain::TrialLimit;
 use meterchain_metering::LAST_RESORT_DELAY_US;
 
 use crate::cost::{FUEL_PER_NS, MAX_LIGHT_COST_NS};
-use crate::timing::{CERTIFICATION_TIMEOUT, LEADER_TIMEOUT, MAX_BUILD_TIME, MAX_LAG, STORE_TIME};
+use crate::timing::{
+    CERTIFICATION_TIMEOUT, LEADER_TIMEOUT, MAX_BUILD_TIME, MAX_LAG, STEP_TIME, STORE_TIME,
+};
 
 /// Heavy runs must have been replayed by the voters this long before the seal.
 const SEAL_MARGIN: Duration = Duration::from_millis(30);
@@ -37,6 +39,11 @@ pub(super) const LIGHT_LIMIT: TrialLimit = TrialLimit {
 
 fn compute_heavy_time(time_until_seal: Duration) -> Duration {
     time_until_seal.saturating_sub(SEAL_MARGIN) / 2
+}
+
+/// Returns whether heavy runs can wait for the parent's finality and still get unlimited time.
+pub(super) fn may_await_parent(time_until_seal: Duration) -> bool {
+    time_until_seal > UNLIMITED_TIME_UNTIL_SEAL + 2 * STEP_TIME
 }
 
 /// Returns whether a light run that uses all of its allowance is replayed before the seal.

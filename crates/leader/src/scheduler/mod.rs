@@ -14,11 +14,11 @@ use meterchain_types::Name;
 
 pub use self::batch::{Batch, Candidate, ExecutedBatch};
 use self::batch::{Item, Run};
-use self::limits::{compute_heavy_limit, has_time_for_suspect};
+use self::limits::{compute_heavy_limit, has_time_for_suspect, may_await_parent};
 use self::parking::{MAX_PARK_COUNT, ParkingLot};
 use crate::cost::{
-    ActionKey, Charge, CostLedger, Costs, Lane, MAX_LIGHT_COST_NS, Standing, compute_byte_cost_ns,
-    get_action_key,
+    ActionKey, Charge, CostLedger, Costs, Lane, MAX_LIGHT_COST_NS, MIN_RECORDED_NS, Standing,
+    compute_byte_cost_ns, get_action_key,
 };
 use crate::fair_queue::FairQueue;
 use crate::timing::STEP_TIME;
@@ -26,8 +26,8 @@ use crate::timing::STEP_TIME;
 const MAX_BATCH_COUNT: usize = 1_024;
 /// A sender's light runs beyond this usage count as [`Share::Excess`].
 const SENDER_SHARE_NS: u64 = 25_000_000;
-/// The limit of [`Share::Heavy`], [`Share::Excess`] and [`Share::Uncharged`] together, in time and as
-/// a fraction of the block's budgets. Voters at half of the leader's speed still finish by the seal.
+/// The limit of [`Share::Heavy`], [`Share::Excess`], [`Share::Uncharged`] and overruns together, in time
+/// and as a fraction of the block's budgets. Voters at half of the leader's speed finish in time.
 const MAX_RESTRICTED_NS: u64 = 200_000_000;
 const MAX_RESTRICTED_FRACTION: f64 = 0.5;
 const MAX_UNCHARGED_NS: u64 = 5_000_000;
@@ -39,6 +39,10 @@ const MAX_SUSPECT_OVERRUN_NS: u64 = 20_000_000;
 /// Once light runs that voters must replay have overrun by this much, their action gets no light
 /// run, nor does an unproven one. No single sender reaches it, since it is suspect earlier.
 const MAX_OVERRUN_NS: u64 = 160_000_000;
+/// Once light runs of [`MIN_RECORDED_NS`] or more have cost this much in a block, a sender with
+/// [`FREQUENT_SENDER_NS`] of them gets no light run. It bounds a group that stays below every other limit.
+const MAX_LONG_RUNS_NS: u64 = 100_000_000;
+const FREQUENT_SENDER_NS: u64 = 1_000_000;
 /// The disk reads in progress beyond which only [`Share::Proven`] runs start: 32 ms at 3,000 IOPS.
 const MAX_READ_COUNT: u64 = 96;
 const MAX_PROVEN_READ_COUNT: u64 = 256;
@@ -48,6 +52,8 @@ const MAX_PROVEN_READ_COUNT: u64 = 256;
 pub struct BlockRoom {
     /// The time until the seal is due.
     pub time_until_seal: Duration,
+    /// Whether this node has finalized the block's parent. A long run would delay that.
+    pub is_parent_final: bool,
     /// The largest used fraction of any of the block's budgets.
     pub used_share: f64,
     /// The fuel that the validity rules still allow.
@@ -98,6 +104,8 @@ pub struct Scheduler {
     /// By [`Share`].
     used_ns: [u64; 5],
     used_fractions: [f64; 5],
+    /// The cost of the light runs of at least [`MIN_RECORDED_NS`].
+    long_runs_ns: u64,
     /// The cost of the light runs that overran.
     overrun_ns: u64,
     /// The part of it that is in the block, in all and by action.
@@ -106,6 +114,7 @@ pub struct Scheduler {
     /// Set when a heavy run needed more fuel than the block has left. The unused fuel then
     /// accumulates for it in the bucket.
     is_out_of_fuel: bool,
+    is_awaiting_parent: bool,
 }
 
 #[derive(Default)]
@@ -147,10 +156,12 @@ impl Scheduler {
             time_until_seal: Duration::ZERO,
             used_ns: Default::default(),
             used_fractions: Default::default(),
+            long_runs_ns: 0,
             overrun_ns: 0,
             included_overrun_ns: 0,
             action_overrun_ns: HashMap::default(),
             is_out_of_fuel: false,
+            is_awaiting_parent: false,
         }
     }
 
@@ -162,10 +173,11 @@ impl Scheduler {
             .sum()
     }
 
-    /// Returns whether candidates wait for the disk, so that [`Self::take_batch`] is worth calling
+    /// Returns whether candidates wait for the disk or the parent, so that [`Self::take_batch`] is worth calling
     /// again after a millisecond or two.
-    pub fn has_parked_candidates(&self) -> bool {
+    pub fn has_delayed_candidates(&self) -> bool {
         self.parking_lot.get_read_count() > 0
+            || self.is_awaiting_parent && self.get_queued_count(Lane::Heavy) > 0
     }
 
     /// Queues each of `candidates` in its lane.
@@ -188,6 +200,7 @@ impl Scheduler {
     /// Returns what to run now, if anything. Batches go to [`Self::settle_batch`] in the same order.
     pub fn take_batch(&mut self, room: &BlockRoom) -> Option<Batch> {
         self.time_until_seal = room.time_until_seal;
+        self.is_awaiting_parent = !room.is_parent_final && may_await_parent(room.time_until_seal);
         if let Some(batch) = self.take_parked_batch(room) {
             return Some(batch);
         }
@@ -214,9 +227,10 @@ impl Scheduler {
     fn is_exhausted(&self, share: Share) -> bool {
         let [_, _, excess_ns, heavy_ns, uncharged_ns] = self.used_ns;
         let [_, _, excess, heavy, uncharged] = self.used_fractions;
-        let is_restricted_exhausted = excess_ns + heavy_ns + uncharged_ns >= MAX_RESTRICTED_NS
-            || excess + heavy + uncharged >= MAX_RESTRICTED_FRACTION
-            || self.is_out_of_fuel;
+        let is_restricted_exhausted =
+            excess_ns + heavy_ns + uncharged_ns + self.included_overrun_ns >= MAX_RESTRICTED_NS
+                || excess + heavy + uncharged >= MAX_RESTRICTED_FRACTION
+                || self.is_out_of_fuel;
         match share {
             Share::Proven | Share::Unproven => false,
             Share::Excess | Share::Heavy => is_restricted_exhausted,
@@ -260,6 +274,7 @@ impl Scheduler {
         let (costs, is_exhausted) = (self.ledger.read_costs(), self.is_exhausted(share));
         let is_in_share =
             |_: &Item, used_ns| (used_ns > SENDER_SHARE_NS) == (share == Share::Excess);
+        let is_crowded = share != Share::Excess && self.long_runs_ns >= MAX_LONG_RUNS_NS;
         let (mut items, mut batch_ns) = (Vec::new(), 0);
         while max_read_count > 0
             && items.len() < MAX_BATCH_COUNT
@@ -269,8 +284,8 @@ impl Scheduler {
             if is_exhausted {
                 continue;
             }
-            // Only an overrun in this block can have changed the standing of a proven candidate.
-            if queue == Queue::Proven && self.overrun_ns == 0 {
+            // Only long runs in this block can have changed the standing of a proven candidate.
+            if queue == Queue::Proven && self.overrun_ns == 0 && !is_crowded {
                 batch_ns += item.estimate_ns;
                 items.push(item);
                 continue;
@@ -283,10 +298,11 @@ impl Scheduler {
                 Standing::Unproven => self.included_overrun_ns < MAX_OVERRUN_NS,
                 Standing::Suspect => {
                     self.overrun_ns < MAX_SUSPECT_OVERRUN_NS
+                        && !self.is_awaiting_parent
                         && has_time_for_suspect(room.time_until_seal)
                 }
             };
-            if is_light {
+            if is_light && !(is_crowded && forecast.sender_used_ns >= FREQUENT_SENDER_NS) {
                 batch_ns += forecast.light_cost_ns;
                 items.push(item);
             } else {
@@ -307,7 +323,7 @@ impl Scheduler {
 
     fn take_heavy_batch(&mut self, queue: Queue, share: Share, room: &BlockRoom) -> Option<Batch> {
         let limit = compute_heavy_limit(room.time_until_seal, room.remaining_fuel, false)
-            .filter(|_| !self.is_exhausted(share))?;
+            .filter(|_| !self.is_exhausted(share) && !self.is_awaiting_parent)?;
         let costs = self.ledger.read_costs();
         loop {
             let item = self.queues.items[queue as usize].pop_if(|item, _| {
@@ -358,10 +374,13 @@ impl Scheduler {
         );
         items.correct_cost(&transaction.sender, item.estimate_ns, cost_ns);
         self.used_ns[batch.share as usize] += cost_ns;
+        if is_light && batch.share != Share::Excess && cost_ns >= MIN_RECORDED_NS {
+            self.long_runs_ns += cost_ns;
+        }
         if is_light && is_overrun {
             self.overrun_ns += cost_ns;
         }
-        if is_light && is_overrun && status == RunStatus::Included {
+        if is_light && is_overrun && status == RunStatus::Included && batch.share != Share::Excess {
             self.included_overrun_ns += cost_ns;
             *self
                 .action_overrun_ns

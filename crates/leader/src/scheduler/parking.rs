@@ -5,10 +5,11 @@ use std::time::Duration;
 use super::batch::Item;
 use super::{Queue, Share};
 
-/// The wait before the second run. It doubles with each further miss.
+/// The wait before the second run. It doubles with each further miss, a few times.
 const FIRST_DELAY: Duration = Duration::from_millis(1);
+const MAX_DOUBLING_COUNT: u8 = 3;
 /// A candidate that has missed this often follows a long chain of reads, and is heavy.
-pub(super) const MAX_PARK_COUNT: u8 = 7;
+pub(super) const MAX_PARK_COUNT: u8 = 20;
 
 pub(super) struct Parked {
     pub item: Item,
@@ -21,7 +22,7 @@ pub(super) struct Parked {
 
 impl Parked {
     fn get_delay(&self) -> Duration {
-        FIRST_DELAY * (1 << (self.item.park_count - 1))
+        FIRST_DELAY * (1 << (self.item.park_count - 1).min(MAX_DOUBLING_COUNT))
     }
 
     /// A postponed seal makes every candidate due, which costs at most one more run.

@@ -64,7 +64,7 @@ fn long_chain_of_dependent_reads_runs_in_the_heavy_lane() {
     node.submit_batch(&[sign_reads(&node, 0, 0, 100)]);
     let (block, turn) = node.produce_block_with(&[]);
     assert_eq!(block.entries[0].receipt.error_code, None);
-    assert!(turn.runs.len() < 12, "{}", turn.runs.len());
+    assert!(turn.runs.len() < 30, "{}", turn.runs.len());
 }
 
 #[test]

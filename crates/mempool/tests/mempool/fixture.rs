@@ -82,6 +82,8 @@ pub struct TestNode {
     pub clocks: Clocks,
     /// How long before the seal [`Self::produce_block_with`] submits its transactions.
     pub arrival_ms: u64,
+    /// When the parent becomes final, from the start of a block.
+    pub parent_finality_time: Duration,
     /// The simulated time.
     pub time_ns: Arc<AtomicU64>,
     producer_keys: ProducerKeys,
@@ -125,6 +127,7 @@ impl TestNode {
             final_state,
             clocks: create_steady_clocks(0, 0),
             arrival_ms: 20,
+            parent_finality_time: Duration::ZERO,
             time_ns: Arc::default(),
             producer_keys: derive_producer_keys("p0"),
             player_keys: (0..PLAYER_COUNT)
@@ -288,6 +291,7 @@ impl TestNode {
             let usage = builder.get_usage();
             let room = BlockRoom {
                 time_until_seal,
+                is_parent_final: turn.leader_time >= self.parent_finality_time,
                 used_share: compute_share(usage),
                 remaining_fuel: usage.remaining_fuel,
                 remaining_bytes: usage.remaining_bytes,

@@ -133,6 +133,31 @@ fn one_sender_takes_at_most_half_of_a_slot() {
 }
 
 #[test]
+fn group_below_every_limit_of_one_sender_leaves_a_third_of_a_slot_idle() {
+    let mut node = create_node(Rules::LATEST);
+    submit_pending(
+        &node,
+        &node.sign_unlimited((0..6_000).map(|index| 40 + index % 50), "medium"),
+    );
+    let busy_ms = [(); 3].map(|()| node.produce_block_with(&[]).1.busy_time.as_millis());
+    assert!(busy_ms[2] < 320, "{busy_ms:?}");
+}
+
+#[test]
+fn heavy_run_waits_until_the_parent_is_final_unless_that_costs_it_its_time() {
+    for (finality_ms, expected_ms) in [(0, 140), (30, 170), (300, 194)] {
+        let mut node = create_node(Rules::LATEST);
+        node.parent_finality_time = Duration::from_millis(finality_ms);
+        submit_pending(&node, &node.sign_unlimited([50], "huge"));
+        let (block, turn) = node.produce_block_with(&[]);
+        assert_eq!(block.entries.len(), 1);
+        // The voter starts when the leader has finished, and needs 140 ms too.
+        let end_ms = turn.voter_time.as_millis() - 140;
+        assert!((expected_ms..expected_ms + 5).contains(&end_ms), "{end_ms}");
+    }
+}
+
+#[test]
 fn long_calls_of_one_sender_do_not_demote_other_callers_of_the_action() {
     let sign_battles = |node: &TestNode, senders: Vec<usize>, length| {
         let sign_battle = |sender| {
@@ -208,10 +233,12 @@ fn huge_transaction_is_not_starved_by_smaller_heavy_ones() {
 #[test]
 fn heavy_and_unproven_calls_keep_a_share_under_a_light_backlog() {
     let mut node = create_node(Rules::LATEST);
-    submit_pending(
-        &node,
-        &node.sign_unlimited((0..5_000).map(|index| index % 50), "medium"),
-    );
+    let sign_call = |index: usize| {
+        node.sign_modified(index % 50, |body| {
+            (body.action, body.args) = ("battle".parse().unwrap(), vec![0; 8]);
+        })
+    };
+    submit_pending(&node, &Vec::from_iter((0..5_000).map(sign_call)));
     node.produce_block();
     let others = [
         node.sign_unlimited([60], "heavy"),

@@ -7,6 +7,7 @@ use meterchain_leader::capacity::{Allowance, Step};
 use meterchain_leader::scheduler::BlockRoom;
 use meterchain_leader::timing::STEP_TIME;
 use meterchain_leader::turn::{BlockLimit, HashingSchedule, SizeLimits, compute_pause};
+use meterchain_mempool::Mempool;
 use meterchain_platform::{NodeEvent, emit_event};
 use meterchain_types::{Block, BlockContext, LocalFault, Name};
 use tracing::{debug, warn};
@@ -21,7 +22,9 @@ use crate::wire::{ChunkSigner, Round, StreamPosition};
 
 pub(in crate::ledger) struct Build {
     round: Round,
+    parent_height: u64,
     builder: BlockBuilder,
+    mempool: Mempool,
     stream: StreamPublisher,
     source: TransactionSource,
     feedback: StreamFeedback,
@@ -75,7 +78,9 @@ impl Build {
         Ok(Self {
             round,
             limits: SizeLimits::new(builder.get_usage()),
+            parent_height: parent.header.height,
             builder,
+            mempool: services.mempool.clone(),
             stream: services.publisher.clone(),
             source: TransactionSource::new(
                 round,
@@ -142,7 +147,7 @@ impl Build {
         self.record_step(start_time);
         Ok(match self.has_backlog || self.has_waiting_arrivals() {
             true => start_time,
-            false if self.source.scheduler.has_parked_candidates() => start_time + STEP_TIME / 8,
+            false if self.source.scheduler.has_delayed_candidates() => start_time + STEP_TIME / 8,
             false => start_time + compute_pause(time_until_seal),
         })
     }
@@ -199,6 +204,7 @@ impl Build {
         let usage = self.builder.get_usage();
         let room = BlockRoom {
             time_until_seal: seal_time.saturating_sub(self.timers.get_uptime()),
+            is_parent_final: self.mempool.get_final_height() >= self.parent_height,
             used_share: self.limits.compute_used_share(usage),
             remaining_fuel: usage.remaining_fuel,
             remaining_bytes: usage.remaining_bytes,
