@@ -13,7 +13,9 @@ use meterchain_platform::WallClock;
 /// Of this many recent round trips to a peer, the shortest gives its offset.
 const SAMPLE_COUNT: usize = 4;
 /// A smaller correction is within the error of the measurement.
-const MIN_CORRECTION_US: i64 = 10_000;
+const MIN_CORRECTION_US: i64 = 4_000;
+/// Clocks that differ by at most this agree.
+const AGREEMENT_US: u64 = 50_000;
 
 /// The recent readings of one peer's wall clock.
 #[derive(Default)]
@@ -54,7 +56,8 @@ impl PeerClock {
 
 /// Returns what to add to the local wall clock, given each answering peer's clock minus it.
 ///
-/// The clock moves forward only to a time that a quorum of the whole producer set has reached, and
+/// It takes the median if a quorum agrees with that, so that all slots are equally long. Otherwise
+/// the clock moves forward only to a time that a quorum of the whole producer set has reached, and
 /// back only to one that a quorum has not passed. An absent producer supports neither.
 pub(crate) fn compute_correction_us(mut differences_us: Vec<i64>, producer_count: usize) -> i64 {
     differences_us.push(0);
@@ -63,9 +66,12 @@ pub(crate) fn compute_correction_us(mut differences_us: Vec<i64>, producer_count
     let Some(spare_count) = differences_us.len().checked_sub(quorum) else {
         return 0;
     };
-    let correction_us = 0
-        .max(differences_us[spare_count])
-        .min(differences_us[quorum - 1]);
+    let median_us = differences_us[differences_us.len() / 2];
+    let agrees = |difference_us: &&i64| difference_us.abs_diff(median_us) <= AGREEMENT_US;
+    let correction_us = match differences_us.iter().filter(agrees).count() >= quorum {
+        true => median_us,
+        false => 0.clamp(differences_us[spare_count], differences_us[quorum - 1]),
+    };
     if correction_us.saturating_abs() < MIN_CORRECTION_US {
         0
     } else {
@@ -123,6 +129,18 @@ mod tests {
                     }
                 }
             }
+        }
+    }
+
+    #[test]
+    fn slightly_different_clocks_meet_at_their_median() {
+        for own_index in 0..21 {
+            let others = (0..21).filter(|index| *index != own_index);
+            let differences_us = others.map(|index| (index - own_index) * 5_000).collect();
+            assert_eq!(
+                compute_correction_us(differences_us, 21),
+                (10 - own_index) * 5_000
+            );
         }
     }
 

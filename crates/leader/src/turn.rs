@@ -66,7 +66,7 @@ impl Schedule {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum BlockLimit {
-    /// No transactions were left waiting.
+    /// The leader ran out of transactions shortly before the seal.
     Traffic,
     /// The leader executed until the seal.
     Execution,
@@ -80,15 +80,6 @@ pub enum BlockLimit {
     Checkpoints,
     /// The budget of the validity rules.
     Budget,
-}
-
-impl BlockLimit {
-    /// Returns whether the leader should leave its next turns to others: it left transactions
-    /// waiting, and a quorum, whose time relative to the leader's is `quorum_slowdown`, would have
-    /// executed twice as many. Such a block is on time, so no voter objects.
-    pub fn is_leader_too_slow(self, quorum_slowdown: f64) -> bool {
-        self == Self::Execution && quorum_slowdown < 0.5
-    }
 }
 
 /// The size at which a block is full, besides the validity rules' budget.

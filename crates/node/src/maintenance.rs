@@ -6,7 +6,7 @@ use std::time::Duration;
 use commonware_runtime::Clock;
 use meterchain_chain::ChainState;
 use meterchain_storage::{HistoryStore, StateStore};
-use meterchain_types::LocalFault;
+use meterchain_types::{LocalFault, PublicKey};
 use rand::{Rng, RngExt};
 use tokio::sync::watch;
 
@@ -36,11 +36,21 @@ pub(crate) fn compute_checkpoint_backlog(state_store: &StateStore) -> f64 {
     excess_bytes as f64 / (MAX_UNSTORED_BYTES - UNSTORED_BYTES_PER_CHECKPOINT) as f64
 }
 
+/// Returns whether `producer_key` leads one of the next views. No quorum needs a slow voter, but
+/// every one needs the leader, whose processor and disk a checkpoint would occupy.
+fn is_turn_near(state: &ChainState, producer_key: Option<PublicKey>) -> bool {
+    let view_count = (state.epoch.producers.len() as u64 - 1).min(4);
+    let mut leaders =
+        (1..=view_count).filter_map(|offset| state.epoch.get_leader(state.header.view + offset));
+    leaders.any(|leader| Some(leader.public_key) == producer_key)
+}
+
 pub(crate) async fn run_checkpoints(
     mut context: impl Clock + Rng,
     state_store: StateStore,
     history: HistoryStore,
     mut final_state: watch::Receiver<ChainState>,
+    producer_key: Option<PublicKey>,
 ) -> Result<(), LocalFault> {
     while final_state.changed().await.is_ok() {
         let interval = context.random_range(CHECKPOINT_INTERVAL);
@@ -54,6 +64,11 @@ pub(crate) async fn run_checkpoints(
             biased;
             _ = final_state.wait_for(is_due) => {}
             () = context.sleep(interval - MIN_CHECKPOINT_INTERVAL) => {}
+        }
+        tokio::select! {
+            biased;
+            _ = final_state.wait_for(|state| !is_turn_near(state, producer_key)) => {}
+            () = context.sleep(MIN_CHECKPOINT_INTERVAL) => {}
         }
         final_state.mark_unchanged();
         if let Some(height) = state_store.checkpoint()? {

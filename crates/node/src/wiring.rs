@@ -313,6 +313,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             self.resources.state_store.clone(),
             self.resources.history.clone(),
             self.status.final_state.subscribe(),
+            self.resources.get_producer_key(),
         );
         self.tasks
             .spawn_monitored("checkpoints", &self.metrics.activities.checkpoint, async {

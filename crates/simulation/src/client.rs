@@ -79,6 +79,12 @@ impl TransactionGenerator {
         self.sign_call(player_index, call, slot + LIFETIME_SLOTS)
     }
 
+    /// Returns a call from the one player who sends no transfers.
+    pub fn generate_light_call(&mut self, slot: u64) -> SignedTransaction {
+        let call = ("arcade", "roll", Vec::new(), DEFAULT_MAX_CPU_US);
+        self.sign_call(0, call, slot + LIFETIME_SLOTS)
+    }
+
     /// Returns an endless loop, a call without a CPU reading and a battle, which together suit every
     /// forgery whatever the CPU clock reads.
     pub fn generate_forgery_targets(&mut self, slot: u64) -> [SignedTransaction; 3] {

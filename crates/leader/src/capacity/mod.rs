@@ -171,6 +171,15 @@ impl Capacity {
         -self.select_quorum_value(-1.0, |voter| -self.estimate_slowdown(voter))
     }
 
+    /// Returns whether a quorum has replayed recent blocks more than twice as fast as this node.
+    /// The slowdown cannot tell, since leading costs more than replaying on any machine.
+    pub fn is_node_slow(&self) -> bool {
+        let own_ratio = self.replay_rate.get_time_ratio();
+        self.select_quorum_value(1.0, |voter| {
+            own_ratio / voter.report.replay_rate.get_time_ratio()
+        }) > 2.0
+    }
+
     /// Returns what the disks of this node and of a quorum can take from one block.
     pub fn get_storage_budget(&self) -> StorageBudget {
         self.storage.intersect(StorageBudget {

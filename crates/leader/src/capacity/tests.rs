@@ -228,6 +228,17 @@ fn slow_link_is_learned_and_then_forgotten() {
 }
 
 #[test]
+fn node_is_slow_only_if_a_quorum_replays_twice_as_fast() {
+    for (fast_count, expected) in [(13, false), (14, true)] {
+        let mut network = Network::new(&[(fast_count, 1), (20 - fast_count, 3)], |_| 1);
+        (0..5).for_each(|_| network.replay_other_block());
+        network.capacity.replay_rate = network.voters[19].replay_rate;
+        network.run_turn();
+        assert_eq!(network.capacity.is_node_slow(), expected);
+    }
+}
+
+#[test]
 fn draft_ends_at_the_allowed_lag() {
     let (mut capacity, name) = (Capacity::default(), "p1".parse().unwrap());
     capacity.begin_stream(&[name], 1, Uptime::ZERO);

@@ -158,6 +158,9 @@ impl<'a> Cluster<'a> {
                 self.unsent
                     .extend(missing.map(|_| self.generator.generate_transfer(final_slot)));
                 self.unsent.push(self.generator.generate_action(final_slot));
+                if self.scenario.backlog_count > 0 {
+                    self.send_shared_transaction(final_slot);
+                }
             }
             Step::Transfer => self.send_transfer(final_slot),
             Step::Backup => {
@@ -306,7 +309,6 @@ impl<'a> Cluster<'a> {
     }
 
     /// Sends each request to a random ready node. A third of the small ones also go to a second node.
-    /// A hundredth of a large one goes to all nodes, so that competing leaders take the same transactions.
     fn send_transactions(&mut self) {
         let ready_processes = self
             .list_processes()
@@ -324,9 +326,15 @@ impl<'a> Cluster<'a> {
             {
                 self.submit_request(index, request);
             }
-            let shared = &request[..request.len() / 100];
-            for index in ready_indexes.iter().filter(|_| !shared.is_empty()) {
-                self.submit_request(*index, shared);
+        }
+    }
+
+    /// Gives every node a transaction that overtakes the backlog, so that competing blocks share it.
+    fn send_shared_transaction(&mut self, final_slot: u64) {
+        let transaction = [self.generator.generate_light_call(final_slot)];
+        for (index, process) in self.list_processes() {
+            if process.status.lock().is_ready {
+                self.submit_request(index, &transaction);
             }
         }
     }

@@ -30,7 +30,7 @@ fn fork_switches_with_50000_pending_lose_nothing_and_charge_once() {
     assert_reached(&report, "fork_switch.overlapping_blocks", 3);
 }
 
-/// Leaders seldom choose the same transactions from a large backlog, so this needs many partitions.
+/// Leaders choose different parts of a large backlog, and the same transactions of a light sender.
 #[test]
 fn competing_blocks_of_one_height_share_transactions_with_50000_pending() {
     let mut scenario = Scenario {

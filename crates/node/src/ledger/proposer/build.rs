@@ -5,7 +5,7 @@ use std::time::Duration;
 use meterchain_chain::{BlockBuilder, ChainState};
 use meterchain_leader::capacity::{Allowance, Step};
 use meterchain_leader::scheduler::BlockRoom;
-use meterchain_leader::timing::STEP_TIME;
+use meterchain_leader::timing::{SEAL_LAG, STEP_TIME};
 use meterchain_leader::turn::{BlockLimit, HashingSchedule, SizeLimits, compute_pause};
 use meterchain_mempool::Mempool;
 use meterchain_platform::{NodeEvent, emit_event};
@@ -39,6 +39,8 @@ pub(in crate::ledger) struct Build {
     has_waited: bool,
     /// Whether the last step ended with transactions waiting.
     has_backlog: bool,
+    /// When a step last left none.
+    drain_time: Uptime,
 }
 
 impl Build {
@@ -95,6 +97,7 @@ impl Build {
             execution_time: Duration::ZERO,
             has_waited: false,
             has_backlog: false,
+            drain_time: Uptime::ZERO,
         })
     }
 
@@ -145,9 +148,12 @@ impl Build {
         self.source.answer_holders();
         self.limit_unhashed_writes(seal_time)?;
         self.record_step(start_time);
-        Ok(match self.has_backlog || self.has_waiting_arrivals() {
-            true => start_time,
-            false if self.source.scheduler.has_delayed_candidates() => start_time + STEP_TIME / 8,
+        if self.has_backlog || self.has_waiting_arrivals() {
+            return Ok(start_time);
+        }
+        self.drain_time = self.timers.get_uptime();
+        Ok(match self.source.scheduler.has_delayed_candidates() {
+            true => start_time + STEP_TIME / 8,
             false => start_time + compute_pause(time_until_seal),
         })
     }
@@ -243,7 +249,7 @@ impl Build {
         }
         let limit = match self.find_size_limit() {
             Some(limit) => limit,
-            None if !self.is_behind() => BlockLimit::Traffic,
+            None if self.timers.get_uptime() < self.drain_time + SEAL_LAG => BlockLimit::Traffic,
             None if self.has_waited => BlockLimit::Replay,
             None => BlockLimit::Execution,
         };
@@ -255,7 +261,9 @@ impl Build {
         let (view, entry_count) = (self.round.view, block.entries.len());
         debug!(height = block.header.height, view, entry_count, ?limit, ?self.execution_time, slowdown, "sealed a block");
         (services.metrics.turns).record_led_block(limit, self.execution_time, slowdown);
-        if limit.is_leader_too_slow(slowdown)
+        // Such a block is on time, so no voter objects, yet what it leaves out waits for a slot.
+        if limit == BlockLimit::Execution
+            && self.feedback.capacity.lock().is_node_slow()
             && let Some(mesh) = &services.mesh
         {
             warn!(
