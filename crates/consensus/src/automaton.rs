@@ -108,17 +108,19 @@ impl<E: RuntimeContext, A: Application> Automaton for EngineAutomaton<E, A> {
             return oneshot::channel().1;
         }
         let block_id = self.application.propose(context);
-        let beacons = self
-            .beacons
-            .clone()
-            .send_beacons(self.context.clone(), context.view);
-        self.spawn_request(async move {
+        let (mut sender, receiver) = oneshot::channel();
+        let proposal = async move {
             tokio::select! {
                 biased;
-                block_id = block_id => Some(Digest(block_id.ok()?.0)),
-                never = beacons => match never {},
+                () = sender.closed() => false,
+                block_id = block_id => block_id.is_ok_and(|id| sender.send(Digest(id.0)).is_ok()),
             }
-        })
+        };
+        let (beacons, turns, view) = (self.beacons.clone(), self.turns.clone(), context.view);
+        let is_view_over = move || turns.update(|monitor, _| monitor.has_left_view(view));
+        (self.context.child("beacons"))
+            .spawn(move |clock| beacons.send_beacons(clock, view, proposal, is_view_over));
+        receiver
     }
 
     async fn verify(&mut self, context: Self::Context, payload: Digest) -> oneshot::Receiver<bool> {

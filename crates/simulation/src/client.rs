@@ -79,10 +79,15 @@ impl TransactionGenerator {
         self.sign_call(player_index, call, slot + LIFETIME_SLOTS)
     }
 
-    /// Returns a call from the one player who sends no transfers.
+    /// Returns a call from the operator, who has no backlog.
     pub fn generate_light_call(&mut self, slot: u64) -> SignedTransaction {
         let call = ("arcade", "roll", Vec::new(), DEFAULT_MAX_CPU_US);
-        self.sign_call(0, call, slot + LIFETIME_SLOTS)
+        let transaction = self.create_transaction(Name::OPERATOR, call, slot + LIFETIME_SLOTS);
+        sign_transaction(
+            &self.chain_id,
+            transaction,
+            &[&derive_devnet_key("operator")],
+        )
     }
 
     /// Returns an endless loop, a call without a CPU reading and a battle, which together suit every

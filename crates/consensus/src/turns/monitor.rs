@@ -130,6 +130,10 @@ impl TurnMonitor {
         (self.turn.as_ref()).is_some_and(|turn| turn.view == view && turn.skip_reason.is_some())
     }
 
+    pub fn has_left_view(&self, view: u64) -> bool {
+        self.turn.as_ref().is_some_and(|turn| turn.view > view)
+    }
+
     pub fn record_beacon(&mut self, sender: usize, view: u64, elapsed: Duration, now: SystemTime) {
         if self.epoch.get_leader_index(view) != Some(sender) {
             return;
