@@ -15,9 +15,10 @@ use crate::runtime::Runtime;
 pub(super) const WINDOW_BYTES: usize = 512 << 10;
 /// What a smaller batch counts as.
 const MIN_BATCH_BYTES: usize = 1 << 10;
-const PING_INTERVAL: Duration = Duration::from_millis(100);
+const PING_INTERVAL: Duration = Duration::from_millis(60);
 /// A peer is silent if it sends nothing for this long beyond its round-trip time.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
+/// The transactions of a frozen leader's children must reach the block that fills its slot.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(130);
 /// The weight of a new sample in the smoothed round-trip time.
 const SAMPLE_WEIGHT: f64 = 0.125;
 

@@ -80,7 +80,7 @@ fn followers_leave_distant_producers_when_the_near_ones_are_full() {
 }
 
 #[test]
-fn frozen_or_killed_parent_costs_less_than_400_ms_and_no_streamed_block() {
+fn frozen_or_killed_parent_costs_less_than_180_ms_and_no_streamed_block() {
     for is_killed in [false, true] {
         run_simulation(async |mut cluster| {
             let parent_index = attach_follower(&mut cluster).await;
@@ -91,7 +91,7 @@ fn frozen_or_killed_parent_costs_less_than_400_ms_and_no_streamed_block() {
                 cluster.nodes[parent_index].link.lock().is_frozen = true;
             }
             cluster.extend_chain(cluster.get_height() + 1);
-            cluster.context.sleep(Duration::from_millis(400)).await;
+            cluster.context.sleep(Duration::from_millis(180)).await;
             let new_index = get_parent_index(&cluster, 4);
             assert!(new_index.is_some_and(|index| index != parent_index));
             assert_eq!(cluster.nodes[4].host.get_height(), cluster.get_height());
