@@ -14,7 +14,8 @@ from audit.checker.check import check_record
 from audit.checker.formats import FormatError, read_block_file
 from audit.local.devnet import Devnet, start_devnet
 from audit.local.faults import FAULTS, inject_faults, upgrade_protocol
-from audit.record import BLOCKS_FILE, FAULTS_FILE, REPORT_FILE, load_record
+from audit.local.recovery import inject_archive_faults, resume_below_archive, start_archived_devnet
+from audit.record import ABANDONED_BLOCKS_FILE, BLOCKS_FILE, FAULTS_FILE, REPORT_FILE, load_record
 from audit.recorder.binary import AuditError, run_meterchain
 from audit.recorder.probes import SENDER_COUNT
 from audit.recorder.session import RecordingOptions, record_session
@@ -31,17 +32,25 @@ def parse_arguments() -> argparse.Namespace:
         "--rate", type=int, default=200, help="transactions per second of `bench`; 0 omits it"
     )
 
+    local = argparse.ArgumentParser(add_help=False, parents=[load])
+    local.add_argument("--accounts", type=int, default=1000)
+    local.add_argument(
+        "--output", type=Path, help="a new directory; by default only a failed run is kept"
+    )
+
     run = commands.add_parser(
-        "run", parents=[load], help="start a devnet, inject faults, record and check"
+        "run", parents=[local], help="start a devnet, inject faults, record and check"
     )
     run.add_argument("--producers", type=int, default=4)
     run.add_argument("--followers", type=int, default=1)
-    run.add_argument("--accounts", type=int, default=1000)
     run.add_argument("--rounds", type=int, default=1, help="how often each fault is injected")
     run.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
-    run.add_argument(
-        "--output", type=Path, help="a new directory; by default only a failed run is kept"
+    run.set_defaults(record_devnet=record_faults)
+
+    recover = commands.add_parser(
+        "recover", parents=[local], help="resume a devnet below its archive, record and check"
     )
+    recover.set_defaults(record_devnet=record_recovery)
 
     record = commands.add_parser(
         "record", parents=[load], help="record a running devnet while you inject faults"
@@ -61,16 +70,18 @@ def parse_arguments() -> argparse.Namespace:
     )
 
     arguments = parser.parse_args()
-    if arguments.command == "run" and (
-        arguments.producers < 4 or arguments.accounts < 2 * SENDER_COUNT
-    ):
-        parser.error(f"run needs at least 4 producers and {2 * SENDER_COUNT} accounts")
+    if arguments.command == "run" and arguments.producers < 4:
+        parser.error("--producers must be at least 4")
+    if arguments.command in ("run", "recover") and arguments.accounts < 2 * SENDER_COUNT:
+        parser.error(f"--accounts must be at least {2 * SENDER_COUNT}")
     return arguments
 
 
 def check_directory(directory: Path, damaged_nodes: list[str]) -> bool:
     blocks = read_block_file(directory / BLOCKS_FILE)
-    report = check_record(load_record(directory), blocks, damaged_nodes)
+    abandoned_path = directory / ABANDONED_BLOCKS_FILE
+    abandoned_blocks = read_block_file(abandoned_path) if abandoned_path.exists() else None
+    report = check_record(load_record(directory), blocks, damaged_nodes, abandoned_blocks)
     (directory / REPORT_FILE).write_text(json.dumps(report.to_json(), indent=2))
     print(report.format_text())
     return report.has_passed()
@@ -84,6 +95,28 @@ def record_running_devnet(arguments: argparse.Namespace) -> None:
     record_session(options, lambda: stop_event.wait(arguments.duration))
 
 
+def record_faults(arguments: argparse.Namespace, options: RecordingOptions) -> None:
+    start_devnet(
+        options.devnet_directory,
+        arguments.producers,
+        arguments.followers,
+        arguments.accounts,
+        protocol_version=1 if upgrade_protocol.__name__ in arguments.faults else None,
+    )
+    devnet = Devnet(options.devnet_directory, options.output_directory / FAULTS_FILE)
+    record_session(
+        options, lambda: inject_faults(devnet, options.seed, arguments.faults, arguments.rounds)
+    )
+
+
+def record_recovery(arguments: argparse.Namespace, options: RecordingOptions) -> None:
+    start_archived_devnet(options.devnet_directory, arguments.accounts)
+    devnet = Devnet(options.devnet_directory, options.output_directory / FAULTS_FILE)
+    abandoned_path = options.output_directory / ABANDONED_BLOCKS_FILE
+    options.earlier_ids = resume_below_archive(devnet, abandoned_path)
+    record_session(options, lambda: inject_archive_faults(devnet, options.seed))
+
+
 def run_local_audit(arguments: argparse.Namespace) -> bool:
     if arguments.output:
         arguments.output.mkdir(parents=True)
@@ -92,19 +125,8 @@ def run_local_audit(arguments: argparse.Namespace) -> bool:
     devnet_directory = directory / "devnet"
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        protocol_version = 1 if upgrade_protocol.__name__ in arguments.faults else None
-        start_devnet(
-            devnet_directory,
-            arguments.producers,
-            arguments.followers,
-            arguments.accounts,
-            protocol_version,
-        )
-        devnet = Devnet(devnet_directory, directory / FAULTS_FILE)
-        record_session(
-            RecordingOptions(devnet_directory, directory, arguments.rate, arguments.seed),
-            lambda: inject_faults(devnet, arguments.seed, arguments.faults, arguments.rounds),
-        )
+        options = RecordingOptions(devnet_directory, directory, arguments.rate, arguments.seed)
+        arguments.record_devnet(arguments, options)
     finally:
         if (devnet_directory / "devnet.json").exists():
             run_meterchain("devnet", "down", "--dir", devnet_directory)

@@ -12,6 +12,7 @@ GENESIS_FILE = "genesis.json"
 EXCHANGES_FILE = "exchanges.jsonl"
 FAULTS_FILE = "faults.jsonl"
 BLOCKS_FILE = "chain.blocks"
+ABANDONED_BLOCKS_FILE = "abandoned.blocks"
 STATE_FILE = "state.json"
 END_STATE_FILE = "end-state.json"
 REPORT_FILE = "report.json"
@@ -19,6 +20,12 @@ REPORT_FILE = "report.json"
 BLOCKS_FILE_HEADER = b"meterchain/blocks/v1\n"
 # The action of the recorder's own contract. It returns the last 8 bytes of its module.
 PROBE_ACTION = "get_version"
+# The actions and events of recorder/contracts.
+DRAW_ACTION = "draw_prizes"
+PAY_ACTION = "pay_prize"
+CLEAR_ACTION = "clear_balance"
+WON_EVENT = "prize_won"
+PAID_EVENT = "prize_paid"
 
 
 class Kind(StrEnum):
@@ -32,6 +39,11 @@ class Kind(StrEnum):
     CONTRACT = "contract"
     HISTORY = "history"
     STREAM = "stream"
+    SPONSORED_ACCOUNT = "sponsored_account"
+    TOPIC_HISTORY = "topic_history"
+    CALL = "call"
+    OWED_CALLS = "owed_calls"
+    FEED = "feed"
 
 
 class TransportError(StrEnum):
@@ -46,9 +58,13 @@ class TransportError(StrEnum):
 class Exchange:
     """One request and its response. Times are seconds on the recorder's monotonic clock.
 
-    `request` is a base64 transaction for SUBMIT, an id for LOOKUP, an account name for ACCOUNT,
-    BALANCE, CONTRACT and HISTORY, and the first and last height for STREAM. `min_height` is the
-    request's `Meterchain-Min-Height`, and `height`, `age_ms` and `is_stale` are response headers.
+    `request` is a base64 transaction for SUBMIT, an id for LOOKUP and CALL, the first and last
+    height for STREAM, a player and a sponsor for SPONSORED_ACCOUNT, `{filter, from_height}` for
+    FEED, and otherwise an account name. `min_height` is the request's `Meterchain-Min-Height`, and
+    `height`, `age_ms` and `is_stale` are response headers.
+
+    A WebSocket's result is recorded like the HTTP response, with status 200 but without headers.
+    The response of a FEED is the list of one connection's messages.
     """
 
     node: str
@@ -63,6 +79,7 @@ class Exchange:
     height: int | None = None
     age_ms: int | None = None
     is_stale: bool | None = None
+    is_socket: bool = False
 
 
 @dataclass

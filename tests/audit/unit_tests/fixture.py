@@ -16,18 +16,18 @@ from audit.checker.formats import (
 )
 from audit.checker.inputs import SLOT_US, derive_draw
 from audit.checker.merkle import compute_root
-from audit.checker.reads import encode_account_key, encode_balance_key
 from audit.checker.report import Report
 from audit.checker.responses import get_head_height
+from audit.checker.state_records import encode_account_key, encode_balance_key
 from audit.record import EndState, Exchange, Json, Kind, Record, TransportError
 
 NODES = ("p0", "p1", "f0")
+LISTING_KINDS = (Kind.HISTORY, Kind.OWED_CALLS, Kind.FEED)
 GENESIS_SLOT = 1_000
 USED_US = 106_751_991_168
 ALLOWANCE_US = 106_751_383_393
 # 106,751,991,168,000 x 172,799 / 172,800, rounded down, plus a bill of 20 us.
 SCALED_USAGE = 106_751_373_410_273
-SEED = bytes(range(32))
 PUBLIC_KEY = "a1" * 32
 KEYS = {"keys": [{"public_key": PUBLIC_KEY, "scope": "full"}], "threshold": 1}
 
@@ -95,6 +95,10 @@ def create_proof(key: bytes) -> Json:
     return {"value": STATE[key].hex(), "steps": steps}
 
 
+def derive_seed(height: int) -> bytes:
+    return hash_bytes(encode_integer(height))
+
+
 def create_block(height: int, entries: list[tuple[Transaction, Receipt]]) -> Block:
     header = Header(
         id=f"id{height}",
@@ -106,7 +110,7 @@ def create_block(height: int, entries: list[tuple[Transaction, Receipt]]) -> Blo
         parent_id=f"id{height - 1}",
         producer=NODES[height % 2],
         next_epoch=None,
-        seed=SEED,
+        seed=derive_seed(height),
         fuel_bucket=2_000_000 - sum(receipt.fuel for _, receipt in entries),
         commitments=b"hashes",
         state_root=STATE_ROOT if height else "genesis root",
@@ -152,7 +156,7 @@ class Fixture:
         self.roll = create_submission("roll")
         self.block_time_us = (GENESIS_SLOT + 1) * SLOT_US
         times_us = [self.block_time_us - SLOT_US, self.block_time_us]
-        draw = derive_draw(SEED, self.roll.transaction.id, 0, 8)
+        draw = derive_draw(derive_seed(1), self.roll.transaction.id, 0, 8)
         self.roll_receipt = Receipt(None, 80_000, 20, SCALED_USAGE, times_us, [10, 20], [draw])
         self.transfer = transfer = create_submission(
             "transfer", encode_name("sink") + encode_integer(1)
@@ -165,6 +169,7 @@ class Fixture:
             create_block(3, []),
             create_block(4, []),
         ]
+        self.abandoned_blocks: list[Block] | None = None
         self.end_state = EndState(
             statuses={node: create_status(4) for node in NODES},
             headers={node: [dict(vars(block.header)) for block in self.blocks] for node in NODES},
@@ -187,6 +192,7 @@ class Fixture:
             "charged_us": 0,
             "fuel": 50_000,
             "inputs": [],
+            "events": [],
         }
         self.refusals = [self.add_refusal(node) for node in NODES]
         self.add_submission("p0", transfer, "final", receipt=self.client_receipt)
@@ -209,10 +215,18 @@ class Fixture:
             "proof": create_proof(encode_balance_key("alice")),
         }
         self.add_exchange("p1", Kind.BALANCE, "alice", self.balance)
+        page = {"height": 2, "first_height": 0, "next_cursor": None}
+        self.add_exchange("p1", Kind.HISTORY, "bob", page | {"transactions": []})
+        self.add_exchange("p1", Kind.OWED_CALLS, "bob", page | {"calls": []})
+        block = {"height": 2, "id": "id2", "transactions": [self.client_receipt]}
+        request = {"filter": {"sender": "alice", "skip_empty": True}, "from_height": 2}
+        messages = [{"type": "status", "height": 2}, {"type": "block", "block": block}]
+        self.add_exchange("p1", Kind.FEED, request, messages)
         self.add_status("p0", 3)
 
     def get_time(self) -> float:
-        return len(self.record.exchanges)
+        """Each request takes a second, except that listings run beside the next one."""
+        return sum(exchange.kind not in LISTING_KINDS for exchange in self.record.exchanges)
 
     def add_exchange(self, node: str, kind: Kind, request: Json, response: Json) -> Exchange:
         time = self.get_time()
@@ -263,4 +277,4 @@ class Fixture:
         return error
 
     def check_record(self) -> Report:
-        return check_record(self.record, self.blocks)
+        return check_record(self.record, self.blocks, (), self.abandoned_blocks)

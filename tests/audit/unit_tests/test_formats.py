@@ -13,7 +13,7 @@ from audit.checker.formats import (
     read_signed_transaction,
 )
 from audit.checker.merkle import compute_proof_root, compute_root
-from audit.checker.reads import decode_account
+from audit.checker.state_records import decode_account
 from audit.checker.window import WINDOW_SLOTS, Window
 
 VECTOR_DIRECTORY = Path(__file__).parents[3] / "crates/chain/tests/golden"
@@ -49,8 +49,8 @@ class FormatsTest(unittest.TestCase):
             ],
             [(None, 4, 5), ("resources_exceeded", 4, 5)],
         )
-        _, authority, unpaid_us = decode_account(read_vector("v2_account"))
-        self.assertEqual((len(authority.keys), unpaid_us), (2, 11))
+        account = decode_account(read_vector("v2_account"))
+        self.assertEqual((len(account.keys.keys), account.unpaid_us), (2, 11))
 
     def test_version_3_calls_decode(self) -> None:
         reader = Reader(read_vector("v3_receipts"))

@@ -4,8 +4,8 @@ import unittest
 from dataclasses import replace
 
 from audit.checker.formats import Reader, hash_bytes, read_epoch_settings
-from audit.checker.reads import encode_account_key, encode_balance_key
 from audit.checker.report import Promise
+from audit.checker.state_records import encode_account_key, encode_balance_key
 from audit.checker.window import Window
 from audit.record import PROBE_ACTION, FaultEvent, Kind, TransportError
 from unit_tests.fixture import (
@@ -372,6 +372,10 @@ class DrawsTest(CheckerTest):
     def test_producer_chooses_the_bytes(self) -> None:
         self.fixture.roll_receipt.draws = [bytes(8)]
         self.assert_violation("draw 0")
+
+    def test_seed_repeats(self) -> None:
+        self.fixture.blocks[4].header.seed = self.fixture.blocks[3].header.seed
+        self.assert_violation("the seed of block 4 is 3")
 
 
 class ValidBlocksTest(CheckerTest):

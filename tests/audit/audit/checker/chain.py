@@ -1,10 +1,12 @@
 """A model of the accounts, contracts, epochs and `arcade` balances, fed only with final blocks."""
 
 from collections import Counter
+from dataclasses import dataclass
 
 from audit.checker.deployments import DeploymentModel
 from audit.checker.epochs import EpochModel
 from audit.checker.formats import (
+    RESOURCE_ERROR_CODES,
     Block,
     Header,
     Reader,
@@ -13,12 +15,14 @@ from audit.checker.formats import (
 )
 from audit.checker.inputs import check_bill, check_inputs, check_resources
 from audit.checker.keys import KeyModel, read_authority
+from audit.checker.prizes import MAX_BALANCE, PrizeModel
 from audit.checker.report import Promise, Report
+from audit.checker.roles import DELEGATED_ACTIONS, RoleModel
+from audit.checker.sponsors import SponsorModel
 from audit.checker.window import PRECISION, WINDOW_SLOTS, Window
 from audit.record import Json
 
 MAX_LIFETIME_SLOTS = 600
-MAX_BALANCE = 2**64 - 1
 BALANCE_ROW_PREFIX = b"balances\0"
 
 
@@ -34,15 +38,32 @@ def decode_entries(entries: list[Json]) -> dict[bytes, bytes]:
     return {bytes.fromhex(entry["key"]): bytes.fromhex(entry["value"]) for entry in entries}
 
 
+def get_debt_key(header: Header, transaction: Transaction) -> tuple[str | None, str]:
+    """Before version 3, a sponsored bill collects the sender's own `unpaid_us`."""
+    return transaction.sponsor if header.protocol_version >= 3 else None, transaction.sender
+
+
+@dataclass
+class Restrictions:
+    """What lets a node refuse a transaction after one block. `contracts` is by sponsor."""
+
+    banned: frozenset[str]
+    paused: frozenset[str]
+    contracts: dict[str, str]
+
+
 class ChainModel:
-    """Of the `arcade` actions that move coins, it knows only `transfer`."""
+    """Of the `arcade` actions that move coins, it knows only `transfer`.
+
+    `unpaid_us` is by sponsor and sender, where None stands for the sender's own.
+    """
 
     def __init__(self, report: Report, genesis: Json) -> None:
         self.report = report
         self.epochs = EpochModel(report, genesis)
         self.keys = KeyModel(report, genesis)
         self.deployments = DeploymentModel(report, genesis)
-        self.unpaid_us: Counter[str] = Counter()
+        self.unpaid_us: Counter[tuple[str | None, str]] = Counter()
         self.windows = {
             account["name"]: Window(
                 int(account["allowance_us"]),
@@ -51,10 +72,18 @@ class ChainModel:
             )
             for account in genesis["accounts"]
         }
+        self.deployers = {
+            account["name"] for account in genesis["accounts"] if account.get("can_deploy")
+        }
+        self.sponsors = SponsorModel()
+        self.roles = RoleModel(report, self.windows)
+        self.prizes = PrizeModel(report, self.roles.paused)
         arcade = next(contract for contract in genesis["contracts"] if contract["name"] == "arcade")
         self.balances = decode_balances(decode_entries(arcade["rows"]), BALANCE_ROW_PREFIX)
         self.headers: list[Header] = []
         self.heights_by_id: dict[str, int] = {}
+        self.heights_by_seed: dict[bytes, int] = {}
+        self.restrictions: list[Restrictions] = []
         self.certified_height = 0
 
     def apply_block(self, block: Block) -> None:
@@ -68,7 +97,15 @@ class ChainModel:
             self.check_certificate(block)
         for transaction, receipt in block.entries:
             self.apply_entry(header, transaction, receipt)
+        first_height = self.heights_by_seed.setdefault(header.seed, header.height)
+        template = "the first block with the seed of block {}"
+        self.report.require_equal(
+            Promise.DRAWS, first_height, header.height, template, header.height
+        )
         self.headers.append(header)
+        banned, paused = self.roles.banned, self.roles.paused
+        contracts = self.sponsors.list_sponsored_contracts(banned)
+        self.restrictions.append(Restrictions(frozenset(banned), frozenset(paused), contracts))
         self.epochs.finish_block(header)
 
     def check_header(self, block: Block, parent: Header) -> None:
@@ -137,33 +174,56 @@ class ChainModel:
 
         check_inputs(report, header, transaction.id, receipt)
         check_resources(report, header.protocol_version, transaction, receipt)
-        unpaid_us = self.unpaid_us[transaction.sender]
+        unpaid_us = self.unpaid_us[get_debt_key(header, transaction)]
         check_bill(report, self.epochs.current, transaction, receipt, unpaid_us)
         self.keys.check_authorization(header, transaction)
         self.deployments.check_call(header, transaction, receipt)
-        self.charge_sender(header.slot, transaction, receipt)
+        self.roles.check_restrictions(transaction, receipt)
+        self.charge_payer(header, transaction, receipt)
+        self.prizes.apply_entry(header, transaction, receipt)
+        if transaction.contract == "system" and transaction.action in DELEGATED_ACTIONS:
+            unrecoverable = {*self.deployers, *self.deployments.deployments, *self.sponsors.offers}
+            self.roles.check_delegated_action(header, transaction, receipt, unrecoverable)
         if transaction.contract == "system" and receipt.error_code is None:
             self.apply_system_action(header, transaction)
         elif (transaction.contract, transaction.action) == ("arcade", "transfer"):
             self.apply_transfer(transaction, receipt)
 
-    def charge_sender(self, slot: int, transaction: Transaction, receipt: Receipt) -> None:
-        window = self.windows[transaction.sender]
-        available_us = window.get_available_us(slot)
+    def list_windows(self, transaction: Transaction) -> list[Window]:
+        """Returns the windows in which `max_cpu_us` must be available."""
+        if transaction.sponsor is None:
+            return [self.windows[transaction.sender]]
+        if not self.sponsors.is_sponsored(transaction, self.roles.banned):
+            return [Window(0, 0, 0)]
+        player_window = self.sponsors.get_player_window(transaction.sponsor, transaction.sender)
+        return [self.windows[transaction.sponsor], player_window]
+
+    def charge_payer(self, header: Header, transaction: Transaction, receipt: Receipt) -> None:
+        report, slot, sponsor = self.report, header.slot, transaction.sponsor
+        available_us = min(
+            window.get_available_us(slot) for window in self.list_windows(transaction)
+        )
         is_over_allowance = transaction.max_cpu_us > available_us
         is_correct = is_over_allowance == (receipt.error_code == "allowance_exceeded")
         template = "error_code is {} with {} us available: {}"
-        self.report.require(
+        report.require(
             Promise.REFUSALS, is_correct, template, receipt.error_code, available_us, transaction
         )
+        window = self.windows[transaction.payer]
+        if sponsor:
+            report.coverage[f"sponsored receipts: {receipt.outcome}"] += 1
+            has_own_debt = self.unpaid_us[None, transaction.sender] > 0
+            report.coverage["sponsored receipts of senders with unpaid_us"] += has_own_debt
         if receipt.outcome != "rejected":
             window.charge_bill(slot, receipt.cpu_us)
-            unpaid_us = self.unpaid_us[transaction.sender] + receipt.resource_us - receipt.cpu_us
-            self.unpaid_us[transaction.sender] = max(0, unpaid_us)
+            if sponsor:
+                self.sponsors.windows[sponsor, transaction.sender].charge_bill(slot, receipt.cpu_us)
+            key = get_debt_key(header, transaction)
+            self.unpaid_us[key] = max(0, self.unpaid_us[key] + receipt.resource_us - receipt.cpu_us)
             if window.scaled_usage * WINDOW_SLOTS >= 2**64:
-                self.report.coverage["charges beyond 64-bit window arithmetic"] += 1
-        self.report.require_equal(
-            Promise.EXACT_WINDOWS,
+                report.coverage["charges beyond 64-bit window arithmetic"] += 1
+        report.require_equal(
+            Promise.SPONSORS if sponsor else Promise.EXACT_WINDOWS,
             receipt.scaled_usage,
             window.scaled_usage,
             "{}: scaled_usage",
@@ -184,6 +244,17 @@ class ChainModel:
                 self.windows[name].allowance_us = reader.read_integer()
             case "set_keys":
                 self.keys.set_authority(header, reader.read_name(), read_authority(reader))
+            case "set_deploy_permission":
+                name = reader.read_name()
+                self.deployers.discard(name)
+                if reader.read_integer(1):
+                    self.deployers.add(name)
+            case "set_role":
+                self.roles.set_role(reader)
+            case "set_banned" | "set_paused":
+                self.roles.set_flag(transaction.action, reader)
+            case "set_sponsorship":
+                self.sponsors.set_sponsorship(transaction.sender, reader)
             case "add_key":
                 self.keys.add_key(header, transaction.sender, reader)
             case "remove_key":
@@ -198,13 +269,7 @@ class ChainModel:
                 self.epochs.schedule_epoch(header, reader)
 
     def apply_transfer(self, transaction: Transaction, receipt: Receipt) -> None:
-        if receipt.error_code in (
-            "allowance_exceeded",
-            "cpu_exceeded",
-            "time_exceeded",
-            "resources_exceeded",
-            "invalid_arguments",
-        ):
+        if receipt.error_code in (*RESOURCE_ERROR_CODES, "invalid_arguments"):
             return
         reader = Reader(transaction.args)
         recipient, amount = reader.read_name(), reader.read_integer()

@@ -4,11 +4,14 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable
 
 from audit.checker.chain import ChainModel
+from audit.checker.dump import check_state_dump
 from audit.checker.end_state import check_end_state, check_stream
 from audit.checker.formats import Block
-from audit.checker.reads import check_reads, check_state_dump
+from audit.checker.reads import check_reads
+from audit.checker.recovery import check_abandoned_branch
 from audit.checker.report import Promise, Report
 from audit.checker.responses import get_head_height
+from audit.checker.selections import SelectionChecker
 from audit.checker.staleness import check_staleness
 from audit.checker.timeline import (
     HeightBounds,
@@ -21,14 +24,21 @@ from audit.record import Exchange, Kind, Record
 
 
 def check_record(
-    record: Record, blocks: Iterable[Block], damaged_nodes: Collection[str] = ()
+    record: Record,
+    blocks: Iterable[Block],
+    damaged_nodes: Collection[str] = (),
+    abandoned_blocks: Iterable[Block] | None = None,
 ) -> Report:
-    """`damaged_nodes` lost disk contents at times that `record.faults` does not give."""
+    """`damaged_nodes` lost disk contents at times that `record.faults` does not give.
+
+    `abandoned_blocks` is the chain before a recovery, after which every node has the archive.
+    """
     report = Report()
     model = ChainModel(report, record.genesis)
     timelines = build_timelines(record.exchanges)
     bounds = HeightBounds(timelines, model.epochs)
     transaction_checker = TransactionChecker(model, record.exchanges, bounds)
+    selection_checker = SelectionChecker(model, record.exchanges, abandoned_blocks is not None)
     reads_by_height = defaultdict(list)
     for exchange in record.exchanges:
         if (height := get_head_height(exchange)) is not None:
@@ -37,7 +47,10 @@ def check_record(
     for block in blocks:
         model.apply_block(block)
         transaction_checker.check_receipts(block)
-        check_reads(model, reads_by_height.pop(block.header.height, []))
+        selection_checker.apply_block(block)
+        reads = reads_by_height.pop(block.header.height, [])
+        check_reads(model, reads)
+        selection_checker.check_histories(reads)
         if block.header.height == record.state_dump["height"]:
             check_state_dump(model, record.state_dump)
 
@@ -47,6 +60,8 @@ def check_record(
     has_dump_height = record.state_dump["height"] < len(model.headers)
     report.require(Promise.DURABILITY, has_dump_height, "the final chain lacks the dump's height")
     transaction_checker.check_statuses()
+    selection_checker.check_feeds()
+    check_abandoned_branch(model, abandoned_blocks or (), record.exchanges)
     check_freshness(report, bounds)
     check_staleness(report, record.exchanges)
     check_local_durability(report, record, bounds, damaged_nodes)

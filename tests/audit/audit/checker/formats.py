@@ -18,6 +18,9 @@ ERROR_CODES = (
     "time_exceeded", "resources_exceeded", "abi_mismatch", "contract_paused",
     "role_limit_exceeded", "stale_epoch_change", "call_not_owed",
 )  # fmt: skip
+NOT_RUN_ERROR_CODES = ("allowance_exceeded", "abi_mismatch")
+# These can replace any result of an action.
+RESOURCE_ERROR_CODES = (*NOT_RUN_ERROR_CODES, "cpu_exceeded", "time_exceeded", "resources_exceeded")
 PARAMETER_NAMES = (
     "min_fuel_per_us", "max_fuel_per_us", "min_transaction_cpu_us", "max_transaction_cpu_us",
     "fuel_per_slot", "max_block_bytes", "deployment_delay_slots",
@@ -84,6 +87,11 @@ class Transaction:
     public_keys: list[str]
     has_extension: bool
     size_bytes: int
+    sponsor: str | None
+
+    @property
+    def payer(self) -> str:
+        return self.sponsor or self.sender
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,6 +114,31 @@ class CallReceipt:
     error_code: str | None
     fuel: int
     event_count: int
+
+
+@dataclass(slots=True)
+class OwedCall:
+    debtor: str
+    sender: str
+    height: int
+    call: Call
+    error_code: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class Role:
+    can_create_accounts: bool
+    can_recover: bool
+    max_allowance_us: int
+    can_ban: bool
+    can_pause: bool
+    actions_per_day: int
+
+
+@dataclass(frozen=True, slots=True)
+class Sponsorship:
+    contract: str
+    player_allowance_us: int
 
 
 def get_outcome(error_code: str | None) -> str:
@@ -201,9 +234,9 @@ def read_signed_transaction(reader: Reader) -> Transaction:
     sender, contract, action = reader.read_name(), reader.read_name(), reader.read_name()
     args = reader.read_bytes()
     max_cpu_us, expiry_slot, _salt = (reader.read_integer() for _ in range(3))
+    sponsor = None
     if has_extension:
-        if reader.read_integer(1):
-            raise FormatError(f"a transaction of {sender} has a sponsor, which is not modelled")
+        sponsor = reader.read_name() if reader.read_integer(1) else None
         reader.read_fixed(8 * reader.read_integer(1))  # ABI fingerprint
     digest = hash_bytes(b"meterchain/transaction/v1", reader.get_bytes_since(start))
     public_keys = [reader.read_fixed(1 + 32 + 64)[1:33].hex() for _ in reader.read_count()]
@@ -218,6 +251,7 @@ def read_signed_transaction(reader: Reader) -> Transaction:
         public_keys=public_keys,
         has_extension=has_extension,
         size_bytes=reader.offset - start,
+        sponsor=sponsor,
     )
 
 
@@ -238,6 +272,29 @@ def read_call_receipt(reader: Reader) -> CallReceipt:
     call = read_call(reader)
     error_code = read_error_code(reader) if reader.read_integer(1) else None
     return CallReceipt(call, error_code, reader.read_integer(), reader.read_integer(2))
+
+
+def read_owed_call(reader: Reader) -> OwedCall:
+    reader.read_version()
+    debtor, sender, height = reader.read_name(), reader.read_name(), reader.read_integer()
+    return OwedCall(debtor, sender, height, read_call(reader), read_error_code(reader))
+
+
+def read_role(reader: Reader) -> Role:
+    flags = reader.read_integer(1)
+    return Role(
+        can_create_accounts=bool(flags & 1),
+        can_recover=bool(flags & 2),
+        max_allowance_us=reader.read_integer(),
+        can_ban=bool(reader.read_integer(1)),
+        can_pause=bool(reader.read_integer(1)),
+        actions_per_day=reader.read_integer(4),
+    )
+
+
+def read_sponsorship(reader: Reader) -> Sponsorship | None:
+    is_present = reader.read_integer(1)
+    return Sponsorship(reader.read_name(), reader.read_integer()) if is_present else None
 
 
 def read_receipt(reader: Reader) -> Receipt:

@@ -1,11 +1,17 @@
 """Checks one receipt's recorded times, CPU readings, bill and draws."""
 
-from audit.checker.formats import Epoch, Header, Receipt, Transaction, hash_bytes
+from audit.checker.formats import (
+    NOT_RUN_ERROR_CODES,
+    Epoch,
+    Header,
+    Receipt,
+    Transaction,
+    hash_bytes,
+)
 from audit.checker.report import Promise, Report
 from audit.checker.window import divide_rounding_up
 
 SLOT_US = 500_000
-NOT_RUN_ERROR_CODES = ("allowance_exceeded", "abi_mismatch")
 MIN_PROTECTED_FUEL = 2_000_000
 # A failed receipt omits the output that took the charge above the limit. For the audit's
 # contracts that is under 256 bytes.
@@ -108,4 +114,5 @@ def check_bill(
         is_valid = max(floor_us, charge_us) <= receipt.cpu_us <= highest_us
     template = "invalid bill for the band of {} to {} us and a charge of {} us: {}, {}"
     values = (floor_us, ceiling_us, charge_us, transaction, receipt)
-    report.require(Promise.BOUNDED_BILLS, is_valid, template, *values)
+    promise = Promise.SPONSORS if transaction.sponsor else Promise.BOUNDED_BILLS
+    report.require(promise, is_valid, template, *values)

@@ -1,42 +1,15 @@
-"""Compares reads, refusals and the state dump with the model, at the height that each names."""
+"""Compares reads and refusals with the model, at the height that each names."""
 
 from dataclasses import asdict
 
-from audit.checker.chain import BALANCE_ROW_PREFIX, ChainModel, decode_balances, decode_entries
-from audit.checker.formats import Reader, read_account_key
-from audit.checker.keys import Authority, parse_authority
-from audit.checker.merkle import compute_proof_root, compute_root
+from audit.checker.chain import ChainModel
+from audit.checker.keys import parse_authority
+from audit.checker.merkle import compute_proof_root
 from audit.checker.report import Promise
 from audit.checker.responses import decode_submission, get_allowance_refusal
+from audit.checker.state_records import encode_account_key, encode_balance_key
 from audit.checker.window import Window
 from audit.record import Exchange, Json, Kind
-
-ACCOUNT_KEY_PREFIX = b"\x01"
-BALANCE_KEY_PREFIX = b"\x04\x06arcade" + BALANCE_ROW_PREFIX
-
-
-def encode_account_key(name: str) -> bytes:
-    return ACCOUNT_KEY_PREFIX + bytes([len(name)]) + name.encode()
-
-
-def encode_balance_key(name: str) -> bytes:
-    return BALANCE_KEY_PREFIX + name.encode() + b"\0"
-
-
-def decode_account(account: bytes) -> tuple[Window, Authority, int]:
-    """Returns the window, the keys and `unpaid_us`."""
-    reader = Reader(account)
-    has_extension = reader.read_has_extension()
-    window = Window(reader.read_integer(), reader.read_integer(16), reader.read_integer())
-    reader.read_fixed(8 + 1)  # storage quota, can_deploy
-    threshold = reader.read_integer(1)
-    authority = Authority(
-        frozenset(read_account_key(reader) for _ in reader.read_count()), threshold
-    )
-    if not has_extension:
-        return window, authority, 0
-    reader.read_integer(1)  # is_banned
-    return window, authority, reader.read_integer()
 
 
 def check_reads(model: ChainModel, exchanges: list[Exchange]) -> None:
@@ -61,18 +34,57 @@ def check_reads(model: ChainModel, exchanges: list[Exchange]) -> None:
             check_proof(model, encode_balance_key(exchange.request), exchange, subject)
         elif exchange.kind == Kind.CONTRACT:
             model.deployments.check_read(header, exchange, subject)
+            expected = {"is_paused": exchange.request in model.roles.paused}
+            actual = {"is_paused": False} | exchange.response
+            model.report.require_fields(Promise.ROLES, actual, expected, subject)
+        elif exchange.kind == Kind.SPONSORED_ACCOUNT:
+            check_sponsored_account(model, exchange, f"{exchange.request}: {subject}")
+        elif exchange.kind == Kind.CALL:
+            model.prizes.check_call_read(exchange, f"{exchange.request}: {subject}")
+        elif exchange.kind == Kind.OWED_CALLS:
+            model.prizes.check_owed_page(exchange, f"{exchange.request}: {subject}")
         elif exchange.kind == Kind.SUBMIT:
             check_refusal(model, exchange, first_refusals)
 
 
-def check_account(model: ChainModel, exchange: Exchange, subject: str) -> None:
-    slot = model.headers[-1].slot
-    window = model.windows[exchange.request]
-    expected = asdict(window) | {
+def describe_window(window: Window, slot: int) -> dict[str, Json]:
+    return asdict(window) | {
         "used_us": window.get_used_us(slot),
         "available_us": window.get_available_us(slot),
     }
+
+
+def check_sponsored_account(model: ChainModel, exchange: Exchange, subject: str) -> None:
+    player, sponsor = exchange.request
+    actual = exchange.response.get("sponsored_cpu")
+    if actual is None:
+        is_offered = sponsor in model.sponsors.list_sponsored_contracts(model.roles.banned)
+        model.report.require(Promise.SPONSORS, not is_offered, "{}: no sponsored_cpu", subject)
+        return
+    window = model.sponsors.get_player_window(sponsor, player)
+    expected = describe_window(window, model.headers[-1].slot)
+    model.report.require_fields(Promise.SPONSORS, actual, expected, subject)
+
+
+def check_account_rights(model: ChainModel, exchange: Exchange, subject: str) -> None:
+    report, name, account = model.report, exchange.request, exchange.response
+    expected: dict[str, Json] = {"is_banned": name in model.roles.banned}
+    actual = {"is_banned": account.get("is_banned", False), "has_role": "role" in account}
+    if role := model.roles.roles.get(name):
+        available_count = model.roles.windows[name].get_available_us(model.headers[-1].slot)
+        expected |= asdict(role) | {"available_action_count": available_count}
+        role_info = account.get("role", {"rights": {}})
+        actual |= {"can_recover": False} | role_info | role_info["rights"]
+    report.require_fields(Promise.ROLES, actual, expected | {"has_role": bool(role)}, subject)
+    offer = model.sponsors.offers.get(name)
+    expected = asdict(offer) if offer else {"contract": "absent"}
+    report.require_fields(Promise.SPONSORS, account.get("sponsorship", {}), expected, subject)
+
+
+def check_account(model: ChainModel, exchange: Exchange, subject: str) -> None:
+    expected = describe_window(model.windows[exchange.request], model.headers[-1].slot)
     model.report.require_fields(Promise.EXACT_WINDOWS, exchange.response["cpu"], expected, subject)
+    check_account_rights(model, exchange, subject)
     model.report.require_equal(
         Promise.RECONFIGURATION,
         parse_authority(exchange.response),
@@ -98,14 +110,17 @@ def check_refusal(
     report, header = model.report, model.headers[-1]
     transaction, refusal = decode_submission(exchange), get_allowance_refusal(exchange)
     subject = f"refusal of {transaction.id} by {exchange.node} at height {header.height}"
-    window = model.windows[transaction.sender]
-    available_us = window.get_available_us(header.slot)
+    windows = model.list_windows(transaction)
+    available_us = min(window.get_available_us(header.slot) for window in windows)
+    retry_slots = [
+        window.find_retry_slot(header.slot, transaction.max_cpu_us) for window in windows
+    ]
     is_over_allowance = transaction.max_cpu_us > available_us
     report.require(Promise.REFUSALS, is_over_allowance, "{}: the allowance suffices", subject)
     expected = {
         "required_us": transaction.max_cpu_us,
         "available_us": available_us,
-        "retry_slot": window.find_retry_slot(header.slot, transaction.max_cpu_us),
+        "retry_slot": None if None in retry_slots else max(filter(None, retry_slots)),
     }
     report.require_fields(Promise.REFUSALS, refusal["details"], expected, subject)
     first_node, first_refusal = first_refusals.setdefault(transaction.id, (exchange.node, refusal))
@@ -113,37 +128,3 @@ def check_refusal(
         report.coverage["refusals compared between nodes"] += 1
         # The text form also compares the order of the fields.
         report.require_equal(Promise.REFUSALS, str(refusal), str(first_refusal), "{}", subject)
-
-
-def check_state_dump(model: ChainModel, dump: Json) -> None:
-    """Checks `dump`, which is of the model's latest block."""
-    report, entries = model.report, decode_entries(dump["entries"])
-    report.coverage["state entries hashed"] += len(entries)
-    header = model.headers[-1]
-    root = compute_root(entries, header.protocol_version)
-    report.require_equal(Promise.AGREEMENT, root, header.state_root, "root of the dump")
-    accounts = {
-        key[2:].decode(): decode_account(value)
-        for key, value in entries.items()
-        if key.startswith(ACCOUNT_KEY_PREFIX)
-    }
-    unmatched_names = sorted(accounts.keys() ^ model.windows.keys())
-    template = "accounts that only the dump or only the chain has"
-    report.require_equal(Promise.EXACT_WINDOWS, unmatched_names, [], template)
-    for name in sorted(accounts.keys() & model.windows.keys()):
-        window, authority, unpaid_us = accounts[name]
-        for promise, subject, actual, expected in (
-            (Promise.EXACT_WINDOWS, "window", window, model.windows[name]),
-            (Promise.RECONFIGURATION, "keys", authority, model.keys.get_authority(name)),
-            (Promise.BOUNDED_BILLS, "unpaid_us", unpaid_us, model.unpaid_us[name]),
-        ):
-            report.require_equal(promise, actual, expected, "dumped {} of {}", subject, name)
-    balances = decode_balances(entries, BALANCE_KEY_PREFIX)
-    for name in sorted(balances.keys() | model.balances.keys()):
-        report.require_equal(
-            Promise.OVERFLOW,
-            balances.get(name, 0),
-            model.balances.get(name, 0),
-            "dumped balance of {}",
-            name,
-        )

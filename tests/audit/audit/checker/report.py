@@ -27,6 +27,11 @@ class Promise(StrEnum):
     RECOVERY = "G9"
     STALENESS = "G10"
     RECONFIGURATION = "G11"
+    SPONSORS = "G12"
+    ROLES = "G13"
+    OWED_CALLS = "G14"
+    FEEDS = "G15"
+    HISTORY = "G16"
 
 
 class Report:

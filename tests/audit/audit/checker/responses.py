@@ -34,13 +34,20 @@ def get_head_height(exchange: Exchange) -> int | None:
         return None
     if exchange.kind == Kind.STATUS:
         return int(exchange.response["final_height"])
-    if exchange.kind in (Kind.ACCOUNT, Kind.BALANCE, Kind.CONTRACT, Kind.HISTORY):
+    if exchange.kind == Kind.CALL:
+        return exchange.height
+    if exchange.kind not in (Kind.SUBMIT, Kind.LOOKUP, Kind.STREAM, Kind.FEED):
         return int(exchange.response["height"])
     refusal = get_allowance_refusal(exchange)
     return int(refusal["details"]["height"]) if refusal else None
 
 
 def get_confirmed_height(exchange: Exchange) -> int | None:
-    """Returns a height that the response confirms as final."""
+    """Returns a height that the response confirms as final, and that later reads must reach.
+
+    After a receipt from a WebSocket, a client has to ask for its height.
+    """
     receipt = (get_transaction_result(exchange) or {}).get("receipt")
-    return int(receipt["height"]) if receipt else get_head_height(exchange)
+    return (
+        int(receipt["height"]) if receipt and not exchange.is_socket else get_head_height(exchange)
+    )

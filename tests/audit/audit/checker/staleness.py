@@ -26,6 +26,11 @@ def check_staleness(report: Report, exchanges: list[Exchange]) -> None:
     for exchange in exchanges:
         if exchange.http_status is None:
             continue
+        if exchange.is_socket and exchange.http_status == 200:
+            if (height := get_head_height(exchange)) is not None:
+                is_valid = height >= (exchange.min_height or 0) and not is_old(height, exchange)
+                report.require(Promise.STALENESS, is_valid, "refusal from old state: {}", exchange)
+            continue
         if exchange.height is None or exchange.age_ms is None or exchange.is_stale is None:
             report.require(Promise.STALENESS, False, "a header is missing: {}", exchange)
             continue

@@ -2,10 +2,12 @@
 
 from collections import defaultdict
 
-from audit.checker.chain import ChainModel
-from audit.checker.formats import Block
+from audit.checker.chain import ChainModel, Restrictions
+from audit.checker.formats import Block, Receipt, Transaction, get_outcome
+from audit.checker.prizes import format_call_id
 from audit.checker.report import Promise
 from audit.checker.responses import decode_submission, get_transaction_result
+from audit.checker.selections import list_feed_blocks
 from audit.checker.timeline import HeightBounds
 from audit.record import Exchange, Json, Kind, TransportError
 
@@ -33,8 +35,11 @@ class TransactionChecker:
                 self.exchanges_by_id[transaction_id].append(exchange)
                 if receipt := (get_transaction_result(exchange) or {}).get("receipt"):
                     self.receipts_by_id[transaction_id].append((exchange.node, receipt))
-            elif exchange.kind == Kind.HISTORY and exchange.http_status == 200:
-                for receipt in exchange.response["transactions"]:
+            pages = list_feed_blocks(exchange)
+            if exchange.kind in (Kind.HISTORY, Kind.TOPIC_HISTORY) and exchange.http_status == 200:
+                pages = [exchange.response]
+            for page in pages:
+                for receipt in page["transactions"]:
                     self.receipts_by_id[receipt["id"]].append((exchange.node, receipt))
 
     def check_receipts(self, block: Block) -> None:
@@ -49,6 +54,7 @@ class TransactionChecker:
                     "id": transaction.id,
                     "height": block.header.height,
                     "sender": transaction.sender,
+                    "sponsor": transaction.sponsor or "absent",
                     "action": transaction.action,
                     "outcome": receipt.outcome,
                     "error_code": receipt.error_code,
@@ -64,6 +70,30 @@ class TransactionChecker:
                 self.report.require_fields(
                     Promise.SINGLE_CHARGE, {"resource_us": 0} | actual | inputs, expected, subject
                 )
+                self.check_output(transaction, receipt, actual, subject)
+
+    def check_output(
+        self, transaction: Transaction, receipt: Receipt, actual: Json, subject: str
+    ) -> None:
+        """Compares the events and the calls after a draw of a receipt that a client got."""
+        events = [(event["contract"], event["name"]) for event in actual["events"]]
+        expected_events = [(event.contract, event.name) for event in receipt.events]
+        self.report.require_equal(
+            Promise.SINGLE_CHARGE, events, expected_events, "{}: events", subject
+        )
+        calls = [(call["id"], call["outcome"]) for call in actual.get("calls", [])]
+        failures = {call["index"]: call["error_code"] for call in actual.get("failed_calls", [])}
+        expected_calls, expected_failures = [], dict(receipt.failed_calls)
+        for index, call in enumerate(receipt.calls):
+            call_id = format_call_id(transaction.id, index)
+            expected_calls.append((call_id, get_outcome(call.error_code)))
+            if call.error_code:
+                expected_failures[index] = call.error_code
+        if calls or failures or expected_calls or expected_failures:
+            expected = (expected_calls, expected_failures)
+            self.report.require_equal(
+                Promise.OWED_CALLS, (calls, failures), expected, "{}: calls", subject
+            )
 
     def check_statuses(self) -> None:
         """Checks every status, once the model has the whole chain."""
@@ -107,20 +137,36 @@ class TransactionChecker:
             report.require(Promise.FRESHNESS, height > minimum, template, subject, height, minimum)
         if error_code == "invalid_signature":
             self.check_key_refusal(exchange, subject)
+        elif error_code in ("account_banned", "contract_paused", "not_sponsored"):
+            self.check_restriction_refusal(exchange, error_code, subject)
         if status == "pending":
             self.check_acceptance(transaction_id, exchange, subject)
 
+    def select_heights(self, exchange: Exchange) -> slice:
+        """Returns the heights from which the node can have answered."""
+        first_height = self.bounds.get_minimum_height(exchange.node, exchange.sent_at)
+        return slice(first_height, None if exchange.height is None else exchange.height + 1)
+
+    def check_restriction_refusal(self, exchange: Exchange, error_code: str, subject: str) -> None:
+        transaction, heights = decode_submission(exchange), self.select_heights(exchange)
+        is_justified = any(
+            error_code in list_refusal_codes(restrictions, transaction)
+            for restrictions in self.model.restrictions[heights]
+        )
+        promise = Promise.SPONSORS if error_code == "not_sponsored" else Promise.ROLES
+        template = "{}, but nothing justifies {} from height {} to {}"
+        values = (subject, error_code, heights.start, exchange.height)
+        self.report.require(promise, is_justified, template, *values)
+
     def check_key_refusal(self, exchange: Exchange, subject: str) -> None:
         """The recorder's signatures all verify, so only the sender's keys justify the refusal."""
-        transaction = decode_submission(exchange)
-        first_height = self.bounds.get_minimum_height(exchange.node, exchange.sent_at)
-        stop_height = None if exchange.height is None else exchange.height + 1
-        headers = self.model.headers[first_height:stop_height]
+        transaction, heights = decode_submission(exchange), self.select_heights(exchange)
+        headers = self.model.headers[heights]
         is_justified = not all(
             self.model.keys.is_authorized_after(header, transaction) for header in headers
         )
         template = "{}, but its key is valid from height {} to {}"
-        values = (subject, first_height, exchange.height)
+        values = (subject, heights.start, exchange.height)
         self.report.require(Promise.RECONFIGURATION, is_justified, template, *values)
 
     def check_acceptance(self, transaction_id: str, acceptance: Exchange, subject: str) -> None:
@@ -147,6 +193,16 @@ class TransactionChecker:
         )
         template = "{} and kept running, but it is not in the chain"
         self.report.require(Promise.PENDING_BILLS, has_expired_early, template, subject)
+
+
+def list_refusal_codes(restrictions: Restrictions, transaction: Transaction) -> list[str]:
+    sponsor, contract = transaction.sponsor, transaction.contract
+    conditions = {
+        "account_banned": transaction.sender in restrictions.banned,
+        "contract_paused": contract in restrictions.paused,
+        "not_sponsored": sponsor is not None and restrictions.contracts.get(sponsor) != contract,
+    }
+    return [code for code, applies in conditions.items() if applies]
 
 
 def has_admitted_nothing(submission: Exchange) -> bool:

@@ -92,6 +92,11 @@ class Devnet:
         self.log_fault(" ".join(map(str, arguments)), [])
         run_meterchain(*arguments, "--devnet", self.directory)
 
+    def run_offline_command(self, node: str, *arguments: object) -> None:
+        """Runs a command on the data directory of a stopped node."""
+        self.log_fault(" ".join(map(str, arguments)), [node])
+        run_meterchain(*arguments, "--config", self.get_node_file(node, "config.toml"))
+
     def set_producers(self, producers: list[str]) -> None:
         """Adds and then removes producers, with one epoch for each."""
         changes = [("--remove-producer", name) for name in self.producers if name not in producers]

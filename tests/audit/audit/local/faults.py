@@ -8,7 +8,7 @@ from collections.abc import Callable
 from random import Random
 
 from audit.local.devnet import Devnet
-from audit.recorder.binary import AuditError, run_meterchain
+from audit.recorder.binary import AuditError
 from audit.recorder.collection import wait_until
 from audit.recorder.mutable_accounts import encode_custom_section
 
@@ -263,9 +263,7 @@ def wipe_all_producers(devnet: Devnet, random: Random) -> None:
         raise AuditError(f"expected a halt at height {height}, but the nodes are at {heights}")
     devnet.run_verb("kill", producers)
     for node in producers:
-        devnet.log_fault("chain resume", [node])
-        config_path = devnet.get_node_file(node, "config.toml")
-        run_meterchain("chain", "resume", "--config", config_path, "--height", height)
+        devnet.run_offline_command(node, "chain", "resume", "--height", height)
     devnet.run_verb("start", producers)
 
 

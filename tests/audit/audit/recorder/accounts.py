@@ -29,8 +29,16 @@ class ProbeAccounts:
     small: list[str]
 
 
+def import_accounts(
+    devnet_directory: Path, csv_path: Path, rows: list[tuple[str, int, int]]
+) -> None:
+    lines = (",".join(map(str, row)) + "\n" for row in rows)
+    csv_path.write_text("name,allowance_us,used_us\n" + "".join(lines))
+    run_meterchain("account", "import", csv_path, "--devnet", devnet_directory)
+
+
 def create_probe_accounts(devnet_directory: Path, csv_path: Path, prefix: str) -> ProbeAccounts:
-    rows = ["name,allowance_us,used_us"]
+    rows = []
     accounts = ProbeAccounts([], [], [])
     for index, value_us in enumerate(BOUNDARY_VALUES_US):
         for names, group, allowance_us, used_us in (
@@ -39,7 +47,6 @@ def create_probe_accounts(devnet_directory: Path, csv_path: Path, prefix: str) -
             (accounts.small, "small", MAX_CPU_US + 20 * index, 0),
         ):
             names.append(f"{prefix}.{group}{index}")
-            rows.append(f"{names[-1]},{allowance_us},{used_us}")
-    csv_path.write_text("\n".join(rows) + "\n")
-    run_meterchain("account", "import", csv_path, "--devnet", devnet_directory)
+            rows.append((names[-1], allowance_us, used_us))
+    import_accounts(devnet_directory, csv_path, rows)
     return accounts

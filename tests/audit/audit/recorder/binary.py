@@ -17,11 +17,13 @@ def build_command(*arguments: object) -> list[str]:
     return [os.environ.get("METERCHAIN", "meterchain"), *map(str, arguments)]
 
 
-def run_meterchain(*arguments: object) -> str:
+def run_meterchain(*arguments: object, stdin_text: str | None = None) -> str:
     """Returns the command's stdout."""
     command = build_command(*arguments)
     # Nodes inherit Python's ignored SIGXFSZ, so a file size limit fails their writes.
-    result = subprocess.run(command, capture_output=True, text=True, restore_signals=False)
+    result = subprocess.run(
+        command, input=stdin_text, capture_output=True, text=True, restore_signals=False
+    )
     if result.returncode != 0:
         output = (result.stdout + result.stderr)[-4000:]
         raise AuditError(f"{' '.join(command)} exited with code {result.returncode}: {output}")

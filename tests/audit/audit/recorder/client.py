@@ -3,6 +3,7 @@
 import json
 import threading
 import time
+from collections.abc import Callable
 from contextlib import closing
 from dataclasses import asdict
 from http.client import HTTPConnection, HTTPException
@@ -24,6 +25,10 @@ PATH_TEMPLATES = {
     Kind.CONTRACT: "/v1/contracts/{0}",
     Kind.HISTORY: "/v1/accounts/{0}/history?limit=3",
     Kind.STREAM: "/v1/stream?from_height={0[0]}&to_height={0[1]}&receipts=none",
+    Kind.SPONSORED_ACCOUNT: "/v1/accounts/{0[0]}?sponsor={0[1]}",
+    Kind.TOPIC_HISTORY: "/v1/history?topic={0}&limit=3",
+    Kind.CALL: "/v1/calls/{0}",
+    Kind.OWED_CALLS: "/v1/owed-calls?sender={0}&limit=20",
 }
 
 
@@ -106,24 +111,31 @@ class RecordingClient:
             is_stream = kind == Kind.STREAM and response.status == 200
             exchange.response = parse_events(body) if is_stream else json.loads(body)
             exchange.http_status = response.status
-            exchange.height, exchange.age_ms, exchange.is_stale = (
-                json.loads(response.getheader(f"Meterchain-{name}", "null"))
-                for name in ("Height", "Age-Ms", "Stale")
-            )
+            store_response_headers(exchange, response.getheader)
         except (OSError, HTTPException) as error:
             connection.close()
             exchange.transport_error = classify_error(error)
+        self.append_exchange(exchange)
+        return exchange
+
+    def append_exchange(self, exchange: Exchange) -> None:
         exchange.received_at = time.monotonic()
         line = json.dumps(asdict(exchange), separators=(",", ":"))
         with self.lock:
             print(line, file=self.output)
-        return exchange
+
+
+def store_response_headers(exchange: Exchange, get_header: Callable[[str], str | None]) -> None:
+    exchange.height, exchange.age_ms, exchange.is_stale = (
+        json.loads(get_header(f"Meterchain-{name}") or "null")
+        for name in ("Height", "Age-Ms", "Stale")
+    )
 
 
 def parse_events(body: bytes) -> list[Json]:
-    """Returns the data of all events but `status`."""
+    """Returns the data of the `block` events."""
     events = [event.splitlines() for event in body.split(b"\n\n")]
-    lines = [line for event in events if b"event: status" not in event for line in event]
+    lines = [line for event in events if b"event: block" in event for line in event]
     return [json.loads(line.removeprefix(b"data:")) for line in lines if line.startswith(b"data:")]
 
 

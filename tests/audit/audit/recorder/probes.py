@@ -2,8 +2,10 @@
 
 import threading
 import time
+from collections.abc import Callable
 from contextlib import closing
 from random import Random
+from typing import TypeAlias
 
 from audit.record import PROBE_ACTION, Exchange, Json, Kind
 from audit.recorder.accounts import MAX_CPU_US, ProbeAccounts
@@ -18,6 +20,9 @@ SHORT_LIFETIME_SLOTS = 20
 WAIT_QUERY = "?wait=final&timeout_ms=3000"
 SENDER_COUNT = 50
 OVERFLOW_ARGS = {"to": "overflow.sink", "amount": 1}
+
+# Each scenario with its relative frequency.
+Scenarios: TypeAlias = dict[Callable[[Random], None], float]
 
 
 def get_status(exchange: Exchange) -> str | None:
@@ -42,6 +47,8 @@ class Probes:
         self.stop_event = threading.Event()
         self.latest_height = 0
         self.final_transactions: list[Json] = []
+        self.signed_ids: list[str] = []
+        self.upgraded_nodes: list[str] = []
 
     def poll_status(self, node: str, stop_event: threading.Event) -> None:
         with closing(self.client.nodes.create_connection(node)) as connection:
@@ -49,10 +56,13 @@ class Probes:
                 exchange = self.client.send_on_connection(connection, node, Kind.STATUS)
                 if exchange.http_status == 200:
                     self.latest_height = max(self.latest_height, exchange.response["final_height"])
+                    is_upgraded = exchange.response["max_protocol_version"] >= 3
+                    if is_upgraded and node not in self.upgraded_nodes:
+                        self.upgraded_nodes.append(node)
                 stop_event.wait(STATUS_INTERVAL_SECONDS)
 
-    def run_scenarios(self, random: Random) -> None:
-        weights = {
+    def list_scenarios(self) -> Scenarios:
+        return {
             self.play_until_final: 6,
             self.resubmit_old_transaction: 3,
             self.submit_once: 4,
@@ -68,8 +78,10 @@ class Probes:
             self.deploy_probe_contract: 0.15,
             self.call_probe_contract: 2,
         }
+
+    def run_scenarios(self, scenarios: Scenarios, random: Random) -> None:
         while not self.stop_event.wait(SCENARIO_INTERVAL_SECONDS):
-            random.choices(list(weights), list(weights.values()))[0](random)
+            random.choices(list(scenarios), list(scenarios.values()))[0](random)
 
     def sign_action(
         self,
@@ -81,9 +93,10 @@ class Probes:
         max_cpu_us: int = MAX_CPU_US,
         lifetime_slots: int = LONG_LIFETIME_SLOTS,
         signer: Signer | None = None,
+        sponsor: str | None = None,
     ) -> Json:
         """`args` is JSON, or the encoded bytes."""
-        return (signer or self.signer).sign_transaction(
+        signed = (signer or self.signer).sign_transaction(
             {
                 "sender": sender,
                 "contract": contract,
@@ -91,8 +104,11 @@ class Probes:
                 **({"args_hex": args.hex()} if isinstance(args, bytes) else {"args": args}),
                 "max_cpu_us": max_cpu_us,
                 "expiry_slot": int(time.time() * 2) + lifetime_slots,
+                **({"sponsor": sponsor} if sponsor else {}),
             }
         )
+        self.signed_ids.append(signed["id"])
+        return signed
 
     def sign_random_play(self, random: Random) -> Json:
         sender = random.choice([choose_player(random), random.choice(self.accounts.exhausted)])
@@ -109,6 +125,19 @@ class Probes:
             case _:
                 transfer = {"to": choose_player(random), "amount": random.randint(1, 1000)}
                 return self.sign_action(sender, "transfer", transfer)
+
+    def sign_near_expiry(self, random: Random) -> Json:
+        return self.sign_action(
+            choose_player(random), "roll", {}, lifetime_slots=random.randint(-1, 2)
+        )
+
+    def sign_over_allowance(self, random: Random) -> Json:
+        sender = random.choice(self.accounts.overdrawn + self.accounts.small)
+        return self.sign_action(sender, "roll", {}, lifetime_slots=SHORT_LIFETIME_SLOTS)
+
+    def choose_upgraded_node(self, random: Random) -> str | None:
+        """Release 0.2.0, from which a recorded network may upgrade, lacks the newer routes."""
+        return random.choice(self.upgraded_nodes) if self.upgraded_nodes else None
 
     def choose_nodes(self, random: Random, count: int) -> list[str]:
         return random.sample(self.node_names, min(count, len(self.node_names)))
@@ -156,15 +185,12 @@ class Probes:
             self.submit_transaction(node, signed)
 
     def submit_near_expiry(self, random: Random) -> None:
-        signed = self.sign_action(
-            choose_player(random), "roll", {}, lifetime_slots=random.randint(-1, 2)
-        )
+        signed = self.sign_near_expiry(random)
         for node in self.choose_nodes(random, 2):
             self.submit_transaction(node, signed, WAIT_QUERY)
 
     def submit_over_allowance(self, random: Random) -> None:
-        sender = random.choice(self.accounts.overdrawn + self.accounts.small)
-        signed = self.sign_action(sender, "roll", {}, lifetime_slots=SHORT_LIFETIME_SLOTS)
+        signed = self.sign_over_allowance(random)
         for node in self.choose_nodes(random, 7):
             self.submit_transaction(node, signed)
 

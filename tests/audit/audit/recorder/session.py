@@ -9,7 +9,7 @@ import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
 
@@ -18,10 +18,14 @@ from audit.recorder.accounts import create_probe_accounts
 from audit.recorder.binary import AuditError, Signer, build_command
 from audit.recorder.client import Nodes, RecordingClient
 from audit.recorder.collection import are_all_idle, collect_end_state, have_all_reached, wait_until
+from audit.recorder.game_probes import GameProbes
+from audit.recorder.history_probes import HistoryProbes
 from audit.recorder.mutable_accounts import MutableAccounts
+from audit.recorder.prize_game import PrizeGame
 from audit.recorder.probes import LONG_LIFETIME_SLOTS, Probes
+from audit.recorder.sockets import SocketProbes, Subscriber, list_feed_filters
 
-CLIENT_COUNT = 16
+MAX_THREAD_COUNT = 4096
 MAX_LOAD_SECONDS = 7200
 
 logger = logging.getLogger(__name__)
@@ -33,6 +37,7 @@ class RecordingOptions:
     output_directory: Path
     rate: int
     seed: int
+    earlier_ids: list[str] = field(default_factory=list)
 
 
 class BackgroundLoad:
@@ -70,7 +75,8 @@ def record_session(options: RecordingOptions, inject_faults: Callable[[], object
     shutil.copy(devnet_directory / GENESIS_FILE, output_directory)
     nodes = Nodes(devnet_directory)
     require_progress(nodes)
-    prefix = f"audit{nodes.fetch_highest_height()}"
+    first_height = nodes.fetch_highest_height()
+    prefix = f"audit{first_height}"
     accounts = create_probe_accounts(
         devnet_directory, output_directory / "probe-accounts.csv", prefix
     )
@@ -79,19 +85,35 @@ def record_session(options: RecordingOptions, inject_faults: Callable[[], object
     with ExitStack() as stack:
         mutable_accounts = MutableAccounts(devnet_directory, output_directory, prefix)
         stack.callback(mutable_accounts.close)
+        game = PrizeGame(devnet_directory, output_directory, prefix)
         require_progress(nodes)
         output = stack.enter_context((output_directory / EXCHANGES_FILE).open("w"))
         signer = stack.enter_context(closing(Signer(devnet_directory)))
         load = stack.enter_context(closing(BackgroundLoad(options))) if options.rate else None
-        executor = stack.enter_context(ThreadPoolExecutor(len(nodes.names) + CLIENT_COUNT))
+        executor = stack.enter_context(ThreadPoolExecutor(MAX_THREAD_COUNT))
         probes = Probes(RecordingClient(nodes, output), signer, accounts, mutable_accounts)
         stop_polling = threading.Event()
         stack.callback(stop_polling.set)
         stack.callback(probes.stop_event.set)
         pollers = [executor.submit(probes.poll_status, node, stop_polling) for node in nodes.names]
+        scenarios_by_client = (
+            16 * [probes.list_scenarios()]
+            + 6 * [GameProbes(probes, game).list_scenarios()]
+            + 3 * [SocketProbes(probes).list_scenarios()]
+            + 2 * [HistoryProbes(probes, options.earlier_ids).list_scenarios()]
+        )
         clients = [
-            executor.submit(probes.run_scenarios, Random(f"{options.seed}/{index}"))
-            for index in range(CLIENT_COUNT)
+            executor.submit(probes.run_scenarios, scenarios, Random(f"{options.seed}/{index}"))
+            for index, scenarios in enumerate(scenarios_by_client)
+        ]
+        subscribers = [
+            Subscriber(probes, feed_filter, first_height) for feed_filter in list_feed_filters(game)
+        ]
+        pollers += [
+            executor.submit(
+                subscriber.follow_feed, Random(f"{options.seed}/f{index}"), stop_polling
+            )
+            for index, subscriber in enumerate(subscribers)
         ]
         require_progress(nodes)
         logger.info("recording")
@@ -111,6 +133,8 @@ def record_session(options: RecordingOptions, inject_faults: Callable[[], object
             # On the idle chain, this gives a block that holds only a rejection.
             probes.submit_overflow(Random(options.seed))
             wait_until(lambda: are_all_idle(nodes))
+        last_height = nodes.fetch_highest_height()
+        wait_until(lambda: all(subscriber.next_height > last_height for subscriber in subscribers))
         stop_polling.set()
         for poller in pollers:
             poller.result()

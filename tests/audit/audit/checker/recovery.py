@@ -1,0 +1,33 @@
+"""Checks that nothing of a branch that `chain resume` abandoned comes back."""
+
+from collections.abc import Iterable
+
+from audit.checker.chain import ChainModel
+from audit.checker.formats import Block
+from audit.checker.report import Promise
+from audit.checker.responses import get_transaction_result
+from audit.record import Exchange
+
+
+def check_abandoned_branch(
+    model: ChainModel, blocks: Iterable[Block], exchanges: list[Exchange]
+) -> None:
+    """`blocks` were final before the recovery. Those that the final chain kept are ignored."""
+    report, final_ids = model.report, {header.id for header in model.headers}
+    abandoned_ids: set[str] = set()
+    for block in blocks:
+        header = block.header
+        if header.id in final_ids:
+            continue
+        report.coverage["abandoned blocks"] += 1
+        abandoned_ids.update(transaction.id for transaction, _ in block.entries)
+        height = model.heights_by_seed.get(header.seed)
+        template = "block {} repeats the seed of the abandoned block {}"
+        report.require(Promise.DRAWS, height is None, template, height, header.height)
+    abandoned_ids -= model.heights_by_id.keys()
+    for exchange in exchanges:
+        if (result := get_transaction_result(exchange)) and result["id"] in abandoned_ids:
+            report.coverage["statuses of abandoned transactions"] += 1
+            template = "{} answered final for the abandoned transaction {}"
+            is_final = result["status"] == "final"
+            report.require(Promise.HISTORY, not is_final, template, exchange.node, result["id"])

@@ -1,0 +1,33 @@
+"""Follows the sponsors' offers, and each player's window with each sponsor."""
+
+from collections import defaultdict
+
+from audit.checker.formats import Reader, Sponsorship, Transaction, read_sponsorship
+from audit.checker.window import Window
+
+
+class SponsorModel:
+    """`windows` is by sponsor and player. Like the state, it does not hold their allowances."""
+
+    def __init__(self) -> None:
+        self.offers: dict[str, Sponsorship] = {}
+        self.windows: defaultdict[tuple[str, str], Window] = defaultdict(lambda: Window(0, 0, 0))
+
+    def set_sponsorship(self, sponsor: str, reader: Reader) -> None:
+        if offer := read_sponsorship(reader):
+            self.offers[sponsor] = offer
+        else:
+            self.offers.pop(sponsor, None)
+
+    def list_sponsored_contracts(self, banned: set[str]) -> dict[str, str]:
+        return {name: offer.contract for name, offer in self.offers.items() if name not in banned}
+
+    def get_player_window(self, sponsor: str, player: str) -> Window:
+        """Returns a copy, whose allowance is 0 without an offer."""
+        stored = self.windows.get((sponsor, player), Window(0, 0, 0))
+        allowance_us = self.offers[sponsor].player_allowance_us if sponsor in self.offers else 0
+        return Window(allowance_us, stored.scaled_usage, stored.last_charged_slot)
+
+    def is_sponsored(self, transaction: Transaction, banned: set[str]) -> bool:
+        contracts = self.list_sponsored_contracts(banned)
+        return contracts.get(transaction.payer) == transaction.contract

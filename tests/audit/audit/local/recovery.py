@@ -1,0 +1,89 @@
+"""Recovers a devnet from a backup that is older than its archive, as docs/backup.md describes."""
+
+import json
+import time
+from pathlib import Path
+from random import Random
+
+from audit.checker.formats import read_block_file
+from audit.local.devnet import Devnet
+from audit.local.faults import kill_all
+from audit.recorder.binary import AuditError, run_meterchain
+from audit.recorder.collection import download_blocks, wait_until
+from audit.recorder.probes import SHORT_LIFETIME_SLOTS
+
+# The archive gets three packs of 128 blocks, and the backup ends in the second.
+ARCHIVED_PACK_COUNT = 3
+BACKFILLED_BLOCK_COUNT = 400
+BACKUP_HEIGHT = 180
+WRITERS = ("p0", "p1")
+
+
+def start_archived_devnet(directory: Path, account_count: int) -> None:
+    """Starts four producers and two followers, and waits until the archive has their history."""
+    run_meterchain(
+        "devnet",
+        "backfill",
+        f"--dir={directory}",
+        "--producers=4",
+        "--followers=2",
+        f"--accounts={account_count}",
+        f"--blocks={BACKFILLED_BLOCK_COUNT}",
+    )
+    archive_directory = directory.with_name("archive")
+    archive_directory.mkdir()
+    for config_path in directory.glob("nodes/*/config.toml"):
+        settings = {
+            "directory": str(archive_directory.resolve()),
+            "read_only": config_path.parent.name not in WRITERS,
+            "snapshot_interval_blocks": 100,
+        }
+        lines = "".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items())
+        config_path.write_text(f"{config_path.read_text()}\n[archive]\n{lines}")
+    run_meterchain("devnet", "up", f"--dir={directory}", "--detach")
+    if not wait_until(
+        lambda: len(list(archive_directory.glob("*/blocks/*.pack"))) >= ARCHIVED_PACK_COUNT
+    ):
+        raise AuditError(f"{archive_directory} did not get {ARCHIVED_PACK_COUNT} packs")
+
+
+def resume_below_archive(devnet: Devnet, abandoned_path: Path) -> list[str]:
+    """Saves the chain in `abandoned_path`, loses its end, and returns the ids that it had."""
+    backup_path = devnet.directory.with_name("backup.blocks")
+    devnet.run_command("blocks", "export", "--output", backup_path, "--to-height", BACKUP_HEIGHT)
+    height = max(block.header.height for block in read_block_file(backup_path))
+    download_blocks(devnet.nodes, WRITERS[0], abandoned_path)
+    devnet.run_verb("kill", devnet.nodes.names)
+    for node in devnet.nodes.names:
+        devnet.wipe_disk(node)
+    for node in sorted(devnet.producers, key=lambda node: node not in WRITERS):
+        devnet.run_offline_command(node, "blocks", "import", backup_path)
+        devnet.run_offline_command(node, "chain", "resume", "--height", height)
+    devnet.run_verb("start", devnet.nodes.names)
+    blocks = read_block_file(abandoned_path)
+    return [transaction.id for block in blocks for transaction, _ in block.entries]
+
+
+def has_whole_history(devnet: Devnet, node: str) -> bool:
+    try:
+        devnet.nodes.fetch_bytes(node, "/v1/blocks/0/raw")
+    except AuditError:
+        return False
+    return True
+
+
+def inject_archive_faults(devnet: Devnet, seed: int) -> None:
+    """Makes a follower depend on the archive for heights at which that has abandoned blocks."""
+    follower, snapshot_path = devnet.followers[0], devnet.directory.with_name("backup.snapshot")
+    time.sleep(SHORT_LIFETIME_SLOTS / 2)  # The first recorded transactions pass their expiry.
+    devnet.run_command("snapshot", "export", "--output", snapshot_path)
+    devnet.run_verb("kill", [follower])
+    devnet.wipe_disk(follower)
+    devnet.run_offline_command(follower, "snapshot", "import", snapshot_path)
+    devnet.run_verb("start", [follower])
+    devnet.wait_for_recovery()
+    if not wait_until(lambda: has_whole_history(devnet, follower)):
+        raise AuditError(f"{follower} does not serve the archive's blocks")
+    kill_all(devnet, Random(seed))
+    devnet.wait_for_recovery()
+    devnet.check_logs()
