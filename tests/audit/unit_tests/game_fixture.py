@@ -200,5 +200,5 @@ class GameFixture(Fixture):
 
     def add_refusal_code(self, submission: Submission, code: str) -> None:
         """Adds a refusal by a node that is known to be at the latest block."""
-        self.add_read(Kind.OWED_CALLS, "operator", {"calls": [], "next_cursor": None})
+        self.add_read(Kind.CONTRACT, "absent", {"code_hash": None, "versions": []})
         self.add_submission("p0", submission, "refused", error={"code": code}).height = self.height

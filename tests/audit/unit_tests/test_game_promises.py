@@ -359,6 +359,16 @@ class FeedsTest(GameTest):
         self.fixture.record.exchanges[-1].min_height = 4
         self.assert_violation("below min_height")
 
+    def test_lookup_takes_back_the_result_of_a_socket(self) -> None:
+        self.promise = Promise.FRESHNESS
+        submission = self.fixture.create_submission("alice", "game", "play", b"")
+        self.fixture.add_receipt(submission)
+        self.fixture.add_submission("f0", submission, "final").is_socket = True
+        self.fixture.add_lookup("p0", submission, "unknown")
+        self.assert_passes()
+        self.fixture.add_lookup("f0", submission, "unknown")
+        self.assert_violation("and later undecided")
+
     def test_socket_reports_a_final_transaction_as_expired(self) -> None:
         self.promise = Promise.TRANSACTION_STATUS
         submission = self.fixture.create_submission("alice", "game", "play", b"")

@@ -135,6 +135,8 @@ class TransactionChecker:
             minimum = self.bounds.get_minimum_height(exchange.node, exchange.sent_at)
             template = "{}, but it is in block {} and the node must have had block {}"
             report.require(Promise.FRESHNESS, height > minimum, template, subject, height, minimum)
+        if status == "final":
+            self.check_finality(transaction_id, exchange, subject)
         if error_code == "invalid_signature":
             self.check_key_refusal(exchange, subject)
         elif error_code in ("account_banned", "contract_paused", "not_sponsored"):
@@ -168,6 +170,18 @@ class TransactionChecker:
         template = "{}, but its key is valid from height {} to {}"
         values = (subject, heights.start, exchange.height)
         self.report.require(Promise.RECONFIGURATION, is_justified, template, *values)
+
+    def check_finality(self, transaction_id: str, decision: Exchange, subject: str) -> None:
+        """Requires that a lookup never takes back what the same process reported as final."""
+        timeline = self.bounds.timelines[decision.node]
+        is_revoked = any(
+            (later.node, later.kind) == (decision.node, Kind.LOOKUP)
+            and later.sent_at > decision.received_at
+            and (has_status(later, "pending") or has_status(later, "unknown"))
+            and not timeline.may_have_exited(decision.sent_at, later.received_at)
+            for later in self.exchanges_by_id[transaction_id]
+        )
+        self.report.require(Promise.FRESHNESS, not is_revoked, "{}, and later undecided", subject)
 
     def check_acceptance(self, transaction_id: str, acceptance: Exchange, subject: str) -> None:
         """Requires that a node keeps what it accepted for as long as its process runs."""

@@ -36,7 +36,7 @@ def open_socket(client: RecordingClient, exchange: Exchange, allow_stale: bool) 
         f"{url}/v1/socket?{urlencode(query)}",
         proxy=None,
         open_timeout=REQUEST_TIMEOUT_SECONDS,
-        close_timeout=0,
+        close_timeout=SILENCE_TIMEOUT_SECONDS,
         max_size=None,
     )
 
@@ -84,8 +84,11 @@ class SocketProbes:
                 pass
             exchange.http_status = 200
             exchange.response = {"results": [result]} if is_submission else result
-            return str(result["status"])
-        return None
+        if exchange.http_status != 200:
+            return None
+        # The node may have sent a receipt before it applied the block.
+        client.send_request(node, Kind.LOOKUP, signed["id"])
+        return str(result["status"])
 
     def play_until_final(self, random: Random) -> None:
         """Resends the same bytes until they are decided, and then asks again in both ways."""
