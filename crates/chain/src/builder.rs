@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use meterchain_crypto::ProducerKeys;
 use meterchain_metering::{
-    AbandonReason, Recorder, RecorderConfig, RunCost, RunKind, TrialLimit, Watchdog,
+    AbandonReason, Recorder, RecorderConfig, RunCost, RunKind, SharedDrawPrefix, TrialLimit,
+    Watchdog,
 };
 use meterchain_platform::{Clocks, DiskPolicy};
 use meterchain_types::{
@@ -23,6 +24,8 @@ use crate::{BlockError, Chain, ChainState, InvalidBlock};
 
 /// A run that only starts disk reads takes at most this long.
 const MAX_DRY_RUN_US: u64 = 8_000;
+/// The extra time of a run that repeats one that has drawn, so that noise does not abandon it.
+const REPETITION_MARGIN_US: u64 = 8_000;
 /// The time to hash and to store an ordinary write.
 const ORDINARY_WRITE_NS: u64 = 4_000;
 
@@ -40,6 +43,7 @@ fn estimate_fuel(heavy_actions: &HeavyActions, transaction: &SignedTransaction) 
 #[derive(Clone)]
 struct RecordedBatch {
     transactions: Arc<[SignedTransaction]>,
+    draw_prefixes: Arc<[SharedDrawPrefix]>,
     config: RecorderConfig,
     trial: TrialLimit,
     heavy_actions: HeavyActions,
@@ -55,7 +59,7 @@ impl Batch for RecordedBatch {
             ..self.clone()
         };
         match kind {
-            RunKind::First => {}
+            RunKind::First | RunKind::Speculative => {}
             RunKind::Repeated => batch.trial.may_wait_for_disk = true,
             RunKind::Dry => {
                 batch.config = self.config.without_seed();
@@ -99,16 +103,17 @@ impl Batch for RecordedBatch {
                 refusal: refusal.into(),
             }
         })?;
-        let source = Recorder::new(&self.config, transaction.id(), transaction.max_cpu_us);
+        let mut source = Recorder::new(&self.config, transaction.id(), transaction.max_cpu_us);
+        let mut trial = self.trial;
+        if self.kind != RunKind::Dry && source.share_prefix(&self.draw_prefixes[index]) {
+            for limit_us in [&mut trial.elapsed_us, &mut trial.draw_elapsed_us] {
+                *limit_us = limit_us.saturating_add(REPETITION_MARGIN_US);
+            }
+        }
         let mut watchdog = Watchdog::new(is_cancelled);
         watchdog.set_kind(self.kind);
         let (rules, parameters) = (environment.rules, &environment.epoch.parameters);
-        watchdog.start_timer(
-            &*self.config.get_clocks().cpu,
-            rules,
-            parameters,
-            self.trial,
-        );
+        watchdog.start_timer(&*self.config.get_clocks().cpu, rules, parameters, trial);
         let source = watchdog.supervise_source(source);
         let result = run_transaction(environment, state, transaction, sender, source);
         Attempt::from_result(result, &watchdog, |error| match error {})
@@ -284,6 +289,7 @@ impl BlockBuilder {
         let mut remaining: &[_] = &[];
         let batch = RecordedBatch {
             transactions: transactions.into(),
+            draw_prefixes: transactions.iter().map(|_| Default::default()).collect(),
             config: self.recorder_config.clone(),
             trial,
             heavy_actions: self.heavy_actions.clone(),

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU32, AtomicUsize};
 use ahash::RandomState;
 use crossbeam_utils::CachePadded;
 use indexmap::IndexMap;
-use meterchain_metering::AbandonReason;
+use meterchain_metering::{AbandonReason, RunKind};
 use parking_lot::Mutex;
 
 use crate::batch::{Attempt, Batch};
@@ -257,7 +257,10 @@ impl<B: Batch> Speculation<B> {
         let mean_fuel = total_fuel.checked_div(batch.len().try_into().ok()?)?;
         let useful_worker_count = usize::try_from(mean_fuel / FUEL_PER_WORKER).ok()?;
         (total_fuel >= MIN_PARALLEL_FUEL).then(|| Self {
-            schedule: Arc::new(Schedule::new(block.clone(), batch.clone())),
+            schedule: Arc::new(Schedule::new(
+                block.clone(),
+                batch.with_kind(RunKind::Speculative),
+            )),
             max_worker_count: useful_worker_count.clamp(1, max_worker_count),
             conflict_budget: MAX_EXCESS_CONFLICTS,
         })

@@ -13,6 +13,7 @@
 )]
 
 mod band;
+mod draw_prefix;
 mod random;
 mod recorder;
 mod replayer;
@@ -21,6 +22,7 @@ mod watchdog;
 pub mod window;
 
 pub use band::FuelBand;
+pub use draw_prefix::SharedDrawPrefix;
 pub use random::{compute_resume_gap, compute_seed_input, derive_draw, find_wrong_draw};
 pub use recorder::{Recorder, RecorderConfig, compute_max_run_us};
 pub use replayer::{InvalidReceipt, Replayer};

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use meterchain_platform::Clocks;
 use meterchain_types::{Hash, Input, Parameters, SLOT_DURATION_US, TransactionId};
 
+use crate::draw_prefix::{DrawPrefix, SharedDrawPrefix};
 use crate::{
     Checkpoint, CheckpointKind, InputSource, MeterValue, TimeRange, TimeStop, derive_draw,
 };
@@ -81,6 +82,10 @@ pub struct Recorder<'a> {
     previous_sample_ns: Option<u64>,
     /// The CPU time at the first unprotected checkpoint after a draw.
     unprotected_draw_start_us: Option<u64>,
+    checkpoint_count: u32,
+    shared_prefix: Option<&'a SharedDrawPrefix>,
+    /// That of an earlier run, until this one draws or reads another kind of input.
+    earlier_prefix: Option<DrawPrefix>,
 }
 
 impl<'a> Recorder<'a> {
@@ -96,7 +101,25 @@ impl<'a> Recorder<'a> {
             measured_ns: 0,
             previous_sample_ns: None,
             unprotected_draw_start_us: None,
+            checkpoint_count: 0,
+            shared_prefix: None,
+            earlier_prefix: None,
         }
+    }
+
+    /// Repeats the clock values of an earlier run in `prefix`, and stores this run's there at its
+    /// first draw. Returns whether there was an earlier run.
+    pub fn share_prefix(&mut self, prefix: &'a SharedDrawPrefix) -> bool {
+        (self.shared_prefix, self.earlier_prefix) = (Some(prefix), prefix.get_prefix());
+        self.earlier_prefix.is_some()
+    }
+
+    /// Returns what `select` takes from the earlier run's next input.
+    fn repeat_input(&mut self, select: fn(&Input) -> Option<u64>) -> Option<u64> {
+        let inputs = &self.earlier_prefix.as_ref()?.inputs;
+        let value = inputs.get(self.inputs.len()).and_then(select);
+        self.earlier_prefix.take_if(|_| value.is_none());
+        value
     }
 
     /// Judges by CPU time, so that a producer that is paused or preempted fails nobody.
@@ -149,11 +172,28 @@ impl InputSource for Recorder<'_> {
         if is_running && (can_exceed || can_time_out || kind != CheckpointKind::Interval) {
             self.sample_cpu_clock();
         }
-        let meter_us = self.measured_ns.div_ceil(1_000).clamp(floor_us, ceiling_us);
+        self.checkpoint_count = checkpoint.index.saturating_add(1);
+        let mut measured_us = self.measured_ns.div_ceil(1_000);
+        if kind == CheckpointKind::Reading
+            && let Some(reading_us) = self.repeat_input(|input| match input {
+                Input::Cpu(reading_us) => Some(*reading_us),
+                _ => None,
+            })
+        {
+            // No later reading, and no bill, may be lower.
+            self.measured_ns = self.measured_ns.max(reading_us.saturating_mul(1_000));
+            measured_us = reading_us;
+        }
+        let has_passed_before = (self.earlier_prefix.as_ref())
+            .is_some_and(|prefix| checkpoint.index < prefix.checkpoint_count);
+        if has_passed_before {
+            measured_us = measured_us.min(self.max_cpu_us);
+        }
+        let meter_us = measured_us.clamp(floor_us, ceiling_us);
         if meter_us > self.max_cpu_us || (can_exceed && fuel > self.config.fuel_limit) {
             return Ok(MeterValue::Exceeded);
         }
-        if can_time_out && self.is_too_slow(checkpoint) {
+        if can_time_out && !has_passed_before && self.is_too_slow(checkpoint) {
             return Ok(MeterValue::TimeExceeded);
         }
         if kind == CheckpointKind::Reading {
@@ -163,7 +203,11 @@ impl InputSource for Recorder<'_> {
     }
 
     fn read_time_us(&mut self) -> Result<u64, Infallible> {
-        let now_us = self.config.clocks.wall.now_us();
+        let earlier_us = self.repeat_input(|input| match input {
+            Input::Time(time_us) => Some(*time_us),
+            _ => None,
+        });
+        let now_us = earlier_us.unwrap_or_else(|| self.config.clocks.wall.now_us());
         self.previous_time_us =
             now_us.clamp(self.previous_time_us, self.config.time_range.latest_us);
         self.inputs.push(Input::Time(self.previous_time_us));
@@ -171,6 +215,13 @@ impl InputSource for Recorder<'_> {
     }
 
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Infallible> {
+        self.earlier_prefix = None;
+        if let Some(shared_prefix) = self.shared_prefix.take() {
+            shared_prefix.set_prefix(DrawPrefix {
+                inputs: self.inputs.iter().cloned().collect(),
+                checkpoint_count: self.checkpoint_count,
+            });
+        }
         derive_draw(&self.config.seed, &self.id, self.draw_count, output);
         // The engine limits the log to a few hundred entries.
         self.draw_count = self.draw_count.saturating_add(1);

@@ -99,6 +99,16 @@ pub trait InputSource {
     /// Learns that loading code can take up to `estimated_ns` between two later checkpoints.
     fn expect_load(&mut self, _estimated_ns: u64) {}
 
+    /// Precedes a first draw for which other contracts have left little of a limit that it shares.
+    fn check_depleted_limit(&mut self) -> Result<(), Self::Error> {
+        Ok(())
+    }
+
+    /// Precedes each call after a draw.
+    fn begin_deferred_call(&mut self) -> Result<(), Self::Error> {
+        Ok(())
+    }
+
     /// Returns microseconds since the Unix epoch.
     fn read_time_us(&mut self) -> Result<u64, Self::Error>;
 

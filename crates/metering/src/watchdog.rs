@@ -63,6 +63,9 @@ pub enum AbandonReason {
     /// The run is too slow for any block, and could not be ended with a receipt. Only under rules
     /// that protect some fuel can this follow a draw.
     RealTimeStop,
+    /// The run was about to draw after its callees had nearly used up a limit. Under rules that do
+    /// not isolate draws, the rest of that limit can suffice for a win and not for a loss.
+    DepletedLimit,
 }
 
 /// The resources of one run, whether it finished or not.
@@ -87,6 +90,9 @@ pub struct RunCost {
 pub enum RunKind {
     /// It can be cancelled shortly after a draw, if a [`Self::Repeated`] run follows at once.
     First,
+    /// A worker's, ahead of its turn. It is cancelled at a call after a draw, whose callee could
+    /// reveal the draw to an earlier transaction through the caches that it fills.
+    Speculative,
     /// An earlier run has drawn, so all of this one counts as following a draw.
     Repeated,
     /// Its draws are not the block's, so it stays abandonable.
@@ -361,6 +367,20 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
     fn expect_load(&mut self, estimated_ns: u64) {
         if let Some(limits) = &mut self.watchdog.limits {
             limits.expected_load_ns = limits.expected_load_ns.saturating_add(estimated_ns);
+        }
+    }
+
+    fn check_depleted_limit(&mut self) -> Result<(), Self::Error> {
+        match self.watchdog.kind {
+            Some(_) => Err(Interruption::Abandoned(AbandonReason::DepletedLimit)),
+            None => Ok(()),
+        }
+    }
+
+    fn begin_deferred_call(&mut self) -> Result<(), Self::Error> {
+        match self.watchdog.kind {
+            Some(RunKind::Speculative) => Err(Interruption::Abandoned(AbandonReason::Cancelled)),
+            _ => Ok(()),
         }
     }
 

@@ -6,7 +6,7 @@
 
 use meterchain_types::ErrorCode;
 
-use crate::limits::MAX_INPUTS;
+use crate::limits::{MAX_INPUTS, MAX_TOTAL_EVENT_BYTES};
 use crate::session::Session;
 use crate::{Halt, to_usize};
 
@@ -39,8 +39,14 @@ impl Session<'_> {
 
     /// Precedes each draw. At the first one, the limits of the rest of the transaction start.
     pub fn prepare_draw(&mut self, page_count: usize) -> Result<(), Halt> {
-        if self.has_drawn || !self.call.rules.has_isolated_draws {
+        if self.has_drawn {
             return Ok(());
+        }
+        if !self.call.rules.has_isolated_draws {
+            return match self.has_depleted_limit() {
+                true => self.host.check_depleted_limit(),
+                false => Ok(()),
+            };
         }
         // The limit on memory cannot start anew, so half of its headroom is set aside.
         if self.has_used_half_of_memory {
@@ -49,7 +55,28 @@ impl Session<'_> {
         self.reserve_fuel(self.requested_fuel, page_count)?;
         (self.first_event_index, self.event_bytes) = (self.events.len(), 0);
         self.remaining_input_count = MAX_INPUTS;
+        // Otherwise a callee could make every call after the draw pay for a cold instance.
+        self.recent_callees.clear();
         Ok(())
+    }
+
+    /// Returns whether less than an eighth of a limit is left, and callees have used over half of it.
+    fn has_depleted_limit(&self) -> bool {
+        let callee_events =
+            (self.events.iter()).filter(|event| event.contract != *self.call.contract);
+        let callee_event_bytes =
+            (callee_events.clone().map(|event| event.data.len())).fold(0, usize::saturating_add);
+        let input_count = MAX_INPUTS.abs_diff(self.remaining_input_count);
+        let max_events = self.call.rules.engine.max_events;
+        [
+            (max_events, self.events.len(), callee_events.count()),
+            (MAX_TOTAL_EVENT_BYTES, self.event_bytes, callee_event_bytes),
+            (MAX_INPUTS, input_count, self.callee_input_count),
+        ]
+        .into_iter()
+        .any(|(limit, used, used_by_callees)| {
+            limit.saturating_sub(used) < limit / 8 && used_by_callees > limit / 2
+        })
     }
 
     /// Precedes the charge for growing a memory by `page_count`, which leaves `free_page_count`.

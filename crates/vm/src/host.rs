@@ -158,6 +158,12 @@ pub trait Host {
     /// Adds `fuel` to the reservation, for the first page that the action adds after a draw.
     fn extend_reservation(&mut self, fuel: u64);
 
+    /// Precedes a first draw for which other contracts have left little of a limit that it shares.
+    /// No rule of validity forbids that draw, so an error must abandon the run.
+    fn check_depleted_limit(&mut self) -> Result<(), Halt> {
+        Ok(())
+    }
+
     /// Records or replays one draw that fills `output`.
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt>;
 

@@ -20,7 +20,7 @@ pub(crate) struct Session<'a> {
     pub callers: Vec<Name>,
     pub prices: &'static FuelSchedule,
     /// The contracts that nested calls entered last, least recent first.
-    recent_callees: Vec<Name>,
+    pub recent_callees: Vec<Name>,
     pub events: Vec<Event>,
     /// The index of the first event that counts against the limits.
     pub first_event_index: usize,
@@ -46,6 +46,8 @@ pub(crate) struct Session<'a> {
     /// The total fuel above which a deferred call fails.
     pub fuel_limit: u64,
     pub remaining_input_count: usize,
+    /// The inputs that other contracts than the top-level one have read.
+    pub callee_input_count: usize,
     stack_units: i64,
     /// Total fuel when the host last had control.
     fuel: u64,
@@ -79,6 +81,7 @@ impl<'a> Session<'a> {
             fuel_limit: u64::MAX,
             is_meter_paused: false,
             remaining_input_count: MAX_INPUTS,
+            callee_input_count: 0,
             stack_units: 0,
             fuel: call.initial_fuel,
             checkpoint_fuel: CHECKPOINT_INTERVAL,
@@ -255,6 +258,8 @@ impl<'a> Session<'a> {
             .remaining_input_count
             .checked_sub(1)
             .ok_or(ErrorCode::InputLimitExceeded)?;
+        self.callee_input_count =
+            (self.callee_input_count).saturating_add((!self.callers.is_empty()).into());
         Ok(())
     }
 

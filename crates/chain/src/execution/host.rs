@@ -252,6 +252,10 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
         self.meter.extend_reservation(fuel);
     }
 
+    fn check_depleted_limit(&mut self) -> Result<(), Halt> {
+        Ok(self.meter.read_source(S::check_depleted_limit)?)
+    }
+
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt> {
         if self.environment.rules.has_isolated_draws {
             self.storage_deltas.record_draw();
@@ -262,7 +266,7 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
     }
 
     fn begin_deferred_call(&mut self) -> Result<(), Halt> {
-        self.meter.check_source()?;
+        self.meter.read_source(S::begin_deferred_call)?;
         if self.environment.rules.has_isolated_draws {
             // A later failure would drop the calls' receipts, which replay needs for their stops.
             (self.storage_deltas).check_before_draw(self.state, &self.contract)?;

@@ -58,19 +58,14 @@ impl<S: InputSource> Meter<S> {
         &mut self,
         read: impl FnOnce(&mut S) -> Result<T, S::Error>,
     ) -> Result<T, ErrorCode> {
-        self.check_source()?;
+        // The engine goes on after a failed deferred call.
+        if self.source_error.is_some() {
+            return Err(ErrorCode::InputLimitExceeded);
+        }
         read(&mut self.source).map_err(|error| {
             self.source_error = Some(error);
             ErrorCode::InputLimitExceeded
         })
-    }
-
-    /// Fails once the source has, because the engine goes on after a failed deferred call.
-    pub fn check_source(&self) -> Result<(), ErrorCode> {
-        match self.source_error {
-            Some(_) => Err(ErrorCode::InputLimitExceeded),
-            None => Ok(()),
-        }
     }
 
     /// Applies `record` to the resources, and stops the run once their charge passes `max_cpu_us`.

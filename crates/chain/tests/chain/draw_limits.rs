@@ -1,8 +1,10 @@
 //! Nothing that a player's contract or input uses up before a draw is missing after it.
 
 use meterchain_chain::records::compute_code_bytes;
+use meterchain_chain::{AbandonReason, RunStatus, TrialLimit};
+use meterchain_metering::derive_draw;
 use meterchain_testkit::Step::{self, *};
-use meterchain_testkit::{TestChain, compile_probe, parse_name};
+use meterchain_testkit::{TestChain, compile_probe, parse_name, rebuild_block};
 use meterchain_types::*;
 
 use crate::support::*;
@@ -43,9 +45,9 @@ fn run_with_tightest_limit(run: impl Fn(u64) -> Receipt) -> Receipt {
     run(limits_us[limits_us.partition_point(|limit_us| !has_drawn(&run(*limit_us)))])
 }
 
-#[test]
-fn callee_uses_up_neither_events_nor_inputs() {
-    let cases = [
+/// Returns callbacks that use up a limit, each with a step that needs it, and that step's error.
+fn list_depleting_callbacks() -> [(Vec<Step>, Step, ErrorCode); 2] {
+    [
         (
             create_call(&[EmitEvent; 128]).repeat(4),
             EmitEvent,
@@ -56,13 +58,71 @@ fn callee_uses_up_neither_events_nor_inputs() {
             ReadTime,
             ErrorCode::InputLimitExceeded,
         ),
-    ];
-    for (callback, loss, error_code) in cases {
+    ]
+}
+
+#[test]
+fn callee_uses_up_neither_events_nor_inputs() {
+    for (callback, loss, _) in list_depleting_callbacks() {
         let script = [&callback[..], &DRAW, &[loss]].concat();
-        for (rules, expected) in [(Rules::V2, Some(error_code)), (Rules::V3, None)] {
-            let receipt = run_limited(&TestChain::with_rules(rules), &script, 100_000);
-            assert_eq!(receipt.error_code, expected);
-        }
+        let receipt = run_limited(&TestChain::default(), &script, 100_000);
+        assert_eq!(receipt.error_code, None);
+    }
+}
+
+#[test]
+fn version_2_leader_omits_a_draw_whose_callee_has_used_up_a_limit() {
+    let chain = TestChain::with_rules(Rules::V2);
+    let get_status = |script: &[Step]| {
+        let transactions = [sign_script(&chain, script, 100_000)];
+        let mut builder = chain.start_block();
+        let report = builder.execute_batch(&transactions, TrialLimit::NONE, |_| false);
+        report.unwrap().runs[0].status
+    };
+    for (callback, loss, _) in list_depleting_callbacks() {
+        let script = [&callback[..], &DRAW, &[loss]].concat();
+        let omitted = RunStatus::Abandoned(AbandonReason::DepletedLimit);
+        assert_eq!(get_status(&script), omitted);
+        assert_eq!(get_status(&callback), RunStatus::Included);
+    }
+    let own_events = [&[EmitEvent; 500][..], &DRAW].concat();
+    let callee_events = [&create_call(&[EmitEvent; 110]).repeat(4)[..], &DRAW].concat();
+    for script in [own_events, callee_events] {
+        assert_eq!(get_status(&script), RunStatus::Included);
+    }
+}
+
+/// Leaders of the release 0.2.0 include such a draw.
+#[test]
+fn version_2_accepts_a_draw_that_a_callee_has_cancelled() {
+    let chain = TestChain::with_rules(Rules::V2);
+    for (callback, loss, error_code) in list_depleting_callbacks() {
+        let transaction = sign_script(&chain, &[&callback[..], &DRAW, &[loss]].concat(), 100_000);
+        let verdict = check_edited(&chain, &chain.build_block(&[]).0, |header, entries| {
+            let mut draw = vec![0];
+            derive_draw(&header.seed_proof.seed(), &transaction.id(), 0, &mut draw);
+            let time = Input::Time(get_block_time_us(header.slot).unwrap());
+            let time_count = callback
+                .iter()
+                .filter(|step| matches!(step, ReadTime))
+                .count();
+            let receipt = Receipt {
+                inputs: [vec![time; time_count], vec![Input::Random(draw)]].concat(),
+                ..Receipt::default()
+            };
+            entries.push(BlockEntry {
+                transaction,
+                receipt,
+            });
+            rebuild_block(&chain.head, header, entries);
+            let receipt = &mut entries[0].receipt;
+            assert_eq!(receipt.error_code, Some(error_code));
+            receipt.cpu_us = get_band(&chain)
+                .compute_ceiling_us(receipt.fuel)
+                .max(receipt.resource_us.into());
+            rebuild_block(&chain.head, header, entries);
+        });
+        assert_eq!(verdict, Ok(()));
     }
 }
 
@@ -274,4 +334,43 @@ fn producer_may_end_any_run_but_bills_only_the_ceiling_of_its_fuel() {
     assert_eq!(verdict, Ok(()), "the first checkpoint is not protected");
     let verdict = check_edited(&chain, &block, |_, entries| entries[0].receipt.cpu_us += 1);
     assert_eq!(verdict, Err("R10"));
+}
+
+#[test]
+fn contracts_entered_before_the_draw_make_no_later_call_dearer() {
+    let game = r#"(module
+        (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
+        (import "meterchain" "reserve_fuel" (func $reserve_fuel (param i64)))
+        (import "meterchain" "draw_random" (func $draw_random (param i32 i32)))
+        (import "meterchain" "call_contract" (func $call (param i32 i32 i32 i32 i32 i32) (result i32)))
+        (memory 1)
+        (data (i32.const 100) "player0runcallee")
+        (func (export "play") (local $count i32)
+            (local.set $count (call $read_args (i32.const 0) (i32.const 0)))
+            (loop $next
+                (i32.store8 (i32.const 106) (i32.add (i32.const 48) (local.get $count)))
+                (drop (call $call (i32.const 100) (i32.const 7) (i32.const 107) (i32.const 3) (i32.const 0) (i32.const 0)))
+                (br_if $next (local.tee $count (i32.sub (local.get $count) (i32.const 1)))))
+            (call $reserve_fuel (i64.const 100000))
+            (call $draw_random (i32.const 0) (i32.const 1))
+            (drop (call $call (i32.const 110) (i32.const 6) (i32.const 107) (i32.const 3) (i32.const 0) (i32.const 0)))))"#;
+    let mut chain = TestChain::with_genesis(|genesis| {
+        for account in &mut genesis.accounts {
+            account.storage_quota_bytes = 1 << 20;
+        }
+        genesis
+            .contracts
+            .extend((1..8).map(|index| GenesisContract {
+                name: parse_name(&format!("player{index}")),
+                code: compile_probe(),
+                rows: Vec::new(),
+            }));
+    });
+    deploy_module(&mut chain, "probe", game);
+    let [few, many] = [1, 7].map(|callee_count| {
+        let transaction =
+            chain.create_transaction("player0", "probe", "play", vec![0; callee_count]);
+        run_checked(&chain, transaction).calls.remove(0)
+    });
+    assert_eq!((many.error_code, many.fuel), (None, few.fuel));
 }

@@ -17,6 +17,7 @@ mod owed_calls;
 mod parallel;
 mod protocol_versions;
 mod rejections;
+mod repeated_runs;
 mod resources;
 mod roles;
 mod rows;

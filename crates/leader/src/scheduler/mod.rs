@@ -393,7 +393,10 @@ impl Scheduler {
             self.is_out_of_fuel = true;
             return;
         }
-        let is_stopped = status == RunStatus::Abandoned(AbandonReason::RealTimeStop);
+        let is_stopped = matches!(
+            status,
+            RunStatus::Abandoned(AbandonReason::RealTimeStop | AbandonReason::DepletedLimit)
+        );
         // A run that was cut short early says nothing about its action.
         if status == RunStatus::Included || run.is_rejected || is_overrun {
             let is_lost = is_overrun && (is_stopped || run.is_rejected);
