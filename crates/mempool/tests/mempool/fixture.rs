@@ -28,6 +28,7 @@ const CONTRACT: &str = r#"(module
     (import "meterchain" "reserve_fuel" (func $reserve_fuel (param i64)))
     (import "meterchain" "draw_random" (func $draw_random (param i32 i32)))
     (import "meterchain" "get_row" (func $get_row (param i32 i32 i32 i32) (result i32)))
+    (import "meterchain" "set_row" (func $set_row (param i32 i32 i32 i32)))
     (memory (export "memory") 1)
     (func (export "play"))
     (func (export "trap") unreachable)
@@ -52,6 +53,11 @@ const CONTRACT: &str = r#"(module
             (i32.store (i32.const 0) (i32.load (i32.const 8)))
             (i32.store (i32.const 4) (i32.sub (i32.load (i32.const 4)) (i32.const 1)))
             (br_if 0 (i32.load (i32.const 4)))))
+    (func (export "write_large")
+        (loop
+            (call $set_row (i32.const 0) (i32.const 4) (i32.const 8) (i32.const 16384))
+            (i32.store (i32.const 0) (i32.add (i32.load (i32.const 0)) (i32.const 1)))
+            (br_if 0 (i32.lt_u (i32.load (i32.const 0)) (i32.const 20)))))
     (func (export "overflow") call $abort_overflow))"#;
 
 pub fn get_player_name(player: usize) -> Name {

@@ -133,6 +133,26 @@ fn one_sender_takes_at_most_half_of_a_slot() {
 }
 
 #[test]
+fn time_to_store_writes_counts_against_their_sender() {
+    for rules in Rules::ALL {
+        let mut node = create_node(rules);
+        submit_pending(&node, &node.sign_unlimited([50; 100], "write_large"));
+        let (block, turn) = node.produce_block_with(&[]);
+        // Their fuel alone would let all of them into one block.
+        assert!(
+            turn.runs
+                .iter()
+                .all(|run| run.cost.deferred_ns > run.cost.fuel / 10)
+        );
+        assert!(
+            (20..50).contains(&block.entries.len()),
+            "{}",
+            block.entries.len()
+        );
+    }
+}
+
+#[test]
 fn group_below_every_limit_of_one_sender_leaves_a_third_of_a_slot_idle() {
     let mut node = create_node(Rules::LATEST);
     submit_pending(
