@@ -417,16 +417,21 @@ class HistoryTest(GameTest):
         receipt = self.fixture.add_play()
         abandoned = create_block(1, [(submission.transaction, receipt)])
         abandoned.header.id, abandoned.header.seed = "abandoned", b"other"
-        self.fixture.abandoned_blocks = [self.fixture.blocks[0], abandoned]
+        self.fixture.abandoned_blocks = [abandoned]
         self.fixture.add_lookup("f0", submission, "unknown")
         self.assert_passes()
         self.fixture.add_lookup("f0", submission, "final")
         self.assert_violation("final for the abandoned transaction")
 
+    def test_abandoned_block_returns(self) -> None:
+        self.fixture.add_block()
+        self.fixture.abandoned_blocks = self.fixture.blocks[1:]
+        self.assert_violation("the final chain has the abandoned block 1")
+
     def test_resumed_chain_repeats_a_seed(self) -> None:
         self.promise = Promise.DRAWS
         self.fixture.add_block()
-        self.fixture.abandoned_blocks = [create_block(1, [])]
         self.assert_passes()
+        self.fixture.abandoned_blocks = [create_block(1, [])]
         self.fixture.abandoned_blocks[0].header.id = "abandoned"
         self.assert_violation("repeats the seed of the abandoned block 1")

@@ -324,6 +324,16 @@ class FreshnessTest(CheckerTest):
         self.fixture.add_lookup("p0", self.fixture.roll, "unknown")
         self.assert_violation("it is in block 1")
 
+    def test_history_is_unavailable_only_after_the_expiry_and_without_the_block(self) -> None:
+        details = {"first_height": 2}
+        error = {"code": "history_unavailable", "details": details}
+        self.fixture.add_submission("f0", self.fixture.roll, "refused", error=error)
+        self.assert_violation("it is unexpired")
+        self.fixture.blocks[4].header.slot = GENESIS_SLOT + 501
+        self.assert_promise_is_kept()
+        details["first_height"] = 1
+        self.assert_violation("has its block 1")
+
 
 class BoundedBillsTest(CheckerTest):
     promise = Promise.BOUNDED_BILLS

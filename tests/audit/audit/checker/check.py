@@ -31,7 +31,7 @@ def check_record(
 ) -> Report:
     """`damaged_nodes` lost disk contents at times that `record.faults` does not give.
 
-    `abandoned_blocks` is the chain before a recovery, after which every node has the archive.
+    `abandoned_blocks` were lost in a recovery, after which every node has the archive.
     """
     report = Report()
     model = ChainModel(report, record.genesis)

@@ -12,13 +12,13 @@ from audit.record import Exchange
 def check_abandoned_branch(
     model: ChainModel, blocks: Iterable[Block], exchanges: list[Exchange]
 ) -> None:
-    """`blocks` were final before the recovery. Those that the final chain kept are ignored."""
+    """`blocks` were final before the recovery, above the height at which it resumed."""
     report, final_ids = model.report, {header.id for header in model.headers}
     abandoned_ids: set[str] = set()
     for block in blocks:
         header = block.header
-        if header.id in final_ids:
-            continue
+        template = "the final chain has the abandoned block {}"
+        report.require(Promise.HISTORY, header.id not in final_ids, template, header.height)
         report.coverage["abandoned blocks"] += 1
         abandoned_ids.update(transaction.id for transaction, _ in block.entries)
         height = model.heights_by_seed.get(header.seed)

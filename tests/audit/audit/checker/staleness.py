@@ -8,10 +8,11 @@ from audit.record import Exchange, Kind
 MAX_AGE_MS = 5_000
 # A block can be final before its block time, by the voting lead and the clock skew.
 AGE_TOLERANCE_MS = 1_000
+# A transaction of the recorder is malformed only under an earlier protocol version.
 STATE_ERROR_CODES = (
     "allowance_exceeded", "pending_limit", "invalid_signature", "invalid_max_cpu",
     "expiry_too_far", "unknown_account", "account_banned", "contract_paused", "not_sponsored",
-    "abi_mismatch",
+    "abi_mismatch", "unpaid_charges", "malformed",
 )  # fmt: skip
 
 

@@ -131,6 +131,12 @@ class TransactionChecker:
             )
             template = "{}, but it is unexpired or in a block (height {})"
             report.require(Promise.TRANSACTION_STATUS, is_expired, template, subject, height)
+        elif error_code == "history_unavailable" and height is not None:
+            head = self.model.headers[self.select_heights(exchange)][-1:]
+            is_past = all(header.slot > get_expiry_slot(transaction_id) for header in head)
+            is_pruned = height < result["error"]["details"]["first_height"]
+            template = "{}, but it is unexpired or the node has its block {}"
+            report.require(Promise.FRESHNESS, is_past and is_pruned, template, subject, height)
         elif height is not None:
             minimum = self.bounds.get_minimum_height(exchange.node, exchange.sent_at)
             template = "{}, but it is in block {} and the node must have had block {}"

@@ -48,11 +48,11 @@ def start_archived_devnet(directory: Path, account_count: int) -> None:
 
 
 def resume_below_archive(devnet: Devnet, abandoned_path: Path) -> list[str]:
-    """Saves the chain in `abandoned_path`, loses its end, and returns the ids that it had."""
+    """Abandons the chain's end, saved in `abandoned_path`. Returns all transaction ids so far."""
     backup_path = devnet.directory.with_name("backup.blocks")
     devnet.run_command("blocks", "export", "--output", backup_path, "--to-height", BACKUP_HEIGHT)
     height = max(block.header.height for block in read_block_file(backup_path))
-    download_blocks(devnet.nodes, WRITERS[0], abandoned_path)
+    download_blocks(devnet.nodes, WRITERS[0], abandoned_path, height + 1)
     devnet.run_verb("kill", devnet.nodes.names)
     for node in devnet.nodes.names:
         devnet.wipe_disk(node)
@@ -60,7 +60,7 @@ def resume_below_archive(devnet: Devnet, abandoned_path: Path) -> list[str]:
         devnet.run_offline_command(node, "blocks", "import", backup_path)
         devnet.run_offline_command(node, "chain", "resume", "--height", height)
     devnet.run_verb("start", devnet.nodes.names)
-    blocks = read_block_file(abandoned_path)
+    blocks = [*read_block_file(backup_path), *read_block_file(abandoned_path)]
     return [transaction.id for block in blocks for transaction, _ in block.entries]
 
 

@@ -48,11 +48,11 @@ def fetch_headers(nodes: Nodes, node: str, last_height: int) -> list[Json]:
     return headers
 
 
-def download_blocks(nodes: Nodes, node: str, path: Path) -> None:
+def download_blocks(nodes: Nodes, node: str, path: Path, first_height: int = 0) -> None:
     last_height = nodes.fetch_json(node, "/v1/blocks?limit=1")["final_height"]
     with path.open("wb") as file:
         file.write(BLOCKS_FILE_HEADER)
-        for height in range(last_height + 1):
+        for height in range(first_height, last_height + 1):
             block = nodes.fetch_bytes(node, f"/v1/blocks/{height}/raw")
             file.write(len(block).to_bytes(8, "little") + block)
         file.write(bytes(8))
