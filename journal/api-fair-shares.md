@@ -54,3 +54,14 @@ The clock advances with the service given, or a flood of new connections, which 
 - Within one address, a flood that varies the action for each request gets one share per action. Without a signature there is nothing better to tell players apart by.
 - A client that opens connections or streams faster than others use theirs makes them reconnect. They lose no event, because streams resume.
 - A job is not preempted, so a light simulation can wait for one heavy one.
+
+## Later: bursts and rotated names
+
+The first two points above were faults. A burst of 1,000 connections closed the streams of earlier players, because the oldest went first.
+Evicting the newest instead would let whoever came first lock an address out. Now idle connections go first and then the newest, except for the
+very newest thirty-second of the limit. A client that was there first can still keep the rest of its own address's share.
+
+Simulations under rotating sender names delayed a player at the same address by 2.6 to 3.5 s. Sender, action and connection are all free to
+change. A signature is not, but released clients send none, and public transactions could be replayed. What remains is the cost: a run gets
+0.5 ms, then 4 ms, 32 ms and no limit, the four limits share the time, and the last two have their own thread. A flood can still delay
+simulations of its own cost class, by the number of its requests times that class's limit.
