@@ -306,10 +306,34 @@ export interface components {
           /** @enum {string} */
           type: "watch";
         }
-      | (components["schemas"]["SubscribeRequest"] & {
+      | {
+          action?: components["schemas"]["Name"] | null;
+          contract?: components["schemas"]["Name"] | null;
+          event?: components["schemas"]["Name"] | null;
+          /**
+           * Format: uint64
+           * @description The first block. The default is the next final one.
+           */
+          from_height?: number | null;
+          receipts?: components["schemas"]["ReceiptDetail"] | null;
+          sender?: components["schemas"]["Name"] | null;
+          /** @description Omits the blocks that have no matching receipt. The default is false. */
+          skip_empty?: boolean | null;
+          /**
+           * Format: int32
+           * @description A number that no other open subscription of the connection has.
+           */
+          subscription: number;
+          /**
+           * Format: uint64
+           * @description The subscription ends after this block.
+           */
+          to_height?: number | null;
+          /** @description The value of any topic field of that event. */
+          topic?: string | null;
           /** @enum {string} */
           type: "subscribe";
-        })
+        }
       | {
           /**
            * Format: int32
@@ -829,18 +853,61 @@ export interface components {
     SelectedReceipt: components["schemas"]["Receipt"] | components["schemas"]["BriefReceipt"];
     /** @description A message from the node. */
     ServerMessage:
-      | (components["schemas"]["SocketStatus"] & {
+      | {
+          /**
+           * Format: uint64
+           * @description The age of that block, by the node's monotonic clock.
+           */
+          age_ms: number;
+          /** @description The id that signatures cover. */
+          chain_id: components["schemas"]["Hash"];
+          /**
+           * Format: uint64
+           * @description The height of the latest block that the node has applied.
+           */
+          height: number;
+          /**
+           * Format: int32
+           * @description The version of the rules in force.
+           */
+          protocol_version: number;
+          /**
+           * Format: uint64
+           * @description The slot of that block.
+           */
+          slot: number;
+          /** @description Whether the node is stale or lags. It can be true only with `allow_stale=true`. */
+          stale: boolean;
+          /** @description The position of each open subscription. */
+          subscriptions: components["schemas"]["SubscriptionPosition"][];
           /** @enum {string} */
           type: "status";
-        })
-      | (components["schemas"]["TransactionResult"] & {
+        }
+      | {
+          /** @description Present if it is refused, or final in a block that the node does not store. */
+          error?: components["schemas"]["ErrorBody"];
+          id: components["schemas"]["Hash"] | null;
+          /** @description Present if it is final, except with `receipts=none`. */
+          receipt?: components["schemas"]["SelectedReceipt"];
+          /** @description The status. */
+          status: components["schemas"]["TransactionStatus"];
           /** @enum {string} */
           type: "result";
-        })
-      | (components["schemas"]["SubscriptionPosition"] & {
+        }
+      | {
+          /**
+           * Format: uint64
+           * @description Every earlier block of the subscription has been sent or skipped.
+           */
+          next_height: number;
+          /**
+           * Format: int32
+           * @description The subscription's number.
+           */
+          subscription: number;
           /** @enum {string} */
           type: "subscribed";
-        })
+        }
       | {
           /** @description The block. */
           block: components["schemas"]["Block"];
@@ -875,7 +942,7 @@ export interface components {
       /** Format: uint64 */
       expiry_slot: number;
     };
-    /** @description A line of `tx sign`'s output. The signatures are not checked. */
+    /** @description A line of `tx sign`'s output. Its keys must be the sender's, but its signatures are not checked. */
     SignedRequest: {
       id?: components["schemas"]["Hash"] | null;
       /** @description Base64. */
@@ -1041,7 +1108,7 @@ export interface components {
       action: components["schemas"]["Name"];
       args?: {
         [key: string]: unknown;
-      };
+      } | null;
       contract: components["schemas"]["Name"];
       expiry_slot?: components["schemas"]["Quantity"] | null;
       max_cpu_us?: components["schemas"]["Quantity"] | null;

@@ -46,8 +46,32 @@ pub fn render_document(mut document: utoipa::openapi::OpenApi) -> String {
     {
         receipt["anyOf"] = variants;
     }
+    for name in ["ClientMessage", "ServerMessage"] {
+        flatten_variants(&mut document["components"]["schemas"], name);
+    }
     widen_integers(&mut document);
     format!("{document:#}\n")
+}
+
+/// Merges each variant of the union `name` that is `allOf` a struct and its tag into one object,
+/// because common generators cannot read that form.
+fn flatten_variants(schemas: &mut Value, name: &str) {
+    let mut variants = schemas[name]["oneOf"].take();
+    for variant in variants.as_array_mut().into_iter().flatten() {
+        let reference = variant.pointer("/allOf/0/$ref").and_then(Value::as_str);
+        let Some((_, struct_name)) = reference.and_then(|text| text.rsplit_once('/')) else {
+            continue;
+        };
+        let mut merged = schemas[struct_name].clone();
+        merged["properties"]["type"] = variant["allOf"][1]["properties"]["type"].take();
+        if let Some(required) = merged["required"].as_array_mut() {
+            required.push("type".into());
+        }
+        merged["title"] = variant["title"].take();
+        merged["description"] = variant["description"].take();
+        *variant = merged;
+    }
+    schemas[name]["oneOf"] = variants;
 }
 
 /// utoipa gives `u64` the format of `i64`, which has half of the range.
