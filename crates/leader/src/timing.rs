@@ -67,7 +67,8 @@ pub const MAX_BUILD_TIME: Duration = SLOT.saturating_add(EARLY_VOTE_TIME);
 pub const BEACON_INTERVAL: Duration = scale_slot(50);
 /// The age that a beacon may reach, besides what distance and load explain.
 pub const BEACON_AGE_MARGIN: Duration = scale_slot(140);
-/// A vote is late if it arrives this long after the notarization. It exceeds a round trip between regions.
+/// A vote is late if it arrives this long after the notarization, or sooner on a local network. It
+/// exceeds a round trip between regions.
 pub const LATE_VOTE_DELAY: Duration = scale_slot(400);
 /// A view that is nullified later than this leaves the next leader too little of the slot.
 pub const COSTLY_VIEW_DURATION: Duration = SLOT.saturating_sub(LATE_VOTE_DELAY);

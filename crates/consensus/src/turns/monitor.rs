@@ -336,8 +336,10 @@ impl TurnMonitor {
 
     /// Tells the reputation who voted in time for each block whose votes are all due.
     fn rate_votes(&mut self, now: SystemTime) {
+        // On a local network, a producer whose vote waits 100 ms for its disk delays its own blocks as much.
+        let delay = LATE_VOTE_DELAY.min(3 * self.reputation.get_typical_beacon_age());
         for (view, record) in &mut self.views {
-            if let Some(due_time) = record.notarization_time.map(|time| time + LATE_VOTE_DELAY)
+            if let Some(due_time) = record.notarization_time.map(|time| time + delay)
                 && due_time <= now
                 && !std::mem::replace(&mut record.are_votes_rated, true)
             {

@@ -70,6 +70,8 @@ pub struct Capacity {
     /// `None` while the stream is a draft.
     publish_time: Option<Uptime>,
     steps: Vec<Step>,
+    /// The first step that alone exceeded the lag that is allowed at the seal, with its own cost.
+    long_step: Option<Step>,
 }
 
 impl Capacity {
@@ -89,7 +91,7 @@ impl Capacity {
             self.voters.insert(*name, voter);
         }
         (self.required_count, self.request_time) = (required_count, request_time);
-        self.publish_time = None;
+        (self.publish_time, self.long_step) = (None, None);
         self.steps.clear();
     }
 
@@ -100,6 +102,10 @@ impl Capacity {
 
     /// Records a step that added entries.
     pub fn record_step(&mut self, step: Step) {
+        let cost = step.cost.saturating_sub(self.get_totals(usize::MAX).cost);
+        if cost > SEAL_LAG {
+            self.long_step.get_or_insert(Step { cost, ..step });
+        }
         self.steps.push(step);
     }
 
@@ -145,15 +151,22 @@ impl Capacity {
     /// Returns how long the next step may execute, if the seal is `time_until_seal` away.
     ///
     /// The allowed lag shrinks toward the seal, because what remains then delays the next leader.
+    /// One long transaction can exceed it, and must not keep the slot's light ones out of the block.
     pub fn get_allowance(&self, now: Uptime, time_until_seal: Duration) -> Allowance {
         let max_lag = MAX_LAG.min(SEAL_LAG + time_until_seal / 2).as_secs_f64();
         let step_time = STEP_TIME.as_secs_f64();
         // A negative value is the time until that voter has room for a step of its own time.
         let allowance = self.select_quorum_value(f64::INFINITY, |voter| {
-            let free_time = max_lag - self.predict_lag(voter, now);
+            let slowdown = self.estimate_slowdown(voter);
+            let long_step_lag = self.long_step.map_or(0.0, |step| {
+                let idle_time = self.get_send_time(&step, now).as_secs_f64()
+                    + slowdown * step.cost.as_secs_f64();
+                idle_time + SEAL_LAG.as_secs_f64() - now.as_secs_f64()
+            });
+            let free_time = max_lag.max(long_step_lag) - self.predict_lag(voter, now);
             match free_time < step_time {
                 true => free_time - step_time,
-                false => free_time / self.estimate_slowdown(voter),
+                false => free_time / slowdown,
             }
         });
         // The first steps are short, so that little is at stake before the first report.

@@ -239,6 +239,28 @@ fn node_is_slow_only_if_a_quorum_replays_twice_as_fast() {
 }
 
 #[test]
+fn long_transaction_leaves_a_bounded_time_for_light_ones() {
+    let (mut capacity, name) = (Capacity::default(), "p1".parse().unwrap());
+    capacity.begin_stream(&[name], 1, Uptime::ZERO);
+    capacity.publish_stream(Uptime::ZERO);
+    let long_cost = Duration::from_millis(280);
+    let mut step = Step {
+        entry_count: 1,
+        byte_count: 0,
+        cost: long_cost,
+        end_time: Duration::from_millis(380),
+    };
+    capacity.record_step(step);
+    while let Allowance::Execute(time) = capacity.get_allowance(step.end_time, SLOT - step.end_time)
+    {
+        step.entry_count += 1;
+        (step.cost, step.end_time) = (step.cost + time, step.end_time + time);
+        capacity.record_step(step);
+    }
+    assert!((SEAL_LAG - STEP_TIME..=SEAL_LAG).contains(&(step.cost - long_cost)));
+}
+
+#[test]
 fn draft_ends_at_the_allowed_lag() {
     let (mut capacity, name) = (Capacity::default(), "p1".parse().unwrap());
     capacity.begin_stream(&[name], 1, Uptime::ZERO);

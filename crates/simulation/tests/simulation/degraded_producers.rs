@@ -127,6 +127,20 @@ fn slow_disks_in_every_quorum_keep_the_99th_percentile_within_850_ms() {
     });
 }
 
+#[test]
+fn two_producers_with_syncs_of_100_ms_keep_the_99th_percentile_within_600_ms() {
+    let mut scenario = create_loaded_network(7, 45_000);
+    degrade_machines(
+        &mut scenario,
+        2,
+        45_000,
+        (Fault::SlowDisk { sync_ms: 100 }, None),
+    );
+    let report = run_checked(&scenario);
+    let latency_ms = report.get_latency_ms(99);
+    assert!(latency_ms <= 600, "{latency_ms} ms: {:?}", report.producers);
+}
+
 /// In one of the runs of each phase, the machine that stops is the leader.
 #[test]
 fn leader_that_stops_in_any_phase_of_its_slot_delays_no_transaction_beyond_900_ms() {
