@@ -8,6 +8,7 @@ import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { createSecureContext } from "node:tls";
 import { parseArgs } from "node:util";
 
 import { Client } from "@meterchain/client";
@@ -31,6 +32,12 @@ const { values: options } = parseArgs({
   },
 });
 const intervalMs = Number(options["interval-ms"]);
+const CERTIFICATE_PATH = process.env.NODE_EXTRA_CA_CERTS;
+/** A TLS context for each connection would make these processes the bottleneck. */
+const SOCKET_OPTIONS = {
+  perMessageDeflate: false,
+  secureContext: createSecureContext({ ca: CERTIFICATE_PATH && readFileSync(CERTIFICATE_PATH) }),
+};
 const processCount = Number(options.processes);
 
 /**
@@ -46,7 +53,7 @@ async function runPlayer(name, urls, endTime) {
   class RecordedSocket extends WebSocket {
     /** @param {string} url */
     constructor(url) {
-      super(url);
+      super(url, SOCKET_OPTIONS);
       this.once("message", () => record.connectionTimes.push(Date.now()));
     }
   }

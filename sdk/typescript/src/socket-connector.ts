@@ -71,7 +71,7 @@ export class SocketConnector {
       if (!candidate) continue;
       candidates.add(candidate);
       const handshakes = [...candidates].map((socket) => this.#awaitHandshake(socket, candidates));
-      await raceTimeout(Promise.race(handshakes), transport.responseTimeoutMs * HANDSHAKE_DELAY_RATIO);
+      await raceTimeout(Promise.race(handshakes), this.#getResponseTimeoutMs() * HANDSHAKE_DELAY_RATIO);
       if (this.#socket) return;
     }
     this.#hasRoundFailed = true;
@@ -89,9 +89,7 @@ export class SocketConnector {
       return undefined;
     }
     const socket: NodeSocket = new NodeSocket(node, webSocket, {
-      // A slow link or a slow chain gets more time after each failure.
-      getResponseTimeoutMs: () =>
-        transport.responseTimeoutMs * Math.min(MAX_TIMEOUT_FACTOR, this.#failureCount + 1),
+      getResponseTimeoutMs: () => this.#getResponseTimeoutMs(),
       idleTimeoutMs: this.#idleTimeoutMs,
       onProgress: () => (this.#failureCount = 0),
       onClose: (error) => {
@@ -123,6 +121,11 @@ export class SocketConnector {
     this.#hasRoundFailed = false;
     this.#transport.selectNode(socket.node);
     for (const other of candidates) other.close();
+  }
+
+  /** Grows with each failure, for a slow link, a slow chain, or a node that a failed one's players reconnect to. */
+  #getResponseTimeoutMs(): number {
+    return this.#transport.responseTimeoutMs * Math.min(MAX_TIMEOUT_FACTOR, this.#failureCount + 1);
   }
 
   #recordFailure(): void {
