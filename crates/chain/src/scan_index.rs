@@ -35,7 +35,7 @@ pub(crate) struct ScanQuery<'a> {
 }
 
 /// The key order of one set of writes over a base state. The base must not change, and a key must
-/// never leave the set.
+/// leave the set only through [`Self::remove_write`].
 #[derive(Default)]
 pub(crate) struct ScanIndex {
     /// The written keys that have a value.
@@ -51,6 +51,25 @@ impl ScanIndex {
             self.present_keys.insert(key.clone());
         } else {
             self.present_keys.remove(key);
+        }
+    }
+
+    /// Takes `key` out of the set. The rest of the index stays, since each failed call would otherwise
+    /// cost as much as all earlier writes.
+    pub fn remove_write(&mut self, key: &Bytes, is_in_base: bool) {
+        self.present_keys.remove(key);
+        if !is_in_base {
+            return;
+        }
+        let orders = [ScanOrder::Ascending, ScanOrder::Descending];
+        for (order, ranges) in orders.into_iter().zip(&mut self.written_ranges) {
+            let key = OrderedKey(order, key.clone());
+            if let Some((_, end)) = ranges.range_mut(..&key).next_back()
+                && key < *end
+            {
+                let end = std::mem::replace(end, key.clone());
+                ranges.insert(key, end);
+            }
         }
     }
 
@@ -181,12 +200,20 @@ mod tests {
             let mut model: BTreeSet<_> = (0..60).map(|_| generate_key(rng, 4)).collect();
             let (base, mut writes, mut index) =
                 (create_state(&model), BTreeSet::new(), ScanIndex::default());
+            let base_keys = model.clone();
             for _ in 0..300 {
                 let (key, is_present) = (generate_key(rng, 4), rng.random_ratio(1, 5));
                 index.record_write(&key, is_present);
                 model.remove(&key);
                 model.extend(is_present.then(|| key.clone()));
                 writes.insert(key);
+                if seed % 2 == 1
+                    && let Some(key) = writes.take(&generate_key(rng, 4))
+                {
+                    index.remove_write(&key, base_keys.contains(&key));
+                    model.remove(&key);
+                    model.extend(base_keys.get(&key).cloned());
+                }
 
                 let prefix = generate_key(rng, 3).slice(1..);
                 let cursor = rng.random_ratio(2, 3).then(|| generate_key(rng, 4));

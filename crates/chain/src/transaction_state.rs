@@ -84,12 +84,18 @@ impl PendingWrites {
     }
 }
 
+/// What a write since the savepoint replaced.
+enum Replaced {
+    Write(Value),
+    BlockValue { is_present: bool },
+}
+
 pub(crate) struct TransactionState<'a> {
     block: BlockState<'a>,
     reads: RefCell<ReadSet>,
     pub writes: PendingWrites,
-    /// Each write since the savepoint, if there is one, with the write that it replaced.
-    undo_log: Option<Vec<(KeyId, Option<Value>)>>,
+    /// Each [`Self::replace_value`] since the savepoint, if there is one.
+    undo_log: Option<Vec<(KeyId, Replaced)>>,
     /// Built from `writes` by the first scan.
     scan_index: RefCell<Option<ScanIndex>>,
     /// Present in a speculative run, which increments it at each interval checkpoint.
@@ -135,9 +141,6 @@ impl<'a> TransactionState<'a> {
             let key = self.block.writes.map.get_key(id);
             index.record_write(&Bytes::copy_from_slice(key), value.is_some());
         }
-        if let Some(undo_log) = &mut self.undo_log {
-            undo_log.push((id, self.writes.get_value(id).cloned()));
-        }
         self.writes.set_value(id, value.map(SmallVec::from_slice));
     }
 
@@ -146,16 +149,20 @@ impl<'a> TransactionState<'a> {
         self.undo_log.get_or_insert_default().clear();
     }
 
-    /// Undoes the writes since the savepoint. The reads stay recorded.
+    /// Undoes each [`Self::replace_value`] since the savepoint, which is how contracts write. The reads
+    /// stay recorded. No checkpoint interrupts this, so its time must not depend on earlier writes.
     pub fn revert_to_savepoint(&mut self) {
-        for (id, previous) in self.undo_log.take().into_iter().flatten().rev() {
-            match previous {
-                Some(value) => self.writes.set_value(id, value),
-                None => self.writes.remove_write(id),
+        for (id, replaced) in self.undo_log.take().into_iter().flatten().rev() {
+            match replaced {
+                Replaced::Write(value) => self.write_by_id(id, value.as_deref()),
+                Replaced::BlockValue { is_present } => {
+                    self.writes.remove_write(id);
+                    if let Some(index) = self.scan_index.get_mut() {
+                        let key = self.block.writes.map.get_key(id);
+                        index.remove_write(&Bytes::copy_from_slice(key), is_present);
+                    }
+                }
             }
-        }
-        if self.scan_index.get_mut().is_some() {
-            *self.scan_index.get_mut() = Some(self.create_scan_index());
         }
     }
 
@@ -166,6 +173,14 @@ impl<'a> TransactionState<'a> {
         value: Option<&[u8]>,
     ) -> Result<Option<usize>, LocalFault> {
         let previous_length = self.read_by_id(id)?.map(|value| value.len());
+        if let Some(undo_log) = &mut self.undo_log {
+            let is_present = previous_length.is_some();
+            let write = self.writes.get_value(id).cloned();
+            undo_log.push((
+                id,
+                write.map_or(Replaced::BlockValue { is_present }, Replaced::Write),
+            ));
+        }
         self.write_by_id(id, value);
         Ok(previous_length)
     }
@@ -285,10 +300,68 @@ impl StateReader for TransactionState<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
+    use meterchain_platform::WorkerPool;
     use meterchain_state::State;
 
     use super::*;
     use crate::block_state::BlockWrites;
+
+    /// Counts the scans of a state.
+    struct CountingReader(State, Cell<usize>);
+
+    impl StateReader for CountingReader {
+        fn get(&self, key: &[u8]) -> Result<Option<Bytes>, LocalFault> {
+            self.0.get(key)
+        }
+
+        fn scan_in_order(
+            &self,
+            order: ScanOrder,
+            prefix: &[u8],
+            cursor: Option<&[u8]>,
+            limit: usize,
+        ) -> Result<Vec<(Bytes, Bytes)>, LocalFault> {
+            self.1.update(|count| count + 1);
+            self.0.scan_in_order(order, prefix, cursor, limit)
+        }
+    }
+
+    #[test]
+    fn revert_restores_the_scan_order_without_rebuilding_the_index() {
+        let rows = (0..200_u8).map(|key| (Bytes::from(vec![key]), Some(Bytes::new())));
+        let parent = State::empty().apply(rows.collect(), &WorkerPool::inline());
+        let (parent, writes) = (
+            CountingReader(parent.unwrap(), Cell::new(0)),
+            BlockWrites::new(0),
+        );
+        let block = BlockState {
+            parent: &parent,
+            writes: &writes,
+        };
+        let write_row = |state: &mut TransactionState<'_>, key: &[u8], value: Option<&[u8]>| {
+            let id = state.intern_key(key).unwrap();
+            state.replace_value(id, value).unwrap();
+        };
+        let find_first_key =
+            |state: &TransactionState<'_>| state.scan(&[], None, 1).unwrap()[0].0.to_vec();
+        let mut state = TransactionState::new(block, None);
+        for key in (0..190).filter(|key| *key != 100) {
+            write_row(&mut state, &[key], None);
+        }
+        for _ in 0..100 {
+            state.create_savepoint();
+            write_row(&mut state, &[100], None);
+            assert_eq!(find_first_key(&state), [190]);
+            write_row(&mut state, &[50], Some(b"replaces a removal"));
+            write_row(&mut state, &[10, 0], Some(b"new"));
+            assert_eq!(find_first_key(&state), [10, 0]);
+            state.revert_to_savepoint();
+            assert_eq!(find_first_key(&state), [100]);
+        }
+        assert!(parent.1.get() < 1_000, "{:?}", parent.1);
+    }
 
     #[test]
     fn only_a_commit_to_a_read_key_or_a_scan_invalidates_a_speculative_run() {
