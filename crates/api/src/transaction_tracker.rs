@@ -318,22 +318,28 @@ fn search_history(
     decoder: &mut ReceiptDecoder<'_>,
 ) -> ApiResult<Decision> {
     let history = &context.services.history;
-    if let Some(stored) = history.find_transaction(&id)? {
-        return Ok(create_final_decision((&stored).into(), detail, decoder));
-    }
     // After a restore from a snapshot, an id can be final in a block that the node does not have.
     let is_final = head.history.contains(&id);
-    // Checked after the search, because pruning may run in between.
-    let result = if !is_final && history.covers_lifetime(id.expiry_slot())? {
-        create_result(Some(id), TransactionStatus::Expired)
-    } else {
-        let first_height = context.get_first_height()?;
-        let error = ApiError::history_unavailable("the transaction's lifetime", first_height);
+    let report_missing_receipt = |error| {
         let mut result = create_refused_result(Some(id), error);
         if is_final {
             result.status = TransactionStatus::Final;
         }
         result
+    };
+    let result = match history.find_transaction(&id) {
+        Ok(Some(stored)) => return Ok(create_final_decision((&stored).into(), detail, decoder)),
+        // Checked after the search, because pruning may run in between.
+        Ok(None) if !is_final && history.covers_lifetime(id.expiry_slot())? => {
+            create_result(Some(id), TransactionStatus::Expired)
+        }
+        Ok(None) => report_missing_receipt(ApiError::history_unavailable(
+            "the transaction's lifetime",
+            context.get_first_height()?,
+        )),
+        // An unavailable archive withholds only the receipt.
+        Err(fault) if is_final => report_missing_receipt(fault.into()),
+        Err(fault) => return Err(fault.into()),
     };
     Ok(Decision {
         result,

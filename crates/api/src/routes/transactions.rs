@@ -307,7 +307,10 @@ pub async fn get_transaction(
         TransactionResult {
             error: Some(body), ..
         } => Err(ApiError {
-            status: StatusCode::GONE,
+            status: match body.retryable {
+                true => StatusCode::INTERNAL_SERVER_ERROR,
+                false => StatusCode::GONE,
+            },
             body: body.into(),
         }),
         result => Ok(Payload::from_json(&result).into_leased_response(set.lease)),
