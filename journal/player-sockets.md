@@ -47,4 +47,30 @@ let 14 bytes hold 576 KiB outside the memory limit. It also leaves its reply to 
 
 ## Cost
 
-FIGURES
+The target was 35 µs per action over the replay. **It was missed.** `scripts/measure-players` sends 4,000 actions a second from 7,500 players
+through one follower on two cores. These are alternating runs on a shared virtual machine that was compiling, in µs of thread CPU time per action:
+
+| | Total | API thread | Admission |
+|---|---|---|---|
+| 11fe3a5, HTTP/1.1 with reused connections, no feeds | 102, 92, 91 | 65, 59, 58 | 26, 22, 23 |
+| Sockets with a feed each | 68, 60, 54 | 45, 41, 39 | 16, 16, 14 |
+
+The gain in admission comes from its fixed tick. Admission and forwarding alone take about 21 µs, so the target leaves 14 for the socket, of which
+the kernel's read and write take about 11. The rest of the profile is flat, with the allocator first at 8%. That suggests cache misses: a session is
+touched once when its transaction arrives and once 300 ms later.
+
+| Change | Effect on the API thread |
+|---|---|
+| One I/O thread instead of two on two cores, at 500 actions a second | Context switches per action fell from 1.3–2.5 to 0.6–0.8 with a pause, and stayed at 1.7 without one. One run, on machines of unequal speed |
+| A pause of 2, 4 or 8 ms between wake-ups | No difference beyond the noise. It is 4 ms, and a block ends it |
+| Only a refusal wakes the session after admission, and idle subscriptions are skipped | From 52–60 µs on separate machines to 36–51 µs on the shared one, so not a controlled comparison |
+| Huge pages on the follower, against my guess that TLB misses matter | 42 and 40 µs, against 42 and 38 without |
+
+At 500 actions a second, which is each follower's share of the real load, wake-ups are spread over fewer actions: the API thread took 75 to 100 µs each, before the third change.
+
+With 21 producers and 8 followers on separate machines, 60,000 sockets with a feed each and 4,000 actions a second, one run of 30 s before the third change had
+p50 308–324 and p99 575–590 ms in the three generators whose reports were kept. A feed's p99 was 14 to 50 ms, counted from the generator's first message of that block,
+over about 100 deliveries each. A cleartext socket with its feed takes about 6.5 KiB.
+
+On the shared machine, with TLS and 18,000 players on three followers, killing one moved 6,000 players, and the slowest transaction took 1.65 s. Stopping a second
+left more players than the survivor's descriptor limit allowed. The surplus then displaced each other for up to 30 s, and nothing was lost.
