@@ -167,9 +167,53 @@ later block at least one slot after the last final one. The check accepts one mo
 and no block could hold that transaction. Transactions in blocks are still judged at the block's own slot. The unit test fails with an offset of 0 or 2
 slots in place of 1. As before the change, the checker does not report a node that answers `pending` for an expired key; it only requires that no block holds the transaction.
 
+## Protocol 3, sponsors, roles, owed calls, feeds and the archive
+
+Release 0.2.0 passed the audit, yet it lost prizes, let a sponsor pay other contracts' debts and served an abandoned branch. The
+checker modelled none of these. A model that wrote none of the node extended it from the docs, with the promises G12 to G16.
+
+| Question | Chosen | Alternative, and why not |
+|---|---|---|
+| What makes calls after a draw | Two small contracts in WebAssembly text. Prizes have 62 bits, so about every eighth payment overflows, and the bank writes the wrapped sum before it aborts | The example contracts need the Rust toolchain, and the checker would have to model all their rules |
+| "Paid exactly once or still owed" | A state for each call id, compared with every receipt, retry, listing and the dump | Sums of announced and paid amounts hide a double payment beside a lost one |
+| A debt that a sponsor could collect | An action whose event costs about 260 µs more than its `max_cpu_us` | A debt of a few µs fits in the fuel band, where no checker can see it |
+| A feed's check | One subscriber's blocks from all its connections must equal the matching blocks of the final chain, up to its end | A check for each connection misses a gap between two, and a feed that stops |
+| Recovery below the archive | A separate run of 60 s on a backfilled chain, recorded from the resumption on | As a fault of `run` it would need 2 minutes for its packs and 5 for the expiries, and every check would need branches |
+| Existing clients | Unchanged; the new scenarios have 16 threads of their own | Sharing the threads would have thinned out the old workload |
+
+**The control.** `recover` on release 0.2.0 first gave only one violation. That release had imported the abandoned blocks again from the
+archive and continued from them, and the checker had ignored every block that the final chain kept. It now requires that they
+stay abandoned, and 0.2.0 fails with 203 violations of G16 and as many of G7. The other new promises have only unit tests as controls.
+
+**The docs were enough for the formats and the prices.** Every decoder, the resource charge and the sponsors' windows matched at the first run.
+They did not give the error codes of refused delegates, what a block does with a banned sponsor, whether a revocation clears a role's usage,
+or the order of owed calls, and `consensus.md` still sorted leaders by key. We guessed one wrongly: banning the operator is `invalid_arguments`.
+
+**A wrong check.** A follower that had installed a snapshot answered `history_unavailable` for an expired transaction from before it, as
+documented, and the checker demanded `final`. Only a run of over 240 s with two followers gets there. The check now accepts that
+answer only after the expiry and for a block below the node's `first_height`.
+
+### Findings
+
+**A final transaction was `unknown` while the archive was not linked (G5).** A follower that starts from a snapshot knows the ids of the last 600 slots. When
+one was resent, the search for its receipt failed in the archive, and the answer fell back to `unknown`. That is safe, but the docs promise `final`. It now is, with the error in place of the receipt.
+
+**An archive that is not linked yet gives 500 `internal_error`,** and one error in the log for each request: 290 in 10 s. The error is retryable, so no promise is broken.
+
+### Runs
+
+| Where | Build | Load and faults | Result |
+|---|---|---|---|
+| One machine, 4 producers, seed 0 | `7400bb0`; and a debug build of about that commit on two cores, in 5 min 31 s | 100 a second; all faults | Passed |
+| One machine, 7 producers, seed 2 | `7400bb0` | 1,000 a second; all faults | One violation of the wrong check above. The record passes the corrected one |
+| One machine, 4 producers, seed 5 | `50d31cb` | 1,000 a second; all faults | Passed |
+| One machine, 4 producers | 0.2.0 to `7400bb0` | 100 a second; one node after another upgraded, then protocol 3 | Passed |
+| One machine, `recover` | `1605d69`; `b95195a` | 100 a second | G5 failed with 3 answers; passed with 4 such answers |
+
 ## Not covered
 
-The audit sees a double vote only if a peer logs it. Byzantine producers exist only in the simulation. Sponsors, roles, bans,
-paused contracts and calls after a draw are not exercised, nor is a producer's key replaced or the binary changed during a run.
+The audit sees a double vote only if a peer logs it. Byzantine producers exist only in the simulation. No producer's key is replaced
+during a run. Feeds are followed over WebSockets only, exports and totals are not checked, and the archive is a directory that only `recover` uses.
+No contract reaches the prices that version 3 adds for large values, deep keys and large modules.
 It does not observe the order of votes and disk syncs: it passed at `ae5ec18`, which had the early finalize vote that
 the simulation found and `e216098` fixes.
