@@ -269,9 +269,12 @@ fn callee_after_a_draw_cannot_make_the_leader_abandon_the_run() {
     ];
     for callee in callees {
         let call = [Reserve(2_000_000), Draw(1), CallNested(callee.len() as u8)];
-        let chain = create_chain_with_rules(Rules::V2, 400);
-        let runs = run_batch(&chain, trial, &[&[&call, callee].concat()]);
-        assert_eq!(list_statuses(&runs), [Included], "{callee:?}");
+        for rules in [Rules::V2, Rules::V3] {
+            let chain = create_chain_with_rules(rules, 400);
+            let runs = run_batch(&chain, trial, &[&[&call, callee].concat()]);
+            assert_eq!(list_statuses(&runs), [Included], "{callee:?}");
+            assert!(runs[0].cost.has_drawn);
+        }
     }
 }
 

@@ -28,9 +28,19 @@ fn simulate_transaction(
 
 #[test]
 fn suggestion_covers_every_arcade_action_on_the_slowest_producer() {
-    check_arcade_suggestions(TestChain::with_rules(meterchain_types::Rules::V1), 20_000);
+    check_arcade_suggestions(
+        TestChain::with_rules(meterchain_types::Rules::V1),
+        20_000,
+        1_000_000,
+    );
     // A longer battle passes the fuel that a reservation protects from `time_exceeded`.
-    check_arcade_suggestions(TestChain::with_rules(meterchain_types::Rules::V2), 5_000);
+    check_arcade_suggestions(
+        TestChain::with_rules(meterchain_types::Rules::V2),
+        5_000,
+        1_000_000,
+    );
+    // Version 3 protects no reservation. This producer needs three times the band's ceiling.
+    check_arcade_suggestions(TestChain::default(), 5_000, 150);
 }
 
 #[test]
@@ -57,7 +67,8 @@ fn longest_battle_fails_only_on_a_producer_below_the_band_and_for_no_more_than_i
     assert!(failure.cpu_us <= band.compute_ceiling_us(success.fuel));
 }
 
-fn check_arcade_suggestions(chain: TestChain, round_count: u32) {
+/// The producer needs `step_us` for each reading of the CPU clock.
+fn check_arcade_suggestions(chain: TestChain, round_count: u32, step_us: u64) {
     let other = parse_name("player1");
     for (action, args) in [
         ("roll", Vec::new()),
@@ -73,7 +84,9 @@ fn check_arcade_suggestions(chain: TestChain, round_count: u32) {
             (None, Vec::new()),
             "{action}"
         );
-        let receipt = create_slow_producer(&chain).run_transaction(Transaction {
+        let mut producer = chain.clone();
+        producer.clocks = meterchain_testkit::create_steady_clocks(u64::MAX, step_us * 1_000);
+        let receipt = producer.run_transaction(Transaction {
             max_cpu_us: simulation.suggested_max_cpu_us,
             ..transaction
         });
