@@ -18,6 +18,13 @@ const PRIOR_NS: f64 = 32e6;
 const MAX_CONTRIBUTION_NS: u64 = 16_000_000;
 /// An action is suspect only because of this many senders.
 const MIN_OFFENDER_COUNT: f64 = 2.5;
+/// A run that costs this much makes a block late, unless it starts early in the slot.
+pub(crate) const SLOW_RUN_NS: u64 = 100_000_000;
+/// The recent use of an action, by several senders, from which its runs are expected not to be slow.
+const MIN_TRUSTED_NS: f64 = 4.0 * MAX_CONTRIBUTION_NS as f64;
+/// After a slow run, trust takes this many times the use of its action. Whoever abuses trust must
+/// thus pay that much more for the next late block, or wait for two half-lives.
+const DISTRUST_FACTOR: f64 = 4.0;
 const MAX_ACCOUNT_COUNT: usize = 65_536;
 /// Every this many blocks, all accounts lose an eighth, which halves them in 21 s.
 pub(super) const DECAY_PERIOD: u64 = 8;
@@ -85,6 +92,8 @@ pub(crate) struct Forecast {
 pub(crate) struct Accounts {
     senders: HashMap<Name, SenderAccount>,
     actions: HashMap<ActionKey, ActionAccount>,
+    /// The use that an action needs to be trusted, because of recent slow runs.
+    distrust_ns: f64,
 }
 
 /// Returns the account of `key`, unless it is new and the table is full.
@@ -118,6 +127,10 @@ impl Accounts {
             action.lost_ns += if is_lost { contribution_ns } else { 0.0 };
             action.offender_count += f64::from(is_overrun && sender.overrun_ns == 0);
         }
+        if cost_ns >= SLOW_RUN_NS {
+            let used_ns = self.get_action(transaction).used_ns + MIN_TRUSTED_NS;
+            self.distrust_ns = self.distrust_ns.max(DISTRUST_FACTOR * used_ns);
+        }
         if cost_ns >= MIN_RECORDED_NS
             && let Some(sender) = open_account(&mut self.senders, transaction.sender)
         {
@@ -138,14 +151,25 @@ impl Accounts {
         self.senders.get(sender).copied().unwrap_or_default()
     }
 
+    fn get_action(&self, transaction: &Transaction) -> ActionAccount {
+        let action = self.actions.get(&get_action_key(transaction));
+        action.copied().unwrap_or_default()
+    }
+
+    /// Returns whether a run of `transaction` is expected to cost less than [`SLOW_RUN_NS`].
+    /// With `trusts_unused_actions`, only recent slow runs count against it.
+    pub fn is_trusted(&self, transaction: &Transaction, trusts_unused_actions: bool) -> bool {
+        let credit_ns = MIN_TRUSTED_NS * f64::from(trusts_unused_actions);
+        self.get_action(transaction).used_ns + credit_ns >= self.distrust_ns.max(MIN_TRUSTED_NS)
+    }
+
     pub fn get_sender_used_ns(&self, sender: &Name) -> u64 {
         self.get_sender(sender).used_ns / DECAY_DIVISOR
     }
 
     pub fn get_forecast(&self, transaction: &Transaction) -> Forecast {
         let sender = self.get_sender(&transaction.sender);
-        let action = self.actions.get(&get_action_key(transaction));
-        let action = action.copied().unwrap_or_default();
+        let action = self.get_action(transaction);
         let mean_ns = ((action.used_ns + PRIOR_NS) / (action.call_count + 1.0)) as u64;
         let has_offenders = action.offender_count >= MIN_OFFENDER_COUNT;
         let is_suspect = sender.overrun_ns >= SUSPECT_OVERRUN_NS
@@ -168,6 +192,7 @@ impl Accounts {
     }
 
     pub fn apply_decay(&mut self) {
+        self.distrust_ns -= self.distrust_ns / DECAY_DIVISOR as f64;
         self.senders.retain(|_, sender| {
             for time_ns in [
                 &mut sender.used_ns,

@@ -15,7 +15,7 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use self::accounts::{Accounts, DECAY_PERIOD};
 pub(crate) use self::accounts::{
-    ActionKey, Charge, Forecast, MIN_RECORDED_NS, Standing, get_action_key,
+    ActionKey, Charge, Forecast, MIN_RECORDED_NS, SLOW_RUN_NS, Standing, get_action_key,
 };
 pub use self::lane::Lane;
 pub(crate) use self::lane::{

@@ -5,7 +5,7 @@ use std::time::Duration;
 use meterchain_chain::{BlockBuilder, BlockUsage, RunReport, RunStatus};
 use meterchain_types::{LocalFault, Name, Outcome, ResourceCost, SignedTransaction};
 
-use super::limits::{LIGHT_LIMIT, compute_heavy_limit};
+use super::limits::{LIGHT_LIMIT, Reputation, compute_heavy_limit};
 use super::{Queue, Share};
 use crate::cost::{MAX_LIGHT_COST_NS, compute_cost_ns};
 
@@ -30,7 +30,7 @@ pub(super) struct Item {
 pub struct Batch {
     pub(super) queue: Queue,
     pub(super) share: Share,
-    pub(super) is_suspect: bool,
+    pub(super) reputation: Reputation,
     /// The batch ends once it has started this many disk reads.
     pub(super) max_read_count: u64,
     pub(super) start_share: f64,
@@ -71,7 +71,7 @@ impl Batch {
         let limit = match self.queue {
             Queue::Proven | Queue::Unproven => Some(LIGHT_LIMIT),
             Queue::Heavy | Queue::Uncharged => {
-                compute_heavy_limit(time_until_seal, remaining_fuel, self.is_suspect)
+                compute_heavy_limit(time_until_seal, remaining_fuel, self.reputation)
             }
         };
         let (mut runs, mut reached_count) = (Vec::with_capacity(self.items.len()), 0);

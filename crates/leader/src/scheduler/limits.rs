@@ -7,7 +7,7 @@ use std::time::Duration;
 use meterchain_chain::TrialLimit;
 use meterchain_metering::LAST_RESORT_DELAY_US;
 
-use crate::cost::{FUEL_PER_NS, MAX_LIGHT_COST_NS};
+use crate::cost::{FUEL_PER_NS, MAX_LIGHT_COST_NS, SLOW_RUN_NS};
 use crate::timing::{
     CERTIFICATION_TIMEOUT, LEADER_TIMEOUT, MAX_BUILD_TIME, MAX_LAG, STEP_TIME, STORE_TIME,
 };
@@ -19,7 +19,20 @@ const MIN_HEAVY_TIME: Duration = Duration::from_millis(5);
 /// game could play in the last part of a slot.
 const DRAW_GRACE_TIME: Duration = Duration::from_millis(64);
 /// While the seal is this far away, a heavy run gets the time of the longest valid transaction.
-const UNLIMITED_TIME_UNTIL_SEAL: Duration = Duration::from_millis(400);
+pub(super) const UNLIMITED_TIME_UNTIL_SEAL: Duration = Duration::from_millis(400);
+/// The same for a trusted action. A leader that is far from the previous one starts later than the
+/// former, and a large reservation needs that time although it seldom takes a tenth of it.
+const TRUSTED_TIME_UNTIL_SEAL: Duration =
+    Duration::from_nanos(2 * SLOW_RUN_NS).saturating_sub(SEAL_MARGIN);
+
+/// What the accounts expect of a heavy run.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Reputation {
+    /// Its sender, or several senders of its action, have overrun. It gets no grace time.
+    pub is_suspect: bool,
+    /// It is expected to cost less than [`SLOW_RUN_NS`].
+    pub is_trusted: bool,
+}
 
 const _: () = {
     // The slowest run that starts at the latest seal leaves the proposal and its replay in time.
@@ -51,20 +64,22 @@ pub(super) fn has_time_for_suspect(time_until_seal: Duration) -> bool {
     compute_heavy_time(time_until_seal) >= DRAW_GRACE_TIME
 }
 
-/// Returns the limit of a heavy run, or `None` if none may start. A suspect gets no grace time.
+/// Returns the limit of a heavy run, or `None` if none may start.
 pub(super) fn compute_heavy_limit(
     time_until_seal: Duration,
     remaining_fuel: u64,
-    is_suspect: bool,
+    reputation: Reputation,
 ) -> Option<TrialLimit> {
-    if time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL {
+    if time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL
+        || reputation.is_trusted && time_until_seal >= TRUSTED_TIME_UNTIL_SEAL
+    {
         return Some(TrialLimit {
             fuel: remaining_fuel,
             ..TrialLimit::NONE
         });
     }
     let time = compute_heavy_time(time_until_seal);
-    let draw_time = match is_suspect {
+    let draw_time = match reputation.is_suspect {
         true => time,
         false => time + DRAW_GRACE_TIME,
     };

@@ -14,7 +14,10 @@ use meterchain_types::Name;
 
 pub use self::batch::{Batch, Candidate, ExecutedBatch};
 use self::batch::{Item, Run};
-use self::limits::{compute_heavy_limit, has_time_for_suspect, may_await_parent};
+use self::limits::{
+    Reputation, UNLIMITED_TIME_UNTIL_SEAL, compute_heavy_limit, has_time_for_suspect,
+    may_await_parent,
+};
 use self::parking::{MAX_PARK_COUNT, ParkingLot};
 use crate::cost::{
     ActionKey, Charge, CostLedger, Costs, Lane, MAX_LIGHT_COST_NS, MIN_RECORDED_NS, Standing,
@@ -115,6 +118,8 @@ pub struct Scheduler {
     /// accumulates for it in the bucket.
     is_out_of_fuel: bool,
     is_awaiting_parent: bool,
+    /// Whether this block had a final parent while every heavy run could get unlimited time.
+    has_started_early: bool,
 }
 
 #[derive(Default)]
@@ -162,6 +167,7 @@ impl Scheduler {
             action_overrun_ns: HashMap::default(),
             is_out_of_fuel: false,
             is_awaiting_parent: false,
+            has_started_early: false,
         }
     }
 
@@ -201,6 +207,8 @@ impl Scheduler {
     pub fn take_batch(&mut self, room: &BlockRoom) -> Option<Batch> {
         self.time_until_seal = room.time_until_seal;
         self.is_awaiting_parent = !room.is_parent_final && may_await_parent(room.time_until_seal);
+        self.has_started_early |=
+            room.is_parent_final && room.time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL;
         if let Some(batch) = self.take_parked_batch(room) {
             return Some(batch);
         }
@@ -258,7 +266,7 @@ impl Scheduler {
         Some(Batch {
             queue,
             share,
-            is_suspect: false,
+            reputation: Reputation::default(),
             max_read_count: MAX_PROVEN_READ_COUNT,
             start_share: room.used_share,
             items: items.collect(),
@@ -314,7 +322,7 @@ impl Scheduler {
         (!items.is_empty()).then_some(Batch {
             queue,
             share,
-            is_suspect: false,
+            reputation: Reputation::default(),
             max_read_count,
             start_share: room.used_share,
             items,
@@ -322,8 +330,12 @@ impl Scheduler {
     }
 
     fn take_heavy_batch(&mut self, queue: Queue, share: Share, room: &BlockRoom) -> Option<Batch> {
-        let limit = compute_heavy_limit(room.time_until_seal, room.remaining_fuel, false)
-            .filter(|_| !self.is_exhausted(share) && !self.is_awaiting_parent)?;
+        let limit = compute_heavy_limit(
+            room.time_until_seal,
+            room.remaining_fuel,
+            Reputation::default(),
+        )
+        .filter(|_| !self.is_exhausted(share) && !self.is_awaiting_parent)?;
         let costs = self.ledger.read_costs();
         loop {
             let item = self.queues.items[queue as usize].pop_if(|item, _| {
@@ -337,7 +349,11 @@ impl Scheduler {
                 return Some(Batch {
                     queue,
                     share,
-                    is_suspect: forecast.standing == Standing::Suspect,
+                    reputation: Reputation {
+                        is_suspect: forecast.standing == Standing::Suspect,
+                        is_trusted: (costs.accounts)
+                            .is_trusted(&item.candidate.transaction, !self.has_started_early),
+                    },
                     max_read_count: u64::MAX,
                     start_share: room.used_share,
                     items: vec![item],

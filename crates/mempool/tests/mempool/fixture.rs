@@ -44,6 +44,7 @@ const CONTRACT: &str = r#"(module
         (call $spin (local.get $count)))
     (func (export "small_draw") (call $draw (i64.const 7000000) (i32.const 900000)))
     (func (export "large_draw") (call $draw (i64.const 63000000) (i32.const 8000000)))
+    (func (export "huge_draw") (call $draw (i64.const 200000000) (i32.const 22000000)))
     (func (export "endless_draw") (call $draw (i64.const 1000) (i32.const 0)))
     (func (export "battle") (call $spin (i32.mul (i32.const 40000) (call $read_args (i32.const 0) (i32.const 0)))))
     (func (export "follow_rows")
@@ -88,6 +89,8 @@ pub struct TestNode {
     pub clocks: Clocks,
     /// How long before the seal [`Self::produce_block_with`] submits its transactions.
     pub arrival_ms: u64,
+    /// When the leader can start a block, from the previous seal.
+    pub start_time: Duration,
     /// When the parent becomes final, from the start of a block.
     pub parent_finality_time: Duration,
     /// The simulated time.
@@ -133,6 +136,7 @@ impl TestNode {
             final_state,
             clocks: create_steady_clocks(0, 0),
             arrival_ms: 20,
+            start_time: Duration::ZERO,
             parent_finality_time: Duration::ZERO,
             time_ns: Arc::default(),
             producer_keys: derive_producer_keys("p0"),
@@ -273,6 +277,7 @@ impl TestNode {
             Lane::ALL.map(Cursor::new),
         );
         let (mut turn, mut late_arrivals) = (Turn::default(), Some(late_arrivals));
+        turn.leader_time = self.start_time;
         let start_wait_count = get_disk_wait_count();
         let start_ns = self.final_state.header.height * SLOT_DURATION_US * 1_000;
         while turn.leader_time < BUILD_TIME || late_arrivals.is_some() {

@@ -123,6 +123,21 @@ fn busy_light_senders_enter_the_next_block_beside_any_new_backlog() {
 }
 
 #[test]
+fn abandoned_trials_and_heavy_rejections_take_a_bounded_part_of_a_block() {
+    let mut node = TestNode::new(MempoolConfig::default(), 60_000);
+    let backlog = node.sign_unlimited((0..1_000).map(|index| index % 90), "heavy_overflow");
+    submit_pending(&node, &backlog);
+    let (block, turn) = node.produce_block_with(&[]);
+    assert!(!block.entries.is_empty());
+    assert!(turn.busy_time < BUILD_TIME / 2, "{:?}", turn.busy_time);
+    // Four rejections throttle a sender, and a block has time for about 80.
+    (0..5).for_each(|_| drop(node.produce_block()));
+    let runs = node.produce_block_with(&[]).1.runs;
+    let run_fuel: u64 = runs.iter().map(|run| run.cost.fuel).sum();
+    assert!(run_fuel < 400_000_000, "{run_fuel}");
+}
+
+#[test]
 fn one_sender_takes_at_most_half_of_a_slot() {
     for (action, count) in [("medium", 2_000), ("heavy", 200)] {
         let mut node = create_node(Rules::LATEST);
@@ -348,7 +363,7 @@ fn sender_whose_runs_leave_no_receipt_is_suspended_until_its_account_has_decayed
 fn block_holds_one_call_that_is_far_slower_than_its_fuel() {
     for rules in [Rules::V2, Rules::V3] {
         let mut node = create_slow_node(rules, 1_000);
-        submit_pending(&node, &node.sign_unlimited(40..45, "huge"));
+        submit_pending(&node, &node.sign_unlimited(40..60, "huge"));
         for _ in 0..4 {
             let block = node.produce_block();
             let codes = Vec::from_iter(block.entries.iter().map(|entry| entry.receipt.error_code));
@@ -358,6 +373,41 @@ fn block_holds_one_call_that_is_far_slower_than_its_fuel() {
             );
         }
     }
+}
+
+#[test]
+fn draw_with_the_largest_reservation_runs_however_late_every_turn_starts() {
+    for rules in Rules::ALL {
+        for start_ms in [100, 200, 290] {
+            let mut node = create_node(rules);
+            node.start_time = Duration::from_millis(start_ms);
+            let draws = node.sign_unlimited(0..10, "huge_draw");
+            submit_pending(&node, &draws);
+            let turns = [(); 10].map(|()| node.produce_block_with(&[]).1);
+            assert_eq!(node.submit_batch(&draws), ["final"; 10], "{start_ms} ms");
+            assert!(turns.iter().all(|turn| turn.voter_time <= BUILD_TIME));
+        }
+    }
+}
+
+#[test]
+fn long_draws_of_an_action_with_many_senders_run_in_the_block_in_which_they_arrive() {
+    let mut node = create_node(Rules::LATEST);
+    submit_pending(&node, &node.sign_unlimited(0..5, "huge_draw"));
+    node.produce_block();
+    node.arrival_ms = 300;
+    let draws = node.sign_unlimited(10..15, "huge_draw");
+    node.produce_block_with(&draws);
+    assert_eq!(node.submit_batch(&draws), ["final"; 5]);
+}
+
+#[test]
+fn group_that_abuses_trust_makes_one_block_of_80_late() {
+    let mut node = create_slow_node(Rules::LATEST, 190);
+    node.start_time = Duration::from_millis(200);
+    submit_pending(&node, &sign_rotating(&node, 0..10, "huge_draw"));
+    let is_late = |_: &usize| node.produce_block_with(&[]).1.voter_time > BUILD_TIME;
+    assert_eq!((0..80).filter(is_late).count(), 1);
 }
 
 #[test]
