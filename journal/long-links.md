@@ -21,7 +21,7 @@ Commit 953d38c has it, behind `METERCHAIN_TRANSPORT`.
 
 **Coded datagrams** send every message to a distant producer as encrypted Reed-Solomon shards over UDP.
 
-Both ran on the same binary, with the leaders ordered by region and the capacity estimate of `capacity-estimate.md`: 21 producers and 8 followers
+Both ran on the same binary, with the leaders ordered by region and paced by their voters' reports: 21 producers and 8 followers
 on separate 2-core virtual machines, whose traffic passes through tunnels on their own cores, at 4,000 a second. Each run lasted 21 to 25 s from the first
 transaction. The columns are the players' regions, and the longest link joins the last two.
 
@@ -41,7 +41,7 @@ which a stock distribution does not let an unprivileged process select. Without 
 is that a connection without votes and heartbeats falls idle, so that CUBIC starts every turn from ten segments. BBR alone stayed, for peers that UDP does
 not reach and for followers.
 
-Neither transport limited a burst of 20,000 a second. Both finalized 15,000, while the leaders still verified and encoded on their executing thread.
+Of a burst of 20,000 a second both designs finalized 15,000, so something else was the limit. At that time the leaders still verified and encoded on their executing thread.
 
 ## Design of the datagrams
 

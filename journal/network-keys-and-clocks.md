@@ -35,7 +35,8 @@ once the clocks were repaired.
 | The median of all, counting an absent producer as agreeing with this one | 11 | None |
 | Forward only to a time that a quorum has reached, back only to one that it has not passed | 15 | 7 to 10 wrong clocks are no longer corrected, and can stall the chain until they are repaired. Scattered clocks converge on their middle third, not on one value |
 
-The third was chosen. A stall ends when the clocks are repaired, and a jump of block time cannot be undone.
+The third was chosen. A stall ends when the clocks are repaired, and a jump of block time cannot be undone. On separate machines that rule alone left
+leaders up to 46 ms apart, which added 30 ms to p99. A producer therefore takes the median whenever a quorum lies within 50 ms of it.
 
 A second hole was in the samples. The shortest of a peer's last four round trips gave its offset, so a repaired clock stayed wrong for
 2 s in its peers' eyes, and two minorities that were wrong in turn could add up to a quorum. A reading that contradicts the earlier ones
