@@ -10,6 +10,9 @@ use bytes::Bytes;
 use meterchain_state::{ScanOrder, StateReader};
 use meterchain_types::LocalFault;
 
+/// Within a run of removed keys, one scan of the base returns up to this many.
+const MAX_BATCH_LENGTH: usize = 64;
+
 /// A key that sorts in the order of a scan.
 #[derive(Clone, PartialEq, Eq)]
 struct OrderedKey(ScanOrder, Bytes);
@@ -107,10 +110,10 @@ impl ScanIndex {
             cursor.starts_with(prefix) || order.compare_keys(cursor, prefix).is_gt()
         });
         let stored = match cursor {
-            Some(cursor) => self.find_unwritten_key(base, is_written, query, cursor)?,
+            Some(cursor) => self.skip_removed_keys(base, is_written, query, cursor)?,
             None => match base.scan_in_order(order, prefix, None, 1)?.pop() {
                 Some((key, _)) if is_written(&key) => {
-                    self.find_unwritten_key(base, is_written, query, &key)?
+                    self.skip_removed_keys(base, is_written, query, &key)?
                 }
                 first => first.map(|(key, _)| key),
             },
@@ -135,7 +138,9 @@ impl ScanIndex {
             .min_by(|left, right| order.compare_keys(left, right)))
     }
 
-    fn find_unwritten_key(
+    /// Returns a key of `base` after `cursor` that still exists, and before which all are written. No
+    /// checkpoint interrupts this, so skipping a key must cost less than removing it did.
+    fn skip_removed_keys(
         &mut self,
         base: &dyn StateReader,
         is_written: impl Fn(&[u8]) -> bool,
@@ -145,17 +150,26 @@ impl ScanIndex {
         let ranges = &mut self.written_ranges[usize::from(order == ScanOrder::Descending)];
         let mut start = OrderedKey(order, Bytes::copy_from_slice(cursor));
         let mut end = start.clone();
+        let (mut batch, mut batch_length) = (Vec::new().into_iter(), 1_usize);
         let key = loop {
             match ranges.range(..=&end).next_back() {
                 Some((range_start, range_end)) if end < *range_end => {
                     (start, end) = (start.min(range_start.clone()), range_end.clone());
+                    (batch, batch_length) = (Vec::new().into_iter(), 1);
                 }
-                _ => match base.scan_in_order(order, prefix, Some(&end.1), 1)?.pop() {
-                    Some((key, _)) => end.1 = key,
-                    None => break None,
-                },
+                _ => {
+                    if batch.len() == 0 {
+                        let rows = base.scan_in_order(order, prefix, Some(&end.1), batch_length)?;
+                        batch = rows.into_iter();
+                        batch_length = batch_length.saturating_mul(2).min(MAX_BATCH_LENGTH);
+                    }
+                    match batch.next() {
+                        Some((key, _)) => end.1 = key,
+                        None => break None,
+                    }
+                }
             }
-            if !is_written(&end.1) {
+            if !is_written(&end.1) || self.present_keys.contains(&end.1) {
                 break end.1.starts_with(prefix).then(|| end.1.clone());
             }
         };

@@ -328,14 +328,33 @@ mod tests {
         }
     }
 
+    fn create_reader(row_count: u8) -> CountingReader {
+        let rows = (0..row_count).map(|key| (Bytes::from(vec![key]), Some(Bytes::new())));
+        let state = State::empty().apply(rows.collect(), &WorkerPool::inline());
+        CountingReader(state.unwrap(), Cell::new(0))
+    }
+
+    #[test]
+    fn scan_skips_the_writes_of_its_block_with_few_scans_of_the_parent() {
+        for (value, expected_key, max_scan_count) in [(None, 200, 10), (Some(&b"new"[..]), 0, 2)] {
+            let (parent, writes) = (create_reader(201), BlockWrites::new(0));
+            let block = BlockState {
+                parent: &parent,
+                writes: &writes,
+            };
+            let mut state = TransactionState::new(block, None);
+            for key in 0..200 {
+                state.write_by_id(state.intern_key(&[key]).unwrap(), value);
+            }
+            state.writes.commit_to(&writes.map);
+            assert_eq!(block.scan(&[], None, 1).unwrap()[0].0[..], [expected_key]);
+            assert!(parent.1.get() <= max_scan_count, "{:?}", parent.1);
+        }
+    }
+
     #[test]
     fn revert_restores_the_scan_order_without_rebuilding_the_index() {
-        let rows = (0..200_u8).map(|key| (Bytes::from(vec![key]), Some(Bytes::new())));
-        let parent = State::empty().apply(rows.collect(), &WorkerPool::inline());
-        let (parent, writes) = (
-            CountingReader(parent.unwrap(), Cell::new(0)),
-            BlockWrites::new(0),
-        );
+        let (parent, writes) = (create_reader(200), BlockWrites::new(0));
         let block = BlockState {
             parent: &parent,
             writes: &writes,
