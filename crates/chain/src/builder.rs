@@ -167,6 +167,8 @@ pub struct BlockUsage {
     pub remaining_fuel: u64,
     /// The bytes left below `max_block_bytes`.
     pub remaining_bytes: u64,
+    /// The cold keys after which the block takes no further entry.
+    pub remaining_cold_keys: u64,
     /// The number of distinct keys written.
     pub written_key_count: u64,
     /// The number of writes since the last [`BlockBuilder::start_root`]. A deep or large write
@@ -406,6 +408,7 @@ impl BlockBuilder {
         BlockUsage {
             remaining_fuel: self.block.budget.fuel,
             remaining_bytes: self.block.budget.bytes,
+            remaining_cold_keys: self.block.budget.cold_keys,
             written_key_count: self.block.written_key_count,
             unhashed_write_count: self.block.unhashed_write_count,
         }

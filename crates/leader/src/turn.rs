@@ -8,13 +8,16 @@ use meterchain_types::get_slot;
 use crate::capacity::{Capacity, StorageBudget};
 use crate::timing::{
     BULK_FORWARDING_PAUSE, FORWARDING_LEAD, FORWARDING_PAUSE, MAX_BUILD_TIME, MAX_LATE_BUILD_TIME,
-    MAX_PAUSE, MIN_BUILD_TIME, Now, SEAL_LAG, STEP_TIME, Uptime, get_time_until_slot,
+    MAX_PAUSE, MIN_BUILD_TIME, Now, SEAL_LAG, SLOT, STEP_TIME, Uptime, get_time_until_slot,
 };
 
 /// More than 2,000 `arcade` transactions make, so that a usual block is not hashed early in its slot.
 const MAX_UNHASHED_WRITE_COUNT: usize = 6_144;
 /// Fewer writes are not worth a chunk.
 const MIN_UNHASHED_WRITE_COUNT: usize = 512;
+
+/// The part of a block's budgets that is not available yet a slot before the seal.
+const MAX_WITHHELD_SHARE: f64 = 0.75;
 
 /// The slot of a block, and the times of its steps and its seal.
 #[derive(Clone, Copy, Debug)]
@@ -124,6 +127,14 @@ impl SizeLimits {
         (1.0 - divide(usage.remaining_fuel, initial.remaining_fuel))
             .max(divide(self.get_used_bytes(usage), byte_limit))
             .max(divide(usage.written_key_count, self.storage.key_count))
+            .max(1.0 - divide(usage.remaining_cold_keys, initial.remaining_cold_keys))
+    }
+
+    /// Returns whether a block at `usage` must wait for more of its budgets. They are released until
+    /// the seal, because a group can fill one in a fraction of the slot, and lock out later arrivals.
+    pub fn is_ahead_of_pace(&self, usage: BlockUsage, time_until_seal: Duration) -> bool {
+        let withheld_share = MAX_WITHHELD_SHARE * time_until_seal.div_duration_f64(SLOT).min(1.0);
+        self.compute_used_share(usage) > 1.0 - withheld_share
     }
 
     /// Returns the encoded size of the entries of a block at `usage`.

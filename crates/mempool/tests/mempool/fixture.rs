@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use meterchain_chain::{BlockBuilder, BlockUsage, Chain, ChainState, RunReport, RunStatus};
+use meterchain_chain::{BlockBuilder, Chain, ChainState, RunReport, RunStatus};
 use meterchain_crypto::{ProducerKeys, SecretKey, derive_devnet_key, sign_transaction};
 use meterchain_leader::scheduler::{BlockRoom, Candidate, Scheduler};
+use meterchain_leader::turn::SizeLimits;
 use meterchain_mempool::{AdmissionResult, Cursor, Lane, Mempool, MempoolConfig, Origin};
 use meterchain_platform::{Clocks, WorkerPool};
 use meterchain_state::{State, get_disk_wait_count};
@@ -54,6 +55,11 @@ const CONTRACT: &str = r#"(module
             (i32.store (i32.const 0) (i32.load (i32.const 8)))
             (i32.store (i32.const 4) (i32.sub (i32.load (i32.const 4)) (i32.const 1)))
             (br_if 0 (i32.load (i32.const 4)))))
+    (func (export "read_scattered")
+        (loop
+            (drop (call $get_row (i32.const 0) (i32.const 4) (i32.const 8) (i32.const 0)))
+            (i32.store (i32.const 0) (i32.add (i32.load (i32.const 0)) (i32.const 1)))
+            (br_if 0 (i32.lt_u (i32.load (i32.const 0)) (i32.const 300)))))
     (func (export "write_large")
         (loop
             (call $set_row (i32.const 0) (i32.const 4) (i32.const 8) (i32.const 16384))
@@ -267,11 +273,7 @@ impl TestNode {
     /// [`Self::arrival_ms`]. A run takes its measured time, or 1 ns for 10 fuel if that is longer.
     pub fn produce_block_with(&mut self, late_arrivals: &[SignedTransaction]) -> (Block, Turn) {
         let mut builder = self.start_block(&self.final_state, 1);
-        let initial = builder.get_usage();
-        let compute_share = |usage: BlockUsage| {
-            1.0 - (usage.remaining_fuel as f64 / initial.remaining_fuel as f64)
-                .min(usage.remaining_bytes as f64 / initial.remaining_bytes as f64)
-        };
+        let limits = SizeLimits::new(builder.get_usage());
         let (mut scheduler, mut cursors) = (
             Scheduler::new(self.mempool.get_cost_ledger()),
             Lane::ALL.map(Cursor::new),
@@ -303,16 +305,18 @@ impl TestNode {
             let room = BlockRoom {
                 time_until_seal,
                 is_parent_final: turn.leader_time >= self.parent_finality_time,
-                used_share: compute_share(usage),
+                used_share: limits.compute_used_share(usage),
                 remaining_fuel: usage.remaining_fuel,
                 remaining_bytes: usage.remaining_bytes,
             };
-            let Some(batch) = scheduler.take_batch(&room).filter(|_| !builder.is_full()) else {
+            let is_ahead = |usage| limits.is_ahead_of_pace(usage, time_until_seal);
+            let has_room = !builder.is_full() && !is_ahead(usage);
+            let Some(batch) = has_room.then(|| scheduler.take_batch(&room)).flatten() else {
                 turn.leader_time += Duration::from_millis(1);
                 continue;
             };
             let executed = batch
-                .execute(&mut builder, time_until_seal, |_| false)
+                .execute(&mut builder, time_until_seal, is_ahead)
                 .unwrap();
             let mut replay_time = Duration::ZERO;
             for run in executed.iter_runs() {
@@ -323,7 +327,7 @@ impl TestNode {
                 turn.runs.push(*run);
             }
             turn.voter_time = turn.voter_time.max(turn.leader_time) + replay_time;
-            scheduler.settle_batch(executed, compute_share(builder.get_usage()));
+            scheduler.settle_batch(executed, limits.compute_used_share(builder.get_usage()));
         }
         turn.disk_wait_count = get_disk_wait_count() - start_wait_count;
         (self.finalize_block(builder.seal().unwrap()), turn)

@@ -138,6 +138,34 @@ fn abandoned_trials_and_heavy_rejections_take_a_bounded_part_of_a_block() {
 }
 
 #[test]
+fn no_group_fills_a_size_budget_before_the_seal() {
+    // Each fills a budget in far less time than the slot has: the cold keys, or the bytes.
+    for (action, padding_bytes, count, sender_count) in [
+        ("read_scattered", 0, 400, 1),
+        ("read_scattered", 0, 400, 50),
+        ("play", 2_500, 4_000, 50),
+    ] {
+        let mut node = TestNode::new(MempoolConfig::default(), 8_000);
+        // The players' action is known to be cheap, as that of a running game is.
+        submit_pending(
+            &node,
+            &node.sign_calls((0..2_000).map(|index| index % 40), "play"),
+        );
+        node.produce_block();
+        let sign_call = |index: usize| {
+            node.sign_modified(40 + index % sender_count, |body| {
+                (body.action, body.args) = (action.parse().unwrap(), vec![0; padding_bytes]);
+                body.max_cpu_us = 10_000;
+            })
+        };
+        let backlog = Vec::from_iter((0..count).map(sign_call));
+        for block in produce_beside(&mut node, &backlog, 2) {
+            assert!(block.entries.len() > LIGHT_COUNT, "{action}");
+        }
+    }
+}
+
+#[test]
 fn one_sender_takes_at_most_half_of_a_slot() {
     for (action, count) in [("medium", 2_000), ("heavy", 200)] {
         let mut node = create_node(Rules::LATEST);

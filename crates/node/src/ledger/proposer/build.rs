@@ -134,6 +134,11 @@ impl Build {
             }
         };
         self.has_backlog = false;
+        if !self.is_full()
+            && (self.limits).is_ahead_of_pace(self.builder.get_usage(), time_until_seal)
+        {
+            return Ok(start_time + STEP_TIME);
+        }
         if !self.is_full() {
             self.source.collect_arrivals();
         }
@@ -204,12 +209,13 @@ impl Build {
     /// Executes what the source selects, but starts nothing past `end_time`. Returns false if there
     /// is nothing to execute now.
     fn execute_batch(&mut self, seal_time: Uptime, end_time: Uptime) -> Result<bool, LocalFault> {
-        if self.is_full() {
+        let usage = self.builder.get_usage();
+        let time_until_seal = seal_time.saturating_sub(self.timers.get_uptime());
+        if self.is_full() || self.limits.is_ahead_of_pace(usage, time_until_seal) {
             return Ok(false);
         }
-        let usage = self.builder.get_usage();
         let room = BlockRoom {
-            time_until_seal: seal_time.saturating_sub(self.timers.get_uptime()),
+            time_until_seal,
             is_parent_final: self.mempool.get_final_height() >= self.parent_height,
             used_share: self.limits.compute_used_share(usage),
             remaining_fuel: usage.remaining_fuel,
@@ -221,7 +227,9 @@ impl Build {
         let start_time = self.timers.get_uptime();
         let executed = batch.execute(&mut self.builder, room.time_until_seal, |usage| {
             emit_event(NodeEvent::TransactionsExecuted { count: 1 });
-            self.limits.find_reached(usage).is_some() || self.timers.get_uptime() >= end_time
+            self.limits.find_reached(usage).is_some()
+                || self.limits.is_ahead_of_pace(usage, time_until_seal)
+                || self.timers.get_uptime() >= end_time
         })?;
         // The closure runs between transactions, so it has not counted the last one.
         emit_event(NodeEvent::TransactionsExecuted { count: 1 });
