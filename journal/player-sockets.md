@@ -74,3 +74,5 @@ over about 100 deliveries each. A cleartext socket with its feed takes about 6.5
 
 On the shared machine, with TLS and 18,000 players on three followers, killing one moved 6,000 players, and the slowest transaction took 1.65 s. Stopping a second
 left more players than the survivor's descriptor limit allowed. The surplus then displaced each other for up to 30 s, and nothing was lost.
+
+Opening a TLS socket with a feed cost the API thread 315 µs with a P-256 certificate and 698 µs with RSA-2048, in one run of 7,500 each, and left 13 KiB.
