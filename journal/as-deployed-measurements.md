@@ -10,7 +10,7 @@ two minutes. Up to 120 of our machines were running at the time, some of them lo
 | | b1a3053 | 332 / 695, 334 / 698, 333 / 692. A 30 s run on a quieter cluster gave 321 / 576 |
 | One dead, five at half a core, flood, p99 | 87f2ba9 | 598, 586, 635 |
 | `greedy`, light p99; heavy-tailed p99 | 87f2ba9 | 566, 569, 571; 1,537, 1,290, 1,437 |
-| Six degraded producers, and the partition | f543003 | One run each, in `docs/performance.md` |
+| Six degraded producers, and the partition | f543003 | One run each, in `docs/reference/performance.md` |
 | Three regions, p99 per region, load from 25 s after the start | ad1cbd0 | 808 / 856 / 848, 811 / 834 / 869, 812 / 838 / 879 |
 | The same, load from 9 s after the start | ad1cbd0 | 2,855 / 5,009 / 3,775, 2,793 / 3,740 / 1,635, 1,961 / 1,543 / 1,357 |
 | | b1a3053 | 969 / 1,003 / 977, 1,032 / 1,066 / 964, 1,001 / 922 / 961 |

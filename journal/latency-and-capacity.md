@@ -1,7 +1,7 @@
 # Latency and capacity of the 21-producer network
 
 All runs use 21 separate 2-core virtual machines and the `arcade` workload. They are single runs of 11
-to 30 s unless stated, made to choose the next step; `docs/performance.md` has the repeated ones.
+to 30 s unless stated, made to choose the next step; `docs/reference/performance.md` has the repeated ones.
 
 ## Where the baseline stood
 

@@ -1,6 +1,6 @@
 # The explorer and the client on protocol 2
 
-Nothing here was timed. The problems came from reading the pages against `docs/billing.md` and `docs/consensus.md`.
+Nothing here was timed. The problems came from reading the pages against `docs/reference/billing.md` and `docs/internals/consensus.md`.
 
 ## Who is blamed for a missed slot
 

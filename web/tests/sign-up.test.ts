@@ -84,8 +84,8 @@ test("a new player signs up in one click, plays, and returns to the same account
   expect(await page.evaluate(() => localStorage.length)).toBe(0);
 });
 
-test("the steps in docs/explorer.md start a service", async () => {
-  const manual = await readFile(join(REPOSITORY, "docs/explorer.md"), "utf8");
+test("the steps in docs/guide/explorer.md start a service", async () => {
+  const manual = await readFile(join(REPOSITORY, "docs/guide/explorer.md"), "utf8");
   const script =
     /### Sign-up.*?```sh\n(.*?)```/s.exec(manual)?.[1]?.replace(/--listen \S+/, "--listen 127.0.0.1:0") ?? "";
   const shell = startProgram(

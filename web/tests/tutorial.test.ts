@@ -17,14 +17,14 @@ import {
 } from "./browser.js";
 import { startProgram } from "./process.js";
 
-test("docs/tutorial.md works command for command, outside the repository", async () => {
+test("docs/guide/tutorial.md works command for command, outside the repository", async () => {
   const directory = await createTemporaryDirectory();
   // If a command fails, removing the directory also ends the devnet.
   onTestFinished(() => rm(directory, { recursive: true }));
   const browser = await launchBrowser();
   onTestFinished(() => browser.close());
 
-  const tutorial = await readFile(join(REPOSITORY, "docs/tutorial.md"), "utf8");
+  const tutorial = await readFile(join(REPOSITORY, "docs/guide/tutorial.md"), "utf8");
   const script = [...tutorial.matchAll(/^```sh\n(.*?)^```/gms)].map(([, commands]) => commands).join("");
   const shell = startProgram(directory, "bash", ["-euo", "pipefail", "-c", script], {
     ...process.env,

@@ -1,4 +1,4 @@
-//! The pay-then-reveal example of `docs/contracts.md`.
+//! The pay-then-reveal example of `docs/guide/contracts.md`.
 
 use meterchain_sdk::prelude::*;
 

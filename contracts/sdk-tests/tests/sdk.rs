@@ -210,7 +210,7 @@ fn upgrade_to_assemblyscript_keeps_rows_and_checks_arithmetic() {
 fn documented_reveal_gives_one_prize_per_payment() {
     let source = include_str!("../src/tickets.rs");
     let example = &source[source.find("#[table]").unwrap()..];
-    assert!(include_str!("../../../docs/contracts.md").contains(example));
+    assert!(include_str!("../../../docs/guide/contracts.md").contains(example));
 
     let mut chain = TestChain::new();
     chain.send_call("alice", buy_ticket::call()).unwrap();

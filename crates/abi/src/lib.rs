@@ -2,7 +2,7 @@
 //!
 //! Arguments, return values, events and row values are Borsh. Row keys have an order-preserving
 //! encoding. An ABI only describes bytes for clients: it never affects execution.
-//! `docs/abi.md` specifies the formats.
+//! `docs/reference/abi.md` specifies the formats.
 
 mod abi;
 mod compatibility;

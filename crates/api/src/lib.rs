@@ -1,4 +1,5 @@
-//! The node's HTTP and WebSocket interface. `docs/api.md`, `docs/websocket.md` and `openapi.json` describe it.
+//! The node's HTTP and WebSocket interface. `docs/reference/api.md`, `docs/reference/websocket.md`
+//! and `openapi.json` describe it.
 //!
 //! Every answer comes from final state. The node hands each final block to [`Api::publish_final`].
 //! Connections, reads and simulations have their own threads and use immutable states, so they never

@@ -67,7 +67,8 @@ pub enum InvalidBlock {
 }
 
 impl InvalidBlock {
-    /// Returns the number of the broken rule, `"R1"` to `"R12"`, as in `docs/protocol.md`.
+    /// Returns the number of the broken rule, `"R1"` to `"R12"`, as in
+    /// `docs/reference/protocol.md`.
     pub fn rule(&self) -> &'static str {
         match self {
             Self::SlotOutOfOrder { .. }

@@ -2,7 +2,7 @@
 //!
 //! [`BlockBuilder`] and [`BlockReplayer`] run the same code, [`execution`], and differ only in
 //! their input source. Replay is a pure function of the parent [`ChainState`] and the block.
-//! `docs/protocol.md` is the specification.
+//! `docs/reference/protocol.md` is the specification.
 #![cfg_attr(
     not(test),
     deny(

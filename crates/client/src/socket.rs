@@ -17,7 +17,7 @@ use crate::{ClientError, NodeClient};
 /// A load generator holds thousands of connections, and most messages are far smaller.
 const READ_BUFFER_BYTES: usize = 4096;
 
-/// An open connection. `docs/websocket.md` describes its messages.
+/// An open connection. `docs/reference/websocket.md` describes its messages.
 pub struct Socket {
     node: NodeClient,
     stream: WebSocketStream<Upgraded>,

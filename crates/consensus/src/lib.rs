@@ -1,7 +1,8 @@
 //! Agreement on block ids among the producers, on Commonware's Simplex engine.
 //!
 //! This crate never sees a block. The [`Application`] builds, streams, fetches and stores blocks,
-//! over the mesh channels that [`start`] returns. `docs/consensus.md` describes the protocol.
+//! over the mesh channels that [`start`] returns. `docs/internals/consensus.md` describes the
+//! protocol.
 
 mod application;
 mod automaton;

@@ -77,7 +77,7 @@ pub enum InvalidReceipt {
 }
 
 impl InvalidReceipt {
-    /// Returns the number of the broken rule, as in `docs/protocol.md`.
+    /// Returns the number of the broken rule, as in `docs/reference/protocol.md`.
     pub fn rule(&self) -> &'static str {
         match self {
             Self::InputMismatch { .. } => "R3",

@@ -1,4 +1,4 @@
-//! The text messages of `GET /v1/socket`. `docs/websocket.md` describes the protocol.
+//! The text messages of `GET /v1/socket`. `docs/reference/websocket.md` describes the protocol.
 
 use meterchain_types::{Hash, Name, TransactionId};
 use serde::{Deserialize, Serialize};

@@ -1,5 +1,6 @@
 //! Everything that nodes exchange outside the producers' mesh: the followers' relay tree,
-//! catch-up by block ranges, and snapshot transfer. `docs/network.md` describes the protocol.
+//! catch-up by block ranges, and snapshot transfer. `docs/internals/network.md` describes the
+//! protocol.
 //!
 //! Peers prove that they have a network key, but are not trusted: every block and height is checked
 //! against a finality certificate. All timeouts use the runtime's monotonic clock.

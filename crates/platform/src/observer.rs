@@ -49,7 +49,10 @@ pub enum NodeEvent {
 
 /// A vote of the consensus engine, with the id of its block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-#[expect(missing_docs, reason = "docs/consensus.md describes the votes")]
+#[expect(
+    missing_docs,
+    reason = "docs/internals/consensus.md describes the votes"
+)]
 pub enum SignedVote {
     Notarize {
         block_id: [u8; 32],

@@ -2,7 +2,7 @@
 //!
 //! A [`Scenario`] lists the machines and a schedule of faults. [`run_scenario`] checks the
 //! promises after every block, then heals all faults and requires progress. The same scenario
-//! always gives the same run. `docs/simulation.md` lists the faults and the checks.
+//! always gives the same run. `docs/internals/simulation.md` lists the faults and the checks.
 
 mod byzantine;
 mod checker;

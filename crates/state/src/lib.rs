@@ -1,8 +1,8 @@
 //! Immutable key-value states with a Merkle root and proofs.
 //!
 //! A state is a crit-bit tree in key order, whose leaves are *buckets* of adjacent entries.
-//! `docs/state.md` specifies its root. While a chain runs protocol version 1, each state also has
-//! a tree in the order of the key hashes, which the same code maintains.
+//! `docs/reference/state.md` specifies its root. While a chain runs protocol version 1, each state
+//! also has a tree in the order of the key hashes, which the same code maintains.
 //!
 //! [`State::apply`] copies the nodes that it changes and shares the others, so a speculative state
 //! costs only its changes. A [`Checkpoint`] cuts the changed nodes into *pages* and stores them.

@@ -1,5 +1,5 @@
 //! Moves bytes between nodes, for the producers' mesh and the relay network. It knows neither blocks
-//! nor votes. `docs/network.md` describes the protocols.
+//! nor votes. `docs/internals/network.md` describes the protocols.
 
 mod address;
 mod datagram_socket;

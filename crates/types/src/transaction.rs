@@ -40,7 +40,7 @@ impl TransactionId {
 }
 
 define_byte_array!(
-    /// Identifies the names, order and types of an action's arguments; see `docs/abi.md`.
+    /// Identifies the names, order and types of an action's arguments; see `docs/reference/abi.md`.
     AbiFingerprint, 8
 );
 

@@ -1,4 +1,4 @@
-//! One contract on the call stack, and the host functions of `docs/host-interface.md`.
+//! One contract on the call stack, and the host functions of `docs/reference/host-interface.md`.
 //!
 //! A host function checks limits and bounds before it charges by length, so an invalid length
 //! cannot produce an arbitrarily large charge.

@@ -3,7 +3,7 @@
 //! A module is validated against fixed limits, rewritten to count its own fuel and stack use, and
 //! then interpreted with wasmi or compiled with wasmtime. No result depends on either one's limits
 //! or messages, so results are equal across builds and machines.
-//! `docs/contract-engine.md` is the specification.
+//! `docs/reference/contract-engine.md` is the specification.
 
 #![cfg_attr(
     not(test),

@@ -1,4 +1,4 @@
-/** One WebSocket connection to one node; see `docs/websocket.md`. */
+/** One WebSocket connection to one node; see `docs/reference/websocket.md`. */
 
 import { ApiError, MeterchainError } from "./errors.js";
 import type { BlockSummary, ErrorBody, NodeResult } from "./models.js";

@@ -16,7 +16,7 @@ export const MAX_TRANSACTION_BYTES = 576 * 1024;
 export const ED25519_SCHEME = 1;
 export const BYTES_32 = { array: { element: "u8", length: 32 } } as const;
 
-/** The format of a value whose extension is empty, and that of any other; see `docs/protocol.md`. */
+/** The format of a value whose extension is empty, and that of any other; see `docs/reference/protocol.md`. */
 const BASE_VERSION = 1;
 export const EXTENDED_VERSION = 2;
 const DIGEST_DOMAIN = utf8ToBytes("meterchain/transaction/v1");

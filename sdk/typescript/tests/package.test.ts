@@ -5,7 +5,7 @@ import { expect, onTestFinished, test } from "vitest";
 
 import { Devnet, REPOSITORY, runProgram } from "./devnet.js";
 
-test("the packed package installs offline, type-checks and runs the examples of docs/typescript.md", async () => {
+test("the packed package installs offline, type-checks and runs the examples of docs/guide/typescript.md", async () => {
   const devnet = await Devnet.start();
   onTestFinished(() => devnet.stop());
   const { directory } = devnet;
@@ -31,7 +31,7 @@ test("the packed package installs offline, type-checks and runs the examples of 
   const abiModule = await devnet.runCommand("contract query arcade --typescript");
   expect(await readFile(join(REPOSITORY, "web/src/game/abi.ts"), "utf8")).toBe(abiModule);
   await writeFile(join(directory, "abi.ts"), abiModule);
-  const page = await readFile(join(REPOSITORY, "docs/typescript.md"), "utf8");
+  const page = await readFile(join(REPOSITORY, "docs/guide/typescript.md"), "utf8");
   const examples = [...page.matchAll(/^```ts\n(.*?)^```/gms)].map(([, code]) => code).join("\n");
   await writeFile(join(directory, "example.ts"), examples.replace(/http:\/\/\w+:8480/g, devnet.getUrl()));
 

@@ -1,1 +1,1 @@
-"""Records what clients see while nodes fail, and checks it against docs/guarantees.md."""
+"""Records what clients see while nodes fail, and checks it against docs/reference/guarantees.md."""

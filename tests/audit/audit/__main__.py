@@ -24,7 +24,9 @@ logger = logging.getLogger(__name__)
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="scripts/audit", description="See docs/guarantees.md.")
+    parser = argparse.ArgumentParser(
+        prog="scripts/audit", description="See docs/reference/guarantees.md."
+    )
     commands = parser.add_subparsers(dest="command", required=True)
     load = argparse.ArgumentParser(add_help=False)
     load.add_argument("--seed", type=int, default=0, help="selects the faults and the traffic")

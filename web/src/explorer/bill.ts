@@ -1,4 +1,4 @@
-/** Explains a receipt's bill under the rules of its own epoch; see `docs/billing.md`. */
+/** Explains a receipt's bill under the rules of its own epoch; see `docs/reference/billing.md`. */
 
 import type { EpochInfo, Receipt } from "@meterchain/client";
 

@@ -79,7 +79,7 @@ pub struct VersionSelector {
     slot: Option<u64>,
 }
 
-/// A contract's ABI, in the form that `docs/abi.md` specifies
+/// A contract's ABI, in the form that `docs/reference/abi.md` specifies
 #[utoipa::path(
     get,
     path = "/v1/contracts/{name}/abi",

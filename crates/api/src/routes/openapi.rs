@@ -109,7 +109,7 @@ fn add_common_parts(document: &mut utoipa::openapi::OpenApi) {
         ),
     ];
     let error = ResponseBuilder::new()
-        .description("`docs/api.md` lists the error codes.")
+        .description("`docs/reference/api.md` lists the error codes.")
         .content(
             JSON,
             Content::new(Some(Ref::from_schema_name("ErrorResponse"))),

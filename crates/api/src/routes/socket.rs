@@ -37,7 +37,10 @@ pub struct SocketOptions {
     path = SOCKET_PATH,
     operation_id = "openSocket",
     params(SocketOptions),
-    responses((status = SWITCHING_PROTOCOLS, description = "`docs/websocket.md` describes the protocol."))
+    responses((
+        status = SWITCHING_PROTOCOLS,
+        description = "`docs/reference/websocket.md` describes the protocol."
+    ))
 )]
 pub async fn open_socket(
     scope: RequestScope,

@@ -1,5 +1,5 @@
-//! One WebSocket for a player's submissions, receipts and subscriptions. `docs/websocket.md`
-//! describes the protocol.
+//! One WebSocket for a player's submissions, receipts and subscriptions.
+//! `docs/reference/websocket.md` describes the protocol.
 
 mod buffered_io;
 mod channel;

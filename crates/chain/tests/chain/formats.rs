@@ -1,4 +1,5 @@
-//! Pins every signed format, every state record and every hash derivation of `docs/protocol.md`.
+//! Pins every signed format, every state record and every hash derivation of
+//! `docs/reference/protocol.md`.
 
 use std::fmt::Debug;
 use std::sync::Arc;

@@ -8,7 +8,7 @@ use meterchain_types::{
 
 use crate::support::*;
 
-/// The figure that `docs/billing.md` states: 32 ns for each byte.
+/// The figure that `docs/reference/billing.md` states: 32 ns for each byte.
 const MAX_BYTES_PER_MS: u64 = 31_250;
 
 /// Reads keys that differ in their first byte, so that none is a neighbour of another. The arguments

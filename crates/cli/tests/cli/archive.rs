@@ -1,4 +1,4 @@
-//! The procedures of `docs/archive.md`, with a directory and with a real S3 server.
+//! The procedures of `docs/operations/archive.md`, with a directory and with a real S3 server.
 
 use meterchain_client::NodeClient;
 use meterchain_storage::archive::ArchiveConfig;

@@ -1,4 +1,4 @@
-//! The procedures of `docs/backup.md`.
+//! The procedures of `docs/operations/backup.md`.
 
 use meterchain_types::PROTOCOL_VERSION;
 

@@ -1,4 +1,4 @@
-//! A network without `devnet`, set up as `docs/operations.md` describes.
+//! A network without `devnet`, set up as `docs/operations/setup.md` describes.
 
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;

@@ -1,4 +1,4 @@
-//! The procedures of `docs/investigation.md`.
+//! The procedures of `docs/operations/investigation.md`.
 
 use std::fs::File;
 use std::process::Command;
@@ -120,7 +120,7 @@ fn dump_gives_the_root_and_past_states_can_be_compared() {
         .run_command("state dump --devnet net")
         .expect_success();
     devnet.write_file("dump", &dump.stdout);
-    let (_, program) = include_str!("../../../../docs/state.md")
+    let (_, program) = include_str!("../../../../docs/reference/state.md")
         .split_once("```python")
         .unwrap();
     let python = Command::new("python3")

@@ -1,5 +1,5 @@
 //! The account of real time: what each sender and each action has cost this node, in its own
-//! blocks and in those that it has replayed. `docs/mempool.md` explains how it is used.
+//! blocks and in those that it has replayed. `docs/internals/mempool.md` explains how it is used.
 
 mod accounts;
 mod lane;

@@ -1,4 +1,4 @@
-//! Decides which transactions a leader runs next. `docs/mempool.md` explains the lanes.
+//! Decides which transactions a leader runs next. `docs/internals/mempool.md` explains the lanes.
 //!
 //! A candidate that this block will not run is dropped, and its holder offers it to the next leader.
 

@@ -1,4 +1,4 @@
-//! The node's Prometheus metrics. `docs/monitoring.md` lists them.
+//! The node's Prometheus metrics. `docs/operations/monitoring.md` lists them.
 
 mod blocks;
 mod registry;

@@ -1,4 +1,4 @@
-//! Checks states against a plain ordered map and the root formula of `docs/state.md`.
+//! Checks states against a plain ordered map and the root formula of `docs/reference/state.md`.
 
 mod checkpoints;
 mod model;

@@ -1,7 +1,7 @@
 //! The durable block log, with indexes by height, transaction id, sender, sponsor and topic.
 //!
 //! Blocks move from the log into compressed packs, and from there into an archive if the node has
-//! one; `docs/storage.md` describes the files. Locks are taken in the
+//! one; `docs/internals/storage.md` describes the files. Locks are taken in the
 //! order `maintenance`, `writer`, `readers`, `catalog`.
 
 mod abandoned;

@@ -1,5 +1,5 @@
 //! Snapshots: the state and the recent history at one final block, in parts that are verified
-//! one by one against a finality certificate. `docs/backup.md` describes the format.
+//! one by one against a finality certificate. `docs/operations/backup.md` describes the format.
 
 mod export;
 mod import;

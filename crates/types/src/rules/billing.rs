@@ -1,5 +1,6 @@
 //! What a transaction pays for besides CPU time, and how much unpaid work a block may hold.
-//! `docs/billing.md` is the specification, and `journal/resource-prices.md` has the alternatives.
+//! `docs/reference/billing.md` is the specification, and `journal/resource-prices.md` has the
+//! alternatives.
 
 use serde::Serialize;
 

@@ -1,6 +1,6 @@
 //! The Merkle tree behind a block's state root.
 
-/// How the state root is computed. `docs/state.md` specifies both trees.
+/// How the state root is computed. `docs/reference/state.md` specifies both trees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Commitment {
     /// A tree over the hashes of the keys, with one entry in each leaf.

@@ -1,4 +1,4 @@
-//! The behaviour and limits in `docs/host-interface.md`.
+//! The behaviour and limits in `docs/reference/host-interface.md`.
 
 use meterchain_types::{ErrorCode, Event, LocalFault};
 use meterchain_vm::limits::*;

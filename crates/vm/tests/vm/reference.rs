@@ -1,4 +1,4 @@
-//! A second implementation of the meter on wasmi, following `docs/contract-engine.md`.
+//! A second implementation of the meter on wasmi, following `docs/reference/contract-engine.md`.
 
 use meterchain_types::ErrorCode;
 use meterchain_vm::fuel::CHECKPOINT_INTERVAL;

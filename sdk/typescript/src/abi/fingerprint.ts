@@ -1,4 +1,4 @@
-/** The canonical signatures and fingerprints of `docs/abi.md`. */
+/** The canonical signatures and fingerprints of `docs/reference/abi.md`. */
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";

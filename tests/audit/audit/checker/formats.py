@@ -1,4 +1,4 @@
-"""Decoders for the formats of docs/protocol.md and the block file of docs/backup.md."""
+"""Decoders for docs/reference/protocol.md and the block file of docs/operations/backup.md."""
 
 import hashlib
 from collections.abc import Iterator

@@ -1,4 +1,4 @@
-"""The state root and the proofs of docs/state.md."""
+"""The state root and the proofs of docs/reference/state.md."""
 
 import struct
 from bisect import bisect_left

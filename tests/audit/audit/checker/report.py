@@ -9,7 +9,7 @@ MAX_MESSAGES_PER_PROMISE = 10
 
 
 class Promise(StrEnum):
-    """Each value is an identifier in docs/guarantees.md."""
+    """Each value is an identifier in docs/reference/guarantees.md."""
 
     DURABILITY = "P1"
     AGREEMENT = "P2"

@@ -1,4 +1,4 @@
-"""Extracts what a response of docs/api.md claims."""
+"""Extracts what a response of docs/reference/api.md claims."""
 
 from base64 import b64decode
 

@@ -1,4 +1,4 @@
-"""The keys and values of the state records of docs/protocol.md."""
+"""The keys and values of the state records of docs/reference/protocol.md."""
 
 from dataclasses import dataclass
 from enum import IntEnum

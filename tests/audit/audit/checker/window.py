@@ -1,4 +1,4 @@
-"""The usage window of docs/billing.md, in arbitrary-precision integers."""
+"""The usage window of docs/reference/billing.md, in arbitrary-precision integers."""
 
 from bisect import bisect_left
 from dataclasses import dataclass

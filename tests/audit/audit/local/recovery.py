@@ -1,4 +1,4 @@
-"""Recovers a devnet from a backup that is older than its archive, as docs/backup.md describes."""
+"""Recovers a devnet from a backup that is older than its archive (docs/operations/backup.md)."""
 
 import json
 import time

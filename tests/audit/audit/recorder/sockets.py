@@ -1,4 +1,4 @@
-"""The recorded clients of docs/websocket.md: submissions, and feeds that move between nodes."""
+"""Recorded clients of docs/reference/websocket.md: submissions, and feeds that change nodes."""
 
 import json
 import threading

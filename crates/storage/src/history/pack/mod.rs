@@ -1,7 +1,7 @@
 //! A pack: the final blocks of a fixed range of heights, compressed, with their indexes.
 //!
 //! The same file is read from the local disk and from an archive. An entry's *ordinal* is its
-//! index among all entries of the pack. `docs/storage.md` describes the format.
+//! index among all entries of the pack. `docs/internals/storage.md` describes the format.
 
 mod chunk;
 mod writer;
