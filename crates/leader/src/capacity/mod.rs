@@ -5,6 +5,7 @@
 //! leader never waits for a report, so time in transit delays corrections but lowers no estimate.
 //! `journal/capacity-estimate.md` has the measurements.
 
+mod link;
 mod report;
 mod storage;
 #[cfg(test)]
@@ -15,9 +16,11 @@ use std::time::Duration;
 
 use meterchain_types::Name;
 
+use self::link::LinkLimit;
+pub use self::link::SharedLinkLimit;
 pub use self::report::{ReplayRate, StreamMeter, StreamProgress, VoterReport};
 pub use self::storage::StorageBudget;
-use crate::timing::{MAX_LAG, MAX_TRANSIT_GROWTH, SEAL_LAG, SLOT, STEP_TIME, Uptime};
+use crate::timing::{MAX_LAG, SEAL_LAG, STEP_TIME, Uptime};
 
 /// What the leader may do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,19 +44,10 @@ pub struct Step {
     pub end_time: Uptime,
 }
 
+#[derive(Default)]
 struct Voter {
     report: VoterReport,
-    /// The block size that the link to it carried in earlier streams, and in this one.
-    link_bytes: (u64, u64),
-}
-
-impl Default for Voter {
-    fn default() -> Self {
-        Self {
-            report: VoterReport::default(),
-            link_bytes: (u64::MAX, u64::MAX),
-        }
-    }
+    link: LinkLimit,
 }
 
 /// This node's latest stream, and what it knows of its own capacity and that of each voter.
@@ -63,6 +57,8 @@ pub struct Capacity {
     pub replay_rate: ReplayRate,
     /// What this node's disk can take.
     pub storage: StorageBudget,
+    /// What recent views have shown about all links.
+    pub shared_link: SharedLinkLimit,
     voters: BTreeMap<Name, Voter>,
     /// How many voters complete a quorum.
     required_count: usize,
@@ -85,8 +81,7 @@ impl Capacity {
                 voter.report.replay_rate = self.replay_rate;
                 voter
             });
-            let link_bytes = voter.link_bytes.1.saturating_add(voter.link_bytes.1 / 4);
-            voter.link_bytes = (link_bytes, link_bytes);
+            voter.link.begin_stream();
             voter.report.progress = StreamProgress::default();
             self.voters.insert(*name, voter);
         }
@@ -111,12 +106,31 @@ impl Capacity {
 
     /// Records a report on the current stream, unless a later one has overtaken it.
     pub fn record_report(&mut self, name: Name, report: VoterReport) {
-        let link_bytes = self.measure_link(&report.progress);
         if let Some(voter) = self.voters.get_mut(&name)
             && report.progress.time_us >= voter.report.progress.time_us
         {
             voter.report = report;
-            voter.link_bytes.1 = link_bytes.unwrap_or(voter.link_bytes.0);
+            // The arrival, less the time in transit that the request had.
+            let arrival = Duration::from_micros(report.progress.arrival_us);
+            self.record_delivery(
+                name,
+                report.progress.received_count,
+                self.request_time.saturating_add(arrival),
+            );
+        }
+    }
+
+    fn record_delivery(&mut self, name: Name, entry_count: u64, arrival_time: Uptime) {
+        let step = self.get_totals(self.count_steps(entry_count));
+        if let Some((voter, publish_time)) = self.voters.get_mut(&name).zip(self.publish_time)
+            && entry_count > 0
+        {
+            let transit_growth = arrival_time.saturating_sub(step.end_time.max(publish_time));
+            voter.link.record_delivery(
+                step.byte_count,
+                arrival_time.saturating_sub(publish_time),
+                transit_growth,
+            );
         }
     }
 
@@ -138,6 +152,7 @@ impl Capacity {
                 busy_us: (report.progress.busy_us).saturating_add(time_us.saturating_sub(start_us)),
                 start_us,
             };
+            self.record_delivery(name, entry_count, time);
         }
     }
 
@@ -203,20 +218,7 @@ impl Capacity {
 
     /// Returns the block size that the links to a quorum carry in one slot.
     pub fn get_link_bytes(&self) -> u64 {
-        (self.select_quorum_count(|voter| voter.link_bytes.1)).max(storage::MIN_BYTE_COUNT)
-    }
-
-    /// Returns the bytes per slot that have reached a voter, if they queued on the way.
-    fn measure_link(&self, progress: &StreamProgress) -> Option<u64> {
-        let publish_time = self.publish_time?;
-        let step = self.get_totals(self.count_steps(progress.received_count));
-        // The arrival, less the time in transit that the request had.
-        let arrival_time =
-            (self.request_time).saturating_add(Duration::from_micros(progress.arrival_us));
-        (arrival_time > step.end_time.max(publish_time) + MAX_TRANSIT_GROWTH).then(|| {
-            let slot_count = (arrival_time - publish_time).div_duration_f64(SLOT - SEAL_LAG);
-            (step.byte_count as f64 / slot_count) as u64
-        })
+        self.select_quorum_count(|voter| voter.link.get_byte_count(&self.shared_link))
     }
 
     /// Returns the time in which `voter` replays what this node executes in one unit of time. The

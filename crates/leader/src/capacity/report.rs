@@ -76,6 +76,7 @@ pub struct StreamMeter {
     progress: StreamProgress,
     /// The time and the busy time of the last report.
     reported_us: (u64, u64),
+    reported_count: u64,
 }
 
 impl StreamMeter {
@@ -85,6 +86,7 @@ impl StreamMeter {
             request_time,
             progress: StreamProgress::default(),
             reported_us: (0, 0),
+            reported_count: 0,
         }
     }
 
@@ -117,14 +119,16 @@ impl StreamMeter {
         &mut self.progress
     }
 
-    /// Reports follow the work, so that a lightly loaded voter sends few.
+    /// Reports follow the work, so that a lightly loaded voter sends few. One is also due whenever
+    /// the stream has doubled, which lifts a limit on the link.
     fn poll_report(&mut self) -> Option<StreamProgress> {
         let progress = self.progress;
         let busy_us = progress.busy_us + progress.get_current_us();
         let (reported_time_us, reported_busy_us) = self.reported_us;
         let is_due = busy_us >= reported_busy_us + STEP_TIME.as_micros() as u64
             || progress.time_us >= reported_time_us + 2 * MAX_PAUSE.as_micros() as u64;
-        is_due.then(|| {
+        (is_due || progress.received_count > 2 * self.reported_count).then(|| {
+            self.reported_count = progress.received_count;
             self.reported_us = (progress.time_us, busy_us);
             progress
         })

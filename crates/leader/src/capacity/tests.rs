@@ -1,6 +1,7 @@
 use std::collections::VecDeque;
 
 use super::*;
+use crate::timing::SLOT;
 
 const TICK: Duration = Duration::from_micros(250);
 const BUILD_TIME: Duration = Duration::from_millis(450);
@@ -239,6 +240,20 @@ fn node_is_slow_only_if_a_quorum_replays_twice_as_fast() {
 }
 
 #[test]
+fn limit_after_lost_views_lifts_within_one_turn_unless_the_links_are_slow() {
+    for (link_bytes_per_ms, min_cost_ms) in [(u64::MAX, 430), (300, 0)] {
+        let mut network = Network::new(&[(20, 1)], |_| 1);
+        network.link_bytes_per_ms = link_bytes_per_ms;
+        (0..9).for_each(|_| network.capacity.shared_link.record_lost_view());
+        let outcome = network.run_turn();
+        assert!(
+            outcome.cost_ms >= min_cost_ms && outcome.lag_ms <= 300,
+            "{outcome:?}"
+        );
+    }
+}
+
+#[test]
 fn long_transaction_leaves_a_bounded_time_for_light_ones() {
     let (mut capacity, name) = (Capacity::default(), "p1".parse().unwrap());
     capacity.begin_stream(&[name], 1, Uptime::ZERO);
@@ -316,9 +331,12 @@ fn only_a_quorum_of_extreme_reports_limits_the_block() {
             capacity.get_link_bytes(),
         )
     });
-    let minimum = storage::MIN_BYTE_COUNT;
+    let (storage_bytes, link_bytes) = (storage::MIN_BYTE_COUNT, link::MIN_LINK_BYTES);
     assert_eq!(
         limits,
-        [(false, u64::MAX, u64::MAX), (true, minimum, minimum)]
+        [
+            (false, u64::MAX, u64::MAX),
+            (true, storage_bytes, link_bytes)
+        ]
     );
 }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meterchain_chain::{BlockError, BlockReplayer, Chain, ChainState, VerifiedEntries};
-use meterchain_consensus::{Channel, Event};
+use meterchain_consensus::{Channel, Event, SkipReason};
 use meterchain_leader::timing::Now;
 use meterchain_mempool::Mempool;
 use meterchain_network::{Network, NetworkStatus};
@@ -200,6 +200,7 @@ impl Ledger {
             Event::Notarized { epoch, view, .. } => {
                 debug!(epoch, view, "saw a notarization");
                 self.fork_choice.record_notarization(Round { epoch, view });
+                (self.services.feedback.capacity.lock().shared_link).record_notarization();
             }
             Event::Nullified { epoch, view } => {
                 self.fork_choice.record_nullification(Round { epoch, view });
@@ -215,6 +216,12 @@ impl Ledger {
                     .send_replace(Some(Round { epoch, view }));
             }
             Event::TurnSkipped { producer, reason } => {
+                if matches!(
+                    reason,
+                    SkipReason::Silent | SkipReason::PeerVotes | SkipReason::Timeout
+                ) {
+                    (self.services.feedback.capacity.lock().shared_link).record_lost_view();
+                }
                 self.services
                     .metrics
                     .turns
