@@ -10,7 +10,7 @@ use crate::chain_check::ChainSummary;
 use crate::feeds::FeedReport;
 use crate::flood::FloodReport;
 
-/// The result of a run. `docs/reference/cli.md` describes the fields.
+/// The result of a run. `docs/reference/bench.md` describes the fields.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     #[serde(flatten)]
