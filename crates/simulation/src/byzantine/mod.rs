@@ -132,6 +132,7 @@ impl ByzantineProducer {
                         let turn = Turn { producer: self.clone(), epoch: epoch.clone(), view, scheme: scheme.clone(), votes: vote_sender.clone(), blocks: started.sender.clone() };
                         let awaits_parent = !matches!(certificate, Certificate::Nullification(_));
                         context.child("turn").spawn(move |context| turn.run_attack(context, awaits_parent));
+                        self.send_beacons(context, control_sender.clone(), view);
                     }
                     current_view = current_view.max(view);
                 }
@@ -141,6 +142,21 @@ impl ByzantineProducer {
                 () = context.sleep(Duration::from_millis(100)) => {}
             }
         }
+    }
+
+    /// Without beacons the voters would leave `view` before its block arrives, as they do for a silent producer.
+    fn send_beacons(&self, context: &ProcessContext, sender: ControlSender, view: u64) {
+        const INTERVAL_MS: u32 = 25;
+        const DURATION_MS: u32 = 700;
+        if self.style == VotingStyle::Silent {
+            return;
+        }
+        context.child("beacons").spawn(move |context| async move {
+            for elapsed_ms in (0..DURATION_MS).step_by(INTERVAL_MS as usize) {
+                sender.send(&Recipients::All, Body::Beacon { view, elapsed_ms });
+                context.sleep(Duration::from_millis(INTERVAL_MS.into())).await;
+            }
+        });
     }
 
     fn send_votes(
