@@ -185,7 +185,7 @@ impl Round {
 }
 
 /// Consecutive entries of a block, signed by the leader before the block is sealed.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Chunk {
     /// The block that the entries belong to.
     pub position: StreamPosition,

@@ -2,7 +2,10 @@
 //!
 //! The leader sends a chunk to two relays in its own region. Each relay sends it to the rest of that
 //! region, and to one producer in every other region, which passes it on there. A chunk thus takes two
-//! independent routes, neither of which is noticeably longer than the direct one.
+//! independent routes, neither of which is noticeably longer than the direct one. A leader without
+//! two such relays sends to the other regions itself or, if they are many, takes distant relays.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use meterchain_consensus::Channel;
@@ -15,42 +18,70 @@ use crate::wire::{BlockMessage, Chunk, encode_message};
 const RELAY_COUNT: usize = 2;
 /// Sending a smaller chunk to every peer takes the leader less time than a relay's extra hop.
 const MIN_RELAYED_CHUNK_BYTES: usize = 4 << 10;
+/// A smaller chunk goes to each of many distant peers, since a distant relay would delay it. The
+/// chunks just before the seal are that small, unless the load is high.
+const MIN_DISTANTLY_RELAYED_CHUNK_BYTES: usize = 16 << 10;
+
+/// A peer, and the producers that it passes a chunk to.
+type Hop = (Name, Vec<Name>);
 
 /// Sends the leader's `chunk` towards all of its `peers`, and returns the encoded message.
 pub(super) fn broadcast_chunk(mesh: &Mesh, peers: &[Name], chunk: Chunk) -> Bytes {
-    if chunk.entries.len() < MIN_RELAYED_CHUNK_BYTES || peers.len() <= 2 * RELAY_COUNT {
+    let byte_count = chunk.entries.len();
+    if byte_count < MIN_RELAYED_CHUNK_BYTES || peers.len() <= 2 * RELAY_COUNT {
         let message = encode_message(&BlockMessage::Chunk(chunk));
         mesh.sender.send(Channel::Blocks, peers, message.clone());
         return message;
     }
     let first_rotation = chunk.index as usize * RELAY_COUNT;
     let rotations = first_rotation..first_rotation + RELAY_COUNT;
-    let message = encode_message(&BlockMessage::RelayChunk(chunk));
     let regions = mesh.sender.get_links().get_regions();
     let mut relays = mesh.list_prompt_peers(peers);
-    relays.retain(|peer| regions.is_near(peer));
-    if relays.len() < RELAY_COUNT {
-        forward_chunk(mesh, peers, rotations, &message);
+    let near_relays = Vec::from_iter(relays.iter().copied().filter(|peer| regions.is_near(peer)));
+    if near_relays.len() >= RELAY_COUNT {
+        relays = near_relays;
     } else {
-        let relays = Vec::from_iter(rotations.map(|rotation| relays[rotation % relays.len()]));
-        mesh.sender.send(Channel::Blocks, &relays, message.clone());
+        let hops = plan_hops(mesh, peers, rotations.clone());
+        let distant_hop_count = hops
+            .iter()
+            .filter(|(peer, _)| !regions.is_near(peer))
+            .count();
+        if byte_count < MIN_DISTANTLY_RELAYED_CHUNK_BYTES
+            || distant_hop_count <= 2 * RELAY_COUNT
+            || relays.len() < RELAY_COUNT
+        {
+            // A peer passes a bare `RelayChunk` from the leader to everyone.
+            let last_message = encode_message(&BlockMessage::Chunk(chunk.clone()));
+            let message = encode_message(&BlockMessage::RelayChunk(chunk));
+            send_hops(mesh, hops, &message, last_message);
+            return message;
+        }
     }
+    let message = encode_message(&BlockMessage::RelayChunk(chunk));
+    let relays = Vec::from_iter(rotations.map(|rotation| relays[rotation % relays.len()]));
+    mesh.sender.send(Channel::Blocks, &relays, message.clone());
     message
 }
 
-/// Sends an encoded chunk towards `recipients`, on one route for each of `rotations`.
-pub(super) fn forward_chunk(
-    mesh: &Mesh,
-    recipients: &[Name],
-    rotations: impl IntoIterator<Item = usize>,
-    message: &Bytes,
-) {
+/// Sends an encoded chunk towards `recipients`, on the route that `rotation` selects.
+pub(super) fn forward_chunk(mesh: &Mesh, recipients: &[Name], rotation: usize, message: &Bytes) {
+    let hops = plan_hops(mesh, recipients, rotation..rotation + 1);
+    send_hops(mesh, hops, message, message.clone());
+}
+
+/// Returns the first hops of one route to `recipients` for each of `rotations`.
+fn plan_hops(mesh: &Mesh, recipients: &[Name], rotations: Range<usize>) -> Vec<Hop> {
     let regions = mesh.sender.get_links().get_regions();
     let candidates = mesh.list_prompt_peers(recipients);
     let plan_hop = |rotation| regions.plan_hop(recipients, &candidates, rotation);
-    let mut hops = Vec::from_iter(rotations.into_iter().flat_map(plan_hop));
+    let mut hops = Vec::from_iter(rotations.flat_map(plan_hop));
     hops.sort();
     hops.dedup();
+    hops
+}
+
+/// Sends `message` to the peers that pass it on, and `last_message` to the others.
+fn send_hops(mesh: &Mesh, hops: Vec<Hop>, message: &Bytes, last_message: Bytes) {
     let mut last_peers = Vec::new();
     for (peer, recipients) in hops {
         if recipients.is_empty() {
@@ -64,5 +95,5 @@ pub(super) fn forward_chunk(
             mesh.send_message(Channel::Blocks, &[peer], &routed);
         }
     }
-    (mesh.sender).send(Channel::Blocks, &last_peers, message.clone());
+    (mesh.sender).send(Channel::Blocks, &last_peers, last_message);
 }

@@ -1,7 +1,7 @@
 //! Authenticates block messages and passes them on. It never waits for replay, so a slow node
 //! does not delay the nodes that it relays to.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,6 +52,8 @@ pub(crate) struct StreamReceiver {
     /// however far replay lags, so that their blocks are relayed and their receipts reported.
     certified_round: Option<Round>,
     feedback: StreamFeedback,
+    /// The accepted chunks that no sender has asked this node to pass on.
+    unrelayed_chunks: BTreeSet<(Round, u32)>,
     /// The chunks that were missing when `repair_timer` was started.
     gaps: Vec<(Round, u32)>,
     repair_timer: Timer,
@@ -77,6 +79,7 @@ impl StreamReceiver {
             assemblies: BTreeMap::new(),
             feedback,
             certified_round: None,
+            unrelayed_chunks: BTreeSet::new(),
             gaps: Vec::new(),
             repair_timer: Timer::default(),
         }
@@ -114,9 +117,16 @@ impl StreamReceiver {
         let accepted_round = match (message, peer) {
             (Ok(BlockMessage::Chunk(chunk)), _) => self.accept_chunk(chunk),
             (Ok(BlockMessage::RelayChunk(chunk)), _) => {
-                let index = chunk.index;
-                (self.accept_chunk(chunk))
-                    .inspect(|round| self.relay_chunk(peer, (*round, index), route, &bytes))
+                let key = (chunk.position.round(), chunk.index);
+                let accepted_round = self.accept_chunk(chunk);
+                // One relay's copy can overtake the leader's on the way to the other relay.
+                if (accepted_round.is_some()
+                    || route.is_none() && self.unrelayed_chunks.remove(&key))
+                    && !self.relay_chunk(peer, key, route, &bytes)
+                {
+                    self.unrelayed_chunks.insert(key);
+                }
+                accepted_round
             }
             (
                 Ok(BlockMessage::Seal {
@@ -218,14 +228,15 @@ impl StreamReceiver {
         }
     }
 
-    /// Passes a new chunk on to the producers of its `route`, or to all if `peer` is its leader.
+    /// Passes a chunk on to the producers of its `route`, or to all if `peer` is its leader. Returns
+    /// false if neither applies.
     fn relay_chunk(
         &self,
         peer: Option<Name>,
         (round, index): (Round, u32),
         route: Option<Vec<Name>>,
         bytes: &Bytes,
-    ) {
+    ) -> bool {
         let epoch = self.progress.borrow().epoch.clone();
         let leader = epoch.get_leader(round.view).map(|producer| producer.name);
         if let Some(mesh) = &self.mesh
@@ -242,10 +253,12 @@ impl StreamReceiver {
             forward_chunk(
                 mesh,
                 &recipients,
-                [index as usize + own_index.unwrap_or(0)],
+                index as usize + own_index.unwrap_or(0),
                 bytes,
             );
+            return true;
         }
+        false
     }
 
     fn accept_chunk(&mut self, chunk: Chunk) -> Option<Round> {
@@ -306,6 +319,7 @@ impl StreamReceiver {
         };
         self.assemblies
             .retain(|round, _| progress.is_round_relevant(*round) || follows_certificate(*round));
+        (self.unrelayed_chunks).retain(|(round, _)| self.assemblies.contains_key(round));
         let leader = progress.epoch.get_leader(position.context.view)?;
         ((progress.is_position_relevant(&position) || follows_certificate(position.round()))
             && verify_signature(&leader.public_key, message, signature))

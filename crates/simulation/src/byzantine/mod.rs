@@ -154,7 +154,9 @@ impl ByzantineProducer {
         context.child("beacons").spawn(move |context| async move {
             for elapsed_ms in (0..DURATION_MS).step_by(INTERVAL_MS as usize) {
                 sender.send(&Recipients::All, Body::Beacon { view, elapsed_ms });
-                context.sleep(Duration::from_millis(INTERVAL_MS.into())).await;
+                context
+                    .sleep(Duration::from_millis(INTERVAL_MS.into()))
+                    .await;
             }
         });
     }

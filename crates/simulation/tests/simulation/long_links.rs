@@ -68,3 +68,25 @@ fn frozen_producer_on_one_route_delays_no_chunk() {
         );
     });
 }
+
+/// No two producers are near each other. The links carry a few copies of the load, but not one
+/// from every producer to every other.
+#[test]
+fn scattered_producers_on_thin_links_miss_no_slot() {
+    let mut scenario = Scenario {
+        transfers_per_second: 1_000,
+        ..Scenario::new(1, 9, DURATION_MS)
+    };
+    let kbit_per_second = 20_000;
+    for fault in [
+        Fault::FixedDelay { delay_ms: 30 },
+        Fault::SlowLink { kbit_per_second },
+    ] {
+        scenario.add_fault(0, DURATION_MS, 0..9, fault);
+    }
+    let (latency_ms, missed_count) = measure_run(&scenario);
+    assert!(
+        latency_ms <= 1_000 && missed_count == 0,
+        "{latency_ms} ms, {missed_count} missed slots"
+    );
+}
