@@ -1,17 +1,23 @@
 //! The JSON error object and its HTTP status.
 
+use std::time::{Duration, Instant};
+
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use meterchain_abi::AbiError;
 use meterchain_models::{ErrorBody, ErrorResponse};
 use meterchain_types::{LocalFault, Name, Refusal};
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use crate::config::MAX_BATCH_SIZE;
 
 /// A message can quote the request.
 const MAX_MESSAGE_BYTES: usize = 1 << 10;
+/// Clients can repeat a failing request at any rate, so its fault is logged at most this often.
+const FAULT_LOG_INTERVAL: Duration = Duration::from_secs(10);
+const ARCHIVE_ERROR_CODE: &str = "archive_unavailable";
 
 /// The failure of a whole request, or of one transaction in a batch.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -48,6 +54,17 @@ impl ApiError {
             status,
             body: Box::new(body),
         }
+    }
+
+    /// Restores the error of a search of the history from its `body`.
+    pub fn from_search_failure(body: ErrorBody) -> Self {
+        let status = match (body.code.as_str(), body.retryable) {
+            (ARCHIVE_ERROR_CODE, _) => StatusCode::SERVICE_UNAVAILABLE,
+            (_, true) => StatusCode::INTERNAL_SERVER_ERROR,
+            (_, false) => StatusCode::GONE,
+        };
+        let body = Box::new(body);
+        Self { status, body }
     }
 
     pub fn with_details(mut self, details: Value) -> Self {
@@ -139,10 +156,30 @@ impl From<Refusal> for ApiError {
 
 impl From<LocalFault> for ApiError {
     fn from(fault: LocalFault) -> Self {
+        static LAST_ARCHIVE_LOG_TIME: Mutex<Option<Instant>> = Mutex::new(None);
+        static LAST_LOG_TIME: Mutex<Option<Instant>> = Mutex::new(None);
         // The fault can contain file paths, so it goes only to the log.
-        tracing::error!(%fault, "an API request failed");
+        if let LocalFault::Archive(_) = fault {
+            if claim_log_line(&LAST_ARCHIVE_LOG_TIME) {
+                tracing::warn!(%fault, "API requests for archived blocks fail");
+            }
+            let message = "the answer needs this node's archive, which is unavailable or not linked to its chain yet; retry, or use another node";
+            return Self::new(StatusCode::SERVICE_UNAVAILABLE, ARCHIVE_ERROR_CODE, message);
+        }
+        if claim_log_line(&LAST_LOG_TIME) {
+            tracing::error!(%fault, "an API request failed");
+        }
         Self::internal("a local fault prevented the answer; the node's log has the cause")
     }
+}
+
+/// Returns whether [`FAULT_LOG_INTERVAL`] has passed since `last_time`, and if so sets that to now.
+fn claim_log_line(last_time: &Mutex<Option<Instant>>) -> bool {
+    let mut last_time = last_time.lock();
+    last_time.take_if(|time| time.elapsed() >= FAULT_LOG_INTERVAL);
+    let is_due = last_time.is_none();
+    last_time.get_or_insert_with(Instant::now);
+    is_due
 }
 
 impl From<AbiError> for ApiError {

@@ -9,6 +9,9 @@ pub enum LocalFault {
     /// Stored data fails its checksum or does not decode.
     #[error("corrupt data: {0}")]
     Corruption(String),
+    /// The archive is unreachable, or lacks intact blocks of this node's chain.
+    #[error("archive: {0}")]
+    Archive(String),
     /// The contract engine could not compile code or allocate memory.
     #[error("contract engine failure: {0}")]
     Engine(String),

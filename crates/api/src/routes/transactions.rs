@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ahash::HashMap;
 use axum::body::Body;
-use axum::http::{StatusCode, Uri};
+use axum::http::Uri;
 use axum::response::Response;
 use base64::Engine;
 use base64::engine::{Simd, general_purpose};
@@ -306,13 +306,7 @@ pub async fn get_transaction(
     match set.results.remove(0) {
         TransactionResult {
             error: Some(body), ..
-        } => Err(ApiError {
-            status: match body.retryable {
-                true => StatusCode::INTERNAL_SERVER_ERROR,
-                false => StatusCode::GONE,
-            },
-            body: body.into(),
-        }),
+        } => Err(ApiError::from_search_failure(body)),
         result => Ok(Payload::from_json(&result).into_leased_response(set.lease)),
     }
 }

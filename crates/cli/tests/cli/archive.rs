@@ -1,6 +1,6 @@
 //! The procedures of `docs/operations/archive.md`, with a directory and with a real S3 server.
 
-use meterchain_client::NodeClient;
+use meterchain_client::{ClientError, NodeClient};
 use meterchain_storage::archive::ArchiveConfig;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -155,6 +155,34 @@ fn replay_and_sync_from_the_archive(devnet: &TestDevnet, expected: &[Value; 4]) 
     }
 }
 
+/// Requests old history and `receipt` from `f1` while the archive's directory is absent.
+fn read_during_an_outage(devnet: &TestDevnet, receipt: &Value) {
+    let [present, absent] = ["archive", "unmounted"].map(|name| devnet.get_path(name));
+    devnet.run_verb("kill f1");
+    std::fs::rename(&present, &absent).unwrap();
+    devnet.run_verb("start f1");
+    devnet.wait_for_height("f1", PACKED_HEIGHT + 1);
+    let count_log_lines = || {
+        let log = devnet.read_file("net/nodes/f1/node.log");
+        log.matches("API request").count()
+    };
+    let initial_count = count_log_lines();
+    let paths = [
+        "/v1/blocks/5".to_owned(),
+        "/v1/accounts/player0/totals?cursor=9-0".to_owned(),
+        format!("/v1/transactions/{}", receipt["id"].as_str().unwrap()),
+    ];
+    for path in paths.iter().cycle().take(60) {
+        let error = get_json(&devnet.get_url("f1"), path).unwrap_err();
+        assert!(
+            matches!(&error, ClientError::Api { status: 503, error } if error.retryable && error.code == "archive_unavailable"),
+            "{path}: {error}"
+        );
+    }
+    assert!((1..20).contains(&(count_log_lines() - initial_count)));
+    std::fs::rename(absent, present).unwrap();
+}
+
 /// Imports the archive into `f1` after its first blocks, and returns whether that used a snapshot.
 fn import_into_stale_node(devnet: &TestDevnet, is_read_only: bool) -> bool {
     devnet.wipe_node("f1");
@@ -177,6 +205,7 @@ fn a_directory_archive_keeps_history_available_and_syncs_empty_nodes() {
     let create_directory = || std::fs::create_dir(devnet.get_path("archive")).unwrap();
     let expected = archive_after_an_outage(&devnet, create_directory);
     replay_and_sync_from_the_archive(&devnet, &expected);
+    read_during_an_outage(&devnet, &expected[1]);
 
     let url = devnet.get_url("p0");
     devnet.run_json(&format!(

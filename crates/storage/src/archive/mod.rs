@@ -169,7 +169,7 @@ impl Archive {
 
     fn report_error(&self, operation: &str, key: &str, error: io::Error) -> LocalFault {
         self.record_error();
-        LocalFault::Storage(format!("archive: cannot {operation} {key}: {error}"))
+        LocalFault::Archive(format!("cannot {operation} {key}: {error}"))
     }
 }
 

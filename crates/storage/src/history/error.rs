@@ -91,10 +91,10 @@ impl HistoryError {
 
 impl From<HistoryError> for LocalFault {
     fn from(error: HistoryError) -> Self {
-        if error.is_corruption() {
-            Self::Corruption(error.to_string())
-        } else {
-            Self::Storage(error.to_string())
+        match error {
+            HistoryError::Archive(message) => Self::Archive(message),
+            error if error.is_corruption() => Self::Corruption(error.to_string()),
+            error => Self::Storage(error.to_string()),
         }
     }
 }

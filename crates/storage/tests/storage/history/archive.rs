@@ -166,7 +166,7 @@ fn a_faulty_archive_never_causes_pruning_and_is_repaired() {
         for _ in 0..3 {
             let error = archive_history(&store).unwrap_err();
             assert!(
-                matches!(error, LocalFault::Storage(_)),
+                matches!(error, LocalFault::Archive(_)),
                 "{fault:?}: {error}"
             );
             pack_history(&store).unwrap();
