@@ -250,6 +250,19 @@ impl Abi {
         self.1.as_ref().is_ok_and(|topics| !topics.is_empty())
     }
 
+    /// Returns the name of the event and of the field for each topic of `other` that this ABI lacks
+    /// although it has the event. A search by that topic misses this deployment's events.
+    pub fn iter_missing_topics<'a>(
+        &'a self,
+        other: &'a Self,
+    ) -> impl Iterator<Item = (&'a str, &'a str)> {
+        let iter_fields = |abi: &'a Self| abi.1.iter().flat_map(Topics::iter_fields);
+        iter_fields(other).filter(move |topic| {
+            self.events().iter().any(|event| event.name == topic.0)
+                && iter_fields(self).all(|own| own != *topic)
+        })
+    }
+
     /// Returns the sorted, distinct topics of the event `name`, or none if `data` does not decode.
     pub fn list_topics(&self, name: &str, data: &[u8]) -> Vec<String> {
         let topics = self.1.as_ref().ok();

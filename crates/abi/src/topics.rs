@@ -57,6 +57,14 @@ impl Topics {
         self.0.is_empty()
     }
 
+    pub fn iter_fields(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.0.iter().flat_map(|(event_name, topics)| {
+            (topics.fields.iter().zip(&topics.is_topic))
+                .filter(|(_, is_topic)| **is_topic)
+                .map(|(field, _)| (event_name.as_str(), field.name.as_str()))
+        })
+    }
+
     pub fn list_values(&self, event_name: &str, data: &[u8]) -> Option<Vec<String>> {
         let EventTopics { fields, is_topic } = self.0.get(event_name)?;
         let decoded = collect_json(|output| {

@@ -140,8 +140,9 @@ pub async fn list_topic_history(
 pub async fn get_totals(
     scope: RequestScope,
     Path(name): Path<Name>,
-    Query(options): Query<HistoryOptions>,
+    Query(mut options): Query<HistoryOptions>,
 ) -> ApiResult<Response> {
+    options.from_time_us.get_or_insert(0);
     let final_header = &scope.head.chain_state.header;
     let next_time_us = get_block_time_us(final_header.slot + 1).unwrap_or(u64::MAX);
     if let Some(time_us) = options.to_time_us.filter(|time_us| *time_us > next_time_us) {
@@ -171,7 +172,9 @@ async fn answer_with_page<T: Serialize>(
     let cursor = options.cursor.as_deref().map(str::parse).transpose();
     let mut cursor: Option<HistoryCursor> = cursor.map_err(|_| ApiError::invalid_cursor())?;
     let filter = options.create_filter(account)?;
-    scope.head.check_caught_up()?;
+    // The cursor can be from a node that is ahead, and this one must not skip the blocks between.
+    let scope = (scope.wait_for_state(cursor.and_then(HistoryCursor::get_next_height))).await?;
+    let mut checks_topics = filter.topic.is_some() && options.from_time_us.is_some();
     let limit = options.limit.map_or(default_limit, |limit| limit.0);
     let deadline = Instant::now() + EMPTY_SEARCH_TIMEOUT;
     loop {
@@ -179,6 +182,9 @@ async fn answer_with_page<T: Serialize>(
         let reads_archive = next_height.is_some_and(|height| scope.context.is_archived(height));
         let mut filter = filter.clone();
         let search = move |scope: &RequestScope| {
+            if checks_topics {
+                get_topics(scope).check_declarations(&filter)?;
+            }
             if let Some(name) = account {
                 filter.sponsor = has_been_sponsor(scope, name)?.then_some(name);
             }
@@ -199,7 +205,7 @@ async fn answer_with_page<T: Serialize>(
         };
         match scope.clone().run_read(reads_archive, search).await? {
             Ok(response) => return Ok(response),
-            Err(next_cursor) => cursor = Some(next_cursor),
+            Err(next_cursor) => (cursor, checks_topics) = (Some(next_cursor), false),
         }
     }
 }

@@ -212,6 +212,8 @@ fn invalid_requests_get_json_errors() {
             ("/v1/accounts/nobody", "404 unknown_account"),
             ("/v1/accounts/player0?prof=true", "400 malformed"),
             ("/v1/accounts/player0/history?cursor=x", "400 malformed"),
+            ("/v1/accounts/player0/history?cursor=1-9", "503 not_ready"),
+            ("/v1/accounts/player0/totals?cursor=2-0", "503 not_ready"),
             ("/v1/contracts/player0/abi", "404 unknown_contract"),
             ("/v1/contracts/arcade/tables/coins/rows", "404 not_found"),
             (

@@ -97,6 +97,7 @@ impl BlockSelection {
         subject: Subject,
         spool: &mut Spool,
     ) -> anyhow::Result<()> {
+        let (mut heights, last_id) = self.find_position(network, spool).await?;
         let columns = match subject {
             Subject::Receipts => RECEIPT_COLUMNS,
             Subject::Events => EVENT_COLUMNS,
@@ -107,10 +108,6 @@ impl BlockSelection {
                 column_type: *column_type,
             }
         })));
-        let mut heights = match spool.get_position()? {
-            Some(heights) => heights,
-            None => self.resolve_heights(network).await?,
-        };
         let step = (self.topic.as_ref()).map_or(1, |_| SEARCHED_BLOCK_COUNT);
         let end_height = heights.end;
         let mut batches = stream::iter(heights.clone().step_by(step as usize))
@@ -123,9 +120,34 @@ impl BlockSelection {
                 rows.extend(items.iter().map(|item| create_row(columns, receipt, item)));
             }
             heights.start = end_height.min(heights.start + step);
-            spool.append_rows(rows, &heights)?;
+            spool.append_rows(rows, &(&heights, &last_id))?;
         }
         spool.save_progress()
+    }
+
+    /// Returns the heights that remain, and the id of the range's last block.
+    async fn find_position(
+        &self,
+        network: &Network,
+        spool: &mut Spool,
+    ) -> anyhow::Result<(Range<u64>, Value)> {
+        let download_last_id = async |heights: &Range<u64>| {
+            let mut block = download_block(network, heights.end.saturating_sub(1), "none").await?;
+            anyhow::Ok(block["id"].take())
+        };
+        if let Some((heights, last_id)) = spool.get_position::<(Range<u64>, Value)>()? {
+            if download_last_id(&heights).await? == last_id {
+                return Ok((heights, last_id));
+            }
+            tracing::warn!("a recovery has abandoned blocks of this export, so it starts again");
+            spool.clear_rows()?;
+        }
+        let heights = self.resolve_heights(network).await?;
+        let last_id = match heights.is_empty() {
+            true => Value::Null,
+            false => download_last_id(&heights).await?,
+        };
+        Ok((heights, last_id))
     }
 
     /// Returns the receipts of one block, or with a topic those of `heights` that have it.
@@ -138,13 +160,16 @@ impl BlockSelection {
             let mut block = download_block(network, heights.start, "full").await?;
             return Ok(serde_json::from_value(block["transactions"].take())?);
         }
-        let time_us = get_block_time_us(download_slot(network, heights.start).await?);
+        let format_time = |slot| get_block_time_us(slot).map(|time_us| time_us.to_string());
+        let first_slot = download_slot(network, heights.start).await?;
+        let last_slot = download_slot(network, heights.end - 1).await?;
         let filters = [
             ("topic", self.topic.clone()),
             ("event", self.event.map(|name| name.to_string())),
             ("contract", self.contract.map(|name| name.to_string())),
             ("action", self.action.map(|name| name.to_string())),
-            ("from_time_us", time_us.map(|time_us| time_us.to_string())),
+            ("from_time_us", format_time(first_slot)),
+            ("to_time_us", format_time(last_slot + 1)),
         ];
         let (mut receipts, mut cursor) = (Vec::new(), Some(format!("{}-0", heights.end)));
         while cursor.is_some() {
@@ -164,9 +189,7 @@ impl BlockSelection {
                 .client
                 .request_with_retries(&get_complete_page)
                 .await)
-                .with_context(|| {
-                    format!("no node searches the heights {heights:?}; the same command resumes")
-                })?;
+                .with_context(|| format!("cannot search the heights {heights:?}"))?;
             receipts.extend(serde_json::from_value::<Vec<Value>>(
                 page["transactions"].take(),
             )?);

@@ -53,6 +53,20 @@ pub async fn check_upgrade(network: &Network, contract: Name, code: &[u8]) -> Re
         lines.is_empty(),
         "the upgrade of {contract} would reinterpret stored rows, past events or pending arguments:{lines}\ngive each changed table, event or action a new name, or use --force if the bytes keep their meaning"
     );
+    let active_code = match deployed.code_hash {
+        Some(_) => {
+            let path = format!("/v1/contracts/{contract}/code?slot={}", deployed.slot);
+            (client.request_with_retries(|node| node.get_bytes(&path))).await?
+        }
+        None => Default::default(),
+    };
+    let lines = format_lines((Abi::from_wasm(&active_code).iter()).flat_map(|active| {
+        (next.iter_missing_topics(active)).map(|(event, field)| format!("{event}.{field}"))
+    }));
+    ensure!(
+        lines.is_empty(),
+        "the upgrade of {contract} would remove topics, so streams and searches by them would miss its events:{lines}\nmark each field with #[topic], or use --force"
+    );
     let lines = format_lines(list_index_defects(client, contract, &history, &next, code).await?);
     ensure!(
         lines.is_empty(),

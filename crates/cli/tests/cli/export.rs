@@ -2,6 +2,7 @@
 
 use std::fs::File;
 
+use meterchain_testkit::ARCADE_CODE;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::{Row, RowAccessor};
 use rustix::process::Signal;
@@ -254,4 +255,63 @@ fn a_table_export_starts_again_when_no_node_keeps_its_height() {
     let [actual, expected] = ["actual.csv", "expected.csv"]
         .map(|name| Vec::from_iter(read_csv(&devnet, name).iter().map(|row| row[1..].to_vec())));
     assert_eq!(actual, expected);
+}
+
+#[test]
+fn a_search_by_topic_fails_for_a_deployment_without_that_topic() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 10");
+    let (section_name, mut plain_code) = (b"meterchain.topics", ARCADE_CODE.to_vec());
+    let offset = (plain_code.windows(section_name.len())).rposition(|bytes| bytes == section_name);
+    plain_code[offset.unwrap()] = b'x';
+    devnet.write_file("plain.wasm", plain_code);
+    devnet.write_file("arcade.wasm", ARCADE_CODE);
+    let deploy_module = |arguments: &str| {
+        devnet.run_command(&format!(
+            "contract deploy --account arcade --devnet net --module {arguments}"
+        ))
+    };
+    let export_events = |arguments: &str| {
+        devnet.run_command(&format!(
+            "export events --topic player0 --devnet net {arguments}"
+        ))
+    };
+
+    deploy_module("plain.wasm").expect_failure("would remove topics");
+    deploy_module("plain.wasm --force").expect_success();
+    let height = devnet.get_height("p0");
+    export_events(&format!("--from-height {height} --output plain.csv"))
+        .expect_failure("no selected contract declares a topic");
+    deploy_module("arcade.wasm").expect_success();
+    export_events("--output all.csv").expect_failure("of arcade is not a topic");
+    devnet
+        .run_command("account history player0 --topic player0 --totals --devnet net")
+        .expect_failure("of arcade is not a topic");
+    export_events("--to-height 1 --output earlier.csv").expect_success();
+    let height = devnet.get_height("p0");
+    export_events(&format!("--from-height {height} --output later.csv")).expect_success();
+}
+
+#[test]
+fn an_export_that_resumes_after_a_recovery_has_no_abandoned_rows() {
+    let workspace = Workspace::new();
+    workspace.run_json(
+        "devnet backfill --dir net --producers 1 --accounts 20 --worker-threads 2 --blocks 6",
+    );
+    let devnet = TestDevnet::from_workspace(workspace);
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 7);
+    devnet.run_json("blocks export --devnet net --to-height 2 --output backup.blocks");
+    // The export saves all its rows, and then fails to create its file.
+    let export = "export receipts --to-height 6 --output rows.csv --devnet net";
+    std::os::unix::fs::symlink("absent/rows.csv", devnet.get_path("rows.csv")).unwrap();
+    devnet.run_command(export).expect_failure("rows.csv");
+    assert!(devnet.get_path("rows.csv.partial/progress.json").exists());
+    std::fs::remove_file(devnet.get_path("rows.csv")).unwrap();
+
+    devnet.wipe_node("p0");
+    devnet.run_json("blocks import --config net/nodes/p0/config.toml backup.blocks");
+    devnet.run_json("chain resume --config net/nodes/p0/config.toml --height 2");
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 7);
+    assert_eq!(devnet.run_json(export)["row_count"], 2);
 }
