@@ -58,12 +58,28 @@ Of a burst of 20,000 a second both designs finalized 15,000, so something else w
 The round trip comes from the clock readings that producers already exchange. The links, the routes, the repair of chunks and the clock skew all use it.
 
 A kernel with default limits gives a UDP socket 416 KiB. At 20,000 a second, one socket dropped 16 to 810 datagrams on each sampled producer, so the port now
-gets sockets until their buffers add up to 4 MiB.
+gets sockets until their buffers add up to 4 MiB. That did not end the drops: on other machines, seven sampled producers dropped 0 to 1,972 in 30 s, and up to
+50 messages each took TCP. Probably one peer's burst fills its socket, which only pacing would prevent. At 4,000 a second nothing is dropped.
 
 ## Followers
 
 A follower that had taken a distant producer's vacancy never left it, because it moved only to a peer with a vacancy and the near producers were full.
 It got the stream over a long TCP link, and so did its subtree. It now follows the referrals of a clearly nearer peer that is full.
+
+A parent counts as silent after 130 ms instead of 250, so that the children of a frozen leader reach the block that fills its slot. This was checked in simulated time only.
+
+## Result
+
+One run each at commit 7fb7735, on another set of such machines, with the socket buffers of a default kernel.
+
+| Case | p99 by region, ms |
+|---|---|
+| 4,000 a second for 30 s | 814 / 851 / 862 |
+| The same over a WebSocket for each player, worst generator process | 813 / 848 / 849 |
+| The regions merge into a LAN for 16 s and part again; the worst 2 s after either change | 823 / 870 / 866, as before it |
+| Every second node runs release 0.2.0 | 1,126 / 1,025 / 1,238, and no missed slot |
+| 20,000 a second for 30 s, with resends | Over 11,000. The chain finalizes 15,600 a second, and some transactions expire. In a repeat, leaders name the quorum's replay as the limit of nearly every full block |
+| 240 followers, nine nodes on each machine, 1,500 a second | 2,496 / 2,881 / 3,011. None of the 232 added followers has a distant parent. The machines are shared, so this says little about the routes' latency |
 
 ## Limits
 
