@@ -26,7 +26,7 @@ export class CpuProfile {
   #samples: Sample[] = [];
   /** Set once a limit has proved unsafe. Every later call is simulated. */
   #isUnpredictable = false;
-  /** What remains of the allowance that the latest refusal named or implied. */
+  /** What remains of the allowance that a node last reported, or that a refusal implied. */
   #availableUs = Infinity;
 
   /**
@@ -41,12 +41,13 @@ export class CpuProfile {
     const requiredUs = Math.min(...predictions) * HEADROOM_FACTOR;
     const maximumUs = Math.min(parameters.max_transaction_cpu_us, this.#availableUs / 2);
     if (requiredUs <= maximumUs) return Math.ceil(Math.max(requiredUs, maximumUs / 2 ** pendingCount));
-    // The allowance may have refilled since the refusal.
+    // The allowance may have refilled since then.
     this.#availableUs = Infinity;
     return undefined;
   }
 
-  recordSimulation(sizes: ArgumentSizes, simulation: Simulation): void {
+  recordSimulation(sizes: ArgumentSizes, simulation: Simulation, availableUs: number): void {
+    this.#availableUs = Math.min(this.#availableUs, availableUs);
     // A run that has drawn is never repeated, and only its reservation keeps a limit from failing it.
     this.#isUnpredictable ||= simulation.warnings.some(({ code }) => code === "reservation_overrun");
     if (simulation.outcome !== "executed") return;

@@ -19,6 +19,8 @@ const FIRST_FINGERPRINT_PROTOCOL_VERSION = 2;
 /** Bounds the memory of a client that signs for many accounts. */
 const MAX_PROFILE_COUNT = 100_000;
 const PENDING_LIMIT_DIVISOR = 8;
+/** The pending calls of all of a sponsor's players reserve from one allowance, so each takes this fraction of it. */
+const SPONSOR_SHARE_DIVISOR = 1_024;
 /** The refusals and rejections that an outdated estimate can cause. The action has not run. */
 const ESTIMATE_ERROR_CODES = [
   "allowance_exceeded",
@@ -47,6 +49,8 @@ export interface Plan {
   profile: CpuProfile | undefined;
   /** Whether the limit is an estimate below the chain's maximum. */
   mayNeedHigherLimit?: boolean;
+  /** An expiry before this `Date.now()`, which counts sleep too, means that the estimated slot was too low. */
+  earliestExpiryMs?: number;
 }
 
 export class Planner {
@@ -78,15 +82,18 @@ export class Planner {
     const pendingLimit = this.#requestLimit(call);
     // A changed ABI explains a failed simulation, so its error takes precedence.
     pendingLimit.catch(() => undefined);
+    // Without it, a refusal corrects the first estimate.
+    const pendingAllowance = this.#requestAllowance(call).catch(() => Infinity);
     const [chain, deployment] = await Promise.all([
       this.#loadSigningChain(call.action),
       this.#checkDeployment(call.action),
     ]);
     const { limitUs, finalSlot, simulation } = await pendingLimit;
     this.#clock.observeSlot(finalSlot, chain.parameters);
+    const availableUs = await pendingAllowance;
     const profile = deployment && this.#getProfile(deployment.abi, call);
     if (deployment && simulation)
-      profile?.recordSimulation(measureCall(deployment.abi, call.action), simulation);
+      profile?.recordSimulation(measureCall(deployment.abi, call.action), simulation, availableUs);
     return { transaction: createTransaction(call, chain, deployment, limitUs, finalSlot), profile };
   }
 
@@ -115,6 +122,7 @@ export class Planner {
       transaction: createTransaction(call, chain, deployment, limitUs, finalSlot),
       profile,
       mayNeedHigherLimit,
+      earliestExpiryMs: Date.now() + ((call.lifetimeSeconds ?? DEFAULT_LIFETIME_SECONDS) * 1_000) / 2,
     };
   }
 
@@ -122,7 +130,9 @@ export class Planner {
     const parameters = this.#chain?.parameters;
     if (!parameters) return;
     if (!(outcome instanceof MeterchainError)) {
-      this.#clock.observeSlot(outcome.slot, parameters);
+      // A receipt can be of any age, as after a device has slept, so it only corrects a running clock.
+      if (this.#clock.estimateFinalSlot(parameters) !== undefined)
+        this.#clock.observeSlot(outcome.slot, parameters);
       profile?.recordReceipt(outcome);
       return;
     }
@@ -157,6 +167,24 @@ export class Planner {
     return { limitUs: simulation.suggested_max_cpu_us, finalSlot: simulation.slot - 1, simulation };
   }
 
+  /**
+   * Returns the allowance that estimated limits may reserve from. A limit above it would be refused, and
+   * after a failover no refusal is conclusive, so the call would wait for the transaction's expiry.
+   */
+  async #requestAllowance({ sender, action, maxCpuUs, sponsor }: Call): Promise<number> {
+    if (maxCpuUs !== undefined || !action.isEncodedFromAbi) return Infinity;
+    if (!acceptsFingerprints(await this.getCachedChain())) return Infinity;
+    if (sponsor === undefined) return Number((await this.#client.getAccount(sender)).cpu.available_us);
+    const [{ sponsored_cpu }, { cpu }] = await Promise.all([
+      this.#client.getAccount(sender, { sponsor }),
+      this.#client.getAccount(sponsor),
+    ]);
+    return Math.min(
+      Number(sponsored_cpu?.available_us ?? 0),
+      Number(cpu.available_us) / SPONSOR_SHARE_DIVISOR,
+    );
+  }
+
   /** A version 1 chain is asked again for each call, because it can change its protocol while a page is open. */
   async #loadSigningChain(action: Action): Promise<ChainInfo> {
     const isUsable = !action.isEncodedFromAbi || (this.#chain && acceptsFingerprints(this.#chain));
@@ -182,11 +210,13 @@ export class Planner {
  * decided, has written nothing and has drawn nothing.
  */
 export function needsReplacement(
-  { mayNeedHigherLimit = false }: Plan,
+  { mayNeedHigherLimit = false, earliestExpiryMs = 0 }: Plan,
   outcome: Receipt | MeterchainError,
 ): boolean {
-  if (outcome instanceof MeterchainError)
+  if (outcome instanceof MeterchainError) {
+    if (outcome.code === "expired" && Date.now() < earliestExpiryMs) return true;
     return ESTIMATE_ERROR_CODES.includes(findRefusal(outcome)?.code ?? "");
+  }
   if (outcome.outcome === "rejected") return ESTIMATE_ERROR_CODES.includes(outcome.error_code ?? "");
   return mayNeedHigherLimit && hasExceededLimit(outcome) && !hasDraw(outcome);
 }

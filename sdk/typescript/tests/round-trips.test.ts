@@ -108,7 +108,7 @@ test("a repeated action takes one request, also with other names, amounts and an
   }
 });
 
-/** Returns a player whose client has been refused for a small allowance, which has been raised since. */
+/** Returns a player whose client has seen a small allowance, which has been raised since. */
 async function connectUnderestimatingPlayer(name: string, action: string, args: object) {
   await deployWorker(`${name}_game`);
   await devnet.runCommand(`account create ${name} --allowance-us ${SMALL_ALLOWANCE_US}`);
@@ -204,19 +204,18 @@ test("a costlier deployment executes once, and an incompatible one is not called
 test.each([
   ["allowance", undefined],
   ["window with a sponsor", "arcade"],
-])("a player with a small %s plays on, with one request again after one refusal", async (_, sponsor) => {
+])("a player with a small %s plays on with one request", async (_, sponsor) => {
   const name = sponsor ? "sponsored" : "frugal";
   await devnet.runCommand(`account create ${name} --allowance-us ${sponsor ? 0 : SMALL_ALLOWANCE_US}`);
   await devnet.runCommand(`account sponsor arcade --player-allowance-us ${SMALL_ALLOWANCE_US}`);
   const { player, arcade, takePaths, listOutcomes } = await connectPlayer(name);
   const roll = () => arcade.callAction(player, "roll", {}, { sponsor });
   await roll();
-  await roll();
   takePaths();
   await roll();
   await roll();
   expect(takePaths()).toEqual([SUBMISSION, SUBMISSION]);
-  expect(await listOutcomes()).toEqual([null, null, null, null]);
+  expect(await listOutcomes()).toEqual([null, null, null]);
 
   await devnet.runCommand(
     sponsor ? "account sponsor arcade --player-allowance-us 1" : `account set-allowance ${name} 1`,

@@ -48,6 +48,10 @@ class ScriptedNode {
   protocolVersion = 1;
   /** A transaction with a higher `max_cpu_us` is refused as `pending_limit`. */
   unreservedUs = Infinity;
+  /** The available allowance of each account. The default exceeds any limit. */
+  allowancesUs: Record<string, number> = {};
+  /** Runs when a transaction arrives. */
+  onSubmission: (() => void) | undefined;
   versions = [{ activation_slot: 0, abi: createAbi(["attack", "heal"]) }];
   /** The status of every transaction. One with only `error` fails the whole request. */
   result: object = { status: "pending" };
@@ -76,7 +80,10 @@ class ScriptedNode {
     const { height, versions } = this;
     if (pathname === "/v1/transactions") {
       this.submissions.push(...(JSON.parse(init.body as string) as { transactions: string[] }).transactions);
-      if (decodeTransaction({ transaction: this.submissions.at(-1) ?? "" }).max_cpu_us > this.unreservedUs)
+      this.onSubmission?.();
+      const { max_cpu_us, expiry_slot } = decodeTransaction({ transaction: this.submissions.at(-1) ?? "" });
+      if (this.result === EXECUTED && expiry_slot < height) return { results: [{ status: "expired" }] };
+      if (max_cpu_us > this.unreservedUs)
         return { results: [{ status: "refused", ...createError("pending_limit", true) }] };
       return "status" in this.result ? { results: [this.result] } : this.result;
     }
@@ -87,6 +94,12 @@ class ScriptedNode {
       return versions.findLast((version) => version.activation_slot <= height)?.abi ?? {};
     if (pathname === "/v1/history" && !this.hasTopics) return createError("not_found");
     if (pathname.endsWith("/nobody")) return createError("unknown_account");
+    const createUsage = (available_us = 1e12) => ({
+      allowance_us: 0,
+      used_us: 0,
+      scaled_usage: 0,
+      available_us,
+    });
     return {
       ...{
         chain_id: this.chainId,
@@ -102,6 +115,8 @@ class ScriptedNode {
         pending_bill_us: "0",
       },
       ...{ versions, outcome: "executed", inputs: [], warnings: [], suggested_max_cpu_us: 100 },
+      cpu: createUsage(this.allowancesUs[pathname.replace("/v1/accounts/", "")]),
+      ...{ sponsored_cpu: createUsage(), storage_quota_bytes: 0 },
       ...{ transactions: [], next_cursor: null, first_height: this.firstHeight },
     };
   }
@@ -254,12 +269,12 @@ test("nothing is signed from stale state", async () => {
 });
 
 describe("a repeated action", () => {
-  async function playFirstMove() {
-    const node = new ScriptedNode({ protocolVersion: 2, result: EXECUTED });
+  async function playFirstMove(fields: Partial<ScriptedNode> = {}, sponsor?: string) {
+    const node = new ScriptedNode({ protocolVersion: 2, result: EXECUTED, ...fields });
     const { client, heal } = await connectPlayer([node]);
     const playMove = async () => {
       node.submissions.length = 0;
-      expect(await getOutcome(client.sendAction(PLAYER, heal))).toEqual(EXECUTED.receipt);
+      expect(await getOutcome(client.sendAction(PLAYER, heal, { sponsor }))).toEqual(EXECUTED.receipt);
       return node.submissions.map((transaction) => decodeTransaction({ transaction }));
     };
     await playMove();
@@ -272,6 +287,31 @@ describe("a repeated action", () => {
     node.unreservedUs = 50_000;
     expect(await playMove()).toMatchObject([{ max_cpu_us: 200_000n }, { max_cpu_us: 100n }]);
     expect(await playMove()).toMatchObject([{ max_cpu_us: 12_500n }]);
+  });
+
+  test("is never signed with more than a small allowance", async () => {
+    const { playMove } = await playFirstMove({ allowancesUs: { alice: 5_000 } });
+    expect(await playMove()).toMatchObject([{ max_cpu_us: 2_500n }]);
+  });
+
+  test("leaves a sponsor's allowance to its other players", async () => {
+    const { playMove } = await playFirstMove({ allowancesUs: { game: 4_096_000 } }, "game");
+    expect(await playMove()).toMatchObject([{ max_cpu_us: 2_000n }]);
+  });
+
+  test("does not count its expiry from a receipt that arrives after the device has slept", async () => {
+    const { node, playMove } = await playFirstMove();
+    node.onSubmission = () => void vi.setSystemTime(Date.now() + 600_000);
+    await playMove();
+    Object.assign(node, { onSubmission: undefined, height: 1_301 });
+    expect(await playMove()).toMatchObject([{ expiry_slot: 1_300n + 120n }]);
+  });
+
+  test("is signed again if its estimated expiry has already passed", async () => {
+    const { node, playMove } = await playFirstMove();
+    node.height = 9_001;
+    expect(await playMove()).toMatchObject([{ expiry_slot: 220n }, { expiry_slot: 9_000n + 120n }]);
+    expect(await playMove()).toHaveLength(1);
   });
 
   test("counts its expiry on the monotonic clock, and asks a node after the device has slept", async () => {
