@@ -265,8 +265,18 @@ impl Abi {
 
     /// Returns the sorted, distinct topics of the event `name`, or none if `data` does not decode.
     pub fn list_topics(&self, name: &str, data: &[u8]) -> Vec<String> {
-        let topics = self.1.as_ref().ok();
-        (topics.and_then(|topics| topics.list_values(name, data))).unwrap_or_default()
+        let mut topics = Vec::new();
+        self.visit_topics(name, data, |topic| topics.push(topic.to_owned()));
+        topics.sort_unstable();
+        topics.dedup();
+        topics
+    }
+
+    /// Passes the values of [`Self::list_topics`] to `visit`, unsorted and with repetitions.
+    pub fn visit_topics(&self, name: &str, data: &[u8], visit: impl FnMut(&str)) {
+        if let Ok(topics) = &self.1 {
+            topics.visit_values(name, data, visit);
+        }
     }
 
     /// Decodes the arguments of `action`.

@@ -55,12 +55,7 @@ impl<'a> Decoder<'a> {
                 self.output.extend_from_slice(text.as_bytes());
             }
             Type::String | Type::Name => {
-                let length = match value_type {
-                    Type::Name => usize::from(take_bytes(&mut self.input, 1)?[0]),
-                    _ => self.read_length()?,
-                };
-                let text =
-                    str::from_utf8(take_bytes(&mut self.input, length)?).map_err(convert_error)?;
+                let text = self.read_text(value_type)?;
                 serde_json::to_writer(&mut *self.output, text).map_err(convert_error)?;
             }
             Type::Option(inner) if self.read_tag(2)? == 1 => self.decode_value(inner)?,
@@ -83,6 +78,58 @@ impl<'a> Decoder<'a> {
             _ => self.output.extend_from_slice(b"null"),
         }
         Ok(())
+    }
+
+    /// Checks a value like [`Self::decode_value`], without output.
+    pub fn skip_value(&mut self, value_type: &Type) -> Result<(), AbiError> {
+        if let Some(layout) = value_type.get_integer_layout() {
+            return take_bytes(&mut self.input, layout.byte_count).map(drop);
+        }
+        match value_type {
+            Type::Bool => self.read_tag(2).map(drop),
+            Type::String | Type::Name => self.read_text(value_type).map(drop),
+            Type::Option(inner) if self.read_tag(2)? == 1 => self.skip_value(inner),
+            Type::List(element) => {
+                let length = self.read_length()?;
+                (0..length).try_for_each(|_| self.skip_value(element))
+            }
+            Type::Array { element, length } => {
+                (0..*length).try_for_each(|_| self.skip_value(element))
+            }
+            Type::Struct { fields, .. } => {
+                (fields.iter()).try_for_each(|field| self.skip_value(&field.value_type))
+            }
+            Type::Enum { variants, .. } => {
+                let variant = &variants[self.read_tag(variants.len())?];
+                (variant.data_type.iter()).try_for_each(|data_type| self.skip_value(data_type))
+            }
+            Type::Tuple(elements) => {
+                (elements.iter()).try_for_each(|element| self.skip_value(element))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Passes each value within options, lists and arrays to `visit`, as JSON without quotes or escapes.
+    pub fn visit_scalars(
+        &mut self,
+        value_type: &Type,
+        visit: &mut impl FnMut(&str),
+    ) -> Result<(), AbiError> {
+        let (element, count) = match value_type {
+            Type::Option(inner) => (inner, self.read_tag(2)?),
+            Type::List(element) if **element != Type::U8 => (element, self.read_length()?),
+            Type::Array { element, length } if **element != Type::U8 => (element, *length),
+            Type::String | Type::Name => return self.read_text(value_type).map(visit),
+            _ => {
+                self.output.clear();
+                self.decode_value(value_type)?;
+                let text = str::from_utf8(self.output).map_err(convert_error)?;
+                visit(text.trim_matches('"'));
+                return Ok(());
+            }
+        };
+        (0..count).try_for_each(|_| self.visit_scalars(element, visit))
     }
 
     pub fn decode_fields(&mut self, fields: &[Field]) -> Result<(), AbiError> {
@@ -154,6 +201,14 @@ impl<'a> Decoder<'a> {
         self.output.push(b'"');
         self.output.extend_from_slice(text.as_bytes());
         self.output.push(b'"');
+    }
+
+    fn read_text(&mut self, value_type: &Type) -> Result<&'a str, AbiError> {
+        let length = match value_type {
+            Type::Name => usize::from(take_bytes(&mut self.input, 1)?[0]),
+            _ => self.read_length()?,
+        };
+        str::from_utf8(take_bytes(&mut self.input, length)?).map_err(convert_error)
     }
 
     fn read_tag(&mut self, tag_count: usize) -> Result<usize, AbiError> {

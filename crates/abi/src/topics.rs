@@ -4,10 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde_json::Value;
-
 use crate::abi::find_item;
-use crate::decode::{Decoder, collect_json};
+use crate::decode::Decoder;
 use crate::{AbiError, Event, Field, Type};
 
 pub(crate) const TOPICS_SECTION_NAME: &str = "meterchain.topics";
@@ -65,24 +63,29 @@ impl Topics {
         })
     }
 
-    pub fn list_values(&self, event_name: &str, data: &[u8]) -> Option<Vec<String>> {
-        let EventTopics { fields, is_topic } = self.0.get(event_name)?;
-        let decoded = collect_json(|output| {
-            Decoder::decode_exactly(data, output, |decoder| {
-                decoder.decode_array(fields.iter().map(|field| &field.value_type))
-            })
-        });
-        let Ok(Value::Array(field_values)) = decoded else {
-            return None;
+    /// Every node runs this for every event, so it neither builds JSON for other fields, whose names
+    /// can multiply the event's size, nor allocates for a topic.
+    pub fn visit_values(&self, event_name: &str, data: &[u8], mut visit: impl FnMut(&str)) {
+        let Some(EventTopics { fields, is_topic }) = self.0.get(event_name) else {
+            return;
         };
-        let mut values = Vec::new();
-        for (value, _) in (field_values.into_iter().zip(is_topic)).filter(|(_, flag)| **flag) {
-            collect_values(value, &mut values);
-        }
-        values.retain(|value| value.len() <= MAX_TOPIC_BYTES);
-        values.sort_unstable();
-        values.dedup();
-        Some(values)
+        let mut visit_topic = |value: &str| {
+            if value.len() <= MAX_TOPIC_BYTES {
+                visit(value);
+            }
+        };
+        let mut read_fields = |should_visit: bool| {
+            Decoder::decode_exactly(data, &mut Vec::new(), |decoder| {
+                (fields.iter().zip(is_topic)).try_for_each(|(field, is_topic)| {
+                    match should_visit && *is_topic {
+                        true => decoder.visit_scalars(&field.value_type, &mut visit_topic),
+                        false => decoder.skip_value(&field.value_type),
+                    }
+                })
+            })
+        };
+        // Data that does not decode has no topics, so it is checked first.
+        let _ = read_fields(false).and_then(|()| read_fields(true));
     }
 }
 
@@ -101,15 +104,4 @@ fn describe_invalid_topic(event: &Event, field_name: &str) -> AbiError {
          string or bytes, or an option, list or array of those",
         event.name
     ))
-}
-
-fn collect_values(value: Value, values: &mut Vec<String>) {
-    match value {
-        Value::Null => {}
-        Value::String(text) => values.push(text),
-        Value::Array(elements) => {
-            (elements.into_iter()).for_each(|element| collect_values(element, values));
-        }
-        scalar => values.push(scalar.to_string()),
-    }
 }

@@ -83,9 +83,9 @@ impl Postings {
                                 slot,
                             )?,
                         };
-                        (abi.iter())
-                            .flat_map(|abi| abi.list_topics(event.name.as_str(), &event.data))
-                            .for_each(|topic| add_value(&topic));
+                        if let Some(abi) = &abi {
+                            abi.visit_topics(event.name.as_str(), &event.data, &mut add_value);
+                        }
                         previous_abi = Some((contract, abi));
                     }
                     FilterField::Sender | FilterField::Action => {}

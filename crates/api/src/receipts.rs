@@ -226,14 +226,17 @@ impl<'a> ReceiptDecoder<'a> {
             let abi = self.abis.find_receipt_abi(self.head, event.contract, slot);
             let (data, data_hex) =
                 self.decode_bytes(abi.as_deref(), event.name, &event.data, Abi::write_event);
+            let topics = abi.map_or(Vec::new(), |abi| {
+                abi.list_topics(event.name.as_str(), &event.data)
+            });
+            self.decoded_bytes += size_of_val(&topics[..]);
+            self.decoded_bytes += topics.iter().map(String::len).sum::<usize>();
             models::Event {
                 contract: event.contract,
                 name: event.name,
                 data,
                 data_hex,
-                topics: abi.map_or(Vec::new(), |abi| {
-                    abi.list_topics(event.name.as_str(), &event.data)
-                }),
+                topics,
             }
         };
         events.iter().map(decode_event).collect()

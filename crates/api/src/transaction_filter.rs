@@ -89,10 +89,13 @@ impl TransactionFilter {
             };
             let (head, slot) = (context.get_head(), block.block.header.slot);
             let abi = (context.abis).load_receipt_abi(&head.chain_state, event.contract, slot)?;
-            if abi.is_some_and(|abi| {
-                abi.list_topics(event.name.as_str(), &event.data)
-                    .contains(topic)
-            }) {
+            let mut has_topic = false;
+            if let Some(abi) = abi {
+                abi.visit_topics(event.name.as_str(), &event.data, |value| {
+                    has_topic |= value == topic;
+                });
+            }
+            if has_topic {
                 return Ok(true);
             }
         }
