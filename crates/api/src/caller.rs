@@ -18,6 +18,11 @@ pub struct Caller {
 }
 
 impl Caller {
+    pub fn charge_requests(&self, request_count: usize) -> ApiResult<()> {
+        let window = &self.connection.request_window;
+        (self.context.rates).charge_requests(self.client, window, request_count)
+    }
+
     /// Fails if the caller must move to another node.
     pub fn check_availability(&self) -> ApiResult<()> {
         if self.connection.is_draining() {

@@ -92,7 +92,7 @@ impl Dispatcher {
         request: &Request<Incoming>,
         client: IpAddr,
     ) -> ApiResult<Requirements> {
-        self.context.rates.charge_requests(client, 1)?;
+        (self.context.rates).charge_requests(client, &self.connection.request_window, 1)?;
         let requirements = parse_requirements(&self.context, request.headers())?;
         // A socket has a parameter of its own, because browsers cannot set its headers.
         let path = request.uri().path();

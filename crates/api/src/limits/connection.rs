@@ -10,6 +10,7 @@ use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
 use super::ConnectionTable;
+use super::rate_limiter::RequestWindow;
 use super::refusal_budget::LastRefusal;
 use crate::error::ApiResult;
 
@@ -44,6 +45,7 @@ pub struct Connection {
     pub is_admin: bool,
     pub is_from_proxy: bool,
     pub last_refusal: LastRefusal,
+    pub request_window: RequestWindow,
     /// Wakes its waiters when the node's staleness or protocol version changes, and at a drain or a close.
     pub status_signal: Notify,
     table: Arc<ConnectionTable>,
@@ -72,6 +74,7 @@ impl Connection {
             is_admin: matches!(peer, Peer::Admin),
             is_from_proxy: matches!(peer, Peer::Proxy(_)),
             last_refusal: LastRefusal::default(),
+            request_window: RequestWindow::default(),
             status_signal: Notify::new(),
             client: Mutex::new(match peer {
                 Peer::Client(address) | Peer::Proxy(address) => address,

@@ -252,7 +252,7 @@ fn decode_submission(
         return Err(ApiError::batch_too_large(texts.len()));
     }
     let context = &caller.context;
-    (context.rates).charge_requests(caller.client, texts.len().saturating_sub(1))?;
+    caller.charge_requests(texts.len().saturating_sub(1))?;
     let (mut transactions, mut buffer) = (Vec::with_capacity(texts.len()), Vec::new());
     let results =
         texts.iter().map(

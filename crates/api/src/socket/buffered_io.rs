@@ -10,6 +10,8 @@ use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::frame_meter::FrameMeter;
+use super::input_pacer::InputPacer;
+use crate::caller::Caller;
 use crate::limits::{Connection, Lease, Resource};
 
 /// The memory of a message of up to this size is part of the connection's own.
@@ -18,9 +20,11 @@ const UNLEASED_INPUT_BYTES: usize = 8 << 10;
 /// Collects writes until a flush, which then makes one system call. An idle socket holds no buffer.
 pub struct BufferedIo {
     stream: TokioIo<Upgraded>,
+    node: Arc<crate::context::Context>,
     connection: Arc<Connection>,
     output: Option<Output>,
     input_meter: FrameMeter,
+    input_pacer: InputPacer,
     input_lease: Lease,
 }
 
@@ -31,13 +35,16 @@ struct Output {
 }
 
 impl BufferedIo {
-    pub fn new(stream: Upgraded, connection: Arc<Connection>) -> Self {
+    pub fn new(stream: Upgraded, caller: &Caller) -> Self {
+        let connection = caller.connection.clone();
         Self {
             stream: TokioIo::new(stream),
             input_lease: connection.acquire_lease(Resource::Bytes, 0),
             connection,
             output: None,
             input_meter: FrameMeter::default(),
+            input_pacer: InputPacer::default(),
+            node: caller.context.clone(),
         }
     }
 
@@ -53,7 +60,15 @@ impl AsyncRead for BufferedIo {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let previous_length = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        let this = &mut *self;
+        let create_turn = || {
+            let node = this.node.clone();
+            async move { node.wait_for_bulk_turn().await }
+        };
+        ready!(
+            this.input_pacer
+                .poll_read(&mut this.stream, context, buffer, create_turn)
+        )?;
         (self.input_meter).record_input(&buffer.filled()[previous_length..]);
         let leased_bytes = (self.input_meter.get_peak_bytes()).saturating_sub(UNLEASED_INPUT_BYTES);
         self.input_lease.raise_amount(leased_bytes);

@@ -1,6 +1,5 @@
 //! Sends and receives the messages of one WebSocket.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -18,8 +17,8 @@ use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig
 use tokio_tungstenite::tungstenite::{Error, Message};
 
 use super::buffered_io::BufferedIo;
+use crate::caller::Caller;
 use crate::error::ApiError;
-use crate::limits::Connection;
 use crate::payload::append_json;
 
 /// Every idle socket holds this much, so it fits only a few ordinary transactions.
@@ -63,13 +62,13 @@ pub struct Channel {
 }
 
 impl Channel {
-    pub async fn open(stream: Upgraded, connection: Arc<Connection>) -> Self {
+    pub async fn open(stream: Upgraded, caller: &Caller) -> Self {
         let config = WebSocketConfig::default()
             .read_buffer_size(READ_BUFFER_BYTES)
             .write_buffer_size(0)
             .max_message_size(Some(MAX_TRANSACTION_BYTES))
             .max_frame_size(Some(MAX_TRANSACTION_BYTES));
-        let stream = BufferedIo::new(stream, connection);
+        let stream = BufferedIo::new(stream, caller);
         Self {
             socket: WebSocketStream::from_raw_socket(stream, Role::Server, Some(config)).await,
             is_within_message: false,

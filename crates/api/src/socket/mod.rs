@@ -4,6 +4,7 @@
 mod buffered_io;
 mod channel;
 mod frame_meter;
+mod input_pacer;
 mod session;
 
 pub use session::serve_socket;

@@ -86,7 +86,7 @@ impl Session {
     ) -> Option<Box<Self>> {
         let inbox = Arc::new(Inbox::for_socket());
         Some(Box::new(Self {
-            channel: Channel::open(upgrade.await.ok()?, caller.connection.clone()).await,
+            channel: Channel::open(upgrade.await.ok()?, &caller).await,
             tracker: TransactionTracker::new(caller.clone(), inbox, detail),
             caller,
             caught_up_height: None,
@@ -249,12 +249,9 @@ impl Session {
                 }
             }
         }
-        self.charge_requests(message_count - transactions.len())?;
+        self.caller
+            .charge_requests(message_count - transactions.len())?;
         (self.submit_transactions(transactions, byte_count)).and(outcome)
-    }
-
-    fn charge_requests(&self, request_count: usize) -> ApiResult<()> {
-        (self.caller.context.rates).charge_requests(self.caller.client, request_count)
     }
 
     fn submit_transactions(
@@ -265,7 +262,7 @@ impl Session {
         if transactions.is_empty() {
             return Ok(());
         }
-        if let Err(error) = (self.charge_requests(transactions.len()))
+        if let Err(error) = (self.caller.charge_requests(transactions.len()))
             .and_then(|()| check_submissions_allowed(&self.caller))
         {
             for transaction in transactions {
@@ -312,7 +309,7 @@ impl Session {
                 if ids.len() > MAX_BATCH_SIZE {
                     return Err(ApiError::batch_too_large(ids.len()).into());
                 }
-                self.charge_requests(ids.len().saturating_sub(1))?;
+                self.caller.charge_requests(ids.len().saturating_sub(1))?;
                 (ids.into_iter()).for_each(|id| self.tracker.watch_transaction(id));
                 Ok(())
             }
