@@ -391,6 +391,7 @@ class HistoryTest(GameTest):
     def test_sponsor_history_lacks_what_it_paid(self) -> None:
         self.fixture.add_action("sponsor", "set_sponsorship", SponsorsTest.offer)
         self.fixture.add_play(sponsor="sponsor")
+        self.fixture.add_play("arithmetic_overflow", "sponsor")
         page = self.add_history(Kind.HISTORY, "sponsor", [2, 1])
         self.assert_passes()
         del page["transactions"][0]

@@ -5,7 +5,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 use std::str::FromStr;
 
-use meterchain_types::{LocalFault, Name, get_encoded_length};
+use meterchain_types::{LocalFault, Name, Outcome, get_encoded_length};
 
 use super::HistoryStore;
 use super::block_index::Table;
@@ -76,7 +76,7 @@ pub struct HistoryFilter {
     pub slots: Range<u64>,
     /// Their sender. With `sponsor`, a transaction has to match only one of the two.
     pub sender: Option<Name>,
-    /// The sponsor that they name.
+    /// The sponsor that paid for them. Anyone can name a sponsor in a transaction that is rejected.
     pub sponsor: Option<Name>,
     /// A topic of one of their events.
     pub topic: Option<String>,
@@ -107,7 +107,8 @@ impl HistoryFilter {
         let transaction = &stored.entry.transaction;
         let has_account = self.sender.or(self.sponsor).is_none()
             || self.sender == Some(transaction.sender)
-            || (self.sponsor).is_some_and(|name| transaction.options.sponsor == Some(name));
+            || (self.sponsor == Some(transaction.get_payer())
+                && stored.entry.receipt.outcome() != Outcome::Rejected);
         if !has_account
             || !self.slots.contains(&stored.slot)
             || self.action.is_some_and(|name| name != transaction.action)

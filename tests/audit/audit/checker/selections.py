@@ -101,7 +101,8 @@ class SelectionChecker:
         for feed in self.feeds:
             feed.apply_block(block)
         for transaction, receipt in block.entries:
-            keys = {(Kind.HISTORY, transaction.sender), (Kind.HISTORY, transaction.sponsor)}
+            sponsor = None if receipt.outcome == "rejected" else transaction.sponsor
+            keys = {(Kind.HISTORY, transaction.sender), (Kind.HISTORY, sponsor)}
             keys.update((Kind.TOPIC_HISTORY, get_topic(event)) for event in receipt.events)
             for key in keys & self.histories.keys():
                 self.histories[key].append((block.header.height, transaction.id))

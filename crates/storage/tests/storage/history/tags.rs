@@ -18,7 +18,7 @@ fn create_event(name: &str, topics: String) -> Event {
     }
 }
 
-/// Transaction `salt` may have a sponsor and a call after its draw, and has up to two events that name players and numbers.
+/// Transaction `salt` may have a sponsor, a rejection or a call after its draw, and has up to two events that name players and numbers.
 fn create_tagged_chain(block_count: u64) -> Vec<FinalBlock> {
     let mut chain = Vec::new();
     for FinalBlock { block, .. } in create_chain(block_count) {
@@ -34,6 +34,9 @@ fn create_tagged_chain(block_count: u64) -> Vec<FinalBlock> {
                 create_event("matched", get_sender(salt / 2).to_string()),
             ][..salt as usize % 3]
                 .to_vec();
+            if salt % 60 == 30 {
+                entry.receipt.error_code = Some(ErrorCode::AllowanceExceeded);
+            }
             entry.receipt.calls = Vec::from_iter((salt % 4 == 0).then(|| CallReceipt {
                 call: DeferredCall {
                     contract: "token".parse().unwrap(),
@@ -91,8 +94,9 @@ fn compare_searches(store: &HistoryStore, chain: &[FinalBlock]) {
                             .any(|value| value == topic.as_bytes())
                 })
             };
-            let has_account =
-                [entry.transaction.sender, entry.transaction.get_payer()].contains(&player);
+            let has_account = entry.transaction.sender == player
+                || (entry.transaction.get_payer() == player
+                    && entry.receipt.outcome() != Outcome::Rejected);
             filter.slots.contains(slot) && filter.topic.as_ref().map_or(has_account, has_topic)
         });
         match_count += expected.len();
