@@ -42,8 +42,11 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [leader-throughput](leader-throughput.md): The cost of the leader's thread.
 - [handover](handover.md): Drafts, and the handover between leaders.
 - [leader-pipeline](leader-pipeline.md): The seal, and what limits a leader. Its routes for chunks are **superseded** by [long-links](long-links.md).
-- [slow-quorum](slow-quorum.md): Progress when the quorum is slow. Its reliance on the block budget is **superseded** by [block-sizing](block-sizing.md) and then `capacity-estimate.md`.
-- [block-sizing](block-sizing.md): Sizing blocks without a capacity setting. Its flow window is **superseded** by `capacity-estimate.md`.
+- [slow-quorum](slow-quorum.md): Progress when the quorum is slow. Its reliance on the block budget is **superseded** by [block-sizing](block-sizing.md) and then [capacity-estimate](capacity-estimate.md).
+- [block-sizing](block-sizing.md): Sizing blocks without a capacity setting. Its flow window is **superseded** by [capacity-estimate](capacity-estimate.md).
+- [capacity-estimate](capacity-estimate.md): Pacing by the quorum's reported replay rate.
+- [leader-threads](leader-threads.md): Leaving only execution to the executing thread.
+- [slow-disks](slow-disks.md): Slow disks in every quorum.
 
 ## Consensus
 
