@@ -31,6 +31,12 @@ pub struct NetworkConfig {
     pub limits: NetworkLimits,
 }
 
+impl NetworkConfig {
+    pub(crate) fn get_advertised_address(&self) -> String {
+        (self.advertised_address.clone()).unwrap_or_else(|| self.listen_address.to_string())
+    }
+}
+
 /// When a node downloads a snapshot. Installing one replaces the node's block history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SnapshotPolicy {

@@ -7,10 +7,11 @@ use bytes::Bytes;
 use commonware_runtime::{SinkOf, StreamOf};
 use meterchain_transport::resolve_address;
 
+use crate::NetworkConfig;
 use crate::address_book::Role;
 use crate::connection::{Connection, FrameReader, FrameWriter};
 use crate::error::PeerError;
-use crate::message::{CertifiedHeader, Message, PeerStatus, Position};
+use crate::message::{CertifiedHeader, Hello, Message, PeerStatus, Position};
 use crate::relay::Route;
 use crate::runtime::{Runtime, run_blocking, run_with_timeout};
 use crate::shared::Shared;
@@ -93,29 +94,13 @@ impl<E: Runtime> Peer<E> {
         shared: &Shared,
         address: &str,
     ) -> Result<Self, PeerError> {
-        let (mut reader, mut writer) = open_connection(context, shared, address).await?;
+        let (mut reader, mut writer) = open_connection(context, &shared.config, address).await?;
         let start_time = context.current();
-        writer
-            .write_frame(context, Message::Hello(shared.create_hello()).to_frame())
-            .await?;
-        let Message::Hello(hello) = reader
-            .read_message(context, MAX_STATUS_BYTES, HANDSHAKE_TIMEOUT)
-            .await?
-        else {
-            return Err(PeerError::Unexpected("Hello"));
-        };
+        let hello =
+            exchange_hellos(context, &mut reader, &mut writer, shared.create_hello()).await?;
         let round_trip = (context.current().duration_since(start_time)).unwrap_or_default();
         shared.check_hello(&hello)?;
-        let Message::Status(status) = reader
-            .read_message(context, MAX_STATUS_BYTES, HANDSHAKE_TIMEOUT)
-            .await?
-        else {
-            return Err(PeerError::Unexpected("Status"));
-        };
-        let pong = reader.read_message(context, MAX_STATUS_BYTES, HANDSHAKE_TIMEOUT);
-        let Message::Pong { position, .. } = pong.await? else {
-            return Err(PeerError::Unexpected("Pong"));
-        };
+        let (status, position) = read_status(context, &mut reader).await?;
         shared
             .addresses
             .lock()
@@ -227,13 +212,43 @@ fn compare_tip(shared: &Shared, tip: &CertifiedHeader) -> TipRelation {
     relation
 }
 
-/// Dials `address` with each network key in turn, until the peer accepts one.
-async fn open_connection<E: Runtime>(
+/// Sends `hello`, and returns the peer's.
+pub(crate) async fn exchange_hellos<E: Runtime>(
     context: &E,
-    shared: &Shared,
+    reader: &mut FrameReader<E>,
+    writer: &mut FrameWriter<E>,
+    hello: Hello,
+) -> Result<Hello, PeerError> {
+    (writer.write_frame(context, Message::Hello(hello).to_frame())).await?;
+    match (reader.read_message(context, MAX_STATUS_BYTES, HANDSHAKE_TIMEOUT)).await? {
+        Message::Hello(hello) => Ok(hello),
+        _ => Err(PeerError::Unexpected("Hello")),
+    }
+}
+
+/// Reads the messages that follow the peer's `Hello`.
+pub(crate) async fn read_status<E: Runtime>(
+    context: &E,
+    reader: &mut FrameReader<E>,
+) -> Result<(Box<PeerStatus>, Position), PeerError> {
+    let status = reader.read_message(context, MAX_STATUS_BYTES, HANDSHAKE_TIMEOUT);
+    let Message::Status(status) = status.await? else {
+        return Err(PeerError::Unexpected("Status"));
+    };
+    let pong = reader.read_message(context, MAX_STATUS_BYTES, HANDSHAKE_TIMEOUT);
+    let Message::Pong { position, .. } = pong.await? else {
+        return Err(PeerError::Unexpected("Pong"));
+    };
+    Ok((status, position))
+}
+
+/// Dials `address` with each network key in turn, until the peer accepts one.
+pub(crate) async fn open_connection<E: Runtime>(
+    context: &E,
+    config: &NetworkConfig,
     address: &str,
 ) -> Result<Connection<E>, PeerError> {
-    for key in shared.config.network_keys.list_keys() {
+    for key in config.network_keys.list_keys() {
         let socket = dial_address(context, address).await?;
         let securing = key.secure_outbound(context.child("handshake"), socket);
         if let Some((sink, stream)) = run_with_timeout(context, HANDSHAKE_TIMEOUT, securing).await?

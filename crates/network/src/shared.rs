@@ -63,10 +63,7 @@ impl Shared {
         {
             verifier.record_header(certified);
         }
-        let advertised_address = config
-            .advertised_address
-            .clone()
-            .unwrap_or_else(|| config.listen_address.to_string());
+        let advertised_address = config.get_advertised_address();
         let addresses = AddressBook::new(
             &config.seed_addresses,
             advertised_address.clone(),

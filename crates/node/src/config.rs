@@ -3,14 +3,17 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Context;
 use meterchain_api::ApiConfig;
 use meterchain_consensus::Timeouts;
 use meterchain_mempool::{AdmissionConfig, MempoolConfig};
-use meterchain_network::SnapshotPolicy;
+use meterchain_network::{NetworkConfig, NetworkLimits, SnapshotPolicy};
+use meterchain_platform::PeerFilter;
 use meterchain_storage::archive::ArchiveConfig;
-use meterchain_types::Name;
+use meterchain_transport::NetworkKeys;
+use meterchain_types::{Hash, Name};
 use serde::{Deserialize, Serialize};
 
 /// The settings of one node. None of them can change a block verdict.
@@ -183,6 +186,27 @@ impl NodeConfig {
             Some(_) => SnapshotPolicy::Preferred {
                 min_height: min_height.unwrap_or(DEFAULT_SNAPSHOT_SYNC_MIN_HEIGHT),
             },
+        }
+    }
+
+    /// Returns the relay's settings for a node whose history ends at `final_height`.
+    pub(crate) fn create_network_config(
+        &self,
+        chain_id: Hash,
+        network_keys: NetworkKeys,
+        peer_filter: Arc<dyn PeerFilter>,
+        final_height: u64,
+    ) -> NetworkConfig {
+        NetworkConfig {
+            node_name: self.name.clone(),
+            chain_id,
+            listen_address: self.relay.listen_address,
+            advertised_address: self.relay.advertised_address.clone(),
+            seed_addresses: self.relay.seeds.clone(),
+            network_keys,
+            peer_filter,
+            snapshot_policy: self.get_snapshot_policy(final_height),
+            limits: NetworkLimits::default(),
         }
     }
 

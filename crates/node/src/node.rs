@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meterchain_chain::{Chain, ChainState};
 use meterchain_consensus::{ConsensusConfig, RuntimeContext};
 use meterchain_mempool::{Admission, Mempool};
-use meterchain_network::{NetworkConfig, NetworkLimits};
+use meterchain_network::NetworkConfig;
 use meterchain_storage::snapshot::TrustAnchor;
 use meterchain_types::{Genesis, Hash};
 
@@ -175,19 +175,11 @@ impl Node {
     }
 
     fn create_network_config(&self) -> NetworkConfig {
-        let relay = &self.config.relay;
-        NetworkConfig {
-            node_name: self.config.name.clone(),
-            chain_id: self.chain.id(),
-            listen_address: relay.listen_address,
-            advertised_address: relay.advertised_address.clone(),
-            seed_addresses: relay.seeds.clone(),
-            network_keys: self.resources.network_keys.clone(),
-            peer_filter: self.resources.peer_filter.clone(),
-            snapshot_policy: self
-                .config
-                .get_snapshot_policy(self.recovered.state.header.height),
-            limits: NetworkLimits::default(),
-        }
+        self.config.create_network_config(
+            self.chain.id(),
+            self.resources.network_keys.clone(),
+            self.resources.peer_filter.clone(),
+            self.recovered.state.header.height,
+        )
     }
 }

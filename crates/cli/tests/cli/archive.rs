@@ -335,3 +335,47 @@ fn an_s3_archive_needs_an_explicit_endpoint_and_credentials() {
         assert!(message.contains("all of archive.endpoint"), "{message}");
     }
 }
+
+#[test]
+fn an_empty_node_imports_no_unmarked_branch_that_its_seeds_have_abandoned() {
+    let workspace = Workspace::new();
+    workspace.run_json(
+        "devnet backfill --dir net --producers 1 --followers 2 --accounts 20 --worker-threads 2 --blocks 255",
+    );
+    let devnet = TestDevnet::from_workspace(workspace);
+    std::fs::create_dir(devnet.get_path("archive")).unwrap();
+    for name in ["f0", "f1"] {
+        devnet.edit_config(name, |config| {
+            config.archive = Some(ArchiveConfig {
+                directory: Some(devnet.get_path("archive")),
+                read_only: name == "f1",
+                ..ArchiveConfig::default()
+            });
+        });
+    }
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 255);
+    for height in [240, 255] {
+        devnet.run_json(&format!(
+            "blocks export --devnet net --to-height {height} --output {height}.blocks"
+        ));
+    }
+    devnet.run_json("blocks import --config net/nodes/f0/config.toml 255.blocks");
+    devnet.wipe_node("f0");
+
+    // The producer has no archive, so the recovery marks nothing.
+    devnet.wipe_node("p0");
+    devnet.run_json("blocks import --config net/nodes/p0/config.toml 240.blocks");
+    devnet.run_json("chain resume --config net/nodes/p0/config.toml --height 240");
+    devnet.run_verb("start p0");
+    // The new branch ends below the archive's last block, and then above it.
+    for (name, height) in [("f1", 241), ("f0", 256)] {
+        devnet.wait_for_height("p0", height);
+        devnet.run_verb(&format!("start {name}"));
+        devnet.wait_for_height(name, height);
+        let log = devnet.read_file(&format!("net/nodes/{name}/node.log"));
+        assert!(log.contains("no seed has the archive's block 255"), "{log}");
+        let [actual, expected] = [name, "p0"].map(|name| devnet.get_json(name, "/v1/blocks/241"));
+        assert_eq!(actual, expected);
+    }
+}

@@ -1,22 +1,25 @@
 //! Fills a data directory from the archive, trusting only the genesis file.
 
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use commonware_runtime::{Runner as _, tokio as runtime};
 use meterchain_chain::Chain;
-use meterchain_network::SnapshotPolicy;
-use meterchain_platform::{Clocks, WorkerPool};
+use meterchain_network::{SnapshotPolicy, fetch_seed_headers};
+use meterchain_platform::{AllowAllPeers, Clocks, WorkerPool};
 use meterchain_storage::archive::Archive;
 use meterchain_storage::snapshot::{
     Manifest, SnapshotImport, SnapshotVerifier, TrustAnchor, resume_installation,
 };
 use meterchain_storage::{HistoryStore, StateStore};
+use meterchain_transport::NetworkKeys;
 use meterchain_types::{Genesis, Hash, SignedHeader, decode, get_slot};
 use tracing::{info, warn};
 
 use crate::files::load_genesis;
 use crate::import::{BlockImporter, run_on_worker_stack};
+use crate::network_keys::read_network_keys;
 use crate::{DataDirectory, NodeConfig};
 
 /// A node that is less than an hour behind starts without asking the archive.
@@ -49,7 +52,8 @@ pub(crate) fn catch_up_at_startup(
             check_availability(archive_config.open_archive(genesis.compute_chain_id())?)?;
             let chain = Chain::new(genesis.compute_chain_id(), WorkerPool::new(thread_count)?);
             let stores = directory.open_stores(config)?;
-            install_latest_snapshot(config, genesis, &stores.0, &stores.1)?;
+            let max_height = find_confirmed_height(config, genesis, directory, &stores.0)?;
+            install_latest_snapshot(config, genesis, &stores.0, &stores.1, max_height)?;
             if stores.0.get_final_height()?.unwrap_or(0) == 0
                 && config.get_snapshot_policy(0) != SnapshotPolicy::Never
                 && current_slot > genesis.slot + SNAPSHOT_AGE_SLOTS
@@ -59,7 +63,7 @@ pub(crate) fn catch_up_at_startup(
                 );
                 return Ok(());
             }
-            let header = import_blocks(chain, genesis, stores.0, stores.1)?;
+            let header = import_blocks(chain, genesis, stores.0, stores.1, max_height)?;
             info!(height = header.height, "caught up with the archive");
         }
         Ok(())
@@ -78,6 +82,48 @@ fn check_availability(archive: Archive) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Returns the height up to which a seed has the archive's blocks, or `u64::MAX` if one has them all
+/// or none answers. A recovery can have abandoned the later ones without marking them, and a node
+/// that imported them would stop the producers with its conflicting certificates.
+fn find_confirmed_height(
+    config: &NodeConfig,
+    genesis: &Genesis,
+    directory: &DataDirectory,
+    history: &HistoryStore,
+) -> anyhow::Result<u64> {
+    let Some(last_height) = history.find_last_archived_height()? else {
+        return Ok(u64::MAX);
+    };
+    let keys = read_network_keys(&config.relay.network_key_file, genesis.is_devnet)?;
+    let network_config = config.create_network_config(
+        genesis.compute_chain_id(),
+        NetworkKeys::new(&keys),
+        Arc::new(AllowAllPeers),
+        0,
+    );
+    let runtime_config =
+        runtime::Config::new().with_storage_directory(directory.get_consensus_path());
+    let headers = runtime::Runner::new(runtime_config)
+        .start(async |context| fetch_seed_headers(&context, &network_config, last_height).await);
+    let mut confirmed_height = None;
+    for header in headers {
+        // A damaged pack confirms nothing, and the import reports it.
+        let height = match history.find_archived_id(header.height).ok().flatten() {
+            None => continue,
+            Some(id) if id != header.id() => 0,
+            Some(_) if header.height == last_height => return Ok(u64::MAX),
+            Some(_) => header.height,
+        };
+        confirmed_height = confirmed_height.max(Some(height));
+    }
+    if let Some(height) = confirmed_height {
+        warn!(
+            "no seed has the archive's block {last_height}, which can be of an abandoned branch, so the import ends by height {height}; `meterchain blocks import --from-archive` imports all blocks"
+        );
+    }
+    Ok(confirmed_height.unwrap_or(u64::MAX))
+}
+
 /// Imports all later blocks of the archive. A node that may replace its history starts from the
 /// latest snapshot above its final height.
 ///
@@ -90,8 +136,8 @@ pub fn import_from_archive(
 ) -> anyhow::Result<(u64, SignedHeader)> {
     let (history, state_store) = directory.open_stores(config)?;
     let initial_height = history.get_final_height()?.unwrap_or(0);
-    install_latest_snapshot(config, genesis, &history, &state_store)?;
-    let header = import_blocks(chain, genesis, history, state_store)?;
+    install_latest_snapshot(config, genesis, &history, &state_store, u64::MAX)?;
+    let header = import_blocks(chain, genesis, history, state_store, u64::MAX)?;
     Ok((initial_height, header))
 }
 
@@ -100,12 +146,13 @@ fn import_blocks(
     genesis: &Genesis,
     history: HistoryStore,
     state_store: StateStore,
+    max_height: u64,
 ) -> anyhow::Result<SignedHeader> {
     let mut importer = BlockImporter::new(chain, genesis, history.clone(), state_store)?;
     let mut import_branch = || {
         let height = importer.get_height();
         let branch = history.follow_archived_branch(height, read_block_id(&history, height)?)?;
-        history.visit_archived_blocks(height + 1, branch.last_height, |block| {
+        history.visit_archived_blocks(height + 1, branch.last_height.min(max_height), |block| {
             importer.import_block(block)
         })?;
         branch
@@ -129,6 +176,7 @@ fn install_latest_snapshot(
     genesis: &Genesis,
     history: &HistoryStore,
     state_store: &StateStore,
+    max_height: u64,
 ) -> anyhow::Result<()> {
     let archive = (history.get_archive()).context("the configuration has no [archive] section")?;
     let final_height = history.get_final_height()?.unwrap_or(0);
@@ -139,10 +187,10 @@ fn install_latest_snapshot(
     resume_installation(history, state_store)?;
     // Every branch descends from genesis.
     let max_height = match final_height {
-        0 => u64::MAX,
+        0 => max_height,
         height => {
             let id = read_block_id(history, height)?;
-            history.follow_archived_branch(height, id)?.last_height
+            max_height.min(history.follow_archived_branch(height, id)?.last_height)
         }
     };
     let mut attempt_count = 0;

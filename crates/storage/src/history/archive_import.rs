@@ -65,6 +65,19 @@ impl HistoryStore {
         })
     }
 
+    /// Returns the height at which the archive's last pack ends. That pack may be of any branch.
+    pub fn find_last_archived_height(&self) -> Result<Option<u64>, LocalFault> {
+        let Some(link) = &self.0.archive else {
+            return Ok(None);
+        };
+        let heights = link.list_heights(PACK_PREFIX, usize::MAX);
+        let mut heights = heights
+            .map_err(|error| link.report_error(error))?
+            .into_iter();
+        let height = heights.rfind(|height| self.get_pack_heights(*height).start == *height);
+        Ok(height.map(|height| self.get_pack_heights(height).end - 1))
+    }
+
     /// Returns the id of the archive's block at `height`, unless that is missing or abandoned.
     pub fn find_archived_id(&self, height: u64) -> Result<Option<Hash>, LocalFault> {
         let Some(link) = &self.0.archive else {
