@@ -116,6 +116,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [attacks-on-draws](attacks-on-draws.md): A review of protocol version 3 and the scheduler, as a cheating player.
 - [arcade-review](arcade-review.md): A review of roles, sponsors, draws and the private network.
 - [storage-review](storage-review.md): A review of the storage under real faults.
+- [history-review](history-review.md): A review of the history, the archive and the exports.
 - [baseline](baseline.md): The first working network, before any tuning.
 - [latency-and-capacity](latency-and-capacity.md): The first tuning of 21 producers. Its figures are **superseded** by [as-deployed-measurements](as-deployed-measurements.md).
 - [as-deployed-measurements](as-deployed-measurements.md): Measurements of release 0.2.0 through followers.
