@@ -39,6 +39,7 @@ imports everything, which is how a network that has lost all disks returns. So a
 | 0.2.0 wrote 2 million items, three packs, an archive with a snapshot, a follower with `retention_bytes` and failed calls after a draw, and was killed at 200 tx/s. Main ran on a copy, after `chain resume` | On each of 6 nodes, 18 API answers and an export of 32,702 receipts equalled those of 0.2.0, apart from the new fields |
 | The same chain under protocol version 3, with the archive's writer and the pruning follower killed six times under load | The state roots matched, and the exports were unchanged. The follower's pages now ended where its archive begins, and its totals equalled the producer's |
 | Five nodes with the files of 0.2.0's `config init`, killed and started in place with main | Equal blocks, and `verify` matched before and after the switch to version 3 |
+| Two recoveries below the archive's height, each followed by an empty node that starts from the archive's snapshot | Both nodes called the abandoned transactions `expired` and the others `final`, and had equal blocks. A third recovery, back to the first abandoned branch, was refused |
 | The network key file and S3 credentials as editors save them (30 variants) | The empty files and an environment file with bare CR line ends were refused with their cause. The others were read |
 
 A wrong guess: copying all data directories for the comparison halted the chain. That is the protection against copied disks, not a fault of the upgrade.
@@ -47,5 +48,6 @@ A wrong guess: copying all data directories for the comparison halted the chain.
 
 - An archive outage answers 503, so nginx leaves a follower out for 2 s after three such requests, and uses its fallback.
 - A contract's record keeps 1,024 deployments. Events of earlier ones have no topics, and no search reports that.
+- A retry that settles an owed call is exported as `system.retry_call`, so receipts filtered by the callee show only the failure. The events have the payment.
 - A table export that resumes within ten minutes of a recovery does not notice that its height was reused.
 - The migration from storage format 1 still demands three times the entries' bytes, which incompressible rows need.
