@@ -24,36 +24,29 @@ fn find_longest_gap_ms(report: &Report) -> u64 {
 
 #[test]
 fn jump_in_the_delay_skips_no_leader_at_any_load_and_phase() {
-    let cases = [
-        (40, 20, 900),
-        (40, 250, 900),
-        (40, 490, 900),
-        (200, 130, 1_000),
-    ];
-    cases
-        .into_par_iter()
-        .for_each(|(rate, phase_ms, limit_ms)| {
-            let mut scenario = create_scenario(rate, 14_000);
-            scenario.add_fault(
-                7_000 + phase_ms,
-                5_000,
-                0..7,
-                Fault::FixedDelay { delay_ms: 70 },
-            );
-            let report = run_checked(&scenario);
-            // Views are skipped only at the start, and each producer then leads in turn.
-            let leaders: Vec<_> = (report
-                .producers
-                .iter()
-                .filter(|(time_ms, _)| *time_ms > 3_000))
-            .map(|(_, name)| name)
-            .collect();
-            let latency_ms = report.get_latency_ms(100);
-            assert!(
-                leaders[7..] == leaders[..leaders.len() - 7] && latency_ms <= limit_ms,
-                "{rate} a second at {phase_ms} ms: {latency_ms} ms, {leaders:?}"
-            );
-        });
+    let cases = [(40, 20), (40, 250), (40, 490), (200, 130)];
+    cases.into_par_iter().for_each(|(rate, phase_ms)| {
+        let mut scenario = create_scenario(rate, 14_000);
+        scenario.add_fault(
+            7_000 + phase_ms,
+            5_000,
+            0..7,
+            Fault::FixedDelay { delay_ms: 70 },
+        );
+        let report = run_checked(&scenario);
+        // Views are skipped only at the start, and each producer then leads in turn.
+        let leaders: Vec<_> = (report
+            .producers
+            .iter()
+            .filter(|(time_ms, _)| *time_ms > 3_000))
+        .map(|(_, name)| name)
+        .collect();
+        let latency_ms = report.get_latency_ms(100);
+        assert!(
+            leaders[7..] == leaders[..leaders.len() - 7] && latency_ms <= 900,
+            "{rate} a second at {phase_ms} ms: {latency_ms} ms, {leaders:?}"
+        );
+    });
 }
 
 /// The fast leaders alone could execute the load several times over, and the quorum cannot.

@@ -295,12 +295,12 @@ fn leader_without_its_parent_declines() {
 #[test]
 fn producer_that_loses_15_percent_of_its_messages_declines_turns() {
     let count_declined_turns = |seed: u64| {
-        let mut scenario = Scenario::new(seed, 4, 30_000);
-        scenario.add_fault(2_000, 28_000, [0], Fault::MessageLoss { percent: 15 });
+        let mut scenario = Scenario::new(seed, 4, 60_000);
+        scenario.add_fault(2_000, 58_000, [0], Fault::MessageLoss { percent: 15 });
         run_checked(&scenario).get_count("node.declined_turns")
     };
     let declined_count: u64 = (1..=4_u64).into_par_iter().map(count_declined_turns).sum();
-    assert!(declined_count >= 4, "{declined_count} declined turns");
+    assert!(declined_count >= 4 * 3, "{declined_count} declined turns");
 }
 
 /// The delay lets a leader replay a block whose view is then nullified.
@@ -308,14 +308,18 @@ fn producer_that_loses_15_percent_of_its_messages_declines_turns() {
 fn draft_for_another_parent_is_never_streamed() {
     let count_discarded_drafts = |seed: u64| {
         let mut scenario = Scenario::new(seed, 4, 15_000);
-        scenario.add_fault(2_000, 13_000, 0..4, Fault::Delay { latency_ms: 350 });
+        let latency_ms = [500, 350][seed as usize % 2];
+        scenario.add_fault(2_000, 13_000, 0..4, Fault::Delay { latency_ms });
         run_checked(&scenario).get_count("node.discarded_drafts")
     };
     let discarded_count: u64 = (1..=6_u64)
         .into_par_iter()
         .map(count_discarded_drafts)
         .sum();
-    assert!(discarded_count >= 2, "{discarded_count} discarded drafts");
+    assert!(
+        discarded_count >= 6 * 2,
+        "{discarded_count} discarded drafts"
+    );
 }
 
 #[test]
