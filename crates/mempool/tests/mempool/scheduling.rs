@@ -123,6 +123,34 @@ fn busy_light_senders_enter_the_next_block_beside_any_new_backlog() {
 }
 
 #[test]
+fn light_transactions_enter_the_next_block_of_a_small_budget_beside_any_backlog() {
+    // One light run must be small beside the budget that the last 10 ms release.
+    for (action, count, capacity) in [
+        ("play", 20_000, 1_000),
+        ("medium", 2_000, 6_000),
+        ("heavy", 200, 1_000),
+        ("heavy_overflow", 200, 1_000),
+    ] {
+        for sender_count in [1, 50] {
+            let mut node = TestNode::new(MempoolConfig::default(), capacity);
+            // The players' action is known to be cheap, as that of a running game is.
+            submit_pending(&node, &node.sign_calls((0..1_000).map(|index| index % 40), "play"));
+            node.produce_block();
+            node.arrival_ms = 10;
+            let senders = (0..count).map(|index| 40 + index % sender_count);
+            let backlog = node.sign_unlimited(senders, action);
+            let blocks = produce_beside(&mut node, &backlog, 3);
+            let entry_count: usize = blocks.iter().map(|block| block.entries.len()).sum();
+            let backlog_count = entry_count - 3 * LIGHT_COUNT;
+            assert!(
+                (1..count).contains(&backlog_count),
+                "{action} from {sender_count} senders: {backlog_count}"
+            );
+        }
+    }
+}
+
+#[test]
 fn abandoned_trials_and_heavy_rejections_take_a_bounded_part_of_a_block() {
     let mut node = TestNode::new(MempoolConfig::default(), 60_000);
     let backlog = node.sign_unlimited((0..1_000).map(|index| index % 90), "heavy_overflow");
