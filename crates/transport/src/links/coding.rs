@@ -36,8 +36,9 @@ pub(super) fn encode_shards(message: &[u8]) -> (Vec<u8>, usize) {
     let mut shards = Vec::with_capacity(shard_count * layout.shard_bytes);
     shards.extend_from_slice(message);
     shards.resize(layout.original_count * layout.shard_bytes, 0);
-    if layout.original_count == 1 {
-        shards.extend_from_within(..);
+    if layout.recovery_count == 1 {
+        let parity = compute_parity(shards.chunks(layout.shard_bytes), layout.shard_bytes);
+        shards.extend(parity);
     } else {
         let originals = shards.chunks(layout.shard_bytes);
         let recovery =
@@ -47,6 +48,16 @@ pub(super) fn encode_shards(message: &[u8]) -> (Vec<u8>, usize) {
         }
     }
     (shards, layout.shard_bytes)
+}
+
+/// A single recovery shard is the XOR of the originals. Reed-Solomon decoding has a fixed cost, with
+/// which a peer could occupy a core by sending small messages.
+fn compute_parity<'a>(shards: impl Iterator<Item = &'a [u8]>, shard_bytes: usize) -> Vec<u8> {
+    let mut parity = vec![0; shard_bytes];
+    for shard in shards {
+        std::iter::zip(&mut parity, shard).for_each(|(sum, byte)| *sum ^= byte);
+    }
+    parity
 }
 
 /// The shards of one message that have arrived.
@@ -78,9 +89,15 @@ impl ShardSet {
 
     pub fn decode_message(mut self) -> Option<Vec<u8>> {
         let (layout, original_count) = (self.layout, self.layout.original_count);
-        // The recovery shard of a single original is a copy of it.
-        let recovery = self.shards.split_off(&original_count.max(2));
-        if !recovery.is_empty() {
+        let recovery = self.shards.split_off(&original_count);
+        if layout.recovery_count == 1 {
+            if let Some(index) = (0..original_count).find(|index| !self.shards.contains_key(index))
+            {
+                let shards = self.shards.values().chain(recovery.values());
+                let restored = compute_parity(shards.map(Vec::as_slice), layout.shard_bytes);
+                self.shards.insert(index, restored);
+            }
+        } else if !recovery.is_empty() {
             let originals = self.shards.iter().map(|(index, shard)| (*index, shard));
             let recovery = recovery
                 .iter()
@@ -109,7 +126,18 @@ mod tests {
     #[test]
     fn any_shards_as_many_as_the_originals_restore_the_message() {
         let mut rng = rand::rngs::StdRng::seed_from_u64(1);
-        for message_bytes in [0, 1, 2, 1_279, 1_280, 1_281, 10_241, 100_001, 512 << 10] {
+        for message_bytes in [
+            0,
+            1,
+            2,
+            1_279,
+            1_280,
+            1_281,
+            8_960,
+            10_241,
+            100_001,
+            512 << 10,
+        ] {
             let mut message = vec![0; message_bytes];
             rng.fill_bytes(&mut message);
             let (shards, shard_bytes) = encode_shards(&message);
