@@ -134,7 +134,10 @@ fn light_transactions_enter_the_next_block_of_a_small_budget_beside_any_backlog(
         for sender_count in [1, 50] {
             let mut node = TestNode::new(MempoolConfig::default(), capacity);
             // The players' action is known to be cheap, as that of a running game is.
-            submit_pending(&node, &node.sign_calls((0..1_000).map(|index| index % 40), "play"));
+            submit_pending(
+                &node,
+                &node.sign_calls((0..1_000).map(|index| index % 40), "play"),
+            );
             node.produce_block();
             node.arrival_ms = 10;
             let senders = (0..count).map(|index| 40 + index % sender_count);

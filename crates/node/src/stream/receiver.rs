@@ -24,7 +24,8 @@ use crate::progress::{Progress, VIEW_WINDOW};
 use crate::timer::Timer;
 use crate::wire::{BlockMessage, Chunk, FlowMessage, Round, StreamPosition, decode_message};
 
-/// How long a chunk may be overtaken before it is requested, besides the transit time from its leader.
+/// How long a chunk may be overtaken before it is requested, besides the round trip to its leader.
+/// A route through a distant relay takes that long, and a needless repair adds to a congestion.
 const REPAIR_DELAY: Duration = Duration::from_millis(50);
 const MAX_REPAIR_CHUNK_COUNT: usize = 16;
 
@@ -200,7 +201,7 @@ impl StreamReceiver {
             let epoch = self.progress.borrow().epoch.clone();
             let round_trip = (self.mesh.as_ref().zip(epoch.get_leader(round.view)))
                 .and_then(|(mesh, leader)| mesh.status.get_round_trip(&leader.name));
-            let delay = REPAIR_DELAY + round_trip.unwrap_or_default() / 2;
+            let delay = REPAIR_DELAY + round_trip.unwrap_or_default();
             self.repair_timer = self.feedback.timers.start(delay);
         }
     }
