@@ -55,6 +55,14 @@ async function clickTwice(page: Page, name: string, nextName: string) {
   await getButton(page, nextName).evaluate((button, event) => button.dispatchEvent(event), secondClick);
 }
 
+/** Acts as a return to the tab, which refreshes it without a wait for the idle interval. */
+async function changeVisibility(page: Page, isHidden = false): Promise<void> {
+  await page.evaluate((value) => {
+    Object.defineProperty(document, "hidden", { value, configurable: true });
+    document.dispatchEvent(new Event("visibilitychange"));
+  }, isHidden);
+}
+
 describe.each(BROWSER_NAMES)("in %s", (browserName) => {
   let browser: Browser;
 
@@ -158,9 +166,27 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
     await getButton(secondTab, "Start session").waitFor();
   });
 
+  test("a hidden tab stops polling, and refreshes when it is visible again", async () => {
+    const { proxy, page } = await startGame();
+    proxy.droppedRequests = /v1\/accounts/;
+    await changeVisibility(page);
+    const alert = page.getByText("The node is not answering");
+    await alert.waitFor();
+    await changeVisibility(page, true);
+    // A visible tab repeats a failed query after a second, and a running one ends within five.
+    await page.waitForTimeout(8_000);
+    proxy.droppedRequests = undefined;
+    proxy.paths.length = 0;
+    await page.waitForTimeout(2_000);
+    expect(proxy.paths.filter((path) => path.includes("/tables/"))).toEqual([]);
+    await changeVisibility(page);
+    await alert.waitFor({ state: "detached" });
+  });
+
   test("a dead node is described in plain words, and the page recovers", async () => {
     const { proxy, page } = await startGame();
     proxy.droppedRequests = /v1/;
+    await changeVisibility(page);
     await page
       .getByText("The node is not answering. Check your connection. This page keeps trying.")
       .waitFor();
@@ -197,6 +223,7 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
     await devnet.runCommand(`account set-allowance ${account} 1000000`);
     const { keys } = await client.getAccount(account);
     await devnet.runCommand(`account remove-key ${account} --public-key ${keys[1]?.public_key ?? ""}`);
+    await changeVisibility(page);
     await page.getByText("Your session key was removed").waitFor();
     await clickButton(page, "End session");
     await signIn(page, account);
@@ -230,10 +257,13 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
     const { height, slot } = await client.getAccount(account);
     const path = new RegExp(`accounts/${account}$`);
     proxy.replacement = { path, fields: { height: height + 172_800 - 3_600 } };
+    await changeVisibility(page);
     await page.getByText(/Your chest expires in \d+ minutes. Open it now/).waitFor();
     proxy.replacement = { path, fields: { height: height + 173_800 } };
+    await changeVisibility(page);
     await page.getByText("Your last chest expired unopened.").waitFor();
     proxy.replacement = { path, fields: { slot: slot + 7_200 } };
+    await changeVisibility(page);
     await page.getByText("Your session has expired").waitFor();
   });
 

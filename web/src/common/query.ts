@@ -16,7 +16,7 @@ export function reloadQueries(): void {
 /**
  * Runs `load` whenever it changes, after `reloadQueries`, and `refreshMs` after each result. A failure is
  * retried, and the previous data stays available until the next success. `load` gets a signal that
- * aborts once its result is no longer needed.
+ * aborts once its result is no longer needed. A hidden tab repeats nothing until it is visible again.
  */
 export function useQuery<T>(
   load: (signal: AbortSignal) => Promise<T>,
@@ -29,6 +29,10 @@ export function useQuery<T>(
     function stopQuery() {
       controller.abort();
       clearTimeout(timer);
+      timer = undefined;
+    }
+    function repeatQuery() {
+      if (timer !== undefined && !document.hidden) startQuery();
     }
     function startQuery() {
       stopQuery();
@@ -37,7 +41,7 @@ export function useQuery<T>(
       function finishQuery(result: Query<T>, delayMs: number | undefined) {
         if (signal.aborted) return;
         setQuery(({ data }) => ({ data, ...result }));
-        if (delayMs) timer = window.setTimeout(startQuery, delayMs);
+        if (delayMs) timer = window.setTimeout(repeatQuery, delayMs);
       }
       load(signal).then(
         (data) => finishQuery({ data }, typeof refreshMs === "function" ? refreshMs(data) : refreshMs),
@@ -46,8 +50,10 @@ export function useQuery<T>(
     }
     startQuery();
     addEventListener(RELOAD_EVENT, startQuery);
+    document.addEventListener("visibilitychange", repeatQuery);
     return () => {
       removeEventListener(RELOAD_EVENT, startQuery);
+      document.removeEventListener("visibilitychange", repeatQuery);
       stopQuery();
     };
   }, [load, refreshMs]);

@@ -7,7 +7,7 @@ import { useQuery } from "../common/query.js";
 import { isLive, StaleNotice, useNodeStatus } from "../common/status.js";
 import { abi } from "./abi.js";
 import { getFullSigner, hasFullKey } from "./guest.js";
-import { IDLE_REFRESH_INTERVAL_MS, PlayerView } from "./player.js";
+import { AVAILABILITY_REFRESH_INTERVAL_MS, PlayerView } from "./player.js";
 import { ReturningGuestPanel } from "./returning-guest.js";
 import { CONTRACT_NAME, type GameContext, type Session, useSession } from "./session.js";
 import { SignInForm } from "./sign-in.js";
@@ -18,7 +18,7 @@ const loadGame = () => Promise.all([client.getChain(), client.loadContract(CONTR
 
 function Game({ chain, arcade }: Omit<GameContext, "session">) {
   const [session, storeSession] = useSession(chain);
-  const status = useNodeStatus(IDLE_REFRESH_INTERVAL_MS);
+  const status = useNodeStatus(AVAILABILITY_REFRESH_INTERVAL_MS);
   const { error, runTask } = useTask();
   function endSession({ account, keys: [key] }: Session) {
     storeSession(undefined);

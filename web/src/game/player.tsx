@@ -12,8 +12,10 @@ import { type Purchase, usePurchases } from "./purchases.js";
 import { checkKeyStatus, type GameContext } from "./session.js";
 import { ApprovalRequest } from "./sign-in.js";
 
-/** A purchase refreshes the page at once, so polling only finds what others have changed. */
-export const IDLE_REFRESH_INTERVAL_MS = 4_000;
+/** A receipt or a refusal refreshes the page at once, so polling only finds what others have changed. */
+const IDLE_REFRESH_INTERVAL_MS = 30_000;
+/** For the node's status, and for a ban or a pause, which leave the player nothing to click. */
+export const AVAILABILITY_REFRESH_INTERVAL_MS = 10_000;
 const WAITING_REFRESH_INTERVAL_MS = 500;
 const INVENTORY_PAGE_SIZE = 30n;
 
@@ -56,9 +58,15 @@ async function loadPlayer(context: GameContext, inventoryEnd: bigint | undefined
   };
 }
 
-function getRefreshIntervalMs({ account, chest, keyStatus }: Awaited<ReturnType<typeof loadPlayer>>): number {
+function getRefreshIntervalMs({
+  account,
+  restriction,
+  chest,
+  keyStatus,
+}: Awaited<ReturnType<typeof loadPlayer>>): number {
   const isWaiting = keyStatus === "new" || (chest !== undefined && chest.reveal_height > account.height);
-  return isWaiting ? WAITING_REFRESH_INTERVAL_MS : IDLE_REFRESH_INTERVAL_MS;
+  if (isWaiting) return WAITING_REFRESH_INTERVAL_MS;
+  return restriction ? AVAILABILITY_REFRESH_INTERVAL_MS : IDLE_REFRESH_INTERVAL_MS;
 }
 
 export function PlayerView({ arcade, chain, session, isLive }: GameContext & { isLive: boolean }) {
