@@ -7,6 +7,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -287,6 +288,27 @@ fn start_failing_node(submission_count: Arc<AtomicUsize>) -> String {
         }
     });
     url
+}
+
+#[test]
+fn frozen_follower_without_players_does_not_get_every_request() {
+    let devnet = start_devnet();
+    let urls = FOLLOWERS.map(|name| devnet.get_url(name));
+    // HAProxy has health checks.
+    let proxy = Proxy::start(ProxyKind::Nginx, &devnet, &urls);
+    devnet.run_verb("kill f0");
+    let _sockets = [(); 12].map(|()| proxy.open_socket("").unwrap());
+    devnet.run_verb("start f0");
+    wait_until("f0 is ready", || is_ready(&urls[0]));
+    devnet.run_verb("pause f0");
+    let is_answered = || {
+        let request = proxy.client.get(format!("{}/v1/status", proxy.url));
+        let request = request.timeout(Duration::from_secs(1));
+        RUNTIME.block_on(async { request.send().await.is_ok() })
+    };
+    wait_until("a request reaches f0", || !is_answered());
+    wait_until("a later request reaches another follower", is_answered);
+    devnet.run_verb("resume f0");
 }
 
 #[test]
