@@ -17,6 +17,7 @@ use crate::receipts::{FinalEntry, ReceiptDecoder, describe_block};
 const MAX_CACHED_RECEIPT_BYTES: usize = 2 << 10;
 /// The memory of an entry beyond its variable-length fields, with its share of the indexes.
 const ENTRY_OVERHEAD_BYTES: usize = 1 << 10;
+const MAX_INLINE_ENTRY_BYTES: usize = 8 << 10;
 
 type ReceiptTexts = Box<[OnceLock<Box<[u8]>>]>;
 
@@ -111,6 +112,11 @@ impl IndexedBlock {
             text.get_or_init(|| output[start..].into());
         }
     }
+}
+
+/// Returns whether the receipt is decoded on the read threads, whose time and memory are shared fairly.
+pub fn is_large_receipt(entry: &BlockEntry, detail: ReceiptDetail) -> bool {
+    detail == ReceiptDetail::Full && estimate_entry_bytes(entry) > MAX_INLINE_ENTRY_BYTES
 }
 
 /// Returns the memory of an entry, with its share of the indexes and the cached JSON.

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use crate::caller::Caller;
 use crate::delivery::{Inbox, Interest, Subscriber};
 use crate::error::{ApiError, ApiResult};
-use crate::indexed_block::IndexedBlock;
+use crate::indexed_block::{IndexedBlock, is_large_receipt};
 use crate::limits::{Flow, Lease, Resource};
 use crate::receipts::ReceiptDecoder;
 use crate::routes::load_block;
@@ -44,6 +44,10 @@ pub struct Subscription {
     next_index: Option<usize>,
     /// The block at `next_height`, from its load until the next chunk.
     loaded_block: Option<Arc<IndexedBlock>>,
+    /// The next entry, if a read thread must encode its receipt.
+    large_index: Option<usize>,
+    /// The JSON of that receipt, until the next chunk.
+    large_receipt: Option<(Vec<u8>, Lease)>,
     burst_bytes: usize,
     _lease: Lease,
 }
@@ -81,7 +85,11 @@ impl Subscription {
         }
         let next_height = match request.from_height {
             Some(height) => height,
-            None => (context.get_head().check_caught_up()).map(|()| latest_height + 1)?,
+            None => {
+                context.get_head().check_caught_up()?;
+                check_height_range(Some(latest_height + 1), request.to_height)?;
+                latest_height + 1
+            }
         };
         let first_height = context.get_first_height()?;
         if next_height < first_height {
@@ -120,6 +128,8 @@ impl Subscription {
             last_height: request.to_height.unwrap_or(u64::MAX),
             next_index: None,
             loaded_block: None,
+            large_index: None,
+            large_receipt: None,
             burst_bytes: 0,
         })
     }
@@ -176,6 +186,10 @@ impl Subscription {
                 };
                 let start_index = self.next_index.unwrap_or(0);
                 let index = self.filter.find_match(context, &block, start_index)?;
+                self.large_index = index.filter(|index| self.needs_read_thread(&block, *index));
+                if self.large_index.is_some() {
+                    return Ok(Step::Blocked);
+                }
                 if index.is_some() || !self.should_skip_empty {
                     return (self.encode_chunk(&block, index, write_prefix)).map(Step::Chunk);
                 }
@@ -195,12 +209,21 @@ impl Subscription {
             self.burst_bytes = 0;
         }
         context.connections.wait_for_room(Resource::Bytes).await;
-        if !self.can_skip_unread() && context.get_cached_block(self.next_height).is_none() {
-            let block = self.read_stored_block().await?;
-            context.connections.wait_for_room(Resource::Bytes).await;
-            self.loaded_block = Some(block);
+        let is_uncached = || context.get_cached_block(self.next_height).is_none();
+        if self.large_index.is_some() || (!self.can_skip_unread() && is_uncached()) {
+            let (block, large_receipt) = self.read_stored_block().await?;
+            // A receipt is already leased, so a wait for room could be a wait for itself.
+            if large_receipt.is_none() {
+                context.connections.wait_for_room(Resource::Bytes).await;
+            }
+            (self.loaded_block, self.large_receipt) = (Some(block), large_receipt);
+            self.large_index = None;
         }
         Ok(())
+    }
+
+    fn needs_read_thread(&self, block: &IndexedBlock, index: usize) -> bool {
+        self.large_receipt.is_none() && is_large_receipt(&block.block.entries[index], self.detail)
     }
 
     fn can_skip_unread(&self) -> bool {
@@ -208,18 +231,28 @@ impl Subscription {
         matches!(self.interests[0], Interest::Key(key) if cache.lacks_key(self.next_height, key))
     }
 
-    async fn read_stored_block(&self) -> ApiResult<Arc<IndexedBlock>> {
+    /// Also encodes the receipt at `large_index`.
+    async fn read_stored_block(&self) -> ApiResult<(Arc<IndexedBlock>, Option<(Vec<u8>, Lease)>)> {
+        let (large_index, detail) = (self.large_index, self.detail);
         let (caller, height, interest) = (&self.caller, self.next_height, self.interests[0]);
         // A certified block that has left the cache is readable again once it is applied.
         caller.context.wait_for_height(height).await;
         loop {
-            let context = caller.context.clone();
+            let (context, connection) = (caller.context.clone(), caller.connection.clone());
             let read = move || {
                 let block = load_block(&context, &context.get_head(), height)?;
                 if let Interest::Key(key) = interest {
                     block.get_postings(&context, key.field)?;
                 }
-                Ok(block)
+                let large_receipt = large_index.map(|index| {
+                    context.connections.block_for_room(Resource::Bytes);
+                    let (head, mut text) = (context.get_head(), Vec::new());
+                    let mut decoder = ReceiptDecoder::new(&context.abis, &head.chain_state);
+                    block.append_receipt(&mut text, index, detail, &mut decoder);
+                    let lease = connection.acquire_lease(Resource::Bytes, text.len());
+                    (text, lease)
+                });
+                Ok((block, large_receipt))
             };
             let flow = Flow::new(caller.client, "stream", caller.connection.id);
             let pool = (caller.context).select_read_pool(caller.context.is_archived(height));
@@ -252,8 +285,15 @@ impl Subscription {
             }
             let head = context.get_head();
             while let Some(current_index) = index.filter(|_| text.len() <= CHUNK_BYTES) {
-                let mut decoder = ReceiptDecoder::new(&context.abis, &head.chain_state);
-                block.append_receipt(&mut text, current_index, self.detail, &mut decoder);
+                if self.needs_read_thread(block, current_index) {
+                    break;
+                }
+                if let Some((receipt, _lease)) = self.large_receipt.take() {
+                    text.extend_from_slice(&receipt);
+                } else {
+                    let mut decoder = ReceiptDecoder::new(&context.abis, &head.chain_state);
+                    block.append_receipt(&mut text, current_index, self.detail, &mut decoder);
+                }
                 index = self.filter.find_match(context, block, current_index + 1)?;
                 text.extend(index.map(|_| b','));
             }

@@ -16,14 +16,12 @@ use crate::config::MAX_BATCH_SIZE;
 use crate::context::Context;
 use crate::delivery::Inbox;
 use crate::error::{ApiError, ApiResult};
-use crate::indexed_block::estimate_entry_bytes;
+use crate::indexed_block::is_large_receipt;
 use crate::limits::{Flow, Lease, Resource};
 use crate::receipts::{FinalEntry, ReceiptDecoder};
 
 /// The memory of one transaction's result and registration, without what its ABI decodes.
 pub const RESULT_BYTES: usize = 512;
-/// Larger receipts are decoded on the read threads, whose time and memory are shared fairly.
-const MAX_INLINE_ENTRY_BYTES: usize = 8 << 10;
 /// After decoding this much, a tracker waits for a bulk turn.
 const MAX_BURST_BYTES: usize = 256 << 10;
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -265,9 +263,7 @@ fn search_recent_blocks(
     };
     let block = context.recent_blocks.find_transaction_block(&id, heights);
     let entry = block.as_ref().and_then(|block| block.find_entry(&id));
-    let is_cheap = |entry: &FinalEntry<'_>| {
-        detail != ReceiptDetail::Full || estimate_entry_bytes(entry.entry) <= MAX_INLINE_ENTRY_BYTES
-    };
+    let is_cheap = |entry: &FinalEntry<'_>| !is_large_receipt(entry.entry, detail);
     entry.filter(is_cheap).map_or(fallback, |entry| {
         let mut decoder = ReceiptDecoder::new(&context.abis, state);
         Search::Decided(create_final_decision(entry, detail, &mut decoder))

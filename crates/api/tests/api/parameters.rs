@@ -42,6 +42,7 @@ fn unusable_parameters_are_refused() {
             &format!("/v1/transactions/{id}?wait=final&timeout_ms=330001"),
             &format!("/v1/contracts/arcade/tables/items/rows?cursor={cursor}"),
             "/v1/stream?from_height=2&to_height=1",
+            "/v1/stream?to_height=0",
             "/v1/accounts/player0?height=0&height=0",
             "/v1/contracts/arcade/abi?height=0",
         ] {

@@ -119,6 +119,34 @@ fn large_and_uncached_blocks_equal_their_route_at_every_detail() {
 }
 
 #[test]
+fn receipts_from_the_read_threads_keep_their_order_on_streams_and_sockets() {
+    run_test(async |mut server| {
+        let batch = [5_000, 0, 6_000, 7_000, 0, 5_500].map(|byte_count| {
+            let args = vec![0; byte_count];
+            let mut call = (server.chain).create_transaction("player0", "arcade", "roll", args);
+            call.max_cpu_us = 5_000;
+            server.chain.sign_transaction(call)
+        });
+        server.finalize_block(&batch);
+        let expected = server.get_json("/v1/blocks/1").await;
+        assert_eq!(expected["transaction_count"], batch.len());
+        for empty_block_count in [0, 40] {
+            for _ in 0..empty_block_count {
+                server.finalize_block(&[]);
+            }
+            let request = server.build_get("/v1/stream?from_height=1&to_height=1");
+            let blocks = read_blocks(request.send().await.unwrap()).await;
+            assert_eq!(blocks, std::slice::from_ref(&expected));
+            let mut socket = server.open_socket("").await;
+            let fields =
+                serde_json::json!({ "from_height": 1, "sender": "player0", "skip_empty": true });
+            socket.start_subscription(1, fields).await;
+            assert_eq!(socket.receive_message("block").await["block"], expected);
+        }
+    });
+}
+
+#[test]
 fn skip_empty_omits_only_the_blocks_without_a_match() {
     run_test(async |mut server| {
         let path = "/v1/stream?from_height=1&to_height=9&sender=player1&skip_empty=true";
