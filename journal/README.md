@@ -115,6 +115,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [independent-review](independent-review.md): A review of the fault fixes and protocol version 2.
 - [attacks-on-draws](attacks-on-draws.md): A review of protocol version 3 and the scheduler, as a cheating player.
 - [arcade-review](arcade-review.md): A review of roles, sponsors, draws and the private network.
+- [player-connection-review](player-connection-review.md): A review of sockets, feeds, proxies and the TypeScript client.
 - [storage-review](storage-review.md): A review of the storage under real faults.
 - [history-review](history-review.md): A review of the history, the archive and the exports.
 - [baseline](baseline.md): The first working network, before any tuning.
