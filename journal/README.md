@@ -118,6 +118,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [player-connection-review](player-connection-review.md): A review of sockets, feeds, proxies and the TypeScript client.
 - [storage-review](storage-review.md): A review of the storage under real faults.
 - [history-review](history-review.md): A review of the history, the archive and the exports.
+- [network-review](network-review.md): A review of the leader, the scheduler and the long links under combined faults.
 - [baseline](baseline.md): The first working network, before any tuning.
 - [latency-and-capacity](latency-and-capacity.md): The first tuning of 21 producers. Its figures are **superseded** by [as-deployed-measurements](as-deployed-measurements.md).
 - [as-deployed-measurements](as-deployed-measurements.md): Measurements of release 0.2.0 through followers.

@@ -34,7 +34,7 @@ makes one block of 80 late, and a busy game stays above the bar.
 No loss and no divergence showed in: a rolling upgrade from 0.2.0 through every proportion of 7 producers, near and 50 ms apart; four changes
 of the producers and their order with datagrams in use; 1 and 2 producers with a restart and 5% loss; a pause and a restart of all; 21 producers
 with a jump in delay, six restarts and a partition; a quorum at 0.1 core that recovers; delays of 300 and 600 ms; eight deployments of 490 KB at once
-over 80 ms with 1% loss; a key file that was half written, empty, missing, rotated and replaced under load; and 500 generated simulations.
+over 80 ms with 1% loss; a key file that was half written, empty, missing, rotated and replaced under load; a UDP port that was taken; 30% loss at two producers; and 900 generated simulations.
 
 Reading found no nonce reuse across restarts, no unbounded queue in the links, and no vote that leaves before the journal's commit.
 
@@ -54,6 +54,8 @@ Two scheduler tests could not be restored as they were, because the scheduler be
 
 ## Left
 
+- At 20 Mbit/s and 1,500 a second, three runs beside 0.2.0 missed no slot (0.2.0: 1, 10 and 13), and one on a busier machine missed 7. After a pause of 2 s
+  neither version recovers while the load lasts: 15 to 22 missed slots against 17 to 20. A relay passes a whole chunk on, and a backlog makes chunks of 256 KiB.
 - Links that cannot carry the load lose more than they must. At 10 Mbit/s and 2,500 a second, 41 slots of 71 were missed (0.2.0: 43 of 72). At 50 Mbit/s and 12,000 a second,
   blocks carry about 3,500 a second. Forwarding, which shares the links, is not paced by them.
 - A faulty producer can still occupy one core of a peer with about 300 Mbit/s of messages that need decoding.
