@@ -11,7 +11,7 @@ once for each variant. The times therefore show only large differences.
 | The same with 2,045 topics in each event | p99 785 ms | 608 ms | A topic allocates nothing |
 | 200 sockets send empty frames, refused transactions, pings or 570 KB of JSON | Another address's `get_status` took 52 to 135 ms at the median | 0.7 to 4 ms | Uninterrupted input waits for a bulk turn every 16 KiB |
 | 50 sockets use up their address's rate | 10 other players there were disconnected 37 times in 4 s | Never | Light connections have a reserve |
-| 50 sockets replay the blocks of the first probe | `get_status` took up to 304 ms | Not measured again | Large receipts of a subscription are encoded on the read threads |
+| 50 sockets replay the blocks of the first probe | `get_status` took up to 304 ms | Up to 56 ms, and 4 ms in a second run | Large receipts of a subscription are encoded on the read threads |
 | nginx, one of three followers frozen for 25 s after a restart | Every player waited until it woke, or failed as `unreachable` | No error; slowest move 6.9 s on a socket and 14 s over HTTP | Round robin |
 | Either proxy, that follower cut off | Slowest move on a socket about 6 s | At most 1.6 s | Round robin |
 | 300 players of a sponsor with 5 s of allowance | p99 2.0 s | 0.52 s | An estimate takes a small share of the sponsor's allowance |
