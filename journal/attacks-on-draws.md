@@ -54,7 +54,7 @@ The lost views fell in runs beside two other devnets and a compiler. No log name
 - **Native code on the leader only.** After a restart, nodes compile 16 contracts ahead. A simulation on one producer compiles another one there alone. A call with
   1.2 billion fuel then fitted that leader's limit, the voters interpreted it, and the view was lost in 4 of 4 trials. The voters compile it afterwards, so it works once for each
   idle contract. Voters could wait for the compiler, but not for a module that takes seconds. A leader could stop such a run as `cpu_exceeded` above the 400 million fuel that a limit
-  guarantees, unless it has replayed the module before; that would fail and bill honest first calls. Neither was built.
+  guarantees, unless it has replayed the module before; that would fail and bill honest first calls. Neither was built; `shared-native-code.md` has the later fix.
 
 These follow from the code and were not run:
 

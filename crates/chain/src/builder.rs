@@ -1,5 +1,6 @@
 //! Builds a block: executes transactions and records their inputs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use meterchain_crypto::ProducerKeys;
@@ -47,6 +48,7 @@ struct RecordedBatch {
     config: RecorderConfig,
     trial: TrialLimit,
     heavy_actions: HeavyActions,
+    circulated_ids: Arc<BTreeSet<TransactionId>>,
     kind: RunKind,
 }
 
@@ -112,6 +114,10 @@ impl Batch for RecordedBatch {
         }
         let mut watchdog = Watchdog::new(is_cancelled);
         watchdog.set_kind(self.kind);
+        let has_other_producers = environment.epoch.producers.len() > 1;
+        if has_other_producers && !self.circulated_ids.contains(&transaction.id()) {
+            watchdog.require_shared_code();
+        }
         let (rules, parameters) = (environment.rules, &environment.epoch.parameters);
         watchdog.start_timer(&*self.config.get_clocks().cpu, rules, parameters, trial);
         let source = watchdog.supervise_source(source);
@@ -184,6 +190,8 @@ pub struct BlockBuilder {
     seed_proof: SeedProof,
     recorder_config: RecorderConfig,
     heavy_actions: HeavyActions,
+    /// The transactions that may use unshared native code; see [`crate::stopped_runs`].
+    circulated_ids: Arc<BTreeSet<TransactionId>>,
     entries: Vec<BlockEntry>,
     is_full: bool,
 }
@@ -211,8 +219,11 @@ impl BlockBuilder {
             block.time_range,
             seed_proof.seed(),
         );
+        let rotation_slots = parent.epoch.producers.len().try_into().unwrap_or(u64::MAX);
+        let circulated_ids = (chain.stopped_runs).list_circulated(context.slot, rotation_slots);
         Ok(Self {
             block,
+            circulated_ids: Arc::new(circulated_ids),
             keys: keys.clone(),
             seed_proof,
             recorder_config,
@@ -295,6 +306,7 @@ impl BlockBuilder {
             config: self.recorder_config.clone(),
             trial,
             heavy_actions: self.heavy_actions.clone(),
+            circulated_ids: Arc::clone(&self.circulated_ids),
             kind: RunKind::First,
         };
         let worker_count = self.block.shared.chain.speculation_worker_count;
@@ -325,6 +337,10 @@ impl BlockBuilder {
                         Ok(output) => self.append_output(transaction, output, cost),
                         Err(reason) => RunStatus::Abandoned(reason),
                     };
+                    if status == RunStatus::Abandoned(AbandonReason::RealTimeStop) {
+                        let shared = &self.block.shared;
+                        (shared.chain.stopped_runs).record_run(transaction, shared.context.slot);
+                    }
                     runs.push(RunReport {
                         index,
                         status,
@@ -388,7 +404,8 @@ impl BlockBuilder {
                 let extra_count = usize::try_from(run_cost.deferred_ns / ORDINARY_WRITE_NS);
                 self.block.unhashed_write_count = (self.block.unhashed_write_count)
                     .saturating_add(extra_count.unwrap_or(usize::MAX));
-                self.block.append_entry(&entry, output.writes);
+                self.block
+                    .append_entry(&entry, output.writes, output.code_uses);
                 self.entries.push(entry);
                 self.is_full = budget.cold_keys == 0;
                 RunStatus::Included

@@ -6,13 +6,12 @@ use std::sync::atomic::AtomicUsize;
 
 use meterchain_crypto::TransactionVerifier;
 use meterchain_platform::{CpuClock, WorkerPool};
-use meterchain_types::{
-    Block, BlockEntry, Hash, LocalFault, Name, Refusal, Rules, SignedTransaction, SystemAction,
-};
+use meterchain_types::{Block, BlockEntry, Hash, LocalFault, Refusal, SignedTransaction};
 use meterchain_vm::{Engine, MAX_PREFETCH_COUNT};
 
 use crate::omitted_rejections::OmittedRejections;
 use crate::replay_observer::{ReplayMeter, ReplayObserver};
+use crate::stopped_runs::StoppedRuns;
 use crate::{BlockError, BlockReplayer, ChainState, InvalidBlock, records};
 
 /// More workers mostly wait for dependencies.
@@ -26,6 +25,7 @@ pub struct Chain {
     pub(crate) engine: Engine,
     pub(crate) speculation_worker_count: usize,
     pub(crate) omitted_rejections: OmittedRejections,
+    pub(crate) stopped_runs: StoppedRuns,
     /// The keys that the latest block accessed, which sizes the key table of the next.
     pub(crate) latest_key_count: Arc<AtomicUsize>,
     pub(crate) replay_meter: Option<ReplayMeter>,
@@ -60,6 +60,7 @@ impl Chain {
             engine: Engine::shared(),
             latest_key_count: Arc::default(),
             omitted_rejections: OmittedRejections::default(),
+            stopped_runs: StoppedRuns::default(),
             replay_meter: None,
         }
     }
@@ -196,17 +197,5 @@ impl Chain {
             }
         }
         Ok(())
-    }
-
-    /// If `entry` deploys code, hints it to the engine, which compiles it before its activation.
-    pub(crate) fn prefetch_deployment(&self, rules: &'static Rules, entry: &BlockEntry) {
-        let transaction = &entry.transaction;
-        if transaction.contract == Name::SYSTEM
-            && entry.receipt.error_code.is_none()
-            && let Ok(SystemAction::Deploy { code }) =
-                SystemAction::decode_under(rules, &transaction.action, &transaction.args)
-        {
-            (self.engine).prefetch_code(rules, Hash::of_bytes(&code), code.into());
-        }
     }
 }

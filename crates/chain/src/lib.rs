@@ -37,6 +37,7 @@ mod scan_index;
 mod sender_spacing;
 mod simulation;
 mod speculation;
+mod stopped_runs;
 mod transaction_state;
 mod versioned_map;
 

@@ -9,9 +9,10 @@ use meterchain_metering::{TimeRange, compute_seed_input};
 use meterchain_platform::Job;
 use meterchain_state::{State, StateReader};
 use meterchain_types::{
-    Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, LocalFault, Producer, Rules,
-    SeedProof, Signature, SignedHeader, SignedTransaction, TransactionId,
+    Account, BlockContext, BlockEntry, BlockHeader, BodyHasher, Hash, LocalFault, Name, Producer,
+    Rules, SeedProof, Signature, SignedHeader, SignedTransaction, SystemAction, TransactionId,
 };
+use meterchain_vm::CodeUse;
 use parking_lot::Mutex;
 
 use crate::authorization::check_transaction;
@@ -101,6 +102,8 @@ pub(crate) struct OpenBlock {
     pub unhashed_write_count: usize,
     /// The number of distinct keys that the entries wrote.
     pub written_key_count: u64,
+    /// The engine learns of them at the seal, because other nodes may not see a discarded block.
+    code_uses: Vec<CodeUse>,
 }
 
 impl OpenBlock {
@@ -170,6 +173,7 @@ impl OpenBlock {
             folded_version: WriteVersion::default(),
             unhashed_write_count: 0,
             written_key_count: 0,
+            code_uses: Vec::new(),
         })
     }
 
@@ -196,13 +200,19 @@ impl OpenBlock {
         Ok(())
     }
 
-    pub fn append_entry(&mut self, entry: &BlockEntry, writes: PendingWrites) {
+    pub fn append_entry(
+        &mut self,
+        entry: &BlockEntry,
+        writes: PendingWrites,
+        code_uses: Vec<CodeUse>,
+    ) {
         self.unhashed_write_count = self.unhashed_write_count.saturating_add(writes.len());
         let first_write_count = writes.commit_to(&self.shared.writes.map);
         self.written_key_count = self.written_key_count.saturating_add(first_write_count);
         self.ids.insert(entry.transaction.id());
         self.hasher.update(entry);
-        (self.shared.chain).prefetch_deployment(self.shared.rules, entry);
+        self.code_uses.extend(code_uses);
+        (self.code_uses).extend(find_deployment(self.shared.rules, entry));
     }
 
     /// Folds the writes so far into the Merkle tree on the worker pool, while execution goes on. It
@@ -241,6 +251,11 @@ impl OpenBlock {
         sign: impl FnOnce(&BlockHeader) -> Signature,
     ) -> Result<ChainState, LocalFault> {
         let fold_writes = self.prepare_fold()?;
+        (self.shared.chain.engine).record_block_uses(
+            self.shared.rules,
+            self.shared.context.slot,
+            std::mem::take(&mut self.code_uses),
+        );
         let key_count = self.shared.writes.map.count_keys();
         (self.shared.chain.latest_key_count).store(key_count, Relaxed);
         let (ids, mut history) = (
@@ -290,5 +305,20 @@ impl OpenBlock {
             history,
             epoch,
         })
+    }
+}
+
+/// Returns the code that `entry` deploys, which the engine compiles before its activation.
+fn find_deployment(rules: &Rules, entry: &BlockEntry) -> Option<CodeUse> {
+    let transaction = &entry.transaction;
+    if transaction.contract != Name::SYSTEM || entry.receipt.error_code.is_some() {
+        return None;
+    }
+    match SystemAction::decode_under(rules, &transaction.action, &transaction.args) {
+        Ok(SystemAction::Deploy { code }) => Some(CodeUse::Prefetch {
+            code_hash: Hash::of_bytes(&code),
+            code: code.into(),
+        }),
+        _ => None,
     }
 }

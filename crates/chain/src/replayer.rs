@@ -165,7 +165,8 @@ impl BlockReplayer {
             };
             check_result(&entry.receipt, &output.receipt)
                 .map_err(|error| to_block_error(entry, error))?;
-            self.block.append_entry(entry, output.writes);
+            self.block
+                .append_entry(entry, output.writes, output.code_uses);
         }
         if let Some(meter) = &self.block.shared.chain.replay_meter {
             meter.observer.record_runs(entries, &costs);

@@ -99,6 +99,11 @@ pub trait InputSource {
     /// Learns that loading code can take up to `estimated_ns` between two later checkpoints.
     fn expect_load(&mut self, _estimated_ns: u64) {}
 
+    /// Returns whether the run must interpret native code that other producers may not have.
+    fn requires_shared_code(&self) -> bool {
+        false
+    }
+
     /// Precedes a first draw for which other contracts have left little of a limit that it shares.
     fn check_depleted_limit(&mut self) -> Result<(), Self::Error> {
         Ok(())

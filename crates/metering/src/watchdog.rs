@@ -186,6 +186,7 @@ pub struct Watchdog<'a> {
     limits: Option<Limits>,
     cost: RunCost,
     kind: Option<RunKind>,
+    requires_shared_code: bool,
 }
 
 impl<'a> Watchdog<'a> {
@@ -197,6 +198,7 @@ impl<'a> Watchdog<'a> {
             limits: None,
             cost: RunCost::default(),
             kind: None,
+            requires_shared_code: false,
         }
     }
 
@@ -236,6 +238,11 @@ impl<'a> Watchdog<'a> {
     pub fn set_kind(&mut self, kind: RunKind) {
         self.kind = Some(kind);
         self.cost.has_drawn = kind == RunKind::Repeated;
+    }
+
+    /// Makes the run interpret native code that other producers may not have, as they would.
+    pub fn require_shared_code(&mut self) {
+        self.requires_shared_code = true;
     }
 
     /// Returns `source` under this watchdog's supervision.
@@ -368,6 +375,10 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
         if let Some(limits) = &mut self.watchdog.limits {
             limits.expected_load_ns = limits.expected_load_ns.saturating_add(estimated_ns);
         }
+    }
+
+    fn requires_shared_code(&self) -> bool {
+        self.watchdog.requires_shared_code
     }
 
     fn check_depleted_limit(&mut self) -> Result<(), Self::Error> {

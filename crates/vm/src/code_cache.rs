@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::RwLock;
 
-use crate::contract::{Code, CodeKey, Contract, PreparedModule};
+use crate::contract::{Code, CodeKey, Contract};
 
 static NEXT_CACHE_ID: AtomicU64 = AtomicU64::new(0);
 
@@ -81,6 +81,10 @@ impl CodeCache {
         self.tiers.read().find_contract(key)
     }
 
+    pub fn find_fallback(&self, key: &CodeKey) -> Option<Arc<Contract>> {
+        self.tiers.read().interpreted.contracts.get(key).cloned()
+    }
+
     pub fn has_native_code(&self, key: &CodeKey) -> bool {
         self.tiers.read().native.contracts.contains_key(key)
     }
@@ -93,19 +97,21 @@ impl CodeCache {
         }
     }
 
-    /// Returns the cached contract. Only native code replaces an existing entry.
-    pub fn insert_contract(&self, module: Arc<PreparedModule>, code: Code) -> Arc<Contract> {
-        let mut tiers = self.tiers.write();
-        let tier = match (&code, tiers.find_contract(&module.key)) {
-            (Code::Interpreted(_), Some(existing)) => return existing,
-            (Code::Interpreted(_), None) => &mut tiers.interpreted,
+    /// Returns the cached contract. Only native code replaces an existing entry, and only a
+    /// fallback is stored beside one.
+    pub fn insert_contract(&self, contract: Contract) -> Arc<Contract> {
+        let (mut tiers, key) = (self.tiers.write(), contract.module.key);
+        let tier = match (&contract.code, tiers.find_contract(&key)) {
+            (Code::Interpreted(_), Some(existing)) if !contract.is_fallback => return existing,
+            (Code::Interpreted(_), _) => &mut tiers.interpreted,
             (Code::Native(_), _) => {
-                tiers.interpreted.remove_contract(&module.key);
+                tiers.interpreted.remove_contract(&key);
                 &mut tiers.native
             }
         };
         let generation = self.generation.fetch_add(1, Relaxed).saturating_add(1);
-        let contract = Arc::new(Contract::new(module, code, self.id, generation));
+        contract.last_used_generation.store(generation, Relaxed);
+        let contract = Arc::new(contract);
         tier.insert_contract(Arc::clone(&contract), self.tier_capacity_bytes);
         contract
     }

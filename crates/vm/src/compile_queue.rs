@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meterchain_platform::Activity;
+use meterchain_platform::{Activity, CpuClock, SystemClock};
 use meterchain_types::{Hash, LocalFault, Rules};
 use parking_lot::Mutex;
 
@@ -19,10 +19,12 @@ use crate::native::NativeCode;
 /// How many modules can wait that no call has needed yet. A newer one displaces the oldest.
 pub const MAX_PREFETCH_COUNT: usize = 16;
 
-struct Prefetch {
-    rules: &'static Rules,
-    code_hash: Hash,
-    code: Bytes,
+pub(crate) struct Prefetch {
+    pub rules: &'static Rules,
+    pub code_hash: Hash,
+    pub code: Bytes,
+    /// The slot of the block that made every node request it.
+    pub slot: u64,
 }
 
 enum Job {
@@ -68,14 +70,10 @@ impl CompileQueue {
         });
     }
 
-    pub fn add_prefetch(self: &Arc<Self>, rules: &'static Rules, code_hash: Hash, code: Bytes) {
+    pub fn add_prefetch(self: &Arc<Self>, prefetch: Prefetch) {
         self.add_job(|jobs| {
             jobs.prefetches.truncate(MAX_PREFETCH_COUNT - 1);
-            jobs.prefetches.push_front(Prefetch {
-                rules,
-                code_hash,
-                code,
-            });
+            jobs.prefetches.push_front(prefetch);
         });
     }
 
@@ -134,28 +132,34 @@ impl CompileQueue {
 
     fn prefetch_module(&self, prefetch: &Prefetch) -> Result<(), CompilerFailure> {
         let key = CodeKey::new(prefetch.rules, prefetch.code_hash);
-        if self.cache.has_native_code(&key) {
-            return Ok(());
-        }
-        let module = PreparedModule::new::<LocalFault>(
-            prefetch.rules,
-            prefetch.code_hash,
-            &prefetch.code,
-            || Ok(()),
-        )?;
+        let module = match self.cache.find_contract(&key) {
+            Some(contract) => Arc::clone(&contract.module),
+            None => Arc::new(PreparedModule::new::<LocalFault>(
+                prefetch.rules,
+                prefetch.code_hash,
+                &prefetch.code,
+                || Ok(()),
+            )?),
+        };
         // An expensive module would delay contracts that are in use.
         if module.is_cheap_to_compile {
-            self.compile_module(Arc::new(module))?;
+            module.block_usage.mark_hot(prefetch.slot);
+            if !self.cache.has_native_code(&key) {
+                self.compile_module(module)?;
+            }
         }
         Ok(())
     }
 
     fn compile_module(&self, module: Arc<PreparedModule>) -> Result<(), CompilerFailure> {
-        let key = module.key;
+        let (key, start_ns) = (module.key, SystemClock.monotonic_ns());
         let artifact = self.process.compile_artifact(&module.instrumented);
         match artifact.and_then(|artifact| Ok(NativeCode::load_artifact(&artifact)?)) {
             Ok(code) => {
-                self.cache.insert_contract(module, Code::Native(code));
+                let mut contract = Contract::new(module, Code::Native(code), self.cache.id);
+                contract.compile_us =
+                    Some(SystemClock.monotonic_ns().saturating_sub(start_ns) / 1_000);
+                self.cache.insert_contract(contract);
                 Ok(())
             }
             Err(error) => {

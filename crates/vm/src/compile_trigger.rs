@@ -25,11 +25,15 @@ pub(crate) struct CompileTrigger {
     is_uncompilable: bool,
 }
 
+/// Returns the work after which a module of `instrumented_bytes` is compiled.
+pub(crate) fn compute_hot_work(instrumented_bytes: usize) -> u64 {
+    HOT_WORK_PER_BYTE.saturating_mul(instrumented_bytes.try_into().unwrap_or(u64::MAX))
+}
+
 impl CompileTrigger {
     pub fn new(instrumented_bytes: usize) -> Self {
-        let byte_count = instrumented_bytes.try_into().unwrap_or(u64::MAX);
         Self {
-            hot_work: HOT_WORK_PER_BYTE.saturating_mul(byte_count),
+            hot_work: compute_hot_work(instrumented_bytes),
             ..Self::default()
         }
     }
@@ -38,6 +42,10 @@ impl CompileTrigger {
     pub fn record_call(&mut self, fuel: u64, cpu_ns: u64) {
         self.fuel = self.fuel.saturating_add(fuel);
         self.cpu_ns = self.cpu_ns.saturating_add(cpu_ns);
+    }
+
+    pub fn mark_hot(&mut self) {
+        self.fuel = self.fuel.max(self.hot_work);
     }
 
     /// Returns the interpreted work as a multiple of the threshold, or `None` unless compilation is due.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use meterchain_types::{ErrorCode, Hash, LocalFault, Rules};
 use parking_lot::MutexGuard;
 
+use crate::block_usage::BlockUsage;
 use crate::code_cache::CacheId;
 use crate::compile_trigger::CompileTrigger;
 use crate::instrument::{encode_module, instrument_functions, list_global_exports};
@@ -89,6 +90,7 @@ pub(crate) struct PreparedModule {
     pub is_cheap_to_compile: bool,
     /// Whether global 0 is the pointer to a stack in memory, so that [`classify_failure`] applies.
     pub has_stack_pointer: bool,
+    pub block_usage: BlockUsage,
 }
 
 /// LLVM's leaf functions use this much stack without moving the pointer.
@@ -132,6 +134,7 @@ impl PreparedModule {
             is_cheap_to_compile: source.check_merges(Rules::LATEST).is_ok(),
             has_stack_pointer: rules.engine.detects_memory_stack_overflow
                 && source.has_stack_pointer(),
+            block_usage: BlockUsage::new(),
         })
     }
 }
@@ -149,23 +152,30 @@ pub(crate) struct Contract {
     /// Orders the cache for eviction.
     pub last_used_generation: AtomicU64,
     pub cache_id: CacheId,
+    /// The duration of a background compilation, for native code from one.
+    pub compile_us: Option<u64>,
+    /// Whether this is interpreted code that replaces unshared native code in a leader's runs.
+    pub is_fallback: bool,
     is_evicted: AtomicBool,
 }
 
 impl Contract {
-    pub fn new(
-        module: Arc<PreparedModule>,
-        code: Code,
-        cache_id: CacheId,
-        generation: u64,
-    ) -> Self {
+    pub fn new(module: Arc<PreparedModule>, code: Code, cache_id: CacheId) -> Self {
         Self {
             module,
             code,
-            last_used_generation: generation.into(),
+            last_used_generation: 0.into(),
             cache_id,
+            compile_us: None,
+            is_fallback: false,
             is_evicted: AtomicBool::new(false),
         }
+    }
+
+    /// Returns whether this is native code that the other producers may not have in `slot`.
+    pub fn is_unshared(&self, slot: u64) -> bool {
+        (self.compile_us)
+            .is_some_and(|compile_us| !self.module.block_usage.is_shared(slot, compile_us))
     }
 
     /// Returns whether the cache has dropped this entry, or has replaced it with native code.

@@ -8,7 +8,8 @@ use meterchain_types::{ErrorCode, Hash, LocalFault, Name, Rules};
 use parking_lot::Mutex;
 
 use crate::code_cache::CodeCache;
-use crate::compile_queue::CompileQueue;
+use crate::compile_queue::{CompileQueue, Prefetch};
+use crate::compile_trigger::compute_hot_work;
 use crate::contract::{Code, CodeKey, Contract, PreparedModule};
 use crate::frame::Frame;
 use crate::instance::LoadedContract;
@@ -17,7 +18,7 @@ use crate::native::NativeCode;
 use crate::native::compiler::compile_artifact;
 use crate::native_stack::run_on_stack;
 use crate::session::Session;
-use crate::{Call, CompilerProcess, Execution, Halt, Host};
+use crate::{Call, CodeUse, CompilerProcess, Execution, Halt, Host};
 
 /// The default capacity of the code cache.
 pub const DEFAULT_CACHE_BYTES: usize = 256 << 20;
@@ -108,10 +109,52 @@ impl Engine {
         }
     }
 
-    /// Hints that the deployed `code` will be called soon. A background compiler returns at once.
+    /// Hints that the deployed `code` will be called soon, as every node does when it starts. A
+    /// background compiler returns at once.
     pub fn prefetch_code(&self, rules: &'static Rules, code_hash: Hash, code: Bytes) {
+        self.prefetch_from_slot(rules, 0, code_hash, code);
+    }
+
+    /// Counts the work of a sealed block in `slot`. Only such work makes native code shared.
+    pub fn record_block_uses(&self, rules: &'static Rules, slot: u64, code_uses: Vec<CodeUse>) {
+        for code_use in code_uses {
+            match code_use {
+                CodeUse::Prefetch { code_hash, code } => {
+                    self.prefetch_from_slot(rules, slot, code_hash, code);
+                }
+                CodeUse::Call { code_hash, fuel } => {
+                    self.record_block_call(CodeKey::new(rules, code_hash), slot, fuel);
+                }
+            }
+        }
+    }
+
+    fn record_block_call(&self, key: CodeKey, slot: u64, fuel: u64) {
+        let (Compiler::Background(queue), Some(contract)) =
+            (&*self.compiler, self.cache.find_contract(&key))
+        else {
+            return;
+        };
+        let (module, usage) = (&contract.module, &contract.module.block_usage);
+        if !usage.is_hot() && usage.add_fuel(fuel) >= compute_hot_work(module.instrumented.len()) {
+            usage.mark_hot(slot);
+            // The queue locks the trigger, so the guard must be dropped first.
+            let is_interpreted =
+                (contract.get_trigger().map(|mut trigger| trigger.mark_hot())).is_some();
+            if is_interpreted {
+                queue.add_hot_contract(key);
+            }
+        }
+    }
+
+    fn prefetch_from_slot(&self, rules: &'static Rules, slot: u64, code_hash: Hash, code: Bytes) {
         match &*self.compiler {
-            Compiler::Background(queue) => queue.add_prefetch(rules, code_hash, code),
+            Compiler::Background(queue) => queue.add_prefetch(Prefetch {
+                rules,
+                code_hash,
+                code,
+                slot,
+            }),
             // The first call meets a failure again, and reports it.
             _ => drop(self.prepare_contract(rules, code_hash, &code, || Ok(()))),
         }
@@ -136,15 +179,27 @@ impl Engine {
     ) -> Result<LoadedContract, Halt> {
         let code_hash = (session.host.find_code_hash(name)?).ok_or(ErrorCode::UnknownContract)?;
         let key = CodeKey::new(session.call.rules, code_hash);
-        let cached = LoadedContract::take_idle(self.cache.id, &key)
+        let cached = LoadedContract::take_idle(self.cache.id, &key, false)
             .or_else(|| self.cache.find_contract(&key).map(LoadedContract::new));
         let loaded = match cached {
             Some(loaded) => {
+                let loaded = self.select_shared_code(session, loaded)?;
+                let module = &loaded.contract.module;
                 session
-                    .check_deferred_entry(code_hash, estimate_translation_ns(&loaded.contract))?;
+                    .check_deferred_entry(code_hash, estimate_translation_ns(&loaded.contract))
+                    .inspect_err(|_| {
+                        // The nodes that have not cached the module prefetch it here.
+                        if module.is_cheap_to_compile {
+                            let fuel = compute_hot_work(module.instrumented.len());
+                            self.report_call(session, module, fuel);
+                        }
+                    })?;
                 loaded
             }
-            None => LoadedContract::new(self.load_from_state(session, name, code_hash)?),
+            None => {
+                let contract = self.load_from_state(session, name, code_hash)?;
+                self.select_shared_code(session, LoadedContract::new(contract))?
+            }
         };
         self.cache.record_use(&loaded.contract);
         if let (true, load_ns @ 1..) = (
@@ -155,6 +210,42 @@ impl Engine {
         }
         (session.host).record_module(&code_hash, loaded.contract.module.size)?;
         Ok(loaded)
+    }
+
+    /// Replaces native code that the voters may not have with interpreted code, in a leader's run.
+    fn select_shared_code(
+        &self,
+        session: &mut Session<'_>,
+        loaded: LoadedContract,
+    ) -> Result<LoadedContract, LocalFault> {
+        if !(loaded.contract.is_unshared(session.call.slot) && session.host.requires_shared_code())
+        {
+            return Ok(loaded);
+        }
+        let module = Arc::clone(&loaded.contract.module);
+        self.cache.record_use(&loaded.contract);
+        loaded.store_idle();
+        let cached = LoadedContract::take_idle(self.cache.id, &module.key, true).or_else(|| {
+            self.cache
+                .find_fallback(&module.key)
+                .map(LoadedContract::new)
+        });
+        if let Some(fallback) = cached {
+            return Ok(fallback);
+        }
+        let was_paused = session.set_meter_paused(true);
+        let code = InterpretedCode::new(&module);
+        session.set_meter_paused(was_paused);
+        let mut fallback = Contract::new(module, Code::Interpreted(code?), self.cache.id);
+        fallback.is_fallback = true;
+        Ok(LoadedContract::new(self.cache.insert_contract(fallback)))
+    }
+
+    fn report_call(&self, session: &mut Session<'_>, module: &PreparedModule, fuel: u64) {
+        if matches!(*self.compiler, Compiler::Background(_)) && !module.block_usage.is_hot() {
+            let code_hash = module.key.code_hash;
+            (session.host).record_code_use(CodeUse::Call { code_hash, fuel });
+        }
     }
 
     /// A sender does not pay for this node's cache misses, so the meter is paused.
@@ -176,8 +267,9 @@ impl Engine {
                 .check_deferred_entry(code_hash, load_ns)
                 .inspect_err(|_| {
                     // Otherwise every later call after a draw would be ended for the same reason.
-                    if let Compiler::Background(queue) = &*self.compiler {
-                        queue.add_prefetch(session.call.rules, code_hash, code.clone());
+                    if let Compiler::Background(_) = *self.compiler {
+                        let code = code.clone();
+                        (session.host).record_code_use(CodeUse::Prefetch { code_hash, code });
                     }
                 })?;
             self.prepare_contract(session.call.rules, code_hash, &code, || {
@@ -196,25 +288,33 @@ impl Engine {
         action_index: usize,
         frame: &mut Frame<'_, '_>,
     ) -> Result<(), Halt> {
-        let (Code::Interpreted(_), Compiler::Background(queue)) =
-            (&loaded.contract.code, &*self.compiler)
-        else {
-            return loaded.run_action(action_index, frame);
+        let is_native = matches!(loaded.contract.code, Code::Native(_));
+        let queue = match &*self.compiler {
+            Compiler::Background(queue)
+                if !(is_native && loaded.contract.module.block_usage.is_hot()) =>
+            {
+                queue
+            }
+            _ => return loaded.run_action(action_index, frame),
         };
         let contract = Arc::clone(&loaded.contract);
         // A sender does not pay for this node's delay in compiling.
         let is_awaiting_compiler =
             (contract.get_trigger()).is_some_and(|trigger| !trigger.is_uncompilable());
-        let was_paused = frame.session.set_meter_paused(is_awaiting_compiler);
+        let was_paused = (!is_native).then(|| frame.session.set_meter_paused(is_awaiting_compiler));
         let (start_fuel, start_ns) = (frame.session.get_fuel(), SystemClock.thread_cpu_ns());
         let result = loaded.run_action(action_index, frame);
         let cpu_ns = SystemClock.thread_cpu_ns().saturating_sub(start_ns);
-        frame.session.set_meter_paused(was_paused);
+        if let Some(was_paused) = was_paused {
+            frame.session.set_meter_paused(was_paused);
+        }
+        let fuel = frame.session.get_fuel().saturating_sub(start_fuel);
+        self.report_call(frame.session, &contract.module, fuel);
         let is_due = contract.get_trigger().is_some_and(|mut trigger| {
-            trigger.record_call(frame.session.get_fuel().saturating_sub(start_fuel), cpu_ns);
+            trigger.record_call(fuel, cpu_ns);
             trigger.get_priority().is_some()
         });
-        if is_due {
+        if is_due && !self.cache.has_native_code(&contract.module.key) {
             queue.add_hot_contract(contract.module.key);
         }
         result
@@ -246,7 +346,7 @@ impl Engine {
         } else {
             Code::Interpreted(InterpretedCode::new(&module)?)
         };
-        Ok(self.cache.insert_contract(Arc::new(module), code))
+        Ok((self.cache).insert_contract(Contract::new(Arc::new(module), code, self.cache.id)))
     }
 }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use meterchain_types::{CallReceipt, ErrorCode, Event, FailedCall, Hash, LocalFault, Name, Rules};
 
-use crate::{LogEntry, ModuleSize};
+use crate::{CodeUse, LogEntry, ModuleSize};
 
 /// The top-level action of a transaction.
 #[derive(Clone, Copy, Debug)]
@@ -108,6 +108,14 @@ pub trait Host {
     /// Called for a module without native code that can run after a draw: the transaction's own, or
     /// a deferred callee before its checkpoint. Loading it can take `estimated_ns` and almost no fuel.
     fn expect_load(&mut self, _estimated_ns: u64) {}
+
+    /// Returns whether the run must interpret native code that other producers may not have.
+    fn requires_shared_code(&self) -> bool {
+        false
+    }
+
+    /// Reports work for [`crate::Engine::record_block_uses`]. It can follow an error.
+    fn record_code_use(&mut self, _code_use: CodeUse) {}
 
     /// Called at each entry into the module with `code_hash`, whether or not it was cached.
     fn record_module(&mut self, code_hash: &Hash, size: ModuleSize) -> Result<(), Halt>;

@@ -59,11 +59,12 @@ impl LoadedContract {
     }
 
     /// Removes from this thread's idle list the contract that the cache `cache_id` has for `key`.
-    pub fn take_idle(cache_id: CacheId, key: &CodeKey) -> Option<Self> {
+    pub fn take_idle(cache_id: CacheId, key: &CodeKey, is_fallback: bool) -> Option<Self> {
         IDLE_CONTRACTS.with_borrow_mut(|idle| {
             let index = idle.iter().rposition(|Self { contract, .. }| {
                 contract.module.key == *key
                     && contract.cache_id == cache_id
+                    && contract.is_fallback == is_fallback
                     && !contract.is_evicted()
             })?;
             Some(idle.remove(index))
@@ -96,7 +97,7 @@ impl LoadedContract {
         result
     }
 
-    fn store_idle(self) {
+    pub fn store_idle(self) {
         IDLE_CONTRACTS.with_borrow_mut(|idle| {
             idle.push(self);
             // An instance would keep evicted code in memory, beyond the cache's capacity.

@@ -15,6 +15,7 @@
     )
 )]
 
+mod block_usage;
 mod code_cache;
 mod compile_queue;
 mod compile_trigger;
@@ -39,6 +40,7 @@ mod native_stack;
 mod session;
 mod validate;
 
+pub use block_usage::CodeUse;
 pub use compile_queue::MAX_PREFETCH_COUNT;
 pub use compiler_process::CompilerProcess;
 pub use contract::ModuleSize;

@@ -7,7 +7,7 @@ use meterchain_metering::{CheckpointKind, InputSource};
 use meterchain_state::{ScanOrder, StateReader};
 use meterchain_types::state_key::{ACCOUNT_PREFIX, with_name_key, with_row_key};
 use meterchain_types::{ErrorCode, Hash, LocalFault, Name, get_encoded_length, state_key};
-use meterchain_vm::{Halt, Host, ModuleSize, RowValue, ScanDirection};
+use meterchain_vm::{CodeUse, Halt, Host, ModuleSize, RowValue, ScanDirection};
 
 use super::Environment;
 use super::meter::Meter;
@@ -26,6 +26,7 @@ pub(super) struct TransactionHost<'a, 'block, S: InputSource> {
     pub storage_deltas: &'a mut StorageDeltas,
     pub accessed_keys: AccessedKeys,
     pub entered_modules: EnteredModules,
+    pub code_uses: &'a mut Vec<CodeUse>,
     /// The total storage deltas at the start of the current deferred call.
     pub saved_storage_deltas: BTreeMap<Name, i64>,
 }
@@ -142,6 +143,14 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
 
     fn expect_load(&mut self, estimated_ns: u64) {
         self.meter.source.expect_load(estimated_ns);
+    }
+
+    fn requires_shared_code(&self) -> bool {
+        self.meter.source.requires_shared_code()
+    }
+
+    fn record_code_use(&mut self, code_use: CodeUse) {
+        self.code_uses.push(code_use);
     }
 
     fn record_module(&mut self, code_hash: &Hash, size: ModuleSize) -> Result<(), Halt> {

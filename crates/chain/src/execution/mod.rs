@@ -25,7 +25,7 @@ use meterchain_types::{
     Account, EpochConfig, ErrorCode, LocalFault, Name, Receipt, ResourceCost, Rules,
     SignedTransaction, Transaction,
 };
-use meterchain_vm::{Call, Engine, Execution, Halt, Host, LogEntry};
+use meterchain_vm::{Call, CodeUse, Engine, Execution, Halt, Host, LogEntry};
 use parking_lot::Mutex;
 
 pub(crate) use self::allowance::{
@@ -111,6 +111,8 @@ pub struct TransactionOutput<W = WriteSet> {
     pub required_cost: ResourceCost,
     /// The contracts' debug messages. They are not collected while a block is built or replayed.
     pub logs: Vec<LogEntry>,
+    /// The work on modules that not every node has compiled. It depends on the code cache.
+    pub code_uses: Vec<CodeUse>,
 }
 
 /// Why a transaction has no receipt.
@@ -137,6 +139,7 @@ pub(crate) struct TransactionRun {
     required_cost: ResourceCost,
     allowance_verdict: Result<(), ErrorCode>,
     deferred_settlement: Option<Box<Settlement>>,
+    code_uses: Vec<CodeUse>,
 }
 
 impl TransactionRun {
@@ -170,6 +173,7 @@ impl TransactionRun {
             reserved_fuel: self.reserved_fuel,
             required_cost: self.required_cost,
             logs: Vec::new(),
+            code_uses: self.code_uses,
         })
     }
 }
@@ -235,6 +239,7 @@ pub fn execute_with_allowance<S: InputSource>(
         reserved_fuel: output.reserved_fuel,
         required_cost: output.required_cost,
         logs: runner.logs.into_inner(),
+        code_uses: output.code_uses,
     })
 }
 
@@ -278,6 +283,7 @@ pub(crate) fn run_with_allowance<S: InputSource>(
     source: S,
 ) -> Result<TransactionRun, ExecutionError<S::Error>> {
     let mut storage_deltas = StorageDeltas::default();
+    let mut code_uses = Vec::new();
     let sponsored_unpaid_us = find_sponsored_unpaid_us(environment.rules, state, transaction)?;
     let allowance_verdict = check_allowance(available_us, transaction);
     let verdict = match allowance_verdict {
@@ -291,6 +297,7 @@ pub(crate) fn run_with_allowance<S: InputSource>(
             environment,
             state,
             &mut storage_deltas,
+            &mut code_uses,
             transaction,
             sponsored_unpaid_us.unwrap_or(sender.unpaid_us),
             source,
@@ -328,6 +335,7 @@ pub(crate) fn run_with_allowance<S: InputSource>(
         required_cost,
         allowance_verdict,
         deferred_settlement,
+        code_uses,
     })
 }
 
@@ -348,6 +356,7 @@ fn run_action<S: InputSource>(
     environment: &Environment<'_>,
     state: &mut TransactionState<'_>,
     storage_deltas: &mut StorageDeltas,
+    code_uses: &mut Vec<CodeUse>,
     transaction: &SignedTransaction,
     unpaid_us: u64,
     source: S,
@@ -384,6 +393,7 @@ fn run_action<S: InputSource>(
         storage_deltas,
         accessed_keys: Default::default(),
         entered_modules: Default::default(),
+        code_uses,
         saved_storage_deltas: BTreeMap::new(),
     };
     let mut execution = if is_system {

@@ -1,7 +1,7 @@
 //! The real time that each sender and each action has recently taken from this node.
 
 use ahash::HashMap;
-use meterchain_types::{Name, SignedTransaction, Transaction};
+use meterchain_types::{Name, SignedTransaction, Transaction, TransactionId};
 
 use super::lane::{Lane, MAX_LIGHT_COST_NS};
 
@@ -43,6 +43,8 @@ pub(crate) struct Charge {
     pub cost_ns: u64,
     /// Whether the run was heavy and nobody pays for it.
     pub is_lost: bool,
+    /// Whether the run was too slow for any block, which native code can remedy.
+    pub is_too_slow: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -52,6 +54,11 @@ struct SenderAccount {
     overrun_ns: u64,
     /// The time that all producers together are estimated to have lost.
     lost_ns: u64,
+    /// The transaction of the latest lost run.
+    lost_id: Option<TransactionId>,
+    /// Whether it has been too slow only once. It then gets a second run, which can use native
+    /// code, even if the first has suspended the sender.
+    has_retry: bool,
 }
 
 /// The calls of senders that had used little before, so that no single sender defines it.
@@ -113,7 +120,11 @@ impl Accounts {
         charge: Charge,
         producer_count: u64,
     ) {
-        let Charge { cost_ns, is_lost } = charge;
+        let Charge {
+            cost_ns,
+            is_lost,
+            is_too_slow,
+        } = charge;
         let sender = self.get_sender(&transaction.sender);
         let is_overrun = cost_ns >= MAX_LIGHT_COST_NS;
         // Size is known before a run, and any sender can pad any action.
@@ -134,6 +145,11 @@ impl Accounts {
         if cost_ns >= MIN_RECORDED_NS
             && let Some(sender) = open_account(&mut self.senders, transaction.sender)
         {
+            if is_lost {
+                let id = Some(transaction.id());
+                sender.has_retry = is_too_slow && sender.lost_id != id;
+                sender.lost_id = id;
+            }
             sender.used_ns += cost_ns;
             sender.overrun_ns += if is_overrun { cost_ns } else { 0 };
             sender.lost_ns += if is_lost { cost_ns * producer_count } else { 0 };
@@ -167,7 +183,7 @@ impl Accounts {
         self.get_sender(sender).used_ns / DECAY_DIVISOR
     }
 
-    pub fn get_forecast(&self, transaction: &Transaction) -> Forecast {
+    pub fn get_forecast(&self, transaction: &SignedTransaction) -> Forecast {
         let sender = self.get_sender(&transaction.sender);
         let action = self.get_action(transaction);
         let mean_ns = ((action.used_ns + PRIOR_NS) / (action.call_count + 1.0)) as u64;
@@ -180,7 +196,8 @@ impl Accounts {
                 false if mean_ns > MAX_LIGHT_COST_NS / 2 => Standing::Unproven,
                 false => Standing::Proven,
             },
-            is_suspended: sender.lost_ns >= SUSPENSION_NS,
+            is_suspended: sender.lost_ns >= SUSPENSION_NS
+                && !(sender.has_retry && sender.lost_id == Some(transaction.id())),
             sender_used_ns: sender.used_ns / DECAY_DIVISOR,
             light_cost_ns: mean_ns.min(MAX_LIGHT_COST_NS),
             action_lost_ns: if has_offenders {
@@ -215,5 +232,31 @@ impl Accounts {
             }
             action.call_count >= 0.5
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterchain_testkit::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn suspended_sender_gets_one_retry_of_a_transaction_that_was_too_slow() {
+        let (chain, mut accounts) = (TestChain::default(), Accounts::default());
+        let [slow, other] = [(); 2].map(|()| chain.sign_roll("player0"));
+        let charge = Charge {
+            cost_ns: 250_000_000,
+            is_lost: true,
+            is_too_slow: true,
+        };
+        for expected_suspension in [false, true, true] {
+            accounts.record_run(&slow, charge, 21);
+            assert_eq!(
+                accounts.get_forecast(&slow).is_suspended,
+                expected_suspension
+            );
+            assert!(accounts.get_forecast(&other).is_suspended);
+        }
     }
 }

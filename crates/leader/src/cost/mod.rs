@@ -78,7 +78,7 @@ impl ReplayObserver for CostLedger {
         for (entry, run_cost) in entries.iter().zip(run_costs) {
             let charge = Charge {
                 cost_ns: compute_cost_ns(*run_cost, ResourceCost::of_entry(entry).bytes),
-                is_lost: false,
+                ..Charge::default()
             };
             costs.record_run(&entry.transaction, charge);
         }

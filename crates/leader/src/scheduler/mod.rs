@@ -416,7 +416,15 @@ impl Scheduler {
         // A run that was cut short early says nothing about its action.
         if status == RunStatus::Included || run.is_rejected || is_overrun {
             let is_lost = is_overrun && (is_stopped || run.is_rejected);
-            costs.record_run(transaction, Charge { cost_ns, is_lost });
+            let is_too_slow = status == RunStatus::Abandoned(AbandonReason::RealTimeStop);
+            costs.record_run(
+                transaction,
+                Charge {
+                    cost_ns,
+                    is_lost,
+                    is_too_slow,
+                },
+            );
         }
         match status {
             RunStatus::Abandoned(AbandonReason::PageMiss) if item.park_count < MAX_PARK_COUNT => {
