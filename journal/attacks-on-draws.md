@@ -62,3 +62,5 @@ These follow from the code and were not run:
 - A game's own losing path still loads pages on a worker, which an earlier transaction could detect if the state is on disk.
 - A player who saturates the disk can make a losing path with several cold reads end as `time_exceeded`, since only the longest wait is exempt.
 - Nobody can remove an owed call. Calls that never succeed fill the debtor's quota, and one that a faulty game queued stays valid after the game's upgrade.
+  The operator's `cancel_call` was added for this afterwards. It leaves a record of 42 bytes outside any quota, since without one the API could not tell a cancelled call from a paid one.
+  A debtor may not cancel, because it could then withdraw prizes.

@@ -60,6 +60,14 @@ pub fn read_owed_call(
     read_record(state, &state_key::owed_call(id))
 }
 
+/// Returns the height at which the operator cancelled the call `id`, if it did.
+pub fn read_cancellation_height(
+    state: &impl StateReader,
+    id: &CallId,
+) -> Result<Option<u64>, LocalFault> {
+    read_record(state, &state_key::cancelled_call(id))
+}
+
 /// Returns the first `limit` owed calls whose ids are greater than `cursor`, in order of id.
 pub fn list_owed_calls(
     state: &impl StateReader,

@@ -66,8 +66,10 @@ pub struct CallInfo {
     /// The contract that drew and made the call.
     #[schema(value_type = schema::Name)]
     pub debtor: Name,
-    /// Whether no attempt has succeeded so far.
+    /// Whether the call has neither succeeded nor been cancelled.
     pub is_owed: bool,
+    /// Whether the operator has cancelled the call, which then never takes effect.
+    pub is_cancelled: bool,
     /// The first attempt. Null if the call is owed and this node does not have its block.
     #[schema(required)]
     pub receipt: Option<CallReceipt>,

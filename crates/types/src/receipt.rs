@@ -144,7 +144,7 @@ pub enum ErrorCode {
     RoleLimitExceeded,
     /// The producers, the parameters or the schedule have changed since the action was prepared.
     StaleEpochChange,
-    /// `retry_call` names a call that has succeeded or does not exist. It needs protocol version 3.
+    /// `retry_call` or `cancel_call` names a call that is not owed. It needs protocol version 3.
     CallNotOwed,
 }
 

@@ -23,6 +23,8 @@ pub const SPONSORED_USAGE_PREFIX: u8 = 7;
 pub const OWED_CALL_PREFIX: u8 = 8;
 /// The first byte of [`sponsored_unpaid`] keys.
 pub const SPONSORED_UNPAID_PREFIX: u8 = 9;
+/// The first byte of [`cancelled_call`] keys.
+pub const CANCELLED_CALL_PREFIX: u8 = 10;
 
 /// Calls `visit` with the key that consists of `prefix` and `name`, without allocating.
 pub fn with_name_key<T>(prefix: u8, name: &Name, visit: impl FnOnce(&[u8]) -> T) -> T {
@@ -77,6 +79,11 @@ pub fn sponsored_usage(sponsor: &Name, player: &Name) -> Bytes {
 /// The key of an [`OwedCall`](crate::OwedCall).
 pub fn owed_call(id: &CallId) -> Bytes {
     encode(&(OWED_CALL_PREFIX, id)).into()
+}
+
+/// The key of the height at which the operator cancelled an owed call, a Borsh `u64`.
+pub fn cancelled_call(id: &CallId) -> Bytes {
+    encode(&(CANCELLED_CALL_PREFIX, id)).into()
 }
 
 /// The key of what the bills that `sponsor` paid for `player` left unpaid, a positive Borsh `u64`.

@@ -145,6 +145,11 @@ pub enum SystemAction {
         /// The call.
         id: CallId,
     },
+    /// The operator removes an owed call without running it. It needs protocol version 3.
+    CancelCall {
+        /// The call.
+        id: CallId,
+    },
 }
 
 impl SystemAction {

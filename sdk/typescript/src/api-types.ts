@@ -216,7 +216,9 @@ export interface components {
       height: number;
       /** @description The call's id. */
       id: components["schemas"]["CallId"];
-      /** @description Whether no attempt has succeeded so far. */
+      /** @description Whether the operator has cancelled the call, which then never takes effect. */
+      is_cancelled: boolean;
+      /** @description Whether the call has neither succeeded nor been cancelled. */
       is_owed: boolean;
       receipt: components["schemas"]["CallReceipt"] | null;
       /** @description That transaction's sender. */

@@ -34,8 +34,8 @@ const CALL_COLUMNS: Column<Call>[] = [
   },
 ];
 
-const RECEIPT_CALL_COLUMNS: Column<CallReceipt & { isOwed: boolean }>[] = [
-  { title: "State", renderCell: (call) => <CallBadge receipt={call} isOwed={call.isOwed} /> },
+const RECEIPT_CALL_COLUMNS: Column<CallReceipt & { status?: CallInfo }>[] = [
+  { title: "State", renderCell: (call) => <CallBadge receipt={call} status={call.status} /> },
   ...CALL_COLUMNS,
 ];
 
@@ -53,14 +53,18 @@ const FAILED_CALL_COLUMNS: Column<NonNullable<Receipt["failed_calls"]>[number]>[
   { title: "Details", renderCell: (call) => call.error_details && <JsonValue value={call.error_details} /> },
 ];
 
-function CallBadge({ receipt, isOwed }: { receipt: CallInfo["receipt"]; isOwed: boolean }) {
+function CallBadge({
+  receipt,
+  status,
+}: {
+  receipt: CallInfo["receipt"];
+  status?: Pick<CallInfo, "is_owed" | "is_cancelled">;
+}) {
   if (receipt?.outcome === "executed") return <span class="badge executed">executed</span>;
   const cause = receipt ? `, after ${describeCause(receipt) ?? receipt.outcome}` : "";
-  return (
-    <span
-      class={`badge ${isOwed ? "failed" : "executed"}`}
-    >{`${isOwed ? "owed" : "executed by a retry"}${cause}`}</span>
-  );
+  if (status?.is_cancelled) return <span class="badge failed">{`cancelled by the operator${cause}`}</span>;
+  if (status?.is_owed) return <span class="badge failed">{`owed${cause}`}</span>;
+  return <span class="badge executed">{`executed by a retry${cause}`}</span>;
 }
 
 export function ReceiptCalls({ receipt: { id, calls, failed_calls } }: { receipt: Receipt }) {
@@ -93,7 +97,7 @@ function CurrentCalls({ calls }: { calls: CallReceipt[] }) {
             columns={RECEIPT_CALL_COLUMNS}
             rows={calls.map((call) => ({
               ...call,
-              isOwed: failedCalls.some(({ id, is_owed }) => id === call.id && is_owed),
+              status: failedCalls.find(({ id }) => id === call.id),
             }))}
           />
         )}
@@ -132,14 +136,14 @@ export function CallPage({ id }: { id: string }) {
         REFRESH_INTERVAL_MS,
       )}
     >
-      {({ receipt, is_owed, transaction_id, height, sender, debtor }) => (
+      {({ receipt, is_owed, is_cancelled, transaction_id, height, sender, debtor }) => (
         <>
           <h1>Call after a draw</h1>
           <Panel title="Call">
             <Details
               values={{
                 Id: <code>{id}</code>,
-                State: <CallBadge receipt={receipt} isOwed={is_owed} />,
+                State: <CallBadge receipt={receipt} status={{ is_owed, is_cancelled }} />,
                 Transaction: (
                   <Link to="transactions" id={transaction_id} label={<code>{transaction_id}</code>} />
                 ),

@@ -2,7 +2,7 @@
 
 use axum::http::StatusCode;
 use axum::response::Response;
-use meterchain_chain::records::{list_owed_calls, read_owed_call};
+use meterchain_chain::records::{list_owed_calls, read_cancellation_height, read_owed_call};
 use meterchain_models::{CallInfo, OwedCall, OwedCallPage, schema};
 use meterchain_types::{CallId, Name};
 use serde::Deserialize;
@@ -75,6 +75,7 @@ fn describe_call(scope: &RequestScope, id: CallId) -> ApiResult<CallInfo> {
         sender,
         debtor,
         is_owed: owed_call.is_some(),
+        is_cancelled: read_cancellation_height(&head.state, &id)?.is_some(),
         receipt,
     })
 }

@@ -1,4 +1,5 @@
-//! Keeps the calls after a draw that failed, until a `retry_call` action succeeds.
+//! Keeps the calls after a draw that failed, until a `retry_call` action succeeds or the
+//! operator cancels them.
 
 use meterchain_metering::InputSource;
 use meterchain_types::{
@@ -59,6 +60,15 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
             collects_logs: false,
         };
         Ok(environment.runner.run_call(self, call)?)
+    }
+
+    /// Replaces the owed call `id` with a record that tells it from a paid one. No quota counts that.
+    pub fn cancel_call(&mut self, id: &CallId) -> Result<(), Halt> {
+        self.meter.count_cold_key()?;
+        let record = read_owed_call(self.state, id)?.ok_or(ErrorCode::CallNotOwed)?;
+        self.write_owed_call(&record, &state_key::owed_call(id), None)?;
+        self.meter.count_cold_key()?;
+        Ok((self.state).write_record(&state_key::cancelled_call(id), &self.environment.height)?)
     }
 
     fn write_owed_call(

@@ -282,6 +282,7 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
                 (self.fuel, self.events) = (execution.fuel, execution.events);
                 Ok(execution.result.map(drop)?)
             }
+            SystemAction::CancelCall { id } => self.host.cancel_call(&id),
         }
     }
 

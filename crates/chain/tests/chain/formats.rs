@@ -489,6 +489,15 @@ fn formats_of_version_3_are_stable() {
         state_key::sponsored_unpaid(&debtor, &sender),
     ];
     assert_encoding("v3_state_keys", &keys.map(Vec::from));
+    let action = SystemAction::CancelCall { id };
+    assert_encoding(
+        "v3_cancel_call",
+        &(
+            action.name(),
+            action.encode_args(),
+            Vec::from(state_key::cancelled_call(&id)),
+        ),
+    );
     let role = Some(Role {
         can_recover: true,
         max_allowance_us: 8,

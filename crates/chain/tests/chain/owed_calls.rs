@@ -1,7 +1,8 @@
 //! A call after a draw is a transaction of its own, which stays owed until it succeeds.
 
 use meterchain_chain::records::{
-    compute_code_bytes, list_owed_calls, read_owed_call, read_storage_usage,
+    compute_code_bytes, list_owed_calls, read_cancellation_height, read_owed_call,
+    read_storage_usage,
 };
 use meterchain_testkit::Step::{self, *};
 use meterchain_testkit::{TestChain, compile_probe, parse_name};
@@ -166,6 +167,43 @@ fn anyone_retries_and_the_call_runs_only_once() {
     );
     assert!(has_row(&chain, "callee", 2));
     assert_eq!(get_storage_usage(&chain), usage_bytes);
+}
+
+#[test]
+fn only_the_operator_cancels_a_call_which_frees_the_quota_and_never_runs() {
+    let mut chain = TestChain::default();
+    chain.run_script(&[SetRow(1)]);
+    let usage_bytes = get_storage_usage(&chain);
+    set_paused(&mut chain, "callee", true);
+    let (id, _) = play_with_call(&mut chain, &[SetRow(2)]);
+    set_paused(&mut chain, "callee", false);
+    set_paused(&mut chain, "probe", true);
+    let action = SystemAction::CancelCall { id };
+    for (sender, expected) in [
+        ("probe", Some(ErrorCode::Unauthorized)),
+        ("player0", Some(ErrorCode::Unauthorized)),
+        ("operator", None),
+        ("operator", Some(ErrorCode::CallNotOwed)),
+    ] {
+        assert_eq!(
+            chain.run_system_action(sender, &action).error_code,
+            expected
+        );
+    }
+    assert_eq!(
+        read_cancellation_height(&chain.head.state, &id).unwrap(),
+        Some(chain.head.header.height - 1)
+    );
+    assert_eq!(get_storage_usage(&chain), usage_bytes);
+    set_paused(&mut chain, "probe", false);
+    assert_eq!(
+        retry_call(&mut chain, id).error_code,
+        Some(ErrorCode::CallNotOwed)
+    );
+    assert!(!has_row(&chain, "callee", 2));
+
+    let receipt = TestChain::with_rules(Rules::V2).run_system_action("operator", &action);
+    assert_eq!(receipt.error_code, Some(ErrorCode::UnknownAction));
 }
 
 #[test]

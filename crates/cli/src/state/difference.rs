@@ -49,6 +49,9 @@ pub fn parse_key(key: &[u8]) -> Option<(&'static str, String, &[u8])> {
         state_key::SPONSORED_USAGE_PREFIX => "sponsored_usage",
         state_key::SPONSORED_UNPAID_PREFIX => "sponsored_unpaid",
         state_key::OWED_CALL_PREFIX => return Some(("owed_call", hex::encode(rest), &[])),
+        state_key::CANCELLED_CALL_PREFIX => {
+            return Some(("cancelled_call", hex::encode(rest), &[]));
+        }
         state_key::CODE_PREFIX => return Some(("code", hex::encode(rest), &[])),
         state_key::EPOCH_PREFIX => {
             return Some((

@@ -35,6 +35,8 @@ pub enum TxCommand {
     ListOwed(owed_calls::ListOptions),
     /// Runs an owed call again; any account can sign
     Retry(owed_calls::RetryOptions),
+    /// Removes an owed call for good, which frees its debtor's storage; the operator signs
+    CancelOwed(owed_calls::CancelOptions),
     /// Shows a transaction file that `--prepare` wrote; needs no network
     Show {
         /// The transaction file
@@ -84,6 +86,7 @@ impl TxCommand {
             }
             Self::ListOwed(options) => options.run(output).await,
             Self::Retry(options) => options.run(output).await,
+            Self::CancelOwed(options) => options.run(output).await,
             Self::Get { path, network } => {
                 let network = network.connect().await?;
                 print_json(&network.mark_staleness(network.client.get_json(&path).await?))

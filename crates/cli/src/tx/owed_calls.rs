@@ -1,4 +1,4 @@
-//! Listing and retrying the calls after a draw that failed.
+//! Listing, retrying and cancelling the calls after a draw that failed.
 
 use meterchain_client::OwedCall;
 use meterchain_types::{CallId, Name, SystemAction};
@@ -26,6 +26,14 @@ pub struct RetryOptions {
     /// The account that signs and pays for the attempt
     #[arg(long, value_name = "NAME")]
     sender: Name,
+    #[command(flatten)]
+    submit: SubmitOptions,
+}
+
+#[derive(clap::Args)]
+pub struct CancelOptions {
+    /// The call's id, from `tx list-owed` or a receipt
+    id: CallId,
     #[command(flatten)]
     submit: SubmitOptions,
 }
@@ -65,6 +73,16 @@ impl RetryOptions {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let network = self.submit.network.connect().await?;
         let call = Call::system(self.sender, &SystemAction::RetryCall { id: self.id });
+        (self.submit)
+            .execute_call(&network, call, Checks::default(), output)
+            .await
+    }
+}
+
+impl CancelOptions {
+    pub async fn run(self, output: Output) -> anyhow::Result<()> {
+        let network = self.submit.network.connect().await?;
+        let call = Call::system(Name::OPERATOR, &SystemAction::CancelCall { id: self.id });
         (self.submit)
             .execute_call(&network, call, Checks::default(), output)
             .await

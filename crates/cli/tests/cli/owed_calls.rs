@@ -90,6 +90,14 @@ fn prizes_stay_owed_once_a_live_chain_has_moved_to_version_3() {
     );
     assert_eq!(second_page["next_cursor"], Value::Null);
     run_command(&format!("tx get {}01", &id[..64])).expect_failure("unknown_call");
+    let cancelled_id = calls[0]["id"].as_str().unwrap();
+    run_json(&format!("tx cancel-owed {cancelled_id}"));
+    run_command(&format!("tx cancel-owed {id}")).expect_failure("call_not_owed");
+    for (id, is_cancelled) in [(cancelled_id, true), (id, false)] {
+        let status = run_json(&format!("tx get {id}"));
+        assert_eq!(status["is_owed"], false);
+        assert_eq!(status["is_cancelled"], is_cancelled);
+    }
     for expected in [
         "meterchain_failed_calls_total 4",
         "meterchain_settled_calls_total 1",

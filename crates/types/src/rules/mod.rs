@@ -84,7 +84,7 @@ impl Rules {
         engine: EngineRules::V3,
         keeps_producer_order: true,
         resources: Some(ResourceRules::V3),
-        system_action_count: 15,
+        system_action_count: 16,
         has_isolated_draws: true,
         has_sponsored_unpaid: true,
         has_account_recovery: true,
