@@ -26,6 +26,7 @@ pub struct Chain {
     pub(crate) speculation_worker_count: usize,
     pub(crate) omitted_rejections: OmittedRejections,
     pub(crate) stopped_runs: StoppedRuns,
+    pub(crate) start_slot: u64,
     /// The keys that the latest block accessed, which sizes the key table of the next.
     pub(crate) latest_key_count: Arc<AtomicUsize>,
     pub(crate) replay_meter: Option<ReplayMeter>,
@@ -61,6 +62,7 @@ impl Chain {
             latest_key_count: Arc::default(),
             omitted_rejections: OmittedRejections::default(),
             stopped_runs: StoppedRuns::default(),
+            start_slot: 0,
             replay_meter: None,
         }
     }
@@ -78,6 +80,13 @@ impl Chain {
     #[must_use]
     pub fn with_engine(self, engine: Engine) -> Self {
         Self { engine, ..self }
+    }
+
+    /// Makes blocks before `start_slot` share no native code. Other producers can have replayed them
+    /// before a restart, which has emptied their code caches.
+    #[must_use]
+    pub fn with_start_slot(self, start_slot: u64) -> Self {
+        Self { start_slot, ..self }
     }
 
     /// Measures every replayed transaction with `clock`, and reports its cost to `observer`.

@@ -251,18 +251,18 @@ impl OpenBlock {
         sign: impl FnOnce(&BlockHeader) -> Signature,
     ) -> Result<ChainState, LocalFault> {
         let fold_writes = self.prepare_fold()?;
-        (self.shared.chain.engine).record_block_uses(
-            self.shared.rules,
-            self.shared.context.slot,
-            std::mem::take(&mut self.code_uses),
-        );
+        let (chain, slot) = (&self.shared.chain, self.shared.context.slot);
+        if slot >= chain.start_slot {
+            let code_uses = std::mem::take(&mut self.code_uses);
+            (chain.engine).record_block_uses(self.shared.rules, slot, code_uses);
+        }
         let key_count = self.shared.writes.map.count_keys();
         (self.shared.chain.latest_key_count).store(key_count, Relaxed);
         let (ids, mut history) = (
             std::mem::take(&mut self.ids),
             self.shared.parent.history.clone(),
         );
-        let (slot, seed) = (self.shared.context.slot, seed_proof.seed());
+        let seed = seed_proof.seed();
         let workers = self.shared.chain.workers.clone();
         let (state, ()) = workers.join(fold_writes, || {
             history.push_block(slot, seed, ids.into_iter().collect())

@@ -138,6 +138,15 @@ fn own_and_replayed_blocks_share_code_after_a_delay(rules: &'static Rules) {
     }
 }
 
+fn blocks_before_the_start_share_no_code(rules: &'static Rules) {
+    let mut node = Node::new(rules);
+    node.chain.chain = (node.chain.chain).with_start_slot(node.chain.next_slot + 1);
+    node.chain.append_block(&[node.sign_hot_call()]);
+    node.wait_for_native_code();
+    node.chain.next_slot += MAX_DELAY_SLOTS;
+    assert!(!node.is_native_code_used());
+}
+
 fn sealed_deployment_shares_code(rules: &'static Rules) {
     let mut node = Node::new(rules);
     let code = compile_probe();
@@ -183,6 +192,7 @@ fn main() {
     let trials = list_trials![
         simulations_and_discarded_drafts_share_no_code,
         own_and_replayed_blocks_share_code_after_a_delay,
+        blocks_before_the_start_share_no_code,
         sealed_deployment_shares_code,
         stopped_call_uses_native_code_after_a_rotation
     ];

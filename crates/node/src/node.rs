@@ -7,7 +7,7 @@ use meterchain_consensus::{ConsensusConfig, RuntimeContext};
 use meterchain_mempool::{Admission, Mempool};
 use meterchain_network::NetworkConfig;
 use meterchain_storage::snapshot::TrustAnchor;
-use meterchain_types::{Genesis, Hash};
+use meterchain_types::{Genesis, Hash, get_slot};
 
 use crate::config::NodeConfig;
 use crate::ledger::LedgerInputs;
@@ -65,7 +65,8 @@ impl Node {
         genesis: &Genesis,
         resources: NodeResources,
     ) -> anyhow::Result<Self> {
-        let chain = Chain::new(chain_id, resources.workers.clone());
+        let chain = Chain::new(chain_id, resources.workers.clone())
+            .with_start_slot(get_slot(resources.clocks.wall.now_us()));
         let mut metrics = NodeMetrics::default();
         metrics.activities.compilation = chain.get_compilation_activity();
         let metrics = Arc::new(metrics);

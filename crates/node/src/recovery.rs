@@ -68,7 +68,6 @@ pub fn recover_final_state(
     if let Err(fault) = history.reclaim_disk_space(state.header.height) {
         warn!(%fault, "cannot free disk space by pruning");
     }
-    chain.prepare_contracts(&state)?;
     let final_height = history.get_final_height()?.unwrap_or_default();
     info!(
         checkpoint_height = state.header.height,
@@ -82,6 +81,8 @@ pub fn recover_final_state(
         applier.apply_stored_block(&stored.block)?;
         applier.store_state(&applier.get_head().clone())?;
     }
+    // Producers that restart together have the same head, but not the same checkpoint.
+    chain.prepare_contracts(applier.get_head())?;
     Ok(applier.get_head().clone())
 }
 
