@@ -114,6 +114,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [promise-audit](promise-audit.md): The audit of real processes.
 - [independent-review](independent-review.md): A review of the fault fixes and protocol version 2.
 - [attacks-on-draws](attacks-on-draws.md): A review of protocol version 3 and the scheduler, as a cheating player.
+- [shared-native-code](shared-native-code.md): Why a leader interprets code that only it may have compiled.
 - [arcade-review](arcade-review.md): A review of roles, sponsors, draws and the private network.
 - [player-connection-review](player-connection-review.md): A review of sockets, feeds, proxies and the TypeScript client.
 - [storage-review](storage-review.md): A review of the storage under real faults.
