@@ -138,9 +138,9 @@ fn producers_lead_in_the_order_that_the_operator_states() {
         devnet.wait_for_height("f0", first_height + 3);
         for height in first_height..first_height + 4 {
             let block = devnet.get_json("f0", &format!("/v1/blocks/{height}"));
-            let read_number = |field: &str| block["header"][field].as_u64().unwrap();
+            let read_number = |field: &str| block[field].as_u64().unwrap();
             let index = (read_number("epoch") + read_number("view")) % 4;
-            assert_eq!(block["header"]["producer"], order[index as usize]);
+            assert_eq!(block["producer"], order[index as usize]);
         }
     };
     check_leaders(["p2", "p0", "p3", "p1"]);
