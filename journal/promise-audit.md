@@ -198,7 +198,15 @@ answer only after the expiry and for a block below the node's `first_height`.
 **A final transaction was `unknown` while the archive was not linked (G5).** A follower that starts from a snapshot knows the ids of the last 600 slots. When
 one was resent, the search for its receipt failed in the archive, and the answer fell back to `unknown`. That is safe, but the docs promise `final`. It now is, with the error in place of the receipt.
 
-**An archive that is not linked yet gives 500 `internal_error`,** and one error in the log for each request: 290 in 10 s. The error is retryable, so no promise is broken.
+**An archive that was not linked yet gave 500 `internal_error`,** and one error in the log for each request: 290 in 10 s. It is now 503 `archive_unavailable`.
+
+**A sponsor's past history changed (G16).** A rejected transaction that named a sponsor was listed only while that account had an offer or had paid once.
+Always listing it would make every account's history read the packs of 0.2.0 whole. A sponsor's history now has only what it paid for, and the checker requires exactly that.
+
+**Blocks stayed small after consecutive lost views,** at `ff0d005` in three regions with 1% loss. A partition cut off six consecutive leaders for 10 s.
+Blocks fell from about 2,000 transactions to 124, 71 and 672, and averaged 684 for 16 s. After a further halt of 8 s they averaged 1,840, which is still below the load.
+A restart of all nodes brought 4,000 to 10,000 under the same loss. No promise broke, but the median latency reached 61 s. The probable cause is the link limit that lost views lower,
+whose minimum holds about 60 transactions; that was not confirmed. We first read `bench`'s count as a throughput of zero, but it counts a batch only when all of it is final.
 
 ### Runs
 
@@ -208,7 +216,10 @@ one was resent, the search for its receipt failed in the archive, and the answer
 | One machine, 7 producers, seed 2 | `7400bb0` | 1,000 a second; all faults | One violation of the wrong check above. The record passes the corrected one |
 | One machine, 4 producers, seed 5 | `50d31cb` | 1,000 a second; all faults | Passed |
 | One machine, 4 producers | 0.2.0 to `7400bb0` | 100 a second; one node after another upgraded, then protocol 3 | Passed |
-| One machine, `recover` | `1605d69`; `b95195a` | 100 a second | G5 failed with 3 answers; passed with 4 such answers |
+| One machine, 4 producers, seed 9 | `b95195a`; `ff0d005` | 300 a second; all faults | G16 failed with 3 answers; passed |
+| One machine, `recover` | Before `35fb060`; `b95195a` and `ff0d005` | 100 a second | G5 failed with 3 answers; passed with 4 and 3 such answers |
+| 21 producers and 8 followers on virtual machines; 983,067 receipts | 0.2.0 to `eb5ac9c` | 4,000 a second for 244 s. One node upgraded every 2 s, then protocol 3. Then round trips of 80, 120 and 160 ms with 0.1 to 1% loss; power loss on 6; a partition of 7; a one-way partition of 6; power loss on all, twice on the producers within 6 s, and on the followers | Passed. `bench` lost none; median 547 ms, p99 23.0 s, maximum 26.6 s. Sampled every fourth second, the p99 stayed below 620 ms during the upgrade |
+| The same machines; 1,711,739 receipts | `ff0d005` | 4,000 a second for 424 s, the first 300 s without faults. Then the same regions with 1% loss; power loss on 6; 5 paused for 7 s; partitions of 6 and of 10; power loss on all with disks at 200 IOPS | Passed. `bench` lost none of 1,697,319; median 388 ms, p99 59.1 s, maximum 68.2 s |
 
 ## Not covered
 
