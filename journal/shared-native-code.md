@@ -38,6 +38,8 @@ The reproduction ran with four producers on one busy machine, four trials for ea
 | Before | 4 | The leader's in each, and its next | 2.0 s |
 | Every sealed block counts | 8 | One in each of the four trials of one devnet, none on the other | 1.5 to 3.0 s |
 | Only blocks since the node's start count (chosen) | 12 | None | 2.4 to 3.0 s |
+| The same under versions 1 and 2 | 4 and 4 | None | 2.5 to 3.0 s |
+| The same with ten producers | 2 | None | 5.5 s |
 
 On the devnet that lost views, the call was final before a rotation had passed. The likely cause is that one producer's recovery replayed the deployments and the others' did not,
 since each starts from its own checkpoint. That devnet's logs were not kept. Throughput was not measured.
