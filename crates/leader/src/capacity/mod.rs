@@ -20,7 +20,7 @@ use self::link::LinkLimit;
 pub use self::link::SharedLinkLimit;
 pub use self::report::{ReplayRate, StreamMeter, StreamProgress, VoterReport};
 pub use self::storage::StorageBudget;
-use crate::timing::{MAX_LAG, SEAL_LAG, STEP_TIME, Uptime};
+use crate::timing::{LATE_VOTE_DELAY, MAX_LAG, SEAL_LAG, STEP_TIME, Uptime};
 
 /// What the leader may do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +48,8 @@ pub struct Step {
 struct Voter {
     report: VoterReport,
     link: LinkLimit,
+    /// What distance adds to its allowed lag.
+    slack: Duration,
 }
 
 /// This node's latest stream, and what it knows of its own capacity and that of each voter.
@@ -88,6 +90,23 @@ impl Capacity {
         (self.required_count, self.request_time) = (required_count, request_time);
         (self.publish_time, self.long_step) = (None, None);
         self.steps.clear();
+    }
+
+    /// Sets each voter's slack from its round-trip time. An unknown time counts as the quorum's.
+    ///
+    /// A voter may lag by the difference between the quorum's round trip and its own without
+    /// delaying the block. All may lag by another half of the quorum's: its reports are that old on
+    /// arrival and cover the slow start of the stream, so the predicted lag exceeds the real one.
+    pub fn record_round_trips(&mut self, get_round_trip: impl Fn(&Name) -> Option<Duration>) {
+        let round_trips = Vec::from_iter(self.voters.keys().map(get_round_trip));
+        let mut known_times = Vec::from_iter(round_trips.iter().flatten().copied());
+        known_times.sort_unstable();
+        known_times.truncate(self.required_count);
+        let quorum_time = known_times.pop().unwrap_or_default().min(LATE_VOTE_DELAY);
+        for (voter, round_trip) in self.voters.values_mut().zip(round_trips) {
+            let round_trip = round_trip.unwrap_or(quorum_time);
+            voter.slack = quorum_time / 2 + quorum_time.saturating_sub(round_trip);
+        }
     }
 
     /// Notes that the steps so far leave the node, and that later ones do when they end.
@@ -178,7 +197,8 @@ impl Capacity {
                     + slowdown * step.cost.as_secs_f64();
                 idle_time + SEAL_LAG.as_secs_f64() - now.as_secs_f64()
             });
-            let free_time = max_lag.max(long_step_lag) - self.predict_lag(voter, now);
+            let free_time = (max_lag + voter.slack.as_secs_f64()).max(long_step_lag)
+                - self.predict_lag(voter, now);
             match free_time < step_time {
                 true => free_time - step_time,
                 false => free_time / slowdown,

@@ -23,6 +23,8 @@ struct Network {
     /// Returns the one-way delay of a message that is sent at the given time of a turn.
     get_delay_ms: fn(u128) -> u64,
     link_bytes_per_ms: u64,
+    /// What the leader has measured to each voter.
+    round_trip: Option<Duration>,
 }
 
 enum Event {
@@ -51,6 +53,7 @@ impl Network {
             voters: voters.collect(),
             get_delay_ms,
             link_bytes_per_ms: u64::MAX,
+            round_trip: None,
         }
     }
 
@@ -73,6 +76,7 @@ impl Network {
     fn run_turn(&mut self) -> Outcome {
         let names: Vec<_> = self.voters.iter().map(|voter| voter.name).collect();
         self.capacity.begin_stream(&names, 14, Uptime::ZERO);
+        self.capacity.record_round_trips(|_| self.round_trip);
         self.capacity.publish_stream(Uptime::ZERO);
         let request_time = self.get_delay(Uptime::ZERO);
         let mut meters: Vec<_> = names
@@ -286,6 +290,59 @@ fn draft_ends_at_the_allowed_lag() {
         capacity.record_step(step);
     }
     assert!((MAX_LAG - STEP_TIME..=MAX_LAG).contains(&step.cost));
+}
+
+#[test]
+fn allowed_lag_grows_with_the_round_trip_of_the_quorum_only() {
+    let names = ["p1", "p2", "p3"].map(|name| name.parse().unwrap());
+    // `p1` and `p2` form the quorum, and the slower of the two bounds the draft.
+    for (round_trips_ms, slow_index, expected_slack_ms) in [
+        ([Some(0), Some(0), Some(160)], 1, 0),
+        ([None, None, None], 0, 0),
+        ([Some(0), Some(160), Some(160)], 0, 240),
+        ([Some(0), Some(160), Some(160)], 1, 80),
+        ([None, Some(160), Some(160)], 0, 80),
+        ([Some(0), Some(9_000), Some(9_000)], 0, 300),
+    ] {
+        let mut capacity = Capacity::default();
+        capacity.begin_stream(&names, 2, Uptime::ZERO);
+        capacity.record_round_trips(|name| {
+            let index = names.iter().position(|other| other == name)?;
+            round_trips_ms[index].map(Duration::from_millis)
+        });
+        for (index, slowdown) in [(slow_index, 4), (2, 100)] {
+            let mut report = VoterReport::default();
+            let elapsed = SLOT * 1_000 * slowdown;
+            (report.replay_rate).record_replay(elapsed, 1_000 * SLOT.as_micros() as u64);
+            capacity.record_report(names[index], report);
+        }
+        let mut step = Step::default();
+        while let Allowance::Execute(time) = capacity.get_allowance(step.end_time, SLOT) {
+            (step.entry_count, step.cost) = (step.entry_count + 1, step.cost + time);
+            capacity.record_step(step);
+        }
+        let expected_lag = MAX_LAG + Duration::from_millis(expected_slack_ms);
+        assert!(
+            (4 * step.cost).abs_diff(expected_lag) <= STEP_TIME,
+            "{round_trips_ms:?}: {step:?}"
+        );
+    }
+}
+
+#[test]
+fn distant_slow_quorum_lags_by_at_most_its_slack() {
+    for slowdown in [2, 5, 16] {
+        let mut network = Network::new(&[(13, 1), (7, slowdown)], |_| 80);
+        network.round_trip = Some(Duration::from_millis(160));
+        network.replay_other_block();
+        network.run_turn();
+        let outcome = network.run_turn();
+        let replay_ms = outcome.cost_ms * u128::from(slowdown);
+        assert!(
+            replay_ms >= 500 && outcome.lag_ms <= 130 + 80,
+            "{slowdown}: {outcome:?}"
+        );
+    }
 }
 
 #[test]

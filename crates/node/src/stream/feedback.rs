@@ -81,7 +81,9 @@ impl StreamFeedback {
         let mut voters = peers.to_vec();
         voters.retain(|peer| mesh.status.is_peer_active(peer));
         let required_count = get_quorum(peers.len() + 1) - 1;
-        (self.capacity.lock()).begin_stream(&voters, required_count, stream.request_time);
+        let mut capacity = self.capacity.lock();
+        capacity.begin_stream(&voters, required_count, stream.request_time);
+        capacity.record_round_trips(|peer| mesh.status.get_round_trip(peer));
     }
 
     /// Keeps a chunk for repairs. The stream has `entry_count` entries after it.

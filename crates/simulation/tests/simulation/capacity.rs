@@ -65,3 +65,22 @@ fn slow_quorum_gets_smaller_blocks_and_misses_no_slot() {
         );
     });
 }
+
+/// A slow voter has the most slack while its own region leads.
+#[test]
+fn slow_region_in_the_quorum_misses_no_slot() {
+    [0..2, 3..5, 5..7].into_par_iter().for_each(|slow_nodes| {
+        let mut scenario = create_scenario(150, 12_000);
+        let round_trips_ms = [80, 120, 160];
+        scenario.add_fault(0, 12_000, 0..7, Fault::Regions { round_trips_ms });
+        let nodes = slow_nodes.clone().chain([2]);
+        scenario.add_fault(0, 12_000, nodes, Fault::SlowCpu { factor: 5 });
+        let report = run_checked(&scenario);
+        let gap_ms = find_longest_gap_ms(&report);
+        assert!(
+            gap_ms < 900,
+            "{gap_ms} ms between blocks with slow nodes {slow_nodes:?}: {:?}",
+            report.producers
+        );
+    });
+}
