@@ -65,6 +65,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [private-relay](private-relay.md): The network key, and fair shares of the relay port. Its plaintext stages are **superseded** by [network-keys-and-clocks](network-keys-and-clocks.md).
 - [network-keys-and-clocks](network-keys-and-clocks.md): Replacing the network key, and correcting clocks.
 - [long-links](long-links.md): Datagrams and regional routes for long, lossy links.
+- [bursts-across-regions](bursts-across-regions.md): What limits capacity across regions, and the lag that distance allows.
 
 ## State and history
 
