@@ -119,11 +119,16 @@ impl SizeLimits {
 
     /// Returns the largest used fraction of any of the block's budgets.
     pub fn compute_used_share(&self, usage: BlockUsage) -> f64 {
+        let link_share = self.get_used_bytes(usage) as f64 / self.link_bytes.max(1) as f64;
+        self.compute_paced_share(usage).max(link_share)
+    }
+
+    /// Leaves out the link's limit. Bytes that left at its pace would only show that a link carries
+    /// that much, or less after one lost packet, so a limit that is too low would never lift.
+    fn compute_paced_share(&self, usage: BlockUsage) -> f64 {
         let divide = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
         let initial = self.initial_usage;
-        let byte_limit = (initial.remaining_bytes)
-            .min(self.storage.byte_count)
-            .min(self.link_bytes);
+        let byte_limit = initial.remaining_bytes.min(self.storage.byte_count);
         (1.0 - divide(usage.remaining_fuel, initial.remaining_fuel))
             .max(divide(self.get_used_bytes(usage), byte_limit))
             .max(divide(usage.written_key_count, self.storage.key_count))
@@ -134,7 +139,7 @@ impl SizeLimits {
     /// the seal, because a group can fill one in a fraction of the slot, and lock out later arrivals.
     pub fn is_ahead_of_pace(&self, usage: BlockUsage, time_until_seal: Duration) -> bool {
         let withheld_share = MAX_WITHHELD_SHARE * time_until_seal.div_duration_f64(SLOT).min(1.0);
-        self.compute_used_share(usage) > 1.0 - withheld_share
+        self.compute_paced_share(usage) > 1.0 - withheld_share
     }
 
     /// Returns the encoded size of the entries of a block at `usage`.
@@ -230,6 +235,23 @@ mod tests {
             compute_forwarding_pause(7_000_000 + ms * 1_000, has_backlog).as_millis()
         });
         assert_eq!(pauses, [32, 32, 3, 3, 32]);
+    }
+
+    #[test]
+    fn only_the_limit_of_the_link_is_released_at_once() {
+        let create_usage = |used_bytes: u64| BlockUsage {
+            remaining_fuel: 1,
+            remaining_bytes: 1_000_000 - used_bytes,
+            remaining_cold_keys: 1,
+            written_key_count: 0,
+            unhashed_write_count: 0,
+        };
+        let mut limits = SizeLimits::new(create_usage(0));
+        assert!(limits.is_ahead_of_pace(create_usage(500_000), SLOT));
+        limits.link_bytes = 100_000;
+        assert!(!limits.is_ahead_of_pace(create_usage(99_000), SLOT));
+        let reached = limits.find_reached(create_usage(100_000));
+        assert_eq!(reached, Some(BlockLimit::Link));
     }
 
     #[test]

@@ -34,6 +34,14 @@ impl SharedLinkLimit {
         }
     }
 
+    /// Records the size of a block that got a certificate of its own, which the links have carried.
+    /// A producer that was cut off has seen lost views that say nothing about them.
+    pub fn record_certified_block(&mut self, get_byte_count: impl FnOnce() -> u64) {
+        if self.byte_count < u64::MAX {
+            self.byte_count = self.byte_count.max(get_byte_count());
+        }
+    }
+
     /// Records a block that a quorum has received.
     pub fn record_notarization(&mut self) {
         (self.byte_count, self.lost_count) =

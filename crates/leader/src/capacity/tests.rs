@@ -258,6 +258,17 @@ fn limit_after_lost_views_lifts_within_one_turn_unless_the_links_are_slow() {
 }
 
 #[test]
+fn certified_block_lifts_the_limit_of_a_producer_that_was_cut_off() {
+    let mut capacity = Capacity::default();
+    capacity.begin_stream(&["p1".parse().unwrap()], 1, Uptime::ZERO);
+    (0..9).for_each(|_| capacity.shared_link.record_lost_view());
+    assert_eq!(capacity.get_link_bytes(), link::MIN_LINK_BYTES);
+    capacity.shared_link.record_certified_block(|| 500_000);
+    capacity.shared_link.record_certified_block(|| 1_000);
+    assert_eq!(capacity.get_link_bytes(), 500_000);
+}
+
+#[test]
 fn long_transaction_leaves_a_bounded_time_for_light_ones() {
     let (mut capacity, name) = (Capacity::default(), "p1".parse().unwrap());
     capacity.begin_stream(&[name], 1, Uptime::ZERO);

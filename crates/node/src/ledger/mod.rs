@@ -24,7 +24,7 @@ use meterchain_network::{Network, NetworkStatus};
 use meterchain_platform::{Clocks, NodeEvent, emit_event, report_progress};
 use meterchain_storage::HistoryStore;
 use meterchain_storage::snapshot::StagedSnapshot;
-use meterchain_types::{Block, Certificate, Hash, LocalFault, Name};
+use meterchain_types::{Block, Certificate, Hash, LocalFault, Name, get_encoded_length};
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{debug, warn};
 
@@ -505,6 +505,10 @@ impl Ledger {
     }
 
     async fn commit_final_blocks(&mut self, finalization: Finalization) {
+        if let Some((last, _)) = finalization.blocks.last() {
+            (self.services.feedback.capacity.lock().shared_link)
+                .record_certified_block(|| get_encoded_length(&last.block) as u64);
+        }
         for depth in finalization.abandoned_depths {
             self.services.metrics.record_fork_switch(depth);
         }
