@@ -123,4 +123,5 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [network-review](network-review.md): A review of the leader, the scheduler and the long links under combined faults.
 - [baseline](baseline.md): The first working network, before any tuning.
 - [latency-and-capacity](latency-and-capacity.md): The first tuning of 21 producers. Its figures are **superseded** by [as-deployed-measurements](as-deployed-measurements.md).
-- [as-deployed-measurements](as-deployed-measurements.md): Measurements of release 0.2.0 through followers.
+- [as-deployed-measurements](as-deployed-measurements.md): Measurements of release 0.2.0 through followers. Most are **superseded** by the next entry.
+- [measurements-on-real-networks](measurements-on-real-networks.md): Measurements with a connection per player, slow validators, and a link limit that could not lift.
