@@ -14,7 +14,7 @@ use serde_json::Value;
 
 use crate::support::{TestDevnet, Workspace};
 
-const FORMAT_VERSIONS: [u32; 2] = [1, 2];
+const FORMAT_VERSIONS: [u32; 3] = [1, 2, 3];
 
 fn extract_archive(format_version: u32) -> Workspace {
     let workspace = Workspace::new();
@@ -96,9 +96,54 @@ fn assert_contains(actual: &Value, expected: &Value) {
     }
 }
 
+fn read_json_lines(devnet: &TestDevnet, name: &str) -> Vec<Value> {
+    let text = devnet.read_file(name);
+    Vec::from_iter(text.lines().map(|line| serde_json::from_str(line).unwrap()))
+}
+
+/// Joins the pages of a history, which can end where the archive begins.
+fn read_all_pages(devnet: &TestDevnet, node_name: &str, path: &str) -> Value {
+    let mut body = devnet.get_json(node_name, path);
+    while let Some(cursor) = body["next_cursor"].as_str() {
+        let mut page = devnet.get_json(node_name, &format!("{path}&cursor={cursor}"));
+        let transactions = body["transactions"].as_array_mut().unwrap();
+        transactions.append(page["transactions"].as_array_mut().unwrap());
+        body["next_cursor"] = page["next_cursor"].take();
+    }
+    body
+}
+
 #[test]
 fn archived_packs_serve_the_receipts_that_the_release_returned() {
-    let devnet = TestDevnet::from_workspace(extract_archive(2));
+    check_archived_receipts(2, 21);
+}
+
+#[test]
+fn archived_owed_calls_and_topics_are_kept() {
+    let devnet = check_archived_receipts(3, 27);
+    let mut responses = read_json_lines(&devnet, "responses.jsonl");
+    for response in &mut responses {
+        // Only a call's height is not that of the node's last block.
+        if response["body"]["id"].is_null() {
+            response["body"].as_object_mut().unwrap().remove("height");
+        }
+        for name in ["p0", "f0"] {
+            let actual = read_all_pages(&devnet, name, response["path"].as_str().unwrap());
+            assert_contains(&actual, &response["body"]);
+        }
+    }
+    let owed_calls = responses[0]["body"]["calls"].as_array().unwrap();
+    assert_eq!(owed_calls.len(), 2);
+    for call in owed_calls {
+        let id = call["id"].as_str().unwrap();
+        devnet.run_json(&format!("tx retry {id} --sender player3 --devnet net"));
+    }
+    let page = devnet.get_json("p0", "/v1/history?topic=player2&contract=vault");
+    assert_eq!(page["transactions"].as_array().unwrap().len(), 4);
+}
+
+fn check_archived_receipts(format_version: u32, receipt_count: usize) -> TestDevnet {
+    let devnet = TestDevnet::from_workspace(extract_archive(format_version));
     // The follower installs the archive's snapshot, and reads the earlier blocks from its packs.
     devnet.edit_config("f0", |config| {
         config.archive = Some(ArchiveConfig {
@@ -109,13 +154,9 @@ fn archived_packs_serve_the_receipts_that_the_release_returned() {
     });
     devnet.edit_config("p0", |config| config.archive = None);
     devnet.run_verb("start p0 f0");
-    let results = Vec::from_iter(
-        devnet
-            .read_file("receipts.jsonl")
-            .lines()
-            .map(|line| serde_json::from_str::<Value>(line).unwrap()["results"][0].take()),
-    );
-    assert_eq!(results.len(), 21);
+    let responses = read_json_lines(&devnet, "receipts.jsonl");
+    let results = Vec::from_iter(responses.iter().map(|response| &response["results"][0]));
+    assert_eq!(results.len(), receipt_count);
     for name in ["p0", "f0"] {
         devnet.wait_for_height(name, 300);
         assert_eq!(devnet.get_json(name, "/v1/status")["first_height"], 0);
@@ -123,7 +164,7 @@ fn archived_packs_serve_the_receipts_that_the_release_returned() {
             let path = format!("/v1/transactions/{}", expected["id"].as_str().unwrap());
             assert_contains(&devnet.get_json(name, &path), expected);
         }
-        // The release indexed no sponsors.
+        // Format 2 has no index of sponsors.
         let paid_us: u64 = (results.iter().map(|result| &result["receipt"]))
             .filter(|receipt| receipt["sponsor"] == "market")
             .map(|receipt| receipt["charged_us"].as_u64().unwrap())
@@ -142,6 +183,7 @@ fn archived_packs_serve_the_receipts_that_the_release_returned() {
     }
     let log = devnet.read_file("net/nodes/f0/node.log");
     assert!(log.contains("a snapshot from the archive"), "{log}");
+    devnet
 }
 
 #[test]
