@@ -134,6 +134,19 @@ impl Layout {
         parse_columns().with_context(|| format!("account {name}"))
     }
 
+    /// Returns how many lines of `record` have a name and an allowance if its quotes are ignored.
+    pub fn count_account_lines(&self, record: &StringRecord, delimiter: char) -> usize {
+        let is_account = |line: &&str| {
+            let record = StringRecord::from_iter(line.split(delimiter).map(str::trim));
+            let parse_allowance = |text: &str| parse_quantity(text, &[',', '.']);
+            self.parse_name_cell(&record).is_ok()
+                && (self.parse_cell(&record, Column::AllowanceUs, parse_allowance)).is_ok()
+        };
+        let text = Vec::from_iter(record).join(&delimiter.to_string());
+        let line_count = text.split(['\r', '\n']).filter(is_account).count();
+        line_count.max(self.parse_row(0, record).is_ok().into())
+    }
+
     pub fn has_total_label(&self, record: &StringRecord) -> bool {
         self.parse_name_cell(record)
             .is_ok_and(|name| matches!(name.as_str(), "total" | "totals" | "sum"))

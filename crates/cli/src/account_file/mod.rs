@@ -75,15 +75,13 @@ impl AccountFile {
     }
 
     fn parse(text: &str, required: &[Column]) -> anyhow::Result<Self> {
-        let (header, records) = [b',', b';', b'\t', b'|']
+        let (delimiter, header_index) = [b',', b';', b'\t', b'|']
             .into_iter()
             .find_map(|delimiter| {
-                let mut records = read_records(text, delimiter);
-                let (_, header) = records
-                    .by_ref()
+                let header_index = read_records(text, delimiter)
                     .take(MAX_HEADER_RECORD_INDEX)
-                    .find(|(_, record)| record.iter().filter_map(find_column).count() >= 2)?;
-                Some((header, records))
+                    .position(|(_, record)| record.iter().filter_map(find_column).count() >= 2)?;
+                Some((delimiter, header_index))
             })
             .with_context(|| {
                 format!(
@@ -94,8 +92,22 @@ impl AccountFile {
                         .collect::<String>()
                 )
             })?;
-        let mut records: Vec<_> = records.filter(|(_, record)| *record != header).collect();
+        let mut records = read_terminated_records(text, delimiter)?;
+        let header = records[header_index].1.clone();
         let mut layout = Layout::new(&header, required)?;
+        for (index, (line, record)) in records.iter().enumerate() {
+            let account_count = layout.count_account_lines(record, delimiter.into());
+            ensure!(
+                index > header_index || account_count == 0,
+                "line {line}: this looks like an account, but it does not follow the header; move the header to the top"
+            );
+            ensure!(
+                account_count <= 1,
+                "line {line}: a quoted cell spans the lines of {account_count} accounts; remove the double quote at its start"
+            );
+        }
+        records.drain(..header_index);
+        records.retain(|(_, record)| *record != header);
         layout.detect_group_marks(&records);
         let total_record = records.pop_if(|(_, record)| layout.has_total_label(record));
         let (mut file, mut lines_by_name) = (Self::default(), BTreeMap::new());
@@ -146,6 +158,19 @@ impl AccountFile {
             });
         }
     }
+}
+
+/// Returns [`read_records`], unless a quoted cell has no end and so takes in the rest of `text`.
+fn read_terminated_records(text: &str, delimiter: u8) -> anyhow::Result<Vec<(u64, StringRecord)>> {
+    const SENTINEL: &str = "end of file";
+    let mut records: Vec<_> = read_records(&format!("{text}\n\"{SENTINEL}\""), delimiter).collect();
+    if let Some((line, record)) = records.pop() {
+        ensure!(
+            record.as_slice() == SENTINEL,
+            "line {line}: a cell starts with a double quote that is never closed"
+        );
+    }
+    Ok(records)
 }
 
 /// Returns the records that are not blank, each with the number of its first line.

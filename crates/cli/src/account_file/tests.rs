@@ -105,3 +105,39 @@ fn header_errors_name_the_column() {
         assert!(error.contains(expected), "{text}: {error}");
     }
 }
+
+#[test]
+fn no_account_is_lost_in_a_quoted_cell_or_above_the_header() {
+    for (text, expected) in [
+        (
+            "name\tallowance_us\tnick\nann\t1\t\"Ace\nbob\t2\tB\n",
+            "line 2: a cell starts with a double quote",
+        ),
+        (
+            "name,allowance_us,nick,used_us\nann,1,\"Ace,700",
+            "line 2: a cell starts with a double quote",
+        ),
+        (
+            "name,allowance_us,nick\nann,1,\"Ace\nbob,2,B\"\neve,3,E",
+            "line 2: a quoted cell spans the lines of 2 accounts",
+        ),
+        (
+            "nick;name;allowance_us\r\"Ace;ann;1\r\"B\";bob;2\r",
+            "line 2: a quoted cell spans the lines of 2 accounts",
+        ),
+        (
+            "Players\nann,1\nname,allowance_us\nzoe,2",
+            "line 2: this looks like an account",
+        ),
+        (
+            "\"Lee, Ann\",ann,1\nnick,name,allowance_us\nZ,zoe,2",
+            "line 1: this looks like an account",
+        ),
+    ] {
+        let error = AccountFile::parse(text, &[]).unwrap_err().to_string();
+        assert!(error.contains(expected), "{text}: {error}");
+    }
+    let text = "name,allowance_us,note\nann,1,\"first line\nsecond, line\"\nbob,2,5\" disk";
+    let file = AccountFile::parse(text, &[]).unwrap();
+    assert_eq!((file.rows.len(), file.errors.len()), (2, 0));
+}
