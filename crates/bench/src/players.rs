@@ -22,8 +22,11 @@ const MAX_FEEDS_PER_CONNECTION: usize = 64;
 /// How many connections are opened at a time before a run. Reconnections have no limit.
 const OPENING_CONCURRENCY: usize = 256;
 const OPENING_TIMEOUT: Duration = Duration::from_secs(60);
-/// The pause after a failed handshake.
+/// The mean pause after the first connection that fails or ends early. Each further one doubles it.
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(3);
+/// A connection that has lasted this long is replaced at once.
+const MIN_STABLE_DURATION: Duration = Duration::from_secs(5);
 
 /// How players connect.
 #[derive(Clone, Copy)]
@@ -156,20 +159,27 @@ impl Connection {
     /// Drops `opening` when the first connection is open.
     async fn run(mut self, opening: impl Send) {
         let (shared, mut opening) = (self.shared.clone(), Some(opening));
+        let mut delay = Duration::ZERO;
         loop {
+            // Without the growing pause, the handshakes keep a node overloaded that has closed its sockets.
+            tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..1.5))).await;
+            delay = (2 * delay).clamp(RECONNECT_DELAY, MAX_RECONNECT_DELAY);
             let target = shared.targets.wait_for_healthy(&shared.rotation).await;
             let query = format!("min_height={}", self.seen_height);
             let Ok(socket) = target.open_socket(&query).await else {
-                tokio::time::sleep(RECONNECT_DELAY).await;
                 continue;
             };
             drop(opening.take());
+            let opened_at = Instant::now();
             tokio::select! {
                 biased;
                 _ = self.exchange_messages(socket) => {}
                 () = shared.targets.wait_for_failover(target) => {}
             }
             self.pending.clear();
+            if opened_at.elapsed() >= MIN_STABLE_DURATION {
+                delay = Duration::ZERO;
+            }
         }
     }
 
@@ -261,5 +271,50 @@ impl Connection {
             .filter(|(_, height)| *height < next_height)
             .map(|(_, height)| *height = next_height)
             .is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::Router;
+    use axum::http::StatusCode;
+    use axum::routing::get;
+    use meterchain_client::{NodeClient, Protocol};
+    use meterchain_types::Hash;
+    use serde_json::json;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn pause_grows_after_each_failed_handshake() {
+        let status = json!({
+            "ready": true, "final_height": 1, "final_slot": 1, "final_block_id": Hash::ZERO,
+            "state_root": Hash::ZERO, "pending_count": 0, "pending_bill_us": "0", "version": "",
+        });
+        let (sender, mut handshakes) = mpsc::unbounded_channel();
+        let router = Router::new()
+            .route("/v1/status", get(status.to_string()))
+            .fallback(async move || {
+                sender.send(()).unwrap();
+                StatusCode::SERVICE_UNAVAILABLE
+            });
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let node = NodeClient::new(&listener.local_addr().unwrap().to_string()).unwrap();
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let (targets, _probes) = Targets::start(&[node], Protocol::Http1);
+        let config = PlayerConfig {
+            connection_count: 1,
+            has_feeds: false,
+        };
+        let start_time = Instant::now();
+        let count_handshakes = async {
+            for _ in 0..7 {
+                handshakes.recv().await;
+            }
+        };
+        tokio::select! {
+            _ = Players::connect(config, &[Name::OPERATOR], targets, None) => panic!("expected more handshakes"),
+            () = count_handshakes => assert!(start_time.elapsed() >= 30 * RECONNECT_DELAY),
+        }
     }
 }

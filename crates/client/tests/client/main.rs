@@ -3,4 +3,5 @@
 mod credentials;
 mod mock_node;
 mod reads;
+mod socket;
 mod submission;
