@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -36,8 +36,10 @@ pub struct Client {
     /// The same nodes, with [`Consistency::Fresh`].
     fresh_readers: Vec<NodeClient>,
     /// The same nodes, with [`Consistency::Monotonic`].
-    stale_readers: Vec<NodeClient>,
+    pub(crate) stale_readers: Vec<NodeClient>,
     selected_index: AtomicUsize,
+    /// The height and the id of the final block at [`Self::select_node`].
+    selected_block: Mutex<Option<(u64, Hash)>>,
     /// The chain's time less the local clock.
     clock_offset_slots: AtomicI64,
     has_stale_answer: AtomicBool,
@@ -64,6 +66,7 @@ impl Client {
             stale_readers: create_readers(Consistency::Monotonic),
             nodes,
             selected_index: AtomicUsize::new(0),
+            selected_block: Mutex::default(),
             clock_offset_slots: AtomicI64::new(0),
             has_stale_answer: AtomicBool::new(false),
         })
@@ -129,6 +132,7 @@ impl Client {
             .ok_or(reported_error)?;
         self.select_index(index);
         self.view.record_height(status.final_height);
+        *self.lock_selected_block() = Some((status.final_height, status.final_block_id));
         self.adjust_clock(&status);
         Ok(status)
     }
@@ -203,11 +207,14 @@ impl Client {
             .collect();
         let mut reported_error = ClientError::NoNodes;
         while let Some((index, node, is_stale)) = attempts.pop_front() {
-            let result = match self.check_failover(index, self.view.get_min_height()).await {
-                Ok(()) => request(node).await,
-                Err(error) => Err(error),
+            let attempt = async {
+                self.check_failover(index).await?;
+                if is_stale {
+                    self.check_branch(&self.nodes[index]).await?;
+                }
+                request(node).await
             };
-            match result {
+            match attempt.await {
                 Err(ClientError::Stale { .. }) if !is_stale => {
                     attempts.push_back((index, &self.stale_readers[index], true));
                 }
@@ -227,26 +234,50 @@ impl Client {
         Err(reported_error)
     }
 
-    /// Checks a node's chain and height before it replaces the selected one, because a node of the
+    /// Checks a node's chain, branch and height before it replaces the selected one. A node of the
     /// first release ignores the request headers.
-    pub(crate) async fn check_failover(
-        &self,
-        index: usize,
-        min_height: u64,
-    ) -> Result<(), ClientError> {
+    pub(crate) async fn check_failover(&self, index: usize) -> Result<(), ClientError> {
         if index == self.get_selected_index() {
             return Ok(());
         }
         let node = &self.nodes[index];
         let (chain_id, status) = node.identify_chain().await?;
         self.view.check_chain_id(node.url(), chain_id)?;
-        if status.chain_id.is_none() && status.final_height < min_height {
+        if status.chain_id.is_none() && status.final_height < self.view.get_min_height() {
             return Err(ClientError::Stale {
                 url: node.url().to_owned(),
                 height: status.final_height,
             });
         }
+        if !status.ready {
+            self.check_branch(node).await?;
+        }
         Ok(())
+    }
+
+    /// Fails unless `node` has the selected block. A node that a recovery left on an abandoned
+    /// branch is stale, and its height can exceed the chain's.
+    async fn check_branch(&self, node: &NodeClient) -> Result<(), ClientError> {
+        let Some((height, block_id)) = *self.lock_selected_block() else {
+            return Ok(());
+        };
+        let status = node.get_status().await?;
+        if status.ready || status.final_block_id == block_id {
+            return Ok(());
+        }
+        let url = node.url().to_owned();
+        if status.final_height < height {
+            let height = status.final_height;
+            return Err(ClientError::Stale { url, height });
+        }
+        match &node.list_headers(height..=height).await?[..] {
+            [header] if header.id == block_id => Ok(()),
+            _ => Err(ClientError::UnconfirmedBranch { url, height }),
+        }
+    }
+
+    fn lock_selected_block(&self) -> MutexGuard<'_, Option<(u64, Hash)>> {
+        (self.selected_block.lock()).unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Repeats [`Self::request_any`] while the nodes restart or limit the request rate, so that a
@@ -282,7 +313,7 @@ impl Client {
         let get_first_height = |page: &Value| page["first_height"].as_u64().unwrap_or(0);
         let truncated_pages = Mutex::new(Vec::new());
         let get_complete_page = async |node: &NodeClient| {
-            let page: Value = node.get_json(path).await?;
+            let page: Value = node.get_history_json(path).await?;
             if page["next_cursor"].is_string() || get_first_height(&page) == 0 {
                 return Ok(page);
             }

@@ -29,6 +29,10 @@ pub enum ClientError {
     },
     #[error("{url} is behind the chain, at height {height}")]
     Stale { url: String, height: u64 },
+    #[error(
+        "{url} is stale and lacks the block that another node has at height {height}, so it may be on an abandoned branch"
+    )]
+    UnconfirmedBranch { url: String, height: u64 },
 }
 
 /// Returns what to do about a certificate that is not trusted, or nothing for another failure.
@@ -58,6 +62,7 @@ impl ClientError {
             self,
             Self::Transport { .. }
                 | Self::Stale { .. }
+                | Self::UnconfirmedBranch { .. }
                 | Self::Api {
                     error: ApiError {
                         retryable: true,
@@ -85,7 +90,8 @@ impl ClientError {
     pub fn excludes_admission(&self) -> bool {
         match self {
             Self::Transport { source, .. } => source.is_connect(),
-            Self::Api { status, .. } => *status < 500,
+            // A node checks the minimum height before it reads the request's body.
+            Self::Api { status, error } => *status < 500 || error.details["min_height"].is_u64(),
             Self::InvalidResponse { .. } => false,
             _ => true,
         }

@@ -211,7 +211,10 @@ impl NodeClient {
             results: Vec<TransactionResult<R>>,
         }
         let Response { results } = self
-            .with_consistency(Consistency::Submission)
+            .with_consistency(match self.consistency {
+                Consistency::Unconstrained => Consistency::Submission,
+                consistency => consistency,
+            })
             .post_json(
                 &format!("/v1/transactions?{query}"),
                 encode_batch(transactions),

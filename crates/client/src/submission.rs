@@ -114,9 +114,10 @@ impl Client {
         index: usize,
         submissions: &mut [&mut Submission<'_, R>],
     ) -> Result<(), ClientError> {
-        self.check_failover(index, 0).await?;
+        self.check_failover(index).await?;
         let batch: Vec<_> = submissions.iter().map(|open| open.transaction).collect();
-        let node = self.nodes()[index].with_timeout(WAIT_TIMEOUT);
+        // A state older than one that the caller has read could refuse a valid transaction.
+        let node = self.stale_readers[index].with_timeout(WAIT_TIMEOUT);
         match node.submit_batch(&batch, WAIT_QUERY).await {
             Ok(responses) => {
                 (submissions.iter_mut().zip(responses))

@@ -1,7 +1,7 @@
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use axum::extract::{Request, State};
+use axum::extract::{Query, Request, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
@@ -13,6 +13,8 @@ use serde_json::{Value, json};
 #[derive(Default)]
 pub struct Script {
     pub chain_byte: u8,
+    /// Each byte of the id of each block.
+    pub branch_byte: u8,
     pub height: u64,
     pub first_height: u64,
     pub clock_offset_slots: i64,
@@ -53,17 +55,31 @@ pub fn create_error(code: &str, is_retryable: bool) -> Value {
 async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Request) -> Response {
     let mut script = script.lock().unwrap();
     let (chain_id, height) = (Hash([script.chain_byte; 32]), script.height);
+    let block_id = Hash([script.branch_byte; 32]);
     let min_height = (request.headers().get("meterchain-min-height"))
         .filter(|_| !script.is_first_release)
         .map_or(0, |value| value.to_str().unwrap().parse().unwrap());
     let body = match request.uri().path() {
         _ if script.is_down => Value::Null,
-        _ if height < min_height => json!({ "error": create_error("not_ready", true) }),
+        _ if height < min_height => {
+            let mut error = create_error("not_ready", true);
+            error["details"] = json!({ "height": height, "min_height": min_height });
+            json!({ "error": error })
+        }
+        "/v1/blocks" => {
+            let Query(query) = Query::<HashMap<String, u64>>::try_from_uri(request.uri()).unwrap();
+            let header = json!({
+                "height": query.get("from_height").unwrap_or(&height), "slot": 0, "time_us": 0, "id": block_id,
+                "parent_id": block_id, "producer": "p0", "state_root": block_id, "epoch": 0, "view": 0, "seed": block_id,
+            });
+            json!({ "first_height": 0, "final_height": height, "blocks": [header] })
+        }
         "/v1/status" => json!({
             "ready": !script.is_stale,
             "final_height": height,
             "final_slot": get_slot(SystemClock.now_us()).saturating_add_signed(script.clock_offset_slots),
-            "final_block_id": Hash::ZERO,
+            "final_block_id": block_id,
+            "max_protocol_version": (!script.is_first_release).then_some(3),
             "state_root": Hash::ZERO,
             "pending_count": 0,
             "pending_bill_us": "0",

@@ -106,3 +106,23 @@ async fn time_comes_from_a_fresh_node_and_not_from_a_halted_one() {
         );
     }
 }
+
+#[tokio::test]
+async fn stale_node_of_another_branch_answers_no_read() {
+    let ([live, stale], client) = start_nodes(false).await;
+    *stale.edit_script() = Script {
+        height: 3_000,
+        is_stale: true,
+        branch_byte: 1,
+        ..Script::default()
+    };
+    assert_eq!(read_height(&client).await.unwrap(), 76);
+    live.edit_script().is_down = true;
+    read_height(&client).await.unwrap_err();
+    live.edit_script().is_down = false;
+    assert_eq!(read_height(&client).await.unwrap(), 76);
+
+    live.edit_script().is_down = true;
+    stale.edit_script().branch_byte = 0;
+    assert_eq!(read_height(&client).await.unwrap(), 3_000);
+}

@@ -13,7 +13,10 @@ async fn submit_with_results(results: &[&Value]) -> TransactionStatus {
         ..Script::default()
     })
     .await;
-    let client = Client::new([&node.url]).unwrap();
+    submit_transaction(&Client::new([&node.url]).unwrap()).await
+}
+
+async fn submit_transaction(client: &Client) -> TransactionStatus {
     let body = Transaction {
         options: Default::default(),
         sender: Name::OPERATOR,
@@ -59,5 +62,27 @@ async fn refusal_is_reported_only_if_no_copy_can_have_been_admitted() {
     ] {
         let status = submit_with_results(&[&first, &refused, &executed]).await;
         assert_eq!(status, TransactionStatus::Final, "after {first}");
+    }
+}
+
+#[tokio::test]
+async fn state_older_than_an_earlier_read_refuses_nothing() {
+    let busy = json!({ "status": "refused", "error": create_error("mempool_full", true) });
+    for (result, expected) in [
+        (json!({ "status": "final" }), TransactionStatus::Final),
+        (create_refusal("account_banned"), TransactionStatus::Refused),
+    ] {
+        let start_node = |height, results: Vec<Value>| {
+            MockNode::start(Script {
+                height,
+                submission_results: results.into(),
+                ..Script::default()
+            })
+        };
+        let ahead = start_node(9, vec![busy.clone(), result]).await;
+        let behind = start_node(8, vec![create_refusal("unknown_account")]).await;
+        let client = Client::new([&ahead.url, &behind.url]).unwrap();
+        client.select_node().await.unwrap();
+        assert_eq!(submit_transaction(&client).await, expected);
     }
 }
