@@ -122,7 +122,12 @@ pub(crate) fn read_range(
             break;
         };
         byte_count = byte_count.saturating_add(block.len());
-        let is_last = (height >= last_height || byte_count >= MAX_RESPONSE_BYTES)
+        // A peer that lacks the next protocol version must decode the response to learn that.
+        let ends_version = history.read_header(height)?.is_some_and(|header| {
+            (header.next_epoch.as_ref())
+                .is_some_and(|epoch| epoch.protocol_version != header.protocol_version)
+        });
+        let is_last = (height >= last_height || byte_count >= MAX_RESPONSE_BYTES || ends_version)
             && decode::<FinalBlock>(&block).is_ok_and(|block| block.certificate.is_some());
         blocks.push(block);
         if is_last {

@@ -17,6 +17,8 @@ pub struct TestChain {
     pub genesis_epoch: Arc<EpochConfig>,
     /// The size of the one transaction in each new block.
     pub payload_bytes: usize,
+    /// The protocol version that each new epoch boundary announces.
+    pub next_protocol_version: u32,
     /// Every epoch has this many blocks, and keys of its own.
     epoch_length: u64,
     epoch: Arc<EpochConfig>,
@@ -25,11 +27,12 @@ pub struct TestChain {
 
 impl TestChain {
     pub fn new(epoch_length: u64) -> Self {
-        let (epoch, keys) = create_epoch(0, 1);
+        let (epoch, keys) = create_epoch(0, 1, PROTOCOL_VERSION);
         let mut chain = Self {
             blocks: Vec::new(),
             genesis_epoch: epoch.clone(),
             payload_bytes: 16,
+            next_protocol_version: PROTOCOL_VERSION,
             epoch_length,
             epoch,
             keys,
@@ -66,7 +69,7 @@ impl TestChain {
     fn append_block(&mut self, is_certified: bool) {
         let height = self.blocks.len() as u64;
         let next = (height > 0 && height.is_multiple_of(self.epoch_length))
-            .then(|| create_epoch(self.epoch.epoch + 1, height + 1));
+            .then(|| create_epoch(self.epoch.epoch + 1, height + 1, self.next_protocol_version));
         let receipt = Receipt {
             error_code: None,
             fuel: 1,
@@ -131,7 +134,11 @@ pub fn create_transaction(salt: u64, payload_bytes: usize) -> SignedTransaction 
     sign_transaction(&CHAIN_ID, body, &[&derive_devnet_key("player")])
 }
 
-fn create_epoch(epoch: u64, activation_height: u64) -> (Arc<EpochConfig>, Vec<ProducerKeys>) {
+fn create_epoch(
+    epoch: u64,
+    activation_height: u64,
+    protocol_version: u32,
+) -> (Arc<EpochConfig>, Vec<ProducerKeys>) {
     let mut keys: Vec<_> = (0..SIGNER_COUNT)
         .map(|index| ProducerKeys::from_seed(Hash::of_value("test", &(epoch, index)).0))
         .collect();
@@ -145,7 +152,7 @@ fn create_epoch(epoch: u64, activation_height: u64) -> (Arc<EpochConfig>, Vec<Pr
         version: Version,
         epoch,
         activation_height,
-        protocol_version: PROTOCOL_VERSION,
+        protocol_version,
         producers: producers.collect(),
         parameters: Parameters {
             min_fuel_per_us: 1,

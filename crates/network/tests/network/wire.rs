@@ -179,3 +179,23 @@ fn connections_above_the_limit_are_closed_until_idle_ones_time_out() {
         );
     });
 }
+
+#[test]
+fn block_response_ends_before_a_new_protocol_version() {
+    run_simulation(async |mut cluster| {
+        cluster.extend_chain(30);
+        cluster.chain.lock().next_protocol_version += 1;
+        cluster.extend_chain(60);
+        cluster.add_producers(1).await;
+        let request = Message::GetBlocks {
+            first_height: 1,
+            last_height: 60,
+        };
+        let response =
+            send_request(&cluster, create_hello(String::new()), request.to_frame()).await;
+        let Some(Message::Blocks(blocks)) = response else {
+            panic!("expected blocks, got {response:?}");
+        };
+        assert_eq!(blocks.len(), 50);
+    });
+}
