@@ -34,8 +34,25 @@ pub fn install_subscriber(format: LogFormat, is_node: bool) {
 }
 
 pub fn report_failure(format: LogFormat, error: &anyhow::Error) {
+    let message = mask_passwords(&format!("{error:#}"));
     match format {
-        LogFormat::Json => tracing::error!("{error:#}"),
-        LogFormat::Text => eprintln!("error: {error:#}"),
+        LogFormat::Json => tracing::error!("{message}"),
+        LogFormat::Text => eprintln!("error: {message}"),
     }
+}
+
+/// Replaces each `USER:PASSWORD@` in `message`, which can quote an argument or a setting.
+pub fn mask_passwords(message: &str) -> String {
+    let mask_word = |word: &str| {
+        let (prefix, address) = word.rsplit_once('@')?;
+        let credentials = match prefix.split_once("://") {
+            Some((_, credentials)) => credentials,
+            None => prefix.trim_start_matches(['\'', '"', '`']),
+        };
+        let scheme = prefix.strip_suffix(credentials)?;
+        (credentials.contains(':')).then(|| format!("{scheme}***@{address}"))
+    };
+    (message.split_inclusive(char::is_whitespace))
+        .map(|word| mask_word(word).unwrap_or_else(|| word.to_owned()))
+        .collect()
 }

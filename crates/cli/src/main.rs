@@ -131,7 +131,7 @@ fn main() -> ExitCode {
         json,
         log_format,
         command,
-    } = Arguments::parse();
+    } = parse_arguments();
     logging::install_subscriber(log_format, matches!(command, Command::Node { .. }));
     runtime::raise_open_file_limit();
     allocator::release_memory_only_when_idle();
@@ -152,6 +152,19 @@ fn main() -> ExitCode {
             }
         }
     }
+}
+
+/// Exits on a usage error, whose message can quote a URL.
+fn parse_arguments() -> Arguments {
+    Arguments::try_parse().unwrap_or_else(|error| {
+        let message = error.render().to_string();
+        let masked_message = logging::mask_passwords(&message);
+        if masked_message == message || !error.use_stderr() {
+            error.exit();
+        }
+        eprint!("{masked_message}");
+        std::process::exit(error.exit_code())
+    })
 }
 
 fn run_command(command: Command, output: Output) -> anyhow::Result<()> {

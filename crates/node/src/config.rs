@@ -150,8 +150,21 @@ impl NodeConfig {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let text = crate::files::read_text_file(path)
             .with_context(|| format!("cannot read configuration {}", path.display()))?;
-        let mut config: Self = toml::from_str(&text)
-            .with_context(|| format!("invalid configuration {}", path.display()))?;
+        let mut config: Self = toml::from_str(&text).map_err(|error| {
+            // The error's own text quotes the line, which can hold a password or a secret key.
+            let offset = error.span().map_or(0, |span| span.start);
+            let line = text
+                .bytes()
+                .take(offset)
+                .filter(|byte| *byte == b'\n')
+                .count()
+                + 1;
+            anyhow::anyhow!(
+                "invalid configuration {}: line {line}: {}",
+                path.display(),
+                error.message()
+            )
+        })?;
         let directory = path.parent().unwrap_or(Path::new(""));
         let key_file = config
             .producer

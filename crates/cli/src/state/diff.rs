@@ -12,6 +12,7 @@ use serde_json::json;
 
 use super::difference::{Difference, format_differences};
 use crate::backup::SnapshotSource;
+use crate::logging::mask_passwords;
 use crate::output::Output;
 
 /// How far ahead of two advancing nodes the common height is chosen, in successive attempts.
@@ -82,7 +83,7 @@ impl DiffOptions {
         };
         output.print_result(
             &json!({ "state_roots_match": state_roots_match, "left": left, "right": right, "is_complete": is_complete, "differences": differences }),
-            format!("- {}: {left_text}\n+ {}: {right_text}\n{}{conclusion}", self.left, self.right, format_differences(&differences)),
+            format!("- {}: {left_text}\n+ {}: {right_text}\n{}{conclusion}", mask_passwords(&self.left), mask_passwords(&self.right), format_differences(&differences)),
         )?;
         ensure!(state_roots_match, "the states differ");
         Ok(())
