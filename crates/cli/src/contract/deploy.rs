@@ -15,6 +15,7 @@ use super::module::read_module;
 use super::project::Project;
 use crate::options::Network;
 use crate::output::Output;
+use crate::preflight::check_call;
 use crate::submit::{Call, Checks, SubmitOptions};
 
 const DEVNET_QUOTA_BYTES: u64 = 1 << 30;
@@ -74,10 +75,11 @@ impl DeployOptions {
         if is_sent && chain.is_devnet {
             set_up_devnet_account(&network, account).await?;
         }
+        let action = SystemAction::Deploy { code };
         self.submit
             .execute_call(
                 &network,
-                Call::system(account, &SystemAction::Deploy { code }),
+                Call::system(account, &action),
                 Checks {
                     is_forced: self.force,
                     ..Checks::default()
@@ -87,6 +89,9 @@ impl DeployOptions {
             .await?;
         if is_sent {
             wait_until_active(&network.client, account, code_hash).await?;
+            // The previous code has run until now.
+            (check_call(&network, &Call::system(account, &action), self.force).await)
+                .context("the deployment is active, but checking it again failed")?;
         }
         Ok(())
     }

@@ -3,14 +3,16 @@
 //! The ABI declares an index as a table, without the function that computes its keys. The Rust SDK
 //! therefore exports that function, which runs here on stored rows.
 
-use anyhow::{Context, Result};
+use std::collections::{BTreeMap, HashSet};
+
+use anyhow::{Context, Result, ensure};
 use meterchain_abi::{Abi, Table, Type};
-use meterchain_client::Client;
+use meterchain_client::{Client, ContractInfo};
 use meterchain_sdk::Data;
 use meterchain_sdk::testing::protocol;
 use meterchain_types::Name;
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::Value;
 use wasmparser::{Parser, Payload};
 
 use super::upgrade::Deployment;
@@ -18,8 +20,9 @@ use crate::contract::Sandbox;
 
 /// The start of the name that the SDK exports for each `IndexedTable`.
 const EXPORT_PREFIX: &str = "index entries of ";
-/// The rows of each table whose entries are looked up.
-const SAMPLE_ROW_COUNT: usize = 200;
+const PAGE_SIZE: usize = 1_000;
+/// The entries of a table's indexes are held in memory, and a node keeps a height for ten minutes.
+const MAX_ROW_COUNT: usize = 1_000_000;
 
 /// A stored key and value.
 type RawRow = (Vec<u8>, Vec<u8>);
@@ -30,36 +33,60 @@ type Entries = (String, Vec<(String, Option<Vec<u8>>)>);
 struct RowPage {
     height: u64,
     rows: Vec<Value>,
+    next_cursor: Option<String>,
 }
 
 /// Describes each index of the module `code`, whose ABI is `next`, that would lack rows.
 pub(super) async fn list_index_defects(
     client: &Client,
-    contract: Name,
+    deployed: &ContractInfo,
     history: &[Deployment],
     next: &Abi,
     code: &[u8],
 ) -> Result<Vec<String>> {
     let exports = list_index_exports(code);
+    let mut module = (!exports.is_empty())
+        .then(|| LocalModule::new(deployed.name, code))
+        .transpose()?;
     let (mut index_names, mut defects) = (Vec::new(), Vec::new());
-    if exports.is_empty() {
-        let indexes = next
-            .tables()
-            .iter()
-            .filter(|table| resembles_index(table, next));
-        index_names.extend(indexes.map(|index| index.name.clone()));
-    } else {
-        let mut module = LocalModule::new(contract, code)?;
-        let active = history.iter().find(|deployment| !deployment.is_pending);
+    let active = history.iter().find(|deployment| !deployment.is_pending);
+    let mut tables = StoredTables {
+        client,
+        deployed,
+        active,
+        height: None,
+    };
+    if let Some(module) = &mut module {
         for export in exports {
             let (table_name, entries) = module.compute_entries(export, None)?;
-            index_names.extend(entries.into_iter().map(|(name, _)| name));
-            if let Some(active) = active.and_then(|deployment| deployment.abi.as_ref())
-                && active.get_table(&table_name).is_ok()
-            {
-                let sample = TableSample::load(client, contract, active, &table_name).await?;
-                defects.extend(sample.find_missing_entry(&mut module, export, next).await?);
+            let names = Vec::from_iter(entries.into_iter().map(|(name, _)| name));
+            if has_gap(history, &table_name) {
+                defects.extend(
+                    names
+                        .iter()
+                        .map(|name| describe_undeclared_table(name, &table_name)),
+                );
+            } else {
+                defects.extend(
+                    tables
+                        .find_defect(module, export, &table_name, &names)
+                        .await?,
+                );
             }
+            index_names.extend(names);
+        }
+    } else {
+        for (index, table) in iter_apparent_indexes(next) {
+            let (name, table_name) = (&index.name, &table.name);
+            if has_gap(history, table_name) {
+                defects.push(describe_undeclared_table(name, table_name));
+            } else if tables.find_abi(table_name).is_some() && tables.find_abi(name).is_none() {
+                defects.extend(match tables.load_page(table_name, "").await?.rows.first() {
+                    Some(row) => Some(describe_missing_entry(name, table_name, row)),
+                    None => tables.describe_concurrent_writes(name, table_name),
+                });
+            }
+            index_names.push(name.clone());
         }
     }
     index_names.retain(|name| has_gap(history, name));
@@ -82,17 +109,35 @@ fn list_index_exports(code: &[u8]) -> Vec<&str> {
         .collect()
 }
 
-/// Recognizes an index in a module that does not export its functions.
-fn resembles_index(table: &Table, abi: &Abi) -> bool {
-    let extends_key = |other: &Table| {
-        !other.key.is_empty()
-            && table.key.len() > other.key.len()
-            && table.key.ends_with(&other.key)
-    };
-    table.value == Type::Unit && abi.tables().iter().any(extends_key)
+/// Recognizes each index, with its table, in a module that does not export its functions.
+fn iter_apparent_indexes(abi: &Abi) -> impl Iterator<Item = (&Table, &Table)> {
+    let indexes = abi
+        .tables()
+        .iter()
+        .filter(|index| index.value == Type::Unit);
+    indexes
+        .flat_map(|index| abi.tables().iter().map(move |table| (index, table)))
+        .filter(|(index, table)| {
+            !table.key.is_empty()
+                && index.key.len() > table.key.len()
+                && index.key.ends_with(&table.key)
+        })
 }
 
-/// Returns whether a deployment declared the index `name`, and the latest one does not.
+fn describe_missing_entry(index_name: &str, table_name: &str, row: &Value) -> String {
+    format!(
+        "index {index_name}: it is new or its function has changed, so it has no entry for the row {} of {table_name}",
+        row["key"]
+    )
+}
+
+fn describe_undeclared_table(index_name: &str, table_name: &str) -> String {
+    format!(
+        "index {index_name}: {table_name} may have rows of an earlier version, which the latest one does not declare"
+    )
+}
+
+/// Returns whether a deployment declared the table or index `name`, and the latest one does not.
 fn has_gap(history: &[Deployment], name: &str) -> bool {
     let declares_index = |deployment: &Deployment| {
         (deployment.abi.as_ref()).is_some_and(|abi| abi.get_table(name).is_ok())
@@ -127,81 +172,126 @@ impl LocalModule {
     }
 }
 
-/// The first rows of a table at one height.
-struct TableSample<'a> {
+/// The tables that the active deployment declares, all at the height of the first page.
+struct StoredTables<'a> {
     client: &'a Client,
-    contract: Name,
-    active: &'a Abi,
-    table_name: &'a str,
-    page: RowPage,
+    deployed: &'a ContractInfo,
+    active: Option<&'a Deployment>,
+    height: Option<u64>,
 }
 
-impl<'a> TableSample<'a> {
-    async fn load(
-        client: &'a Client,
-        contract: Name,
-        active: &'a Abi,
-        table_name: &'a str,
-    ) -> Result<Self> {
-        let path =
-            format!("/v1/contracts/{contract}/tables/{table_name}/rows?limit={SAMPLE_ROW_COUNT}");
-        let page = client
-            .request_with_retries(|node| node.get_json(&path))
-            .await?;
-        Ok(Self {
-            client,
-            contract,
-            active,
-            table_name,
-            page,
-        })
+impl<'a> StoredTables<'a> {
+    /// Returns the active ABI if it declares `table_name`. The API reads no other table.
+    fn find_abi(&self, table_name: &str) -> Option<&'a Abi> {
+        (self.active?.abi.as_ref()).filter(|abi| abi.get_table(table_name).is_ok())
     }
 
-    /// Describes the first row for which `export` computes an entry that is not stored.
-    async fn find_missing_entry(
-        &self,
-        module: &mut LocalModule,
-        export: &str,
-        next: &Abi,
-    ) -> Result<Option<String>> {
-        for row in &self.page.rows {
-            // A row that does not match the ABI has no JSON form.
-            let raw_row = self
-                .active
-                .encode_row(self.table_name, &row["key"], &row["value"]);
-            for (index_name, entry) in module.compute_entries(export, raw_row.ok())?.1 {
-                // The API cannot read an index that lacks the `#[table]` attribute.
-                if let (Ok(index), Some(entry)) = (next.get_table(&index_name), entry)
-                    && !self.has_entry(index, &entry).await?
-                {
-                    let (table_name, key) = (self.table_name, &row["key"]);
-                    return Ok(Some(format!(
-                        "index {index_name}: it is new or its function has changed, so it has no entry for the row {key} of {table_name}"
-                    )));
-                }
-            }
-        }
-        Ok(None)
-    }
-
-    async fn has_entry(&self, index: &Table, entry: &[u8]) -> Result<bool> {
-        if self.active.get_table(&index.name).is_err() {
-            return Ok(false);
-        }
-        let parts = match index.decode_key(entry)? {
-            parts @ Value::Array(_) => parts,
-            part => json!([part]),
-        };
-        let prefix = String::from_iter(form_urlencoded::byte_serialize(
-            parts.to_string().as_bytes(),
-        ));
-        let (contract, name, height) = (self.contract, &index.name, self.page.height);
-        let path =
-            format!("/v1/contracts/{contract}/tables/{name}/rows?prefix={prefix}&height={height}");
+    async fn load_page(&mut self, table_name: &str, cursor: &str) -> Result<RowPage> {
+        let contract = self.deployed.name;
+        let mut path = format!(
+            "/v1/contracts/{contract}/tables/{table_name}/rows?limit={PAGE_SIZE}&cursor={cursor}"
+        );
+        path.extend(self.height.map(|height| format!("&height={height}")));
         let page: RowPage = (self
             .client
             .request_with_retries(|node| node.get_json(&path)))
         .await?;
-        Ok(!page.rows.is_empty())
+        self.height = Some(page.height);
+        Ok(page)
     }
+
+    /// Passes each row to `visit`, until that returns a defect.
+    async fn scan_rows(
+        &mut self,
+        table_name: &str,
+        mut visit: impl FnMut(&Value) -> Result<Option<String>>,
+    ) -> Result<Option<String>> {
+        let (mut next_cursor, mut row_count) = (Some(String::new()), 0);
+        while let Some(cursor) = next_cursor {
+            let page = self.load_page(table_name, &cursor).await?;
+            row_count += page.rows.len();
+            ensure!(
+                row_count <= MAX_ROW_COUNT,
+                "{table_name} has more than {MAX_ROW_COUNT} rows, too many to check the indexes; use --force if no index is new and no index function has changed"
+            );
+            for row in &page.rows {
+                if let Some(defect) = visit(row)? {
+                    return Ok(Some(defect));
+                }
+            }
+            next_cursor = page.next_cursor;
+        }
+        Ok(None)
+    }
+
+    /// The active code writes rows without a new index until the deployment activates.
+    fn describe_concurrent_writes(&self, index_name: &str, table_name: &str) -> Option<String> {
+        (!self.deployed.is_paused).then(|| format!(
+            "index {index_name}: it is new, and would lack the rows that {table_name} gets before the activation; pause the contract until then"
+        ))
+    }
+
+    /// Describes the first row for which `export` computes an entry that is not stored.
+    async fn find_defect(
+        &mut self,
+        module: &mut LocalModule,
+        export: &str,
+        table_name: &str,
+        index_names: &[String],
+    ) -> Result<Option<String>> {
+        let (Some(active), Some(abi)) = (self.active, self.find_abi(table_name)) else {
+            return Ok(None);
+        };
+        // The active module tells the entries of an index that lacks the `#[table]` attribute.
+        let active_code = active
+            .download_code(self.client, self.deployed.name)
+            .await?;
+        let mut active_module = (list_index_exports(&active_code).contains(&export))
+            .then(|| LocalModule::new(self.deployed.name, &active_code))
+            .transpose()?;
+        let mut compute_active_entries = |row| match &mut active_module {
+            Some(module) => module
+                .compute_entries(export, row)
+                .map(|(_, entries)| entries),
+            None => Ok(Vec::new()),
+        };
+        let mut stored_entries = BTreeMap::new();
+        for name in index_names
+            .iter()
+            .filter(|name| abi.get_table(name).is_ok())
+        {
+            let entries: &mut HashSet<_> = stored_entries.entry(name).or_default();
+            let insert_entry = |row: &Value| {
+                entries.extend(encode_row(abi, name, row).map(|(key, _)| key));
+                Ok(None)
+            };
+            self.scan_rows(name, insert_entry).await?;
+        }
+        let check_row = |row: &Value| {
+            let raw_row = encode_row(abi, table_name, row);
+            for entry in module.compute_entries(export, raw_row.clone())?.1 {
+                let (name, Some(key)) = &entry else { continue };
+                let is_stored = match stored_entries.get(name) {
+                    Some(keys) => keys.contains(key),
+                    None => compute_active_entries(raw_row.clone())?.contains(&entry),
+                };
+                if !is_stored {
+                    return Ok(Some(describe_missing_entry(name, table_name, row)));
+                }
+            }
+            Ok(None)
+        };
+        let defect = self.scan_rows(table_name, check_row).await?;
+        let active_entries = compute_active_entries(None)?;
+        let new_index = index_names.iter().find(|name| {
+            !stored_entries.contains_key(name)
+                && active_entries.iter().all(|(other, _)| other != *name)
+        });
+        Ok(defect.or_else(|| self.describe_concurrent_writes(new_index?, table_name)))
+    }
+}
+
+/// Returns `None` for a row that does not match the ABI, which has no JSON form.
+fn encode_row(abi: &Abi, table_name: &str, row: &Value) -> Option<RawRow> {
+    abi.encode_row(table_name, &row["key"], &row["value"]).ok()
 }

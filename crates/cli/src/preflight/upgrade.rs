@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use meterchain_abi::{Abi, Action, Event, Incompatibility, Table};
 use meterchain_client::{Client, ContractInfo};
 use meterchain_types::Name;
@@ -15,16 +16,33 @@ pub(super) struct Deployment {
     /// `None` if the module has none.
     pub abi: Option<Abi>,
     pub is_pending: bool,
+    activation_slot: u64,
+}
+
+impl Deployment {
+    pub async fn download_code(&self, client: &Client, contract: Name) -> Result<Bytes> {
+        let path = format!(
+            "/v1/contracts/{contract}/code?slot={}",
+            self.activation_slot
+        );
+        Ok((client.request_with_retries(|node| node.get_bytes(&path))).await?)
+    }
 }
 
 pub async fn check_upgrade(network: &Network, contract: Name, code: &[u8]) -> Result<()> {
     network.wait_for_fresh_node().await?;
     let client = &network.client;
-    let (Some(deployed), Ok(next)) = (client.find_contract(contract).await?, Abi::from_wasm(code))
-    else {
+    let Some(deployed) = client.find_contract(contract).await? else {
         return Ok(());
     };
     let history = load_history(client, contract, &deployed).await?;
+    let Ok(next) = Abi::from_wasm(code) else {
+        ensure!(
+            history.first().is_none_or(|latest| latest.abi.is_none()),
+            "the new module of {contract} has no valid ABI, so the upgrade cannot be checked against the stored rows and events"
+        );
+        return Ok(());
+    };
     let changes = [
         list_changes(
             &history,
@@ -53,26 +71,47 @@ pub async fn check_upgrade(network: &Network, contract: Name, code: &[u8]) -> Re
         lines.is_empty(),
         "the upgrade of {contract} would reinterpret stored rows, past events or pending arguments:{lines}\ngive each changed table, event or action a new name, or use --force if the bytes keep their meaning"
     );
-    let active_code = match deployed.code_hash {
-        Some(_) => {
-            let path = format!("/v1/contracts/{contract}/code?slot={}", deployed.slot);
-            (client.request_with_retries(|node| node.get_bytes(&path))).await?
-        }
-        None => Default::default(),
-    };
-    let lines = format_lines((Abi::from_wasm(&active_code).iter()).flat_map(|active| {
-        (next.iter_missing_topics(active)).map(|(event, field)| format!("{event}.{field}"))
-    }));
+    let lines = format_lines(list_removed_topics(client, contract, &history, &next).await?);
     ensure!(
         lines.is_empty(),
         "the upgrade of {contract} would remove topics, so streams and searches by them would miss its events:{lines}\nmark each field with #[topic], or use --force"
     );
-    let lines = format_lines(list_index_defects(client, contract, &history, &next, code).await?);
+    let lines = format_lines(list_index_defects(client, &deployed, &history, &next, code).await?);
     ensure!(
         lines.is_empty(),
         "after the upgrade of {contract}, an index would not list all rows of its table:{lines}\nto build an index, give it an unused name, deploy with --force, and write each row of its table again"
     );
     Ok(())
+}
+
+/// Compares each event with the versions that [`list_changes`] does. Only a module has the topics.
+async fn list_removed_topics(
+    client: &Client,
+    contract: Name,
+    history: &[Deployment],
+    next: &Abi,
+) -> Result<Vec<String>> {
+    let mut event_names =
+        BTreeSet::from_iter(next.events().iter().map(|event| event.name.as_str()));
+    let mut topics = Vec::new();
+    for deployment in history {
+        let declares_event = |name: &&str| {
+            deployment
+                .abi
+                .iter()
+                .flat_map(Abi::events)
+                .any(|event| event.name == *name)
+        };
+        if !event_names.iter().any(declares_event) {
+            continue;
+        }
+        let previous = Abi::from_wasm(&deployment.download_code(client, contract).await?)?;
+        let removed =
+            (next.iter_missing_topics(&previous)).filter(|(event, _)| event_names.contains(event));
+        topics.extend(removed.map(|(event, field)| format!("{event}.{field}")));
+        event_names.retain(|name| deployment.is_pending || !declares_event(name));
+    }
+    Ok(topics)
 }
 
 fn format_lines(items: impl IntoIterator<Item: std::fmt::Display>) -> String {
@@ -101,7 +140,11 @@ async fn load_history(
             result => Some(result?),
         };
         let is_pending = version.activation_slot > deployed.slot;
-        history.push(Deployment { abi, is_pending });
+        history.push(Deployment {
+            abi,
+            is_pending,
+            activation_slot: version.activation_slot,
+        });
     }
     Ok(history)
 }

@@ -1,0 +1,14 @@
+# `contract deploy` checked no index of a module built with the SDK of 0.2.0
+
+**Found by** a tester of histories and exports.
+
+**Symptom.** A new index listed 0 of 2 rows.
+
+**Cause.** Such a module does not export its index functions, so no row was read.
+
+**Fix.** A new table that has the shape of an index is treated as one, and refused while the table whose key it
+extends has rows. A changed function of such a module cannot be seen.
+
+**Cost.** A set whose key happens to end in another table's needs `--force`.
+
+**Test.** `upgrade_checks::index_of_an_sdk_without_index_exports_is_checked`.
