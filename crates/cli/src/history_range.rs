@@ -7,13 +7,39 @@ use meterchain_client::NodeStatus;
 use serde_json::Value;
 
 use crate::options::Network;
-use crate::time::format_slot_time;
+use crate::time::{PastTime, format_slot_time};
 
 /// A range that ends about now becomes final within this time.
 const FINALITY_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Covers the error of the estimate of the chain's time.
 const CLOCK_TOLERANCE_SLOTS: u64 = 4;
+
+/// Returns the slots of `--from` and `--to`, unless the range starts after its end or in the future.
+pub fn resolve_range(
+    network: &Network,
+    bounds: [Option<PastTime>; 2],
+) -> anyhow::Result<[Option<u64>; 2]> {
+    let current_slot = network.client.get_current_slot();
+    let slots = bounds.map(|time| time.map(|time| time.resolve_slot(current_slot)));
+    if let [Some(start_slot), end_slot] = slots {
+        ensure!(
+            start_slot <= current_slot + CLOCK_TOLERANCE_SLOTS,
+            "the range starts at {}, after the chain's time {}",
+            format_slot_time(start_slot),
+            format_slot_time(current_slot)
+        );
+        if let Some(end_slot) = end_slot {
+            ensure!(
+                start_slot <= end_slot,
+                "the range starts at {}, after its end at {}",
+                format_slot_time(start_slot),
+                format_slot_time(end_slot)
+            );
+        }
+    }
+    Ok(slots)
+}
 
 /// Selects a node after whose final block no block can precede `end_slot`, or without one a node
 /// that is up to date, and returns its status.
@@ -73,6 +99,11 @@ pub async fn check_range_start(
 pub async fn download_slot(network: &Network, height: u64) -> anyhow::Result<u64> {
     let slot = download_block(network, height, "none").await?["slot"].as_u64();
     slot.with_context(|| format!("block {height} has no slot"))
+}
+
+/// Returns the id of the block at `height`.
+pub async fn download_block_id(network: &Network, height: u64) -> anyhow::Result<Value> {
+    Ok(download_block(network, height, "none").await?["id"].take())
 }
 
 /// Returns the block at `height` with receipts of `detail`, from any node that has it.

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use meterchain_types::{get_block_time_us, get_slot};
+use meterchain_types::{SLOT_DURATION_US, get_block_time_us, get_slot};
 
 /// RFC 3339 has no year after 9999.
 const MAX_TIME: Duration = Duration::from_secs(253_402_300_799);
@@ -20,9 +20,15 @@ impl std::str::FromStr for FutureTime {
 
     /// Parses a delay from now, such as `90min`, or a time with `Z` or an offset.
     fn from_str(text: &str) -> anyhow::Result<Self> {
+        Self::parse_with_rounding(text, get_slot)
+    }
+}
+
+impl FutureTime {
+    fn parse_with_rounding(text: &str, round_to_slot: fn(u64) -> u64) -> anyhow::Result<Self> {
         let convert_to_slots = |time: Duration| {
             ensure!(time <= MAX_TIME, "expected a time before the year 9999");
-            Ok(get_slot(time.as_micros().try_into()?))
+            Ok(round_to_slot(time.as_nanos().div_ceil(1_000).try_into()?))
         };
         if let Ok(delay) = humantime::parse_duration(text) {
             return convert_to_slots(delay).map(|slot_count| Self::Delay { slot_count });
@@ -33,9 +39,7 @@ impl std::str::FromStr for FutureTime {
         convert_to_slots(SystemTime::try_from(time)?.duration_since(SystemTime::UNIX_EPOCH)?)
             .map(|slot| Self::Absolute { slot })
     }
-}
 
-impl FutureTime {
     pub fn resolve_slot(self, current_slot: u64) -> anyhow::Result<u64> {
         let slot = match self {
             Self::Delay { slot_count } => current_slot + slot_count,
@@ -63,8 +67,15 @@ impl std::str::FromStr for PastTime {
 
     /// Parses an age, such as `90min`, a time, or a date, which stands for its start in UTC.
     fn from_str(text: &str) -> anyhow::Result<Self> {
-        let time = (text.parse()).or_else(|_| format!("{text}T00:00:00Z").parse());
-        Ok(match time.ok().context("expected an age such as 2h, a date such as 2027-03-01, or a time with Z or an offset, such as 2027-03-01T09:00:00+02:00")? {
+        // A bound selects the first block at or after it.
+        let parse_time = |text| {
+            FutureTime::parse_with_rounding(text, |time_us| time_us.div_ceil(SLOT_DURATION_US))
+        };
+        let midnight = format!("{text}T00:00:00Z");
+        let time = parse_time(text).or_else(|_| parse_time(&midnight));
+        // A bare 0 would be the present, and not the start of the chain.
+        let time = time.ok().filter(|_| text.trim().parse::<f64>().is_err());
+        Ok(match time.context("expected an age such as 2h, a date such as 2027-03-01, or a time with Z or an offset, such as 2027-03-01T09:00:00+02:00")? {
             FutureTime::Delay { slot_count } => Self::Age { slot_count },
             FutureTime::Absolute { slot } => Self::Absolute { slot },
         })

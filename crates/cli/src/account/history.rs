@@ -7,7 +7,7 @@ use meterchain_client::{AccountTotals, ActionTotal};
 use meterchain_types::{Name, SLOT_DURATION_US};
 use serde_json::Value;
 
-use crate::history_range::{check_range_start, encode_query, wait_for_range_end};
+use crate::history_range::{encode_query, resolve_range, wait_for_range_end};
 use crate::options::{Network, NetworkOptions};
 use crate::output::{Output, format_table};
 use crate::time::{PastTime, format_slot_time};
@@ -51,12 +51,11 @@ pub struct HistoryOptions {
 impl HistoryOptions {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let network = self.network.connect().await?;
-        let current_slot = network.client.get_current_slot();
-        let format_time =
-            |time: PastTime| (time.resolve_slot(current_slot) * SLOT_DURATION_US).to_string();
+        let [start_slot, end_slot] = resolve_range(&network, [self.from, self.to])?;
+        let format_time = |slot: u64| (slot * SLOT_DURATION_US).to_string();
         let filters = [
-            ("from_time_us", self.from.map(format_time)),
-            ("to_time_us", self.to.map(format_time)),
+            ("from_time_us", start_slot.map(format_time)),
+            ("to_time_us", end_slot.map(format_time)),
             ("contract", self.contract.map(|name| name.to_string())),
             ("action", self.action.map(|name| name.to_string())),
             ("topic", self.topic),
@@ -70,16 +69,8 @@ impl HistoryOptions {
             encode_query(paging.iter().chain(&filters))
         };
         if let Some(name) = self.name.filter(|_| self.totals) {
-            let end_slot = self.to.map(|time| time.resolve_slot(current_slot));
             wait_for_range_end(&network, end_slot).await?;
-            return print_totals(
-                &network,
-                name,
-                self.from.map(|time| time.resolve_slot(current_slot)),
-                |cursor| create_query(None, cursor),
-                output,
-            )
-            .await;
+            return print_totals(&network, name, |cursor| create_query(None, cursor), output).await;
         }
 
         // A node ends a page early when it has searched far, and where its archive begins.
@@ -143,14 +134,13 @@ fn describe_history_start(first_height: u64) -> String {
 async fn print_totals(
     network: &Network,
     name: Name,
-    start_slot: Option<u64>,
     create_query: impl Fn(Option<String>) -> String,
     output: Output,
 ) -> anyhow::Result<()> {
     let (mut totals, mut cursor, mut height) = (BTreeMap::<_, ActionTotal>::new(), None, None);
     let mut result = loop {
         let path = format!("/v1/accounts/{name}/totals?{}", create_query(cursor));
-        let mut page: AccountTotals = (network.client.request_with_retries(|node| node.get_json(&path)).await)
+        let mut page: AccountTotals = (network.client.request_with_retries(|node| node.get_history_json(&path)).await)
             .context("the totals are incomplete; add a node with earlier blocks to --url, or pass a later --from")?;
         page.height = *height.get_or_insert(page.height);
         for total in page.totals.drain(..) {
@@ -163,8 +153,6 @@ async fn print_totals(
             break page;
         }
     };
-    // A node of release 0.2.0 returns incomplete totals instead of failing.
-    check_range_start(network, result.first_height, start_slot).await?;
     result.totals = totals.into_values().collect();
     let rows = result.totals.iter().map(|total| {
         [

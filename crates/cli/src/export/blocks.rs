@@ -2,17 +2,18 @@
 
 use std::ops::Range;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, stream};
 use meterchain_client::NodeClient;
 use meterchain_types::{Name, get_block_time_us};
 use serde_json::{Value, json};
 
+use super::receipts::{decode_receipts, extract_settled_call};
 use super::spool::ColumnType::{self, Text, Time, Unsigned};
 use super::spool::{Column, Spool};
 use crate::history_range::{
-    check_range_start, download_block, download_slot, encode_query, find_first_height,
-    wait_for_range_end,
+    check_range_start, download_block, download_block_id, download_slot, encode_query,
+    find_first_height, resolve_range, wait_for_range_end,
 };
 use crate::options::Network;
 use crate::time::PastTime;
@@ -113,14 +114,36 @@ impl BlockSelection {
         let mut batches = stream::iter(heights.clone().step_by(step as usize))
             .map(|height| self.download_receipts(network, height..end_height.min(height + step)))
             .buffered(if step == 1 { PREFETCHED_BLOCK_COUNT } else { 1 });
-        while let Some(receipts) = batches.next().await {
-            let mut rows = Vec::new();
-            for receipt in &receipts? {
-                let items = self.select_items(subject, receipt);
-                rows.extend(items.iter().map(|item| create_row(columns, receipt, item)));
-            }
+        let (mut previous_id, mut is_one_branch) = (None, true);
+        while is_one_branch && let Some(batch) = batches.next().await {
+            let (receipts, block) = batch?;
             heights.start = end_height.min(heights.start + step);
-            spool.append_rows(rows, &(&heights, &last_id))?;
+            if let Some(mut block) = block {
+                is_one_branch = previous_id.is_none_or(|id| id == block["parent_id"])
+                    && (!heights.is_empty() || block["id"] == last_id);
+                previous_id = Some(block["id"].take());
+            }
+            let mut rows = Vec::new();
+            for mut receipt in receipts {
+                let origin = extract_settled_call(network, &mut receipt).await?;
+                let items = self.select_items(subject, &receipt);
+                rows.extend(items.iter().map(|item| create_row(columns, &receipt, item)));
+                if let Some(origin) = &origin {
+                    // The transaction that drew has its row at its own height.
+                    let mut items = self.select_items(subject, origin);
+                    items.retain(|item| !std::ptr::eq(*item, origin));
+                    rows.extend(items.iter().map(|item| create_row(columns, origin, item)));
+                }
+            }
+            if is_one_branch {
+                spool.append_rows(rows, &(&heights, &last_id))?;
+            }
+        }
+        if !is_one_branch
+            || !last_id.is_null() && download_block_id(network, end_height - 1).await? != last_id
+        {
+            spool.clear_rows()?;
+            bail!("a recovery has abandoned blocks of this export; the same command starts again");
         }
         spool.save_progress()
     }
@@ -131,10 +154,8 @@ impl BlockSelection {
         network: &Network,
         spool: &mut Spool,
     ) -> anyhow::Result<(Range<u64>, Value)> {
-        let download_last_id = async |heights: &Range<u64>| {
-            let mut block = download_block(network, heights.end.saturating_sub(1), "none").await?;
-            anyhow::Ok(block["id"].take())
-        };
+        let download_last_id =
+            |heights: &Range<u64>| download_block_id(network, heights.end.saturating_sub(1));
         if let Some((heights, last_id)) = spool.get_position::<(Range<u64>, Value)>()? {
             if download_last_id(&heights).await? == last_id {
                 return Ok((heights, last_id));
@@ -150,24 +171,29 @@ impl BlockSelection {
         Ok((heights, last_id))
     }
 
-    /// Returns the receipts of one block, or with a topic those of `heights` that have it.
+    /// Returns the receipts and the header of one block, or with a topic the receipts of `heights` that have it.
     async fn download_receipts(
         &self,
         network: &Network,
         heights: Range<u64>,
-    ) -> anyhow::Result<Vec<Value>> {
+    ) -> anyhow::Result<(Vec<Value>, Option<Value>)> {
+        let take_receipts = async |response: &mut Value| {
+            let mut receipts: Vec<Value> = serde_json::from_value(response["transactions"].take())?;
+            decode_receipts(network, &mut receipts).await?;
+            anyhow::Ok(receipts)
+        };
         if self.topic.is_none() {
             let mut block = download_block(network, heights.start, "full").await?;
-            return Ok(serde_json::from_value(block["transactions"].take())?);
+            return Ok((take_receipts(&mut block).await?, Some(block)));
         }
         let format_time = |slot| get_block_time_us(slot).map(|time_us| time_us.to_string());
         let first_slot = download_slot(network, heights.start).await?;
         let last_slot = download_slot(network, heights.end - 1).await?;
+        // The node would compare the action with that of a retry, so `select_items` does.
         let filters = [
             ("topic", self.topic.clone()),
             ("event", self.event.map(|name| name.to_string())),
             ("contract", self.contract.map(|name| name.to_string())),
-            ("action", self.action.map(|name| name.to_string())),
             ("from_time_us", format_time(first_slot)),
             ("to_time_us", format_time(last_slot + 1)),
         ];
@@ -179,7 +205,7 @@ impl BlockSelection {
                 encode_query(filters.iter().chain(&paging))
             );
             let get_complete_page = async |node: &NodeClient| {
-                let page: Value = node.get_json(&path).await?;
+                let page: Value = node.get_history_json(&path).await?;
                 let is_complete = page["first_height"].as_u64() <= Some(heights.start)
                     && page["height"].as_u64() >= Some(heights.end - 1);
                 (is_complete.then_some(page))
@@ -190,13 +216,11 @@ impl BlockSelection {
                 .request_with_retries(&get_complete_page)
                 .await)
                 .with_context(|| format!("cannot search the heights {heights:?}"))?;
-            receipts.extend(serde_json::from_value::<Vec<Value>>(
-                page["transactions"].take(),
-            )?);
+            receipts.extend(take_receipts(&mut page).await?);
             cursor = page["next_cursor"].as_str().map(str::to_owned);
         }
         receipts.reverse();
-        Ok(receipts)
+        Ok((receipts, None))
     }
 
     /// Returns the selected events of `receipt`, or itself and its calls after a draw.
@@ -213,6 +237,7 @@ impl BlockSelection {
         let has_action = |item: &Value| is_equal(self.action, &item["action"]);
         let has_contract = |item: &Value| is_equal(self.contract, &item["contract"]);
         match (subject, &self.topic) {
+            (_, Some(_)) if !has_action(receipt) => Vec::new(),
             (Subject::Receipts, Some(_)) => {
                 Vec::from_iter([receipt].into_iter().chain(list_field("calls")))
             }
@@ -229,9 +254,7 @@ impl BlockSelection {
     }
 
     async fn resolve_heights(&self, network: &Network) -> anyhow::Result<Range<u64>> {
-        let current_slot = network.client.get_current_slot();
-        let [start_slot, end_slot] =
-            [self.from, self.to].map(|time| time.map(|time| time.resolve_slot(current_slot)));
+        let [start_slot, end_slot] = resolve_range(network, [self.from, self.to])?;
         let status = match self.to_height {
             Some(_) => network.select_node().await?,
             None => wait_for_range_end(network, end_slot).await?,

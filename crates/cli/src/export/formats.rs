@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use parquet::basic::{Compression, ConvertedType, Repetition, Type as PhysicalType};
 use parquet::data_type::{BoolType, ByteArrayType, DataType, Int64Type};
 use parquet::file::properties::WriterProperties;
@@ -18,6 +18,7 @@ use super::spool::{Column, ColumnType, Spool};
 
 /// A row group is held in memory.
 const ROWS_PER_GROUP: usize = 65_536;
+const MAX_GROUP_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Copy)]
 pub enum Format {
@@ -69,9 +70,17 @@ fn protect_text(text: String) -> String {
 }
 
 /// Returns `text` as a cell. Quotes tell it from a null, and keep a semicolon from starting a cell
-/// where that is the separator. PostgreSQL cannot store the character U+0000.
+/// where that is the separator. PostgreSQL cannot store the character U+0000, and `psql` ends the
+/// data at a line `\.` even within quotes.
 fn quote_text(text: String) -> String {
     let text = protect_text(text.replace('\0', "\u{fffd}"));
+    let protect_line = |(index, line): (usize, &str)| match index > 0
+        && line.trim_start_matches('\'').trim_end_matches(['\r', '\n']) == "\\."
+    {
+        true => format!("'{line}"),
+        false => line.to_owned(),
+    };
+    let text = String::from_iter(text.split_inclusive('\n').enumerate().map(protect_line));
     format!("\"{}\"", text.replace('"', "\"\""))
 }
 
@@ -86,9 +95,18 @@ fn format_cell(column_type: ColumnType, value: &Value) -> String {
             Some(text) if value.is_number() || value.is_boolean() => text,
             // After an upgrade of the contract, a cell can have another type than its column.
             Some(text) if column_type != ColumnType::Text && is_integer(&text) => text,
-            Some(text) => quote_text(text),
+            Some(text) if value.is_string() => quote_text(text),
+            Some(json) => quote_text(replace_null_escapes(&json)),
         },
     }
+}
+
+/// Replaces each escaped U+0000 in `json`, but not a `u0000` after an escaped backslash.
+fn replace_null_escapes(json: &str) -> String {
+    let parts = json
+        .split(r"\\")
+        .map(|part| part.replace(r"\u0000", "\u{fffd}"));
+    Vec::from_iter(parts).join(r"\\")
 }
 
 fn is_integer(text: &str) -> bool {
@@ -135,25 +153,38 @@ fn write_parquet(spool: &Spool, file: &File) -> anyhow::Result<usize> {
         SerializedFileWriter::new(file, schema.build()?.into(), properties.build().into())?;
     let (mut rows, mut row_count) = (spool.read_rows()?.peekable(), 0);
     while rows.peek().is_some() {
-        let group: Vec<_> = (rows.by_ref().take(ROWS_PER_GROUP)).collect::<Result<_, _>>()?;
+        // A parsed value takes many times the memory of its text.
+        let (mut group, mut byte_count) = (Vec::new(), 0);
+        while group.len() < ROWS_PER_GROUP
+            && byte_count < MAX_GROUP_BYTES
+            && let Some(row) = rows.next()
+        {
+            let cells = Vec::from_iter(row?.iter().map(format_text));
+            byte_count += cells.iter().flatten().map(String::len).sum::<usize>();
+            group.push(cells);
+        }
         let mut group_writer = writer.next_row_group()?;
         for (index, column) in spool.get_columns().iter().enumerate() {
             let Some(writer) = group_writer.next_column()? else {
                 bail!("the schema lacks column {}", column.name);
             };
-            let cells = group.iter().map(|row| &row[index]);
+            let cells = group.iter().map(|row| row[index].as_deref());
             match column.column_type {
-                ColumnType::Boolean => write_column::<BoolType>(writer, cells.map(Value::as_bool)),
-                ColumnType::Text | ColumnType::WideInteger => write_column::<ByteArrayType>(
-                    writer,
-                    cells.map(|value| Some(format_text(value)?.into_bytes().into())),
-                ),
+                ColumnType::Boolean => {
+                    write_column::<BoolType>(writer, cells, |text| text.parse().ok())
+                }
+                ColumnType::Text | ColumnType::WideInteger => {
+                    write_column::<ByteArrayType>(writer, cells, |text| Some(text.into()))
+                }
+                ColumnType::Signed | ColumnType::Time => {
+                    write_column::<Int64Type>(writer, cells, |text| text.parse().ok())
+                }
                 // Parquet stores an unsigned integer in the same 64 bits.
-                _ => write_column::<Int64Type>(
-                    writer,
-                    cells.map(|value| Some(format_text(value)?.parse::<i128>().ok()? as i64)),
-                ),
-            }?;
+                ColumnType::Unsigned => write_column::<Int64Type>(writer, cells, |text| {
+                    text.parse().ok().map(u64::cast_signed)
+                }),
+            }
+            .with_context(|| format!("cannot write the column {}", column.name))?;
         }
         group_writer.close()?;
         row_count += group.len();
@@ -162,17 +193,20 @@ fn write_parquet(spool: &Spool, file: &File) -> anyhow::Result<usize> {
     Ok(row_count)
 }
 
-fn write_column<T: DataType>(
+fn write_column<'a, T: DataType>(
     mut writer: SerializedColumnWriter,
-    cells: impl Iterator<Item = Option<T::T>>,
-) -> parquet::errors::Result<()> {
+    cells: impl Iterator<Item = Option<&'a str>>,
+    parse_cell: fn(&str) -> Option<T::T>,
+) -> anyhow::Result<()> {
     let (mut values, mut definition_levels) = (Vec::new(), Vec::new());
     for cell in cells {
         definition_levels.push(cell.is_some().into());
-        values.extend(cell);
+        if let Some(text) = cell {
+            values.push(parse_cell(text).with_context(|| format!("{text} has another type"))?);
+        }
     }
     (writer.typed::<T>()).write_batch(&values, Some(&definition_levels), None)?;
-    writer.close()
+    Ok(writer.close()?)
 }
 
 #[cfg(test)]
@@ -189,6 +223,16 @@ mod tests {
             (ColumnType::Unsigned, "=1".into(), "\"'=1\""),
             (ColumnType::Text, Value::Null, ""),
             (ColumnType::Text, "".into(), "\"\""),
+            (
+                ColumnType::Text,
+                vec!["\0\\u0000"].into(),
+                "\"[\"\"\u{fffd}\\\\u0000\"\"]\"",
+            ),
+            (
+                ColumnType::Text,
+                "a\n\\.\r\n'\\.\nb".into(),
+                "\"a\n'\\.\r\n''\\.\nb\"",
+            ),
             (ColumnType::Text, "5".into(), "\"'5\""),
             (ColumnType::Text, "a\";\0".into(), "\"a\"\";\u{fffd}\""),
         ] {

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod formats;
+mod receipts;
 mod spool;
 mod table;
 

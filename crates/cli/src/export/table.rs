@@ -1,6 +1,6 @@
 //! Downloads the rows of a table, with a column for each key part and each field.
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use meterchain_abi::Type;
 use meterchain_client::ClientError;
 use meterchain_types::Name;
@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::spool::{Column, ColumnType, Spool};
+use crate::history_range::download_block_id;
 use crate::options::Network;
 
 const PAGE_SIZE: usize = 1_000;
@@ -28,6 +29,9 @@ pub struct TableSelection {
 struct Position {
     height: u64,
     next_cursor: Option<String>,
+    /// The id of the block at `height`, which a page of the API lacks.
+    #[serde(default)]
+    block_id: Value,
 }
 
 #[derive(Deserialize)]
@@ -49,24 +53,47 @@ fn get_column_type(value_type: &Type) -> ColumnType {
 }
 
 fn is_state_unavailable(error: &ClientError) -> bool {
-    error.code() == Some("state_unavailable")
+    matches!(
+        error.code(),
+        Some("state_unavailable" | "history_unavailable")
+    )
+}
+
+/// Why the rows so far and the remaining ones would not form one table.
+type RestartReason = &'static str;
+const ABANDONED_REASON: RestartReason = "a recovery has abandoned the export's block";
+
+impl Position {
+    async fn is_abandoned(&self, network: &Network) -> anyhow::Result<bool> {
+        Ok(download_block_id(network, self.height).await? != self.block_id)
+    }
 }
 
 impl TableSelection {
-    /// Starts again at the latest height, once, if no node keeps the height of the rows so far.
+    /// Starts again at the latest height, once, if the rows so far cannot be continued.
     pub async fn download_rows(&self, network: &Network, spool: &mut Spool) -> anyhow::Result<()> {
-        match self.download_pages(network, spool).await {
+        let reason = match self.download_pages(network, spool).await {
             Err(error) if error.downcast_ref().is_some_and(is_state_unavailable) => {
-                tracing::warn!("no node keeps the export's height any longer, so it starts again");
-                spool.clear_rows()?;
-                self.download_pages(network, spool).await
+                "no node keeps the export's height any longer"
             }
-            result => result,
+            Ok(Some(reason)) => reason,
+            result => return result.map(drop),
+        };
+        tracing::warn!("{reason}, so it starts again");
+        spool.clear_rows()?;
+        if let Some(reason) = self.download_pages(network, spool).await? {
+            spool.clear_rows()?;
+            bail!("{reason}; the same command starts again");
         }
+        Ok(())
     }
 
-    async fn download_pages(&self, network: &Network, spool: &mut Spool) -> anyhow::Result<()> {
-        let abi = network.get_abi(self.contract).await?;
+    async fn download_columns(&self, network: &Network) -> anyhow::Result<Vec<Column>> {
+        let abi = network
+            .client
+            .request_with_retries(|node| node.get_abi(self.contract))
+            .await
+            .with_context(|| format!("cannot get the ABI of contract {}", self.contract))?;
         let table = abi.get_table(&self.table)?;
         // Each column's name is the path of its value in a row of the API.
         let mut columns = vec![("height".to_owned(), ColumnType::Unsigned)];
@@ -89,35 +116,64 @@ impl TableSelection {
             value_type => columns.push(("value".to_owned(), get_column_type(value_type))),
         }
         columns.extend(["key_hex", "value_hex"].map(|name| (name.to_owned(), ColumnType::Text)));
+        let columns = (columns.into_iter()).map(|(name, column_type)| Column { name, column_type });
+        Ok(columns.collect())
+    }
 
+    async fn download_pages(
+        &self,
+        network: &Network,
+        spool: &mut Spool,
+    ) -> anyhow::Result<Option<RestartReason>> {
         let mut position: Option<Position> = spool.get_position()?;
-        if position.is_none() {
-            let columns =
-                (columns.into_iter()).map(|(name, column_type)| Column { name, column_type });
-            spool.set_columns(columns.collect());
+        match &position {
+            Some(position) if position.is_abandoned(network).await? => {
+                return Ok(Some(ABANDONED_REASON));
+            }
+            Some(_) => {}
+            None => spool.set_columns(self.download_columns(network).await?),
         }
         let create_pointer = |column: &Column| format!("/{}", column.name.replace('.', "/"));
         let pointers = Vec::from_iter(spool.get_columns().iter().map(create_pointer));
         loop {
             let mut path = format!(
                 "/v1/contracts/{}/tables/{}/rows?limit={PAGE_SIZE}",
-                self.contract, table.name
+                self.contract, self.table
             );
-            if let Some(Position {
-                height,
-                next_cursor,
-            }) = &position
+            if let Some(
+                position @ Position {
+                    height,
+                    next_cursor,
+                    ..
+                },
+            ) = &position
             {
                 let Some(cursor) = next_cursor else {
-                    return spool.save_progress();
+                    spool.save_progress()?;
+                    return Ok((position.is_abandoned(network).await?).then_some(ABANDONED_REASON));
                 };
                 path += &format!("&cursor={cursor}");
                 if !self.allow_mixed_heights {
                     path += &format!("&height={height}");
                 }
             }
-            let page: Page = (network.client.request_with_retries(|node| node.get_json(&path)).await)
+            let mut page: Page = (network.client.request_with_retries(|node| node.get_json(&path)).await)
                 .context("cannot read the next rows; the same command resumes, and a table that takes more than ten minutes needs --allow-mixed-heights")?;
+            page.position.block_id = match position {
+                Some(previous) if !self.allow_mixed_heights => previous.block_id,
+                previous => {
+                    let block_id = download_block_id(network, page.position.height).await?;
+                    if self.download_columns(network).await? != spool.get_columns() {
+                        return Ok(Some("an upgrade has changed the columns of the export"));
+                    }
+                    if let Some(previous) = previous
+                        && previous.is_abandoned(network).await?
+                    {
+                        return Ok(Some(ABANDONED_REASON));
+                    }
+                    block_id
+                }
+            };
             let rows = page.rows.into_iter().map(|mut row| {
                 row["height"] = page.position.height.into();
                 Vec::from_iter(

@@ -1,0 +1,84 @@
+//! Completes downloaded receipts with what their response lacks.
+
+use anyhow::Context;
+use serde_json::{Value, json};
+
+use crate::options::Network;
+
+/// Half of the decoded bytes after which a node's response has hex for values that match their ABI.
+const MIN_TRUNCATED_BYTES: usize = 16 << 20;
+
+/// Downloads each of `receipts`, which are from one response, again if that was too large to decode it.
+pub async fn decode_receipts(network: &Network, receipts: &mut [Value]) -> anyhow::Result<()> {
+    let count_bytes = |receipt: &Value| receipt.to_string().len();
+    if !receipts.iter().any(has_hex_field)
+        || receipts.iter().map(count_bytes).sum::<usize>() < MIN_TRUNCATED_BYTES
+    {
+        return Ok(());
+    }
+    for receipt in receipts.iter_mut().filter(|receipt| has_hex_field(receipt)) {
+        let mut decoded = download_receipt(network, &receipt["id"]).await?;
+        decoded["matching_event_indexes"] = receipt["matching_event_indexes"].take();
+        *receipt = decoded;
+    }
+    Ok(())
+}
+
+/// `item` is a receipt, a call after a draw or an event.
+fn has_hex_field(item: &Value) -> bool {
+    let mut children = ["calls", "events"]
+        .iter()
+        .filter_map(|name| item[name].as_array())
+        .flatten();
+    ["args_hex", "return_value_hex", "data_hex"]
+        .iter()
+        .any(|name| item[name].is_string())
+        || children.any(has_hex_field)
+}
+
+/// If `receipt` is a retry that settled an owed call, moves its events to the receipt of the
+/// transaction that drew, and returns that with the retry's block and id and with only this call.
+pub async fn extract_settled_call(
+    network: &Network,
+    receipt: &mut Value,
+) -> anyhow::Result<Option<Value>> {
+    if receipt["contract"] != "system"
+        || receipt["action"] != "retry_call"
+        || receipt["outcome"] != "executed"
+    {
+        return Ok(None);
+    }
+    let call_id = receipt["args"]["id"].clone();
+    let transaction_id = call_id.as_str().and_then(|id| id.get(..64));
+    let mut origin = (download_receipt(network, &transaction_id.into()).await)
+        .with_context(|| format!("cannot export the retried call {call_id}"))?;
+    let mut calls = origin["calls"].as_array().into_iter().flatten();
+    let mut call = (calls.find(|call| call["id"] == call_id).cloned())
+        .with_context(|| format!("the receipt lacks the call {call_id}"))?;
+    for name in ["outcome", "error_code", "fuel"] {
+        call[name] = receipt[name].clone();
+    }
+    for name in ["id", "height", "slot", "matching_event_indexes"] {
+        origin[name] = receipt[name].clone();
+    }
+    origin["events"] = receipt["events"].take();
+    origin["calls"] = json!([call]);
+    Ok(Some(origin))
+}
+
+async fn download_receipt(network: &Network, id: &Value) -> anyhow::Result<Value> {
+    let id = id
+        .as_str()
+        .with_context(|| format!("expected a transaction id, got {id}"))?;
+    let path = format!("/v1/transactions/{id}");
+    let get_receipt = async |node: &meterchain_client::NodeClient| {
+        let mut result: Value = node.get_json(&path).await?;
+        match result["receipt"].take() {
+            Value::Null => Err(node.create_response_error("it lacks the receipt")),
+            receipt => Ok(receipt),
+        }
+    };
+    (network.client.request_with_retries(&get_receipt).await).with_context(|| {
+        format!("no node provides the receipt of transaction {id}; the same command resumes")
+    })
+}
