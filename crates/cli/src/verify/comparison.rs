@@ -24,6 +24,8 @@ pub enum Verdict {
     /// A `devnet` command has stopped or paused the node.
     Stopped,
     Unreachable,
+    /// The node stores none of the replayed blocks, and no node that matches has its final block.
+    Unverified,
     Diverged,
 }
 
@@ -82,11 +84,47 @@ pub async fn compare_nodes(
         }
         comparison
     };
-    Ok(stream::iter(network.client.nodes())
+    let nodes = network.client.nodes();
+    let mut comparisons: Vec<_> = stream::iter(nodes)
         .map(&compare_node)
         .buffered(NODE_CONCURRENCY)
         .collect()
-        .await)
+        .await;
+    let (compared, uncompared): (Vec<_>, Vec<_>) = (nodes.iter().zip(&mut comparisons))
+        .filter(|(_, comparison)| comparison.verdict == Verdict::Match)
+        .partition(|(_, comparison)| comparison.compared_count > 0);
+    let references = Vec::from_iter(compared.into_iter().map(|(node, _)| node));
+    let deadline = Instant::now() + timeout;
+    for (node, comparison) in uncompared {
+        if let Err(error) = check_final_block(node, &references, deadline).await {
+            (comparison.verdict, comparison.error) = (Verdict::Unverified, Some(error.to_string()));
+        }
+    }
+    Ok(comparisons)
+}
+
+/// Fails unless one of `references` has the final block of `node` by `deadline`.
+async fn check_final_block(
+    node: &NodeClient,
+    references: &[&NodeClient],
+    deadline: Instant,
+) -> anyhow::Result<()> {
+    let status = node.get_status().await?;
+    let (height, block_id) = (status.final_height, status.final_block_id);
+    loop {
+        for reference in references {
+            let headers = reference.list_headers(height..=height).await;
+            if headers.iter().flatten().any(|header| header.id == block_id) {
+                return Ok(());
+            }
+        }
+        anyhow::ensure!(
+            Instant::now() < deadline,
+            "its history starts at height {}, after the replayed blocks, and no matching node has its block {block_id} at height {height}",
+            status.first_height
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 impl NodeComparison {

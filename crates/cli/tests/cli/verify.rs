@@ -130,3 +130,33 @@ fn verify_covers_a_height_range_and_tells_stopped_nodes_from_crashed_ones() {
         .run_command("verify --devnet net --genesis other.json")
         .expect_failure("describes chain");
 }
+
+#[test]
+fn node_without_a_replayed_block_matches_only_on_the_same_branch() {
+    fn hide_history(path: &str, body: &mut Vec<u8>) {
+        if path == "/v1/blocks" {
+            let page = json!({ "first_height": 9_000, "final_height": 9_000, "blocks": [] });
+            *body = page.to_string().into();
+        }
+    }
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let url = devnet.get_url("p0");
+    let verify_beside = |modify| {
+        let proxy_url = start_proxy(&url, modify);
+        devnet.run_command(&format!(
+            "verify --genesis net/genesis.json --timeout 1 --url {url},{proxy_url}"
+        ))
+    };
+    verify_beside(hide_history).expect_success();
+    verify_beside(|path, body| {
+        hide_history(path, body);
+        if path == "/v1/status" {
+            let mut status: Value = serde_json::from_slice(body).unwrap();
+            status["ready"] = false.into();
+            status["final_height"] = 9_000.into();
+            status["final_block_id"] = json!(Hash::ZERO);
+            *body = status.to_string().into();
+        }
+    })
+    .expect_failure("no matching node has its block");
+}
