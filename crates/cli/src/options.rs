@@ -10,7 +10,7 @@ use meterchain_abi::Abi;
 use meterchain_client::{AccountInfo, Client, ClientError, NodeClient, NodeStatus};
 use meterchain_crypto::{SecretKey, derive_devnet_key};
 use meterchain_devnet::{ARCADE_CODE, Devnet};
-use meterchain_node::read_key_file;
+use meterchain_node::{load_genesis, read_key_file};
 use meterchain_types::{Hash, Name, Rules, SignedTransaction, Transaction};
 use serde_json::Value;
 
@@ -161,11 +161,20 @@ impl Network {
     }
 
     /// Returns whether a transaction can name the ABI fingerprint of its arguments, with which the
-    /// chain refuses it after an incompatible upgrade. It is false while no node answers.
-    pub async fn accepts_fingerprints(&self) -> bool {
-        let chain = self.client.get_chain().await.ok();
-        let rules = chain.and_then(|chain| Rules::find(chain.protocol_version));
-        rules.is_some_and(|rules| rules.has_transaction_options)
+    /// chain refuses it after an incompatible upgrade. A stopped devnet's genesis can answer.
+    pub async fn accepts_fingerprints(&self) -> anyhow::Result<bool> {
+        let has_options =
+            |version| Rules::find(version).is_none_or(|rules| rules.has_transaction_options);
+        match (self.client.get_chain().await, &self.devnet) {
+            (Ok(chain), _) => Ok(has_options(chain.protocol_version)),
+            // The protocol version never decreases.
+            (Err(_), Some(devnet))
+                if has_options(load_genesis(&devnet.get_genesis_path())?.protocol_version) =>
+            {
+                Ok(true)
+            }
+            (Err(error), _) => Err(error).context("cannot get the chain's protocol version"),
+        }
     }
 
     /// For a devnet's `arcade` contract, the genesis ABI applies while no node is ready.

@@ -16,8 +16,10 @@ fn describe_role(
     }: &RoleInfo,
 ) -> String {
     let creation = format!("create accounts of up to {} us", rights.max_allowance_us);
+    let recovery = format!("recover accounts of up to {} us", rights.max_allowance_us);
     let names = [
         rights.can_create_accounts.then_some(creation.as_str()),
+        rights.can_recover.then_some(recovery.as_str()),
         rights.can_ban.then_some("ban"),
         rights.can_pause.then_some("pause"),
     ];

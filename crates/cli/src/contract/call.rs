@@ -3,7 +3,6 @@
 use anyhow::{Context, Result, ensure};
 use meterchain_abi::ExactJson;
 use meterchain_types::{AbiFingerprint, Name, SystemAction, TransactionOptions};
-use serde_json::Value;
 
 use crate::output::{Output, print_json};
 use crate::preflight::check_new_points;
@@ -60,7 +59,7 @@ impl CallOptions {
             action.encode_args()
         } else {
             let abi = network.get_abi(contract).await?;
-            if network.accepts_fingerprints().await {
+            if network.accepts_fingerprints().await? {
                 abi_fingerprint = Some(AbiFingerprint(
                     abi.get_action(action.as_str())?.compute_fingerprint(),
                 ));
@@ -78,7 +77,7 @@ impl CallOptions {
             },
         };
         if self.simulate {
-            return print_json(&call.simulate::<Value>(&network.client).await?);
+            return print_json(&network.mark_staleness(call.simulate(&network.client).await?));
         }
         self.submit
             .execute_call(&network, call, Checks::default(), output)

@@ -41,10 +41,13 @@ impl QueryOptions {
                 self.contract,
                 serde_json::to_string(&abi)?
             );
-            return output.print_result(&json!({ "typescript": module }), &module);
+            return output.print_result(
+                &network.mark_staleness(json!({ "typescript": module })),
+                &module,
+            );
         }
         let Some(table_name) = &self.table else {
-            return print_json(&abi);
+            return print_json(&network.mark_staleness(serde_json::to_value(&abi)?));
         };
         let table = abi.get_table(table_name)?;
         let (key_parts, key) = if table.key.contains(&Type::String) {

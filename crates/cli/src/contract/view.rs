@@ -38,6 +38,9 @@ impl ViewOptions {
             bail!("{contract}.{view} returned {bytes}, which does not match its ABI");
         }
         let value = &simulation["return_value"];
-        output.print_result(&json!({ "value": value }), format!("{value:#}"))
+        output.print_result(
+            &network.mark_staleness(json!({ "value": value })),
+            format!("{value:#}"),
+        )
     }
 }

@@ -1,7 +1,9 @@
 //! Listing, retrying and cancelling the calls after a draw that failed.
 
+use anyhow::ensure;
 use meterchain_client::OwedCall;
 use meterchain_types::{CallId, Name, SystemAction};
+use serde_json::json;
 
 use crate::options::NetworkOptions;
 use crate::output::Output;
@@ -59,13 +61,22 @@ fn describe_call(
 
 impl ListOptions {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let client = self.network.connect().await?.client;
-        let calls = client.list_owed_calls(self.debtor, self.sender).await?;
+        let network = self.network.connect().await?;
+        let calls = network
+            .client
+            .list_owed_calls(self.debtor, self.sender)
+            .await?;
+        // An empty array cannot be marked as stale.
+        ensure!(
+            !(calls.is_empty() && output.is_json && network.client.has_stale_answer()),
+            "no call was owed at the last block of these nodes, but all of them are stale"
+        );
         let text = match calls.is_empty() {
             true => "no call is owed".to_owned(),
             false => Vec::from_iter(calls.iter().map(describe_call)).join("\n"),
         };
-        output.print_result(&calls, text)
+        let calls = calls.iter().map(|call| network.mark_staleness(json!(call)));
+        output.print_result(&Vec::from_iter(calls), text)
     }
 }
 

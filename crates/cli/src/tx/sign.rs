@@ -67,7 +67,7 @@ impl SignOptions {
         let keys = self.keys.load_keys(&network).await?;
         let chain_id = network.get_chain_id().await?;
         let mut encoder = RequestEncoder {
-            accepts_fingerprints: network.accepts_fingerprints().await,
+            accepts_fingerprints: false,
             network,
             abis: BTreeMap::new(),
         };
@@ -93,7 +93,9 @@ impl SignOptions {
                 transaction: encode_transaction(&transaction),
             };
             writer.write_batch(signed.map(create_line).collect())?;
-            result?;
+            if result.is_err() {
+                return writer.finish().and(result);
+            }
         }
         writer.finish()
     }
@@ -101,6 +103,7 @@ impl SignOptions {
 
 struct RequestEncoder {
     network: Network,
+    /// Asked again with each ABI while it is false, because the chain can leave protocol version 1.
     accepts_fingerprints: bool,
     abis: BTreeMap<Name, (Abi, Instant)>,
 }
@@ -163,7 +166,10 @@ impl RequestEncoder {
         let (abi, _) = match self.abis.entry(contract) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                entry.insert((self.network.get_abi(contract).await?, Instant::now()))
+                let abi = self.network.get_abi(contract).await?;
+                self.accepts_fingerprints =
+                    self.accepts_fingerprints || self.network.accepts_fingerprints().await?;
+                entry.insert((abi, Instant::now()))
             }
         };
         let fingerprint = if self.accepts_fingerprints {

@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::support::{TestDevnet, Workspace, create_request, get_json};
 
-fn read_csv(devnet: &TestDevnet, name: &str) -> Vec<Vec<String>> {
+pub fn read_csv(devnet: &TestDevnet, name: &str) -> Vec<Vec<String>> {
     let mut builder = csv::ReaderBuilder::new();
     let reader = builder.has_headers(false).from_path(devnet.get_path(name));
     (reader.unwrap().deserialize())
@@ -308,10 +308,15 @@ fn an_export_that_resumes_after_a_recovery_has_no_abandoned_rows() {
     assert!(devnet.get_path("rows.csv.partial/progress.json").exists());
     std::fs::remove_file(devnet.get_path("rows.csv")).unwrap();
 
+    recover_at_height_2(&devnet);
+    devnet.wait_for_height("p0", 7);
+    assert_eq!(devnet.run_json(export)["row_count"], 2);
+}
+
+/// Restarts the only producer from `backup.blocks`.
+pub fn recover_at_height_2(devnet: &TestDevnet) {
     devnet.wipe_node("p0");
     devnet.run_json("blocks import --config net/nodes/p0/config.toml backup.blocks");
     devnet.run_json("chain resume --config net/nodes/p0/config.toml --height 2");
     devnet.run_verb("start p0");
-    devnet.wait_for_height("p0", 7);
-    assert_eq!(devnet.run_json(export)["row_count"], 2);
 }

@@ -1,0 +1,132 @@
+//! What the commands report when a request fails, a node is stale or old, or the input is wrong.
+
+use serde_json::{Value, json};
+
+use crate::intercepted_requests::{Reply, run_intercepted};
+use crate::support::{TestDevnet, create_request, is_ready, wait_until};
+use crate::upgrade_checks::{deploy_source, start_contract_devnet};
+
+#[test]
+fn failed_request_does_not_drop_the_fingerprint() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let mut has_failed = false;
+    let command = "contract call arcade roll --sender player0 --prepare call.json";
+    run_intercepted(&devnet, command, |path| {
+        match path == "/v1/chain" && !std::mem::replace(&mut has_failed, true) {
+            true => Reply::BadGateway,
+            false => Reply::Forward(devnet.get_url("p0")),
+        }
+    })
+    .expect_failure("cannot get the chain's protocol version");
+    assert!(!devnet.get_path("call.json").exists());
+}
+
+#[test]
+fn json_output_keeps_the_results_before_an_invalid_line() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let request = create_request("player0", "roll", json!({}));
+    // A line without an end forms a batch of its own.
+    let run_with_invalid_line = |command: &str, line: &Value| {
+        (devnet.run_with_input(
+            &format!("{command} --devnet net --json"),
+            &format!("{line}\n{{"),
+        ))
+        .expect_failure("line 2")
+        .parse_json()
+    };
+    let signed = run_with_invalid_line("tx sign", &request);
+    let results = run_with_invalid_line("tx send", &signed[0]);
+    assert_eq!(results[0]["receipt"]["outcome"], "executed");
+}
+
+#[test]
+fn each_json_answer_of_stale_nodes_is_marked() {
+    let devnet = start_contract_devnet("--followers 1");
+    deploy_source(&devnet, "#[view] pub fn get_one() -> u8 { 1 }", "").expect_success();
+    devnet.wait_for_height("f0", devnet.get_height("p0"));
+    devnet.run_verb("kill p0");
+    wait_until("f0 is stale", || {
+        !is_ready(&devnet.get_url("f0")) && devnet.get_json("f0", "/v1/status")["stale"] == true
+    });
+    for command in [
+        "contract view quest get_one",
+        "contract call arcade roll --sender player0 --simulate",
+        "contract query arcade",
+        "contract query arcade --typescript",
+    ] {
+        assert_eq!(
+            devnet.run_json(&format!("{command} --devnet net"))["stale"],
+            true,
+            "{command}"
+        );
+    }
+    (devnet.run_command("tx list-owed --devnet net --json"))
+        .expect_failure("all of them are stale");
+}
+
+#[test]
+fn totals_do_not_come_from_a_node_that_omits_sponsored_transactions() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    for command in [
+        "account history player0",
+        "account history player0 --totals",
+    ] {
+        run_intercepted(&devnet, command, |path| match path {
+            "/v1/status" => {
+                let mut status = devnet.get_json("p0", path);
+                status["max_protocol_version"] = 2.into();
+                Reply::Json(status)
+            }
+            _ => Reply::Forward(devnet.get_url("p0")),
+        })
+        .expect_failure("a complete history needs release 0.3.0");
+    }
+}
+
+#[test]
+fn no_output_has_a_password_or_a_secret_key() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let url = devnet.get_url("p0").replace("//", "//ops:hunter2@");
+    devnet.write_file("unknown.toml", format!("[archive]\nendpoin = '{url}'"));
+    devnet.write_file("mistyped.toml", format!("\narchive = '{url}'"));
+    devnet.run_json("key generate secret.key");
+    let secret = devnet.read_file("secret.key");
+    for (command, expected) in [
+        (format!("state diff {url} {url}"), "the states are equal"),
+        (
+            format!("account show ann --url {url} {url}"),
+            "unexpected argument",
+        ),
+        (
+            "config check unknown.toml".to_owned(),
+            "line 2: unknown field `endpoin`",
+        ),
+        (
+            "config check mistyped.toml".to_owned(),
+            "line 2: invalid type",
+        ),
+        ("config check secret.key".to_owned(), "line 1"),
+    ] {
+        let output = format!("{:?}", devnet.run_command(&command));
+        assert!(
+            !output.contains("hunter2") && !output.contains(secret.trim()),
+            "{output}"
+        );
+        assert!(output.contains(expected), "{output}");
+    }
+}
+
+#[test]
+fn account_show_lists_the_right_to_recover() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json(
+        "account set-role player0 --recover-accounts 900 --actions-per-day 5 --devnet net",
+    );
+    let output = devnet
+        .run_command("account show player0 --devnet net")
+        .stdout;
+    assert!(
+        output.contains("recover accounts of up to 900 us"),
+        "{output}"
+    );
+}

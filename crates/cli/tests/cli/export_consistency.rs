@@ -1,0 +1,183 @@
+//! Exports during recoveries and upgrades, and of unusual ranges, receipts and rows.
+
+use std::fs::File;
+
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use serde_json::json;
+
+use crate::export::{read_csv, recover_at_height_2};
+use crate::intercepted_requests::{Reply, run_intercepted};
+use crate::support::TestDevnet;
+use crate::upgrade_checks::{deploy_source, fill_rows, start_contract_devnet};
+
+#[test]
+fn range_that_cannot_be_meant_is_refused() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    for command in [
+        "export receipts --output rows.csv",
+        "account history player0 --totals",
+    ] {
+        for (range, expected) in [
+            ("--from 0", "expected an age"),
+            ("--from 2127-01-01", "after the chain's time"),
+            ("--from 1s --to 1h", "after its end"),
+        ] {
+            (devnet.run_command(&format!("{command} {range} --devnet net")))
+                .expect_failure(expected);
+        }
+    }
+}
+
+#[test]
+fn bound_between_two_blocks_selects_the_later_one() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.open_packs("p0", 1);
+    devnet.run_json("export receipts --output all.csv --devnet net");
+    let time = read_csv(&devnet, "all.csv")[1][1].replace("00Z", "01Z");
+    for (bound, expected) in [("to", 1), ("from", 0)] {
+        let command = format!("export receipts --{bound} {time} --output {bound}.csv --devnet net");
+        assert_eq!(devnet.run_json(&command)["row_count"], expected);
+    }
+}
+
+#[test]
+fn export_of_blocks_from_two_branches_fails() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.wait_for_height("p0", 3);
+    let command = "export receipts --to-height 3 --output rows.csv";
+    run_intercepted(&devnet, command, |path| match path {
+        "/v1/blocks/2?receipts=full" => {
+            let mut block = devnet.get_json("p0", path);
+            block["id"] = block["parent_id"].clone();
+            Reply::Json(block)
+        }
+        _ => Reply::Forward(devnet.get_url("p0")),
+    })
+    .expect_failure("a recovery has abandoned");
+    devnet.run_json(&format!("{command} --devnet net"));
+}
+
+#[test]
+fn table_export_that_resumes_after_a_recovery_has_no_abandoned_rows() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1500");
+    devnet.wait_for_height("p0", 2);
+    devnet.run_json("blocks export --devnet net --to-height 2 --output backup.blocks");
+    devnet.run_json(r#"contract call arcade transfer {"to":"player999","amount":777} --sender player0 --devnet net"#);
+    let export = "export table arcade balances --output";
+    interrupt_after_first_page(&devnet, &format!("{export} resumed.csv"));
+    let abandoned_height = devnet.get_height("p0");
+    recover_at_height_2(&devnet);
+    devnet.wait_for_height("p0", abandoned_height);
+
+    let [resumed, expected] = ["resumed.csv", "expected.csv"].map(|name| {
+        devnet.run_json(&format!("{export} {name} --devnet net"));
+        Vec::from_iter(read_csv(&devnet, name).iter().map(|row| row[1..].to_vec()))
+    });
+    assert!(resumed == expected, "the export has rows of two branches");
+}
+
+#[test]
+fn table_export_at_mixed_heights_keeps_a_field_that_is_renamed_meanwhile() {
+    let devnet = start_contract_devnet("");
+    let deploy_field = |name: &str| {
+        let source = format!(
+            r#"#[derive(Data)] pub struct Hero {{ {name}: u32 }}
+               #[table] const HEROES: Table<u32, Hero> = Table::new("heroes");
+               #[action] pub fn fill(start: u32, end: u32) {{ (start..end).for_each(|id| HEROES.set(&id, &Hero {{ {name}: 7 }})) }}"#
+        );
+        deploy_source(&devnet, &source, "--force").expect_success();
+    };
+    deploy_field("gold");
+    for start in [0, 400, 800] {
+        fill_rows(&devnet, start, start + 400);
+    }
+    let export = "export table quest heroes --allow-mixed-heights --output rows.csv";
+    interrupt_after_first_page(&devnet, export);
+    deploy_field("coins");
+    devnet.run_json(&format!("{export} --devnet net"));
+    let rows = read_csv(&devnet, "rows.csv");
+    assert_eq!(rows.iter().filter(|row| row[2] == "7").count(), 1_200);
+}
+
+fn interrupt_after_first_page(devnet: &TestDevnet, command: &str) {
+    run_intercepted(devnet, command, |path| match path.contains("cursor=") {
+        true => Reply::BadGateway,
+        false => Reply::Forward(devnet.get_url("p0")),
+    })
+    .expect_failure("the same command resumes");
+}
+
+#[test]
+fn retried_call_has_the_row_and_the_events_of_its_original_sender() {
+    let devnet = start_contract_devnet("");
+    let source = r#"
+        #[derive(Event)] pub struct Paid { #[topic] to: Name }
+        #[action] pub fn play() {
+            reserve_fuel(500_000).next_u64();
+            pay::call(get_sender()).send_to(&Name::new("vault"));
+        }
+        #[action] pub fn pay(to: Name) { Paid { to }.emit() }"#;
+    for account in ["game", "vault"] {
+        deploy_source(&devnet, source, &format!("--account {account}")).expect_success();
+    }
+    let run_json = |command: &str| devnet.run_json(&format!("{command} --devnet net"));
+    run_json("contract pause vault");
+    let result = run_json("contract call game play --sender player0 --max-cpu-us 5000");
+    let call_id = result["receipt"]["calls"][0]["id"].as_str().unwrap();
+    run_json("contract resume vault");
+    run_json(&format!("tx retry {call_id} --sender player1"));
+
+    run_json("export receipts --contract vault --output calls.csv");
+    let rows = read_csv(&devnet, "calls.csv");
+    assert_eq!(
+        Vec::from_iter(rows[1..].iter().map(|row| &row[2..7])),
+        ["failed", "executed"].map(|outcome| [call_id, "player0", "vault", "pay", outcome])
+    );
+    for filter in ["sender", "topic"] {
+        run_json(&format!(
+            "export events --{filter} player0 --action play --output {filter}.csv"
+        ));
+        let rows = read_csv(&devnet, &format!("{filter}.csv"));
+        assert_eq!(
+            Vec::from_iter(rows[1..].iter().map(|row| &row[3..6])),
+            [["player0", "vault", "paid"]]
+        );
+    }
+    assert_eq!(run_json("export events --output all.csv")["row_count"], 1);
+}
+
+#[test]
+fn receipt_that_a_large_response_left_undecoded_is_downloaded_again() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.open_packs("p0", 1);
+    run_intercepted(&devnet, "export receipts --output rows.csv", |path| {
+        let mut response = devnet.get_json("p0", path);
+        if let Some(receipt) = response.pointer_mut("/transactions/0") {
+            receipt["return_value"] = "x".repeat(32 << 20).into();
+            (receipt["args"], receipt["args_hex"]) = (json!(null), json!("02"));
+        }
+        Reply::Json(response)
+    })
+    .expect_success();
+    assert_eq!(read_csv(&devnet, "rows.csv")[1][11], r#"{"count":2}"#);
+}
+
+#[test]
+fn row_group_is_limited_in_bytes() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 10");
+    devnet.open_packs("p0", 3);
+    run_intercepted(&devnet, "export receipts --output rows.parquet", |path| {
+        let mut response = devnet.get_json("p0", path);
+        for receipt in response["transactions"]
+            .as_array_mut()
+            .into_iter()
+            .flatten()
+        {
+            receipt["args"] = "x".repeat(17 << 20).into();
+        }
+        Reply::Json(response)
+    })
+    .expect_success();
+    let reader = SerializedFileReader::new(File::open(devnet.get_path("rows.parquet")).unwrap());
+    assert_eq!(reader.unwrap().num_row_groups(), 2);
+}

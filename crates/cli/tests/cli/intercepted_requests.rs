@@ -1,0 +1,79 @@
+//! Runs a command whose requests a test answers one at a time.
+
+use std::sync::mpsc;
+
+use axum::body::{Bytes, to_bytes};
+use axum::extract::Request;
+use axum::http::{StatusCode, request};
+use axum::response::{IntoResponse, Response};
+use serde_json::Value;
+use tokio::sync::oneshot;
+
+use crate::support::{Completion, RUNTIME, Workspace};
+
+pub enum Reply {
+    /// The response of the node at this URL.
+    Forward(String),
+    Json(Value),
+    BadGateway,
+}
+
+/// Runs `arguments` with a `--url` at which `select_reply` gets each request's path and query.
+pub fn run_intercepted(
+    workspace: &Workspace,
+    arguments: &str,
+    mut select_reply: impl FnMut(&str) -> Reply,
+) -> Completion {
+    let listener = RUNTIME
+        .block_on(tokio::net::TcpListener::bind("127.0.0.1:0"))
+        .unwrap();
+    let arguments = format!("{arguments} --url {}", listener.local_addr().unwrap());
+    let (sender, requests) = mpsc::channel();
+    let exit_sender = sender.clone();
+    let router = axum::Router::new().fallback(async move |request: Request| {
+        let (parts, body) = request.into_parts();
+        let (body, (reply, response)) = (
+            to_bytes(body, usize::MAX).await.unwrap(),
+            oneshot::channel(),
+        );
+        drop(sender.send(Some((parts, body, reply))));
+        response.await.map_err(|_| StatusCode::BAD_GATEWAY)
+    });
+    RUNTIME.spawn(axum::serve(listener, router).into_future());
+    std::thread::scope(|scope| {
+        let command = scope.spawn(move || {
+            let completion = workspace.run_command(&arguments);
+            drop(exit_sender.send(None));
+            completion
+        });
+        for (parts, body, reply) in requests.into_iter().map_while(|request| request) {
+            drop(reply.send(match select_reply(&parts.uri.to_string()) {
+                Reply::Forward(url) => RUNTIME.block_on(forward_request(&url, parts, body)),
+                Reply::Json(value) => axum::Json(value).into_response(),
+                Reply::BadGateway => StatusCode::BAD_GATEWAY.into_response(),
+            }));
+        }
+        command.join().unwrap()
+    })
+}
+
+async fn forward_request(url: &str, parts: request::Parts, body: Bytes) -> Response {
+    let client = reqwest::Client::builder()
+        .no_proxy()
+        .tls_certs_only([])
+        .build()
+        .unwrap();
+    let request = client.request(parts.method, format!("{url}{}", parts.uri));
+    let response = request
+        .headers(parts.headers)
+        .body(body)
+        .send()
+        .await
+        .unwrap();
+    (
+        response.status(),
+        response.headers().clone(),
+        response.bytes().await.unwrap(),
+    )
+        .into_response()
+}
