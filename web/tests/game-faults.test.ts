@@ -136,6 +136,43 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
     },
   );
 
+  test("of two tabs' identical calls at the same instant, one is not sent", async () => {
+    const { account, proxy, page } = await startGame();
+    const tabs = [page, await openTab(page.context(), page.url())];
+    // No transaction is decided, so the calls overlap however late one starts.
+    proxy.droppedRequests = /v1\/transactions/;
+    // As text, because the test runner would rewrite the import.
+    const script = `(async () => {
+      const { Client } = await import("/client.js");
+      const client = new Client(location.origin, { WebSocket: null, retryTimeoutMs: 60000 });
+      const arcade = await client.loadContract("arcade");
+      const { account, keys: [key] } = await client.getDevnetSigner("${account}");
+      const channel = new BroadcastChannel("signatures");
+      window.errorCodes = [];
+      window.startCall = (amount) => new Promise((onSigning) => {
+        const signMessage = (message) => new Promise((resolve) => {
+          const signature = key.signMessage(message);
+          channel.onmessage = () => resolve(signature);
+          onSigning();
+        });
+        arcade
+          .callAction({ account, keys: [{ publicKey: key.publicKey, signMessage }] }, "transfer", { to: "arcade", amount })
+          .catch((error) => errorCodes.push(error.code));
+      });
+    })()`;
+    const evaluateInTabs = (text: string) => Promise.all(tabs.map((tab) => tab.evaluate(text)));
+    await evaluateInTabs(script);
+    for (let amount = 1; amount <= 5; amount++) {
+      await evaluateInTabs(`startCall(${amount})`);
+      await page.evaluate(() => new BroadcastChannel("signatures").postMessage(null));
+      await expect
+        .poll(async () =>
+          (await evaluateInTabs("errorCodes")).flat().filter((code) => code === "transaction_pending"),
+        )
+        .toHaveLength(amount);
+    }
+  });
+
   test("without a quorum, the page is stale and settles its purchase afterwards", async () => {
     const cluster = await Devnet.start("--producers 2 --accounts 1");
     onTestFinished(() => cluster.stop());
@@ -244,6 +281,8 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
       await expectText(page.getByRole("alert")).toContain(message);
       expect(await getButton(page, "Open a pack").isEnabled()).toBe(false);
       await saveScreenshot(page, `game-${command.split(" ")[1] ?? ""}-${browserName}`);
+      // Over HTTP, a refused pack stays pending until its expiry.
+      await page.getByText("Your pack is pending").waitFor({ state: "detached", timeout: 120_000 });
       await devnet.runCommand(undoCommand);
       await page.getByRole("alert").waitFor({ state: "detached" });
     }

@@ -5,14 +5,8 @@ import type { Abi } from "./abi/schema.js";
 import { createAddKeyAction } from "./account.js";
 import { checkCompatibility, Contract } from "./contract.js";
 import { DeploymentCache, getContractPath } from "./deployments.js";
-import { ExecutionError, MeterchainError } from "./errors.js";
-import {
-  createFilterQuery,
-  createHistoryOptions,
-  type HistoryFilter,
-  mergeTotals,
-  type PageOptions,
-} from "./history.js";
+import { AbiError, ApiError, ExecutionError, MeterchainError } from "./errors.js";
+import { type HistoryFilter, mergeTotals, type PageOptions, requestHistoryPage } from "./history.js";
 import { deriveDevnetKey, SecretKey, type Signer } from "./keys.js";
 import type {
   Account,
@@ -37,11 +31,12 @@ import type {
   TransactionResult,
 } from "./models.js";
 import type { QueryParameters } from "./node-url.js";
-import { Outbox, type TransactionWatcher } from "./outbox.js";
+import { Outbox, type Submitter, type TransactionWatcher } from "./outbox.js";
 import {
   type Call,
   countSlots,
   DEFAULT_LIFETIME_SECONDS,
+  isEstimateRefusal,
   needsReplacement,
   type Plan,
   Planner,
@@ -57,6 +52,8 @@ import {
   CURRENT,
   type Freshness,
   IMMUTABLE,
+  isNodeSpecific,
+  isPermanent,
   Transport,
 } from "./transport.js";
 
@@ -181,7 +178,7 @@ export class Client {
     return this.#readHistory(`${getAccountPath(name)}/history`, options);
   }
 
-  /** Returns a page of the transactions with an event that has `topic`, newest first. A subscription from `height + 1` continues it. */
+  /** Returns a page of the transactions with an event that has `topic`, newest first. A subscription from the first page's `height + 1` continues it. */
   async getTopicHistory(
     topic: TopicValue,
     options: Omit<HistoryFilter, "topic"> & PageOptions = {},
@@ -192,16 +189,31 @@ export class Client {
   /** Adds up all of the account's matching transactions by action. It fails if no node has the whole range. */
   async getAccountTotals(name: string, filter: HistoryFilter = {}): Promise<AccountTotals> {
     const requestPage = (cursor: string | null) =>
-      this.#transport.requestAnyNode<AccountTotals>(
-        { path: `${getAccountPath(name)}/totals`, query: { cursor, ...createFilterQuery(filter) } },
-        createHistoryOptions(filter),
-      );
+      requestHistoryPage<AccountTotals>(this.#transport, `${getAccountPath(name)}/totals`, {
+        ...filter,
+        cursor,
+      });
     let result = await requestPage(null);
     while (result.next_cursor !== null) {
       const page = await requestPage(result.next_cursor);
       result = { ...page, height: result.height, totals: mergeTotals([...result.totals, ...page.totals]) };
     }
+    await this.#checkRangeStart(result.first_height, filter.from);
     return result;
+  }
+
+  /** Throws unless the blocks from `first_height` cover the time `from`. A node of release 0.2.0 does not check that. */
+  async #checkRangeStart(first_height: number, from: Date | undefined): Promise<void> {
+    if (first_height === 0) return;
+    if (from) {
+      const [{ slot }, chain] = await Promise.all([
+        this.getBlockSummary(first_height),
+        this.#planner.getCachedChain(),
+      ]);
+      if (Math.ceil((from.getTime() * 1_000) / chain.parameters.slot_duration_us) >= slot) return;
+    }
+    const message = `the range needs blocks before height ${first_height}, and no node has them`;
+    throw new ApiError({ code: "history_unavailable", message, retryable: false, details: { first_height } });
   }
 
   /** Describes the call after a draw whose id is `id`. It needs protocol version 3, like the next two methods. */
@@ -324,32 +336,41 @@ export class Client {
    * `PendingTransactionError` while an identical action, from before a reload or from another tab, is undecided.
    */
   async sendAction(signer: Signer, action: Action, options: SendOptions = {}): Promise<Receipt> {
-    const { chain_id } = await this.#planner.getCachedChain();
     const intent = {
       sender: signer.account,
       contract: action.contract,
       action: action.action,
       args: action.encodedArgs,
     };
-    await this.#outbox.collectDuplicates(chain_id, intent);
-    const timeoutMs = this.#computeTimeoutMs(options.lifetimeSeconds);
-    const sendPlan = async (plan: Plan, isReplaced?: (outcome: Receipt | MeterchainError) => boolean) => {
-      const transaction = await signTransaction(chain_id, plan.transaction, signer.keys);
-      const outcome = await this.#outbox.storeAndSubmit(chain_id, transaction, timeoutMs, isReplaced);
-      this.#planner.recordOutcome(plan, outcome);
+    const call = { ...options, sender: signer.account, action };
+    return this.#outbox.runCall(
+      intent,
+      async () => (await this.#planner.getCachedChain()).chain_id,
+      (chainId, submit) => this.#sendCall(chainId, signer, call, submit),
+    );
+  }
+
+  async #sendCall(chainId: string, { keys }: Signer, call: Call, submit: Submitter): Promise<Receipt> {
+    const sendPlan = async (plan: Plan, isEstimate: boolean) => {
+      const outcome = await submit(await signTransaction(chainId, plan.transaction, keys), {
+        timeoutMs: this.#computeTimeoutMs(call.lifetimeSeconds),
+        onRefusal: (refusal) => this.#planner.recordRefusal(plan, refusal),
+        awaitsExpiry: (refusal) => isEstimate && isEstimateRefusal(plan, refusal),
+        isReplaced: (outcome) => isEstimate && needsReplacement(plan, outcome),
+      });
+      if (!(outcome instanceof MeterchainError)) this.#planner.recordReceipt(plan, outcome);
+      else if (outcome.code === "abi_mismatch") throw new AbiError(outcome.message, { cause: outcome });
       return outcome;
     };
-    const call = { ...options, sender: signer.account, action };
     const pendingCount = [...this.#runningCalls].filter(({ sender }) => sender === call.sender).length;
     this.#runningCalls.add(call);
     try {
       const estimatedPlan = this.#planner.estimatePlan(call, pendingCount);
       if (estimatedPlan) {
-        const isReplaced = (outcome: Receipt | MeterchainError) => needsReplacement(estimatedPlan, outcome);
-        const outcome = await sendPlan(estimatedPlan, isReplaced);
-        if (!isReplaced(outcome)) return getExecutedReceipt(outcome);
+        const outcome = await sendPlan(estimatedPlan, true);
+        if (!needsReplacement(estimatedPlan, outcome)) return getExecutedReceipt(outcome);
       }
-      return getExecutedReceipt(await sendPlan(await this.#planner.requestPlan(call)));
+      return getExecutedReceipt(await sendPlan(await this.#planner.requestPlan(call, keys), false));
     } finally {
       this.#runningCalls.delete(call);
     }
@@ -377,7 +398,14 @@ export class Client {
    * reload, and resends them until they are decided, however long that takes. Resolves when `signal` aborts.
    */
   async watchTransactions(watcher: TransactionWatcher): Promise<void> {
-    await this.#outbox.watchTransactions((await this.#planner.getCachedChain()).chain_id, watcher);
+    let chainId = this.#transport.getChainId();
+    try {
+      chainId ??= (await this.#retryRequest(() => this.#planner.getCachedChain(), watcher.signal)).chain_id;
+    } catch (error) {
+      if (watcher.signal?.aborted) return;
+      throw error;
+    }
+    await this.#outbox.watchTransactions(chainId, watcher);
   }
 
   /** Yields each final block once and in order, with the matching receipts. It retries for as long as it takes. */
@@ -401,19 +429,28 @@ export class Client {
     query: QueryParameters,
     options: SubscriptionOptions,
   ): AsyncGenerator<B> {
-    const fromHeight = options.fromHeight ?? (await this.#getReadyStatus()).final_height + 1;
+    const fromHeight =
+      options.fromHeight ??
+      (await this.#retryRequest(() => this.#getReadyStatus(options.signal), options.signal)).final_height + 1;
     parseValue("u64", fromHeight, "fromHeight");
     yield* streamBlocks<B>(this.#transport, query, { ...options, fromHeight });
   }
 
-  async #readHistory(
-    path: string,
-    { limit, cursor, ...filter }: HistoryFilter & PageOptions,
-  ): Promise<AccountHistory> {
-    const page = await this.#transport.requestAnyNode<Json<AccountHistory>>(
-      { path, query: { limit, cursor, ...createFilterQuery(filter) } },
-      createHistoryOptions(filter),
-    );
+  /** Repeats `request` through an outage of any length, until `signal` aborts. */
+  async #retryRequest<T>(request: () => Promise<T>, signal: AbortSignal | undefined): Promise<T> {
+    for (let failureCount = 1; ; failureCount++) {
+      signal?.throwIfAborted();
+      try {
+        return await request();
+      } catch (error) {
+        if (!isNodeSpecific(error) || isPermanent(error)) throw error;
+      }
+      await this.#transport.waitBeforeRetry(failureCount);
+    }
+  }
+
+  async #readHistory(path: string, options: HistoryFilter & PageOptions): Promise<AccountHistory> {
+    const page = await requestHistoryPage<Json<AccountHistory>>(this.#transport, path, options);
     const transactions = page.transactions.map((entry) => ({
       ...entry,
       scaled_usage_after: BigInt(entry.scaled_usage_after),
@@ -422,8 +459,8 @@ export class Client {
     return { ...page, transactions };
   }
 
-  #getReadyStatus() {
-    return this.#transport.requestAnyNode<Json<NodeStatus>>({ path: "v1/status" }, CURRENT);
+  #getReadyStatus(signal: AbortSignal | undefined) {
+    return this.#transport.requestAnyNode<Json<NodeStatus>>({ path: "v1/status", signal }, CURRENT);
   }
 
   async #readBlock<B extends BlockSummary>(request: ApiRequest): Promise<B> {

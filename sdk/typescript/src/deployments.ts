@@ -55,6 +55,10 @@ export class DeploymentCache {
   getLatestDeployment(contract: string): Deployment | undefined {
     return this.#deployments.get(contract);
   }
+
+  removeDeployment(contract: string): void {
+    this.#deployments.delete(contract);
+  }
 }
 
 /** Throws unless a contract with `abi` reads the encoded arguments of `action` as its `args`. */

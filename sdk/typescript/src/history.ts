@@ -2,6 +2,7 @@
 
 import type { ActionTotal } from "./models.js";
 import { formatTopic, type TopicValue } from "./topics.js";
+import { isUnsupported, type Transport } from "./transport.js";
 
 export interface HistoryFilter {
   /** Only blocks at or after this time. */
@@ -22,7 +23,31 @@ export interface PageOptions {
   cursor?: string | null;
 }
 
-export function createFilterQuery({ from, to, contract, action, event, topic }: HistoryFilter) {
+interface Page {
+  height: number;
+  first_height: number;
+  next_cursor: string | null;
+}
+
+export async function requestHistoryPage<T extends Page>(
+  transport: Transport,
+  path: string,
+  { limit, cursor, ...filter }: HistoryFilter & PageOptions,
+): Promise<T> {
+  const query = { limit, cursor, ...createFilterQuery(filter) };
+  const options = { getFirstHeight, needsNewNode: (filter.event ?? filter.topic) !== undefined };
+  try {
+    return await transport.requestAnyNode<T>({ path, query }, options);
+  } catch (error) {
+    // Release 0.3.0 takes a cursor only without the first page's block.
+    const [, position, height] = /^(\d+-\d+)-(\d+)-\d+-[0-9a-f]{64}$/.exec(cursor ?? "") ?? [];
+    if (position === undefined || !isUnsupported(error)) throw error;
+    const page = await transport.requestAnyNode<T>({ path, query: { ...query, cursor: position } }, options);
+    return { ...page, height: Number(height) };
+  }
+}
+
+function createFilterQuery({ from, to, contract, action, event, topic }: HistoryFilter) {
   const convertTime = (time?: Date) => time && BigInt(time.getTime()) * 1_000n;
   return {
     from_time_us: convertTime(from),
@@ -34,12 +59,8 @@ export function createFilterQuery({ from, to, contract, action, event, topic }: 
   };
 }
 
-export function createHistoryOptions({ event, topic }: HistoryFilter) {
-  return { getFirstHeight, needsNewNode: (event ?? topic) !== undefined };
-}
-
 /** Only the last page of a history can lack anything. */
-function getFirstHeight(page: { first_height: number; next_cursor: string | null }): number {
+function getFirstHeight(page: Page): number {
   return page.next_cursor === null ? page.first_height : 0;
 }
 

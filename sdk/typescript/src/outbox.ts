@@ -1,27 +1,31 @@
 /** Stores each signed transaction until its outcome is known, so that a reload or a second tab never repeats it. */
 
-import { equalBytes } from "@noble/curves/utils.js";
-
-import { type MeterchainError, PendingTransactionError } from "./errors.js";
+import { type MeterchainError, PendingTransactionError, UnknownOutcomeError } from "./errors.js";
 import type { Receipt, SignedTransaction } from "./models.js";
-import { pollSubmission, Submission, submitUntilDecided } from "./submission.js";
-import { decodeTransaction, type Transaction } from "./transaction.js";
+import { pollSubmission, Submission, type SubmissionOptions, submitUntilDecided } from "./submission.js";
+import { TabClaims } from "./tab-claims.js";
+import { sleep } from "./timers.js";
+import { hashIntent, type Intent, type PendingTransaction, TransactionStore } from "./transaction-store.js";
 import type { Transport } from "./transport.js";
 
 /**
- * Tabs share storage without a lock, because plain-HTTP pages have no Web Locks. So the tab that has
- * stored a transaction treats a refusal as final only for this long, and other tabs wait for twice as
- * long before they resend it. Otherwise one tab could report a refusal while another's copy executes.
+ * The tab that has stored a transaction counts its own copy as the only one for this long, and whoever finds it
+ * in the storage waits twice as long before sending it. Otherwise one tab could report a refusal while another's copy executes.
  */
 const EXCLUSIVE_MS = 3_000;
 const POLL_INTERVAL_MS = 1_000;
 const RESEND_TIMEOUT_MS = 4_000;
 
-type Intent = Pick<Transaction, "sender" | "contract" | "action" | "args">;
 type Outcome = Receipt | MeterchainError;
 
-/** A stored transaction and its content. */
-export type PendingTransaction = SignedTransaction & Intent;
+/** The `performance.now()` from which each transaction that was found in a storage may be sent, if it is still there. */
+const resendTimes = new WeakMap<SignedTransaction, number>();
+
+/** Stores and submits a transaction. Watchers get no outcome for which `isReplaced` is true, because a replacement follows. */
+export type Submitter = (
+  transaction: SignedTransaction,
+  options: SubmissionOptions & { timeoutMs: number; isReplaced?: (outcome: Outcome) => boolean },
+) => Promise<Outcome>;
 
 export interface TransactionWatcher {
   /** Selects the transactions of this account. By default all are reported. */
@@ -40,63 +44,94 @@ export interface TransactionWatcher {
 
 export class Outbox {
   readonly #transport: Transport;
-  /** Has one entry per transaction, so that tabs never overwrite each other's. */
-  readonly #storage: Record<string, unknown>;
-  readonly #exclusiveMs: number;
-  /** The ids that a call of `storeAndSubmit` is waiting for. */
+  readonly #store: TransactionStore;
+  readonly #claims: TabClaims | undefined;
+  /** The ids that a call is waiting for. */
   readonly #awaitedIds = new Set<string>();
   /** Called after each change that this client makes, with the id and the outcome of a removed transaction. */
   readonly #listeners = new Set<(id?: string, outcome?: Outcome) => void>();
 
   constructor(transport: Transport, storage = findLocalStorage()) {
     this.#transport = transport;
-    this.#storage = storage ?? {};
-    this.#exclusiveMs = storage ? EXCLUSIVE_MS : Infinity;
+    this.#store = new TransactionStore(storage);
+    this.#claims = storage && storage === findLocalStorage() ? new TabClaims() : undefined;
   }
 
   /**
-   * Throws if an identical transaction is stored that no call is waiting for. One that turns out to be
-   * decided is removed, but still throws if it was executed, because the caller may not know that.
+   * Runs `call`, which signs transactions for `intent`. Throws instead of sending one if an identical transaction,
+   * which no call of this client was waiting for, has been undecided at any time since the start.
    */
-  async collectDuplicates(chainId: string, intent: Intent): Promise<void> {
-    for (const duplicate of this.#listDuplicates(chainId, intent)) {
-      const submission = new Submission(duplicate);
-      await pollSubmission(this.#transport, submission, 0);
-      this.#finishSubmission(submission);
-      const { result } = submission;
-      const isRepeatable =
-        result && ("outcome" in result ? result.outcome !== "executed" : result.code === "expired");
-      if (!isRepeatable) throw new PendingTransactionError(duplicate);
+  async runCall<T>(
+    intent: Intent,
+    getChainId: () => Promise<string>,
+    call: (chainId: string, submit: Submitter) => Promise<T>,
+  ): Promise<T> {
+    const intentHash = hashIntent(intent);
+    const callId = this.#store.registerCall(intentHash);
+    try {
+      const chainId = await getChainId();
+      await this.#collectDuplicates(chainId, intentHash);
+      return await call(chainId, async (transaction, options) => {
+        const { clientId } = this.#store;
+        const claimed = await this.#claims?.acquireClaim({ ...transaction, intentHash, clientId });
+        const duplicate =
+          this.#listDuplicates(chainId, intentHash)[0] ??
+          this.#store.findFinishedDuplicate(chainId, callId) ??
+          claimed;
+        if (!duplicate) return this.#storeAndSubmit(chainId, transaction, options);
+        void this.#claims?.releaseClaim(transaction.id);
+        throw new PendingTransactionError(this.#scheduleResend(duplicate));
+      });
+    } finally {
+      this.#store.removeCall(callId);
     }
   }
 
-  /** This client's watchers get no outcome for which `isReplaced` is true, because the caller signs a replacement. */
-  async storeAndSubmit(
-    chainId: string,
-    transaction: SignedTransaction,
-    timeoutMs: number,
-    isReplaced?: (outcome: Outcome) => boolean,
-  ): Promise<Outcome> {
-    // Another tab may have stored one during the signing.
-    const [duplicate] = this.#listDuplicates(chainId, decodeTransaction(transaction));
-    if (duplicate) throw new PendingTransactionError(duplicate);
-    const submission = new Submission(transaction, this.#exclusiveMs, isReplaced);
-    this.#storage[getStorageKey(transaction.id)] = `${chainId} ${transaction.transaction}`;
+  /** A duplicate that turns out to be decided is removed, but still throws if it was executed, because the caller may not know that. */
+  async #collectDuplicates(chainId: string, intentHash: string): Promise<void> {
+    for (const duplicate of this.#listDuplicates(chainId, intentHash)) {
+      const submission = new Submission(duplicate);
+      await pollSubmission(this.#transport, submission, 0);
+      this.#finishSubmission(submission);
+      if (mayHaveExecuted(submission.getOutcome()))
+        throw new PendingTransactionError(this.#scheduleResend(duplicate));
+    }
+  }
+
+  async #storeAndSubmit(chainId: string, ...[transaction, options]: Parameters<Submitter>): Promise<Outcome> {
+    const submission = new Submission(transaction, { ...options, exclusiveMs: EXCLUSIVE_MS });
+    this.#store.addTransaction(chainId, transaction);
     this.#awaitedIds.add(transaction.id);
     this.#notifyListeners();
     try {
-      await submitUntilDecided(this.#transport, [submission], timeoutMs);
+      await submitUntilDecided(this.#transport, [submission], options.timeoutMs);
     } finally {
       this.#awaitedIds.delete(transaction.id);
     }
     const outcome = submission.getOutcome();
-    this.#finishSubmission(submission, isReplaced?.(outcome));
+    this.#finishSubmission(submission, options.isReplaced?.(outcome));
     return outcome;
   }
 
   async submitBatch(transactions: readonly SignedTransaction[], timeoutMs: number): Promise<Outcome[]> {
+    const deadline = performance.now() + timeoutMs;
     const submissions = transactions.map((transaction) => new Submission(transaction));
-    await submitUntilDecided(this.#transport, submissions, timeoutMs);
+    for (const transaction of transactions)
+      if (this.#store.hasTransaction(transaction.id)) this.#scheduleResend(transaction);
+    const deferred = new Set(submissions.filter(({ transaction }) => !this.#maySend(transaction)));
+    const submitLater = async (submission: Submission) => {
+      do {
+        const interval = sleep(POLL_INTERVAL_MS);
+        await this.#advanceSubmission(submission, deadline - performance.now());
+        if (submission.result) return;
+        await interval;
+      } while (performance.now() < deadline);
+    };
+    const batch = submissions.filter((submission) => !deferred.has(submission));
+    await Promise.all([
+      submitUntilDecided(this.#transport, batch, timeoutMs),
+      ...[...deferred].map(submitLater),
+    ]);
     for (const submission of submissions) this.#finishSubmission(submission);
     return submissions.map((submission) => submission.getOutcome());
   }
@@ -117,11 +152,12 @@ export class Outbox {
     };
     const handleChange = (removedId?: string, outcome?: Outcome) => {
       if (removedId !== undefined) removeTransaction(removedId, outcome);
-      for (const transaction of this.#listTransactions(chainId, pending)) {
+      for (const transaction of this.#store.listTransactions(chainId, pending)) {
         if (!isActive()) return;
+        if (this.#store.isPruned(transaction.id)) continue;
         if ((sender ?? transaction.sender) !== transaction.sender) continue;
         if ((contract ?? transaction.contract) !== transaction.contract) continue;
-        pending.set(transaction.id, transaction);
+        pending.set(transaction.id, this.#scheduleResend(transaction));
         reportPending();
         void this.#settleTransaction(transaction, () => isActive() && pending.has(transaction.id)).then(
           () => {
@@ -150,24 +186,54 @@ export class Outbox {
   /** Returns once `transaction` is decided, another tab has removed it, or `shouldContinue` is false. */
   async #settleTransaction(transaction: SignedTransaction, shouldContinue: () => boolean): Promise<void> {
     const submission = new Submission(transaction);
-    const resendTime = performance.now() + (this.#exclusiveMs === Infinity ? 0 : 2 * this.#exclusiveMs);
     while (shouldContinue()) {
       const interval = sleep(POLL_INTERVAL_MS);
       if (!this.#awaitedIds.has(transaction.id)) {
-        const isStored = getStorageKey(transaction.id) in this.#storage;
-        if (isStored && performance.now() >= resendTime)
-          await submitUntilDecided(this.#transport, [submission], RESEND_TIMEOUT_MS);
-        else await pollSubmission(this.#transport, submission, POLL_INTERVAL_MS);
-        this.#finishSubmission(submission);
-        if (submission.result || !isStored) return;
+        const isStored = this.#store.hasTransaction(transaction.id);
+        await this.#advanceSubmission(submission, RESEND_TIMEOUT_MS);
+        if (submission.result instanceof UnknownOutcomeError) {
+          // It stays stored, so that the next identical call learns of it.
+          this.#store.markAsPruned(transaction.id);
+          this.#notifyListeners(transaction.id, submission.result);
+        } else this.#finishSubmission(submission);
+        // Another tab has removed it. If a current node does not know it, that was after a refusal.
+        if (submission.result || (!isStored && submission.isUnknownToNode)) return;
       }
       await interval;
     }
   }
 
+  /** Sends `submission` for up to `timeoutMs` if that is allowed, and otherwise asks once for its outcome. */
+  async #advanceSubmission(submission: Submission, timeoutMs: number): Promise<void> {
+    if (this.#maySend(submission.transaction))
+      await submitUntilDecided(this.#transport, [submission], timeoutMs);
+    else await pollSubmission(this.#transport, submission, POLL_INTERVAL_MS);
+  }
+
+  /** Records that `transaction` was found in the storage, and returns it. */
+  #scheduleResend<T extends SignedTransaction>(transaction: T): T {
+    const { id } = transaction;
+    const hasCallEnded = this.#store.isOwnTransaction(id) && !this.#awaitedIds.has(id);
+    if (!resendTimes.has(transaction))
+      resendTimes.set(transaction, performance.now() + (hasCallEnded ? 0 : 2 * EXCLUSIVE_MS));
+    return transaction;
+  }
+
+  /** A transaction that has left the storage may have been reported as refused, so it is never sent again. */
+  #maySend(transaction: SignedTransaction): boolean {
+    const resendTime = resendTimes.get(transaction);
+    return (
+      resendTime === undefined ||
+      (performance.now() >= resendTime && this.#store.hasTransaction(transaction.id))
+    );
+  }
+
   #finishSubmission({ transaction: { id }, result }: Submission, isReplaced = false): void {
     if (!result) return;
-    Reflect.deleteProperty(this.#storage, getStorageKey(id));
+    if (this.#store.hasTransaction(id)) {
+      this.#store.removeTransaction(id, mayHaveExecuted(result));
+      void this.#claims?.releaseClaim(id);
+    }
     this.#notifyListeners(id, isReplaced ? undefined : result);
   }
 
@@ -175,31 +241,15 @@ export class Outbox {
     for (const listener of this.#listeners) listener(removedId, outcome);
   }
 
-  #listDuplicates(chainId: string, { sender, contract, action, args }: Intent): PendingTransaction[] {
-    return this.#listTransactions(chainId, this.#awaitedIds).filter(
-      (stored) =>
-        stored.sender === sender &&
-        stored.contract === contract &&
-        stored.action === action &&
-        equalBytes(stored.args, args),
-    );
-  }
-
-  #listTransactions(chainId: string, excludedIds: { has: (id: string) => boolean }): PendingTransaction[] {
-    const prefix = getStorageKey("");
-    return Object.keys(this.#storage).flatMap((key) => {
-      const id = key.slice(prefix.length);
-      if (!key.startsWith(prefix) || excludedIds.has(id)) return [];
-      const [storedChainId, transaction = ""] = String(this.#storage[key]).split(" ");
-      if (storedChainId !== chainId) return [];
-      const { sender, contract, action, args } = decodeTransaction({ transaction });
-      return [{ id, transaction, sender, contract, action, args }];
-    });
+  #listDuplicates(chainId: string, intentHash: string): PendingTransaction[] {
+    return this.#store
+      .listTransactions(chainId, this.#awaitedIds)
+      .filter((stored) => hashIntent(stored) === intentHash);
   }
 }
 
-function getStorageKey(id: string): string {
-  return `meterchain/pending/${id}`;
+function mayHaveExecuted(outcome: Outcome): boolean {
+  return "outcome" in outcome ? outcome.outcome === "executed" : outcome instanceof UnknownOutcomeError;
 }
 
 function findLocalStorage(): Record<string, unknown> | undefined {
@@ -220,8 +270,4 @@ function callListener(listener: () => void): void {
       throw error;
     });
   }
-}
-
-function sleep(durationMs: number): Promise<void> {
-  return new Promise((resolve) => setTimeout(resolve, durationMs));
 }

@@ -7,7 +7,9 @@ import type { Client } from "./client.js";
 import { CpuProfile, hasDraw, hasExceededLimit, measureArguments } from "./cpu-limits.js";
 import { checkEncoding, type Deployment, type DeploymentCache } from "./deployments.js";
 import { AbiError, ApiError, ExecutionError, MeterchainError } from "./errors.js";
+import type { SigningKey } from "./keys.js";
 import type { Action, ChainInfo, Json, NodeStatus, Receipt } from "./models.js";
+import { type CallAccounts, checkAdmission, checkAllowance, loadAccounts } from "./preflight.js";
 import { SlotClock } from "./slot-clock.js";
 import type { Transaction } from "./transaction.js";
 import { CURRENT, IMMUTABLE, type ReadOptions, type Transport } from "./transport.js";
@@ -21,14 +23,10 @@ const MAX_PROFILE_COUNT = 100_000;
 const PENDING_LIMIT_DIVISOR = 8;
 /** The pending calls of all of a sponsor's players reserve from one allowance, so each takes this fraction of it. */
 const SPONSOR_SHARE_DIVISOR = 1_024;
-/** The refusals and rejections that an outdated estimate can cause. The action has not run. */
-const ESTIMATE_ERROR_CODES = [
-  "allowance_exceeded",
-  "pending_limit",
-  "invalid_max_cpu",
-  "expiry_too_far",
-  "abi_mismatch",
-];
+/** The refusals that an outdated estimate of the limit can cause. */
+const LIMIT_REFUSAL_CODES = ["allowance_exceeded", "pending_limit", "invalid_max_cpu"];
+/** The rejections that an outdated estimate can cause. The action has not run. */
+const ESTIMATE_REJECTION_CODES = ["allowance_exceeded", "abi_mismatch"];
 
 export interface SendOptions {
   /** The largest bill to accept. By default the client chooses one that the action does not exceed. */
@@ -47,6 +45,7 @@ export interface Call extends SendOptions {
 export interface Plan {
   transaction: Transaction;
   profile: CpuProfile | undefined;
+  hasEstimatedLimit?: boolean;
   /** Whether the limit is an estimate below the chain's maximum. */
   mayNeedHigherLimit?: boolean;
   /** An expiry before this `Date.now()`, which counts sleep too, means that the estimated slot was too low. */
@@ -74,27 +73,39 @@ export class Planner {
   }
 
   async getCachedChain(): Promise<ChainInfo> {
-    return this.#chain ?? this.loadChain(IMMUTABLE);
+    return this.#chain ?? this.loadChain({ ...IMMUTABLE, allowStale: true });
   }
 
-  /** Plans `call` from a current node's state. Throws if the simulation fails, or if an upgrade has changed the action. */
-  async requestPlan(call: Call): Promise<Plan> {
+  /**
+   * Plans `call` from a current node's state. Throws if the simulation fails, or if an upgrade has changed the action.
+   * With `keys`, it also throws the refusal that the accounts' state would cause.
+   */
+  async requestPlan(call: Call, keys?: readonly SigningKey[]): Promise<Plan> {
     const pendingLimit = this.#requestLimit(call);
+    const pendingAccounts =
+      keys || call.maxCpuUs === undefined ? loadAccounts(this.#client, call) : undefined;
     // A changed ABI explains a failed simulation, so its error takes precedence.
-    pendingLimit.catch(() => undefined);
-    // Without it, a refusal corrects the first estimate.
-    const pendingAllowance = this.#requestAllowance(call).catch(() => Infinity);
+    void Promise.allSettled([pendingLimit, pendingAccounts]);
     const [chain, deployment] = await Promise.all([
       this.#loadSigningChain(call.action),
       this.#checkDeployment(call.action),
     ]);
     const { limitUs, finalSlot, simulation } = await pendingLimit;
     this.#clock.observeSlot(finalSlot, chain.parameters);
-    const availableUs = await pendingAllowance;
+    const accounts = await pendingAccounts;
+    const transaction = createTransaction(call, chain, deployment, limitUs, finalSlot);
     const profile = deployment && this.#getProfile(deployment.abi, call);
-    if (deployment && simulation)
-      profile?.recordSimulation(measureCall(deployment.abi, call.action), simulation, availableUs);
-    return { transaction: createTransaction(call, chain, deployment, limitUs, finalSlot), profile };
+    if (accounts && keys) {
+      await checkAdmission(this.#transport, chain, transaction, accounts.sender, keys);
+      await checkAllowance(this.#client, transaction, accounts);
+    }
+    if (deployment && simulation && accounts)
+      profile?.recordSimulation(
+        measureCall(deployment.abi, call.action),
+        simulation,
+        getReservableUs(accounts),
+      );
+    return { transaction, profile };
   }
 
   /** Plans `call` without a request, or returns undefined. The fingerprint keeps an unnoticed upgrade from misreading it. */
@@ -121,29 +132,28 @@ export class Planner {
     return {
       transaction: createTransaction(call, chain, deployment, limitUs, finalSlot),
       profile,
+      hasEstimatedLimit: maxCpuUs === undefined,
       mayNeedHigherLimit,
       earliestExpiryMs: Date.now() + ((call.lifetimeSeconds ?? DEFAULT_LIFETIME_SECONDS) * 1_000) / 2,
     };
   }
 
-  recordOutcome({ profile, transaction }: Plan, outcome: Receipt | MeterchainError): void {
+  recordReceipt({ profile }: Plan, receipt: Receipt): void {
     const parameters = this.#chain?.parameters;
-    if (!parameters) return;
-    if (!(outcome instanceof MeterchainError)) {
-      // A receipt can be of any age, as after a device has slept, so it only corrects a running clock.
-      if (this.#clock.estimateFinalSlot(parameters) !== undefined)
-        this.#clock.observeSlot(outcome.slot, parameters);
-      profile?.recordReceipt(outcome);
-      return;
-    }
-    const refusal = findRefusal(outcome);
-    if (refusal?.code === "allowance_exceeded")
-      profile?.recordAllowance(Number(refusal.details.available_us));
+    // A receipt can be of any age, as after a device has slept, so it only corrects a running clock.
+    if (parameters && this.#clock.estimateFinalSlot(parameters) !== undefined)
+      this.#clock.observeSlot(receipt.slot, parameters);
+    profile?.recordReceipt(receipt);
+  }
+
+  recordRefusal({ profile, transaction }: Plan, { code, details }: ApiError): void {
+    if (code === "allowance_exceeded") profile?.recordAllowance(Number(details.available_us));
     // Other pending calls, such as those of a sponsor's other players, need part of the allowance.
-    if (refusal?.code === "pending_limit")
+    if (code === "pending_limit")
       profile?.recordAllowance(Number(transaction.max_cpu_us) / PENDING_LIMIT_DIVISOR);
     // An epoch may have changed the parameters.
-    if (refusal?.code === "invalid_max_cpu") this.#chain = undefined;
+    if (code === "invalid_max_cpu") this.#chain = undefined;
+    if (code === "abi_mismatch") this.#deployments.removeDeployment(transaction.contract);
   }
 
   #getProfile(abi: Abi, { sender, action, sponsor = "" }: Call): CpuProfile {
@@ -167,24 +177,6 @@ export class Planner {
     return { limitUs: simulation.suggested_max_cpu_us, finalSlot: simulation.slot - 1, simulation };
   }
 
-  /**
-   * Returns the allowance that estimated limits may reserve from. A limit above it would be refused, and
-   * after a failover no refusal is conclusive, so the call would wait for the transaction's expiry.
-   */
-  async #requestAllowance({ sender, action, maxCpuUs, sponsor }: Call): Promise<number> {
-    if (maxCpuUs !== undefined || !action.isEncodedFromAbi) return Infinity;
-    if (!acceptsFingerprints(await this.getCachedChain())) return Infinity;
-    if (sponsor === undefined) return Number((await this.#client.getAccount(sender)).cpu.available_us);
-    const [{ sponsored_cpu }, { cpu }] = await Promise.all([
-      this.#client.getAccount(sender, { sponsor }),
-      this.#client.getAccount(sponsor),
-    ]);
-    return Math.min(
-      Number(sponsored_cpu?.available_us ?? 0),
-      Number(cpu.available_us) / SPONSOR_SHARE_DIVISOR,
-    );
-  }
-
   /** A version 1 chain is asked again for each call, because it can change its protocol while a page is open. */
   async #loadSigningChain(action: Action): Promise<ChainInfo> {
     const isUsable = !action.isEncodedFromAbi || (this.#chain && acceptsFingerprints(this.#chain));
@@ -206,29 +198,36 @@ export class Planner {
 }
 
 /**
- * Returns whether an estimated `plan` has caused `outcome`, and a replacement is safe: the transaction is
- * decided, has written nothing and has drawn nothing.
+ * Returns whether an estimated `plan` has caused `outcome`, and a replacement is safe: a final block shows that the
+ * transaction has expired, or that it has written nothing and drawn nothing.
  */
-export function needsReplacement(
-  { mayNeedHigherLimit = false, earliestExpiryMs = 0 }: Plan,
-  outcome: Receipt | MeterchainError,
-): boolean {
+export function needsReplacement(plan: Plan, outcome: Receipt | MeterchainError): boolean {
+  const { mayNeedHigherLimit = false, earliestExpiryMs = 0 } = plan;
   if (outcome instanceof MeterchainError) {
-    if (outcome.code === "expired" && Date.now() < earliestExpiryMs) return true;
-    return ESTIMATE_ERROR_CODES.includes(findRefusal(outcome)?.code ?? "");
+    const { code, cause } = outcome;
+    if (code !== "expired") return false;
+    return Date.now() < earliestExpiryMs || (cause instanceof ApiError && isEstimateRefusal(plan, cause));
   }
-  if (outcome.outcome === "rejected") return ESTIMATE_ERROR_CODES.includes(outcome.error_code ?? "");
+  if (outcome.outcome === "rejected") return ESTIMATE_REJECTION_CODES.includes(outcome.error_code ?? "");
   return mayNeedHigherLimit && hasExceededLimit(outcome) && !hasDraw(outcome);
+}
+
+/** Returns whether a plan from a node's state could avoid a refusal of the estimated `plan`. */
+export function isEstimateRefusal({ hasEstimatedLimit = false }: Plan, { code }: ApiError): boolean {
+  return code === "expiry_too_far" || (hasEstimatedLimit && LIMIT_REFUSAL_CODES.includes(code));
 }
 
 export function countSlots({ parameters }: ChainInfo, seconds: number): number {
   return Math.ceil((seconds * 1e6) / parameters.slot_duration_us);
 }
 
-/** Returns the refusal that decided a transaction, at once or by lasting until its expiry. */
-function findRefusal(error: MeterchainError): ApiError | undefined {
-  const refusal = error.code === "expired" ? error.cause : error;
-  return refusal instanceof ApiError ? refusal : undefined;
+/** Returns the allowance that estimated limits may reserve from. A call with a higher limit waits for its expiry. */
+function getReservableUs({ sender, sponsor }: CallAccounts): number {
+  if (!sponsor) return Number(sender.cpu.available_us);
+  return Math.min(
+    Number(sender.sponsored_cpu?.available_us ?? 0),
+    Number(sponsor.cpu.available_us) / SPONSOR_SHARE_DIVISOR,
+  );
 }
 
 function acceptsFingerprints(chain: ChainInfo): boolean {

@@ -2,6 +2,7 @@
 
 import type { NodeUrl } from "./node-url.js";
 import { NodeSocket, type WebSocketConstructor } from "./socket.js";
+import { raceTimeout } from "./timers.js";
 import type { ClientOptions, Transport } from "./transport.js";
 
 /** As a fraction of the response timeout: how long a handshake runs before the next node gets one too. */
@@ -133,15 +134,4 @@ export class SocketConnector {
     const delayMs = Math.min(MAX_RETRY_DELAY_MS, MIN_RETRY_DELAY_MS * 2 ** this.#failureCount);
     this.#retryTime = performance.now() + delayMs * (0.5 + Math.random() / 2);
   }
-}
-
-/** Returns the value of `operation`, or undefined after `timeoutMs`. */
-function raceTimeout<T>(operation: Promise<T>, timeoutMs: number): Promise<T | undefined> {
-  return new Promise((resolve) => {
-    const timer = setTimeout(() => resolve(undefined), timeoutMs);
-    void operation.then((value) => {
-      clearTimeout(timer);
-      resolve(value);
-    });
-  });
 }

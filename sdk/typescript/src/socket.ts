@@ -18,14 +18,20 @@ export interface WebSocketLike {
   addEventListener(type: "message" | "close" | "error", listener: (event: object) => void): void;
   send(data: string | Uint8Array<ArrayBuffer>): void;
   close(): void;
+  /** Of the package `ws`, whose `close` waits 30 s for a node that does not answer. */
+  terminate?(): void;
 }
 
 export type WebSocketConstructor = new (url: string) => WebSocketLike;
 
-interface Position {
-  subscription: number;
+/** The height below which a subscription has no further block. */
+interface Progress {
   next_height: number;
+  /** `HEIGHT-SLOT-ID` of the block before that height. */
+  after?: string;
 }
+
+type Position = Progress & { subscription: number };
 
 type ServerMessage =
   | { type: "status"; chain_id: string; height: number; age_ms: number; subscriptions: Position[] }
@@ -35,8 +41,7 @@ type ServerMessage =
   | { type: "unsubscribed"; subscription: number; error?: ErrorBody }
   | { type: "closing"; error: ErrorBody };
 
-/** A block, or the height below which the subscription has no further block. */
-export type SubscriptionItem = BlockSummary | { next_height: number };
+export type SubscriptionItem = BlockSummary | Progress;
 
 interface Subscription {
   items: SubscriptionItem[];
@@ -164,6 +169,7 @@ export class NodeSocket {
       error ?? new MeterchainError("unreachable", `the connection to ${this.node.href} was closed`);
     clearTimeout(this.#timer);
     this.#socket.close();
+    this.#socket.terminate?.();
     this.#resolveOpening(undefined);
     this.#options.onClose(error);
     for (const { notify } of this.#resultListeners) notify();
@@ -184,6 +190,7 @@ export class NodeSocket {
     const wasProbing = this.#isProbing;
     this.#isProbing = false;
     if (wasProbing || message.type === "status" || message.type === "block") this.#restartTimer();
+    if (message.type === "subscribed") this.#queueItem(message.subscription, message);
     if (message.type === "status") this.#receiveStatus(message);
     else if (message.type === "result") {
       if (message.status === "final" && "receipt" in message) this.#recordProgress(message.receipt.height);
@@ -203,7 +210,7 @@ export class NodeSocket {
 
   #receiveStatus({ chain_id, height, age_ms, subscriptions }: ServerMessage & { type: "status" }): void {
     this.#minimumHeight = Math.max(this.#minimumHeight, height);
-    for (const { subscription, next_height } of subscriptions) this.#queueItem(subscription, { next_height });
+    for (const position of subscriptions) this.#queueItem(position.subscription, position);
     if (this.#handshakeMs === undefined) {
       this.#handshakeMs = performance.now() - this.#startTime;
       this.#resolveOpening(chain_id);

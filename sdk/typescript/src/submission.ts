@@ -3,6 +3,7 @@
 import { base64 } from "@scure/base";
 
 import { ApiError, MeterchainError, UnknownOutcomeError } from "./errors.js";
+import { ExhaustedNodes } from "./exhausted-nodes.js";
 import type { NodeResult, Receipt, SignedTransaction } from "./models.js";
 import type { NodeUrl } from "./node-url.js";
 import { markAsSent } from "./transaction.js";
@@ -12,32 +13,43 @@ import { type ApiResponse, isNodeSpecific, type Transport } from "./transport.js
 const FIRST_WAIT_MS = 1_000;
 /** The wait grows to this, so that a backlog causes few copies. */
 const MAX_WAIT_MS = 4_000;
-/** Errors that every version of the node raises before it admits anything of a request. */
-const INVALID_REQUEST_CODES = ["malformed", "batch_too_large", "request_too_large"];
+/** Errors that every node gives for the same bytes in any state, so that no copy of the request admits anything. */
+const INVALID_BYTES_CODES = ["malformed", "batch_too_large"];
+/** Repeating the request is useless after these. */
+const INVALID_REQUEST_CODES = [...INVALID_BYTES_CODES, "request_too_large"];
 /** Unlike the status `expired`, these refusals do not rule out a block that holds the transaction. */
 const INCONCLUSIVE_REFUSAL_CODES = ["expired", "history_unavailable"];
 
-/** What is known about one transaction. */
+export interface SubmissionOptions {
+  /** After this time, someone else may send the transaction too. */
+  exclusiveMs?: number;
+  /** Selects the refusals after which the caller would sign a replacement. Only the expiry decides such a transaction. */
+  awaitsExpiry?: (refusal: ApiError) => boolean;
+  onRefusal?: (refusal: ApiError) => void;
+}
+
+/**
+ * What is known about one transaction. A refusal covers one copy, and browsers and proxies repeat HTTP requests
+ * unseen. So it decides only a transaction whose sole copy was one WebSocket message.
+ */
 export class Submission {
   readonly transaction: SignedTransaction;
   /** Set once no further attempt can change the outcome or reveal more of it. */
   result: Receipt | MeterchainError | undefined;
-  /**
-   * Until this `performance.now()`, no node holds the transaction and nobody else sends it. Only then
-   * does a refusal decide anything.
-   */
+  /** Whether the latest answer is that of a current node which has not seen the transaction. */
+  isUnknownToNode = false;
+  /** Whether the latest node has pruned the outcome, and its URL may lead to another node. */
+  shouldRetryAtOnce = false;
+  /** Until this `performance.now()`, no copy exists except that of the running attempt. */
   #exclusiveUntil: number;
   #lastError: MeterchainError | undefined;
-  readonly #isReplaced: ((error: MeterchainError) => boolean) | undefined;
-  readonly #prunedNodes = new Set<NodeUrl>();
+  #wasAdmitted = false;
+  readonly #options: SubmissionOptions;
+  readonly #prunedNodes = new ExhaustedNodes();
 
-  /** After `exclusiveMs`, someone else may send the transaction too. A refusal for which `isReplaced` is true is not retried. */
-  constructor(
-    transaction: SignedTransaction,
-    exclusiveMs = Infinity,
-    isReplaced?: (error: MeterchainError) => boolean,
-  ) {
-    this.#isReplaced = isReplaced;
+  constructor(transaction: SignedTransaction, options: SubmissionOptions = {}) {
+    const { exclusiveMs = Infinity } = options;
+    this.#options = options;
     this.transaction = transaction;
     this.#exclusiveUntil = markAsSent(transaction) ? performance.now() + exclusiveMs : -Infinity;
   }
@@ -47,54 +59,63 @@ export class Submission {
     return this.result ?? new UnknownOutcomeError(this.transaction, { cause: this.#lastError });
   }
 
-  /** Ends the attempts. If every one was refused, the last refusal becomes the result. */
-  stopAttempts(): void {
-    if (this.#isExclusive()) this.result ??= this.#lastError;
-  }
-
+  /** `isSingleCopy` is whether nothing between the client and the node can have repeated the attempt. */
   recordResponse(
     transport: Transport,
     node: NodeUrl,
     { body, freshness, freshnessError }: ApiResponse<NodeResult | undefined>,
+    isSingleCopy = false,
   ): void {
-    if (body instanceof ApiError) {
-      // A node that reports no freshness may admit a transaction and then fail the request.
-      const isConclusive = freshness !== undefined || INVALID_REQUEST_CODES.includes(body.code);
-      this.#recordNodeError(transport, node, body, isConclusive);
-    } else if (body && "error" in body) {
-      const refusal = new ApiError(body.error);
-      if (body.status === "final" || INCONCLUSIVE_REFUSAL_CODES.includes(refusal.code))
-        this.#recordNodeError(transport, node, refusal, false);
-      else this.recordError(freshnessError ?? refusal, true);
+    const wasExclusive = performance.now() < this.#exclusiveUntil;
+    this.#endAttempt();
+    if (body instanceof ApiError || (body && "error" in body)) {
+      const error = body instanceof ApiError ? body : new ApiError(body.error);
+      const isRefusal = "status" in body && body.status === "refused" && !freshnessError;
+      this.#lastError = body === error ? error : (freshnessError ?? error);
+      if (isRefusal) this.#options.onRefusal?.(error);
+      if (error.code === "history_unavailable") this.#recordPrunedNode(transport, node, error);
+      const coversAllCopies = (isRefusal && isSingleCopy) || INVALID_BYTES_CODES.includes(error.code);
+      if (wasExclusive && coversAllCopies && this.#isReportable(error)) this.result = error;
+    } else if (body?.status === "final" && freshness?.isStale && !transport.allowStaleReads) {
+      // The receipt may be of a branch that a recovery has abandoned.
+      this.#lastError = freshnessError;
     } else if (body?.status === "final") {
       transport.requireHeight(body.receipt.height);
       this.result = body.receipt;
     } else if (body?.status === "expired") {
+      const cause = this.#lastError;
       const message = `transaction ${body.id} expired without being executed`;
-      this.result = new MeterchainError("expired", message, { cause: this.#lastError });
+      const wasRefused = !this.#wasAdmitted && cause instanceof ApiError && this.#isReportable(cause);
+      this.result = wasRefused ? cause : new MeterchainError("expired", message, { cause });
     } else {
-      this.#exclusiveUntil = -Infinity;
+      this.#wasAdmitted ||= body?.status === "pending";
+      this.isUnknownToNode = body?.status === "unknown" && !freshnessError;
     }
   }
 
-  /** `isConclusive` is whether `error` proves that this attempt has admitted nothing. */
-  recordError(error: MeterchainError, isConclusive: boolean): void {
+  /** Records an attempt without an answer. */
+  recordError(error: MeterchainError): void {
+    this.#endAttempt();
     this.#lastError = error;
-    if (!isConclusive) this.#exclusiveUntil = -Infinity;
-    const isRetryable: boolean = isNodeSpecific(error) && !this.#isReplaced?.(error);
-    if (this.#isExclusive() && !isRetryable) this.result = error;
   }
 
-  #recordNodeError(transport: Transport, node: NodeUrl, error: ApiError, isConclusive: boolean): void {
-    const isPruned = error.code === "history_unavailable";
-    this.recordError(error, isConclusive && !isPruned);
+  #endAttempt(): void {
+    this.#exclusiveUntil = -Infinity;
+    this.isUnknownToNode = this.shouldRetryAtOnce = false;
+  }
+
+  #recordPrunedNode(transport: Transport, node: NodeUrl, cause: ApiError): void {
+    this.shouldRetryAtOnce = this.#prunedNodes.recordError(node);
     // The transaction cannot execute any more, but no node can tell whether it has.
-    if (isPruned && transport.includesAllNodes(this.#prunedNodes.add(node)))
-      this.result = new UnknownOutcomeError(this.transaction, { cause: error });
+    if (this.#prunedNodes.includesAll(transport.listNodes()))
+      this.result = new UnknownOutcomeError(this.transaction, { cause });
   }
 
-  #isExclusive(): boolean {
-    return performance.now() < this.#exclusiveUntil;
+  /** Returns whether `refusal` becomes the result once no copy can execute. */
+  #isReportable(refusal: ApiError): boolean {
+    if (INCONCLUSIVE_REFUSAL_CODES.includes(refusal.code) || this.#options.awaitsExpiry?.(refusal))
+      return false;
+    return !isNodeSpecific(refusal);
   }
 }
 
@@ -120,9 +141,9 @@ export async function submitUntilDecided(
     if (undecided.length === 0 || !isValidRequest) break;
     transport.skipNode(node);
     if (performance.now() >= deadline) break;
+    if (undecided.every((submission) => submission.shouldRetryAtOnce)) continue;
     if (performance.now() - startTime < waitMs / 2) await transport.waitBeforeRetry(attemptCount);
   }
-  for (const submission of undecided) submission.stopAttempts();
 }
 
 /**
@@ -149,16 +170,13 @@ async function submitOverSocket(
     try {
       const body = await socket.submitTransaction(id, bytes, transport.getMinimumHeight(), waitMs);
       // A node serves a WebSocket only while it is current.
-      submission.recordResponse(transport, socket.node, {
-        body,
-        freshness: undefined,
-        freshnessError: undefined,
-      });
+      const response = { body, freshness: undefined, freshnessError: undefined };
+      submission.recordResponse(transport, socket.node, response, true);
       if (!submission.result) transport.skipNode(socket.node);
       return;
     } catch (error) {
       if (!(error instanceof MeterchainError)) throw error;
-      submission.recordError(error, false);
+      submission.recordError(error);
     }
   }
 }
@@ -169,16 +187,19 @@ export async function pollSubmission(
   submission: Submission,
   waitMs: number,
 ): Promise<void> {
-  const node = transport.getCurrentNode();
   const path = `v1/transactions/${submission.transaction.id}`;
   const request = { path, query: { wait: "final", timeout_ms: waitMs }, waitMs };
-  try {
-    submission.recordResponse(transport, node, await transport.requestJson<NodeResult>(node, request));
-  } catch (error) {
-    if (!(error instanceof MeterchainError)) throw error;
-    submission.recordError(error, false);
-  }
-  if (!submission.result) transport.skipNode(node);
+  do {
+    const node = transport.getCurrentNode();
+    try {
+      submission.recordResponse(transport, node, await transport.requestJson<NodeResult>(node, request));
+    } catch (error) {
+      if (!(error instanceof MeterchainError)) throw error;
+      submission.recordError(error);
+    }
+    if (submission.result) return;
+    transport.skipNode(node);
+  } while (submission.shouldRetryAtOnce);
 }
 
 /** Returns false if the request is invalid as a whole, so that repeating it is useless. */
@@ -202,7 +223,7 @@ async function submitToNode(
     return !(body instanceof ApiError && INVALID_REQUEST_CODES.includes(body.code));
   } catch (error) {
     if (!(error instanceof MeterchainError)) throw error;
-    for (const submission of submissions) submission.recordError(error, error.code === "wrong_chain");
+    for (const submission of submissions) submission.recordError(error);
     return true;
   }
 }

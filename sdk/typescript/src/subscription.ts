@@ -3,11 +3,19 @@
 import { createParser, type EventSourceMessage } from "eventsource-parser";
 
 import { ApiError, MeterchainError } from "./errors.js";
+import { ExhaustedNodes } from "./exhausted-nodes.js";
 import type { Block, BlockSummary, ErrorBody } from "./models.js";
 import type { NodeUrl, QueryParameters } from "./node-url.js";
 import type { NodeSocket, SubscriptionItem } from "./socket.js";
 import type { TopicValue } from "./topics.js";
-import { type ApiRequest, isNodeSpecific, isPermanent, isUnsupported, type Transport } from "./transport.js";
+import {
+  IMMUTABLE,
+  isNodeSpecific,
+  isPermanent,
+  isUnsupported,
+  readFreshness,
+  type Transport,
+} from "./transport.js";
 
 /** Covers one missed slot. Each failure extends it, for a slow node or a halted chain. */
 const BLOCK_WAIT_MS = 1_000;
@@ -32,16 +40,25 @@ export interface ReceiptFilter {
   topic?: TopicValue;
 }
 
-/** Yields each final block exactly once, in order. With `query.topic`, it omits those without a receipt. */
+/**
+ * Yields each final block exactly once, in order. With `query.topic`, it omits those without a receipt.
+ * Throws `branch_abandoned` if a recovery has replaced the block that it has reached.
+ */
 export async function* streamBlocks<B extends BlockSummary>(
   transport: Transport,
   query: QueryParameters,
   { fromHeight, toHeight, signal }: SubscriptionOptions & { fromHeight: number },
 ): AsyncGenerator<B> {
   const skipsEmpty = query.topic !== undefined;
-  const exhaustedNodes = new Set<NodeUrl>();
+  const exhaustedNodes = new ExhaustedNodes();
   let nextHeight = fromHeight;
+  /** `HEIGHT-SLOT-ID` of the latest block that is known to precede `nextHeight`. */
+  let after: string | undefined;
+  /** Set for the attempt after a node has refused `after`, which release 0.3.0 lacks. */
+  let usesHeight = false;
   let failureCount = 0;
+  /** The attempts since one has reached a current node. */
+  let staleAttemptCount = 0;
   /** Set while the socket's node cannot serve this subscription, so that the others get it over HTTP. */
   let refusingSocket: NodeSocket | undefined;
   while (nextHeight <= (toHeight ?? Infinity)) {
@@ -49,20 +66,39 @@ export async function* streamBlocks<B extends BlockSummary>(
     const openSocket = await transport.sockets.getSocket();
     const socket = openSocket === refusingSocket ? undefined : openSocket;
     const node = socket?.node ?? transport.getCurrentNode();
-    const request = { ...query, from_height: nextHeight, to_height: toHeight };
+    const sendsReference: boolean = !usesHeight && parseReference(after)?.height === nextHeight - 1;
+    const request = {
+      ...query,
+      ...(sendsReference ? { after } : { from_height: nextHeight }),
+      to_height: toHeight,
+    };
     const waitMs = Math.min(BLOCK_WAIT_MS * (failureCount + 1), MAX_BLOCK_WAIT_MS);
-    const items = socket
-      ? socket.subscribe({ ...request, skip_empty: skipsEmpty }, signal)
-      : readEventStream(transport, node, { path: "v1/stream", query: request, waitMs, signal });
+    staleAttemptCount = socket ? 0 : staleAttemptCount + 1;
+    // A stale node may be on a branch that a recovery has abandoned.
+    const checkFreshness = (headers: Headers) => {
+      if (!readFreshness(headers)?.isStale) staleAttemptCount = 0;
+      else if (!transport.allowStaleReads || staleAttemptCount < transport.listNodes().length)
+        throw new MeterchainError("node_stale", `${node.href} is stale`);
+    };
+    let shouldRetryAtOnce = false;
+    usesHeight = false;
     try {
+      if (!sendsReference) await checkReference(transport, after);
+      const items = socket
+        ? socket.subscribe({ ...request, skip_empty: skipsEmpty }, signal)
+        : readEventStream(
+            node,
+            transport.streamText(node, { path: "v1/stream", query: request, waitMs, signal }, checkFreshness),
+          );
       for await (const item of items) {
         signal?.throwIfAborted();
         if ("next_height" in item) {
-          nextHeight = Math.max(nextHeight, item.next_height);
+          if (item.next_height >= nextHeight) [nextHeight, after] = [item.next_height, item.after ?? after];
           continue;
         }
         transport.requireHeight(item.height);
         nextHeight = item.height + 1;
+        after = `${item.height}-${item.slot}-${item.id}`;
         failureCount = 0;
         exhaustedNodes.clear();
         if (!skipsEmpty || (item as Block).transactions.length > 0) yield item as B;
@@ -71,28 +107,48 @@ export async function* streamBlocks<B extends BlockSummary>(
       }
       continue;
     } catch (error) {
+      if (error instanceof MeterchainError && error.code === "branch_abandoned") transport.resetHeight();
+      usesHeight = sendsReference && isUnsupported(error);
+      if (usesHeight) continue;
       // During an upgrade, some nodes do not know the parameter `topic`.
       if (!isNodeSpecific(error) && !(skipsEmpty && isUnsupported(error))) throw error;
-      if (
-        (isPermanent(error) || isUnsupported(error)) &&
-        transport.includesAllNodes(exhaustedNodes.add(node))
-      )
-        throw error;
+      if (isPermanent(error) || isUnsupported(error)) shouldRetryAtOnce = exhaustedNodes.recordError(node);
+      if (exhaustedNodes.includesAll(transport.listNodes())) throw error;
     }
     if (socket && !socket.isClosed) refusingSocket = socket;
     transport.skipNode(node);
-    await transport.waitBeforeRetry(++failureCount);
+    if (!shouldRetryAtOnce) await transport.waitBeforeRetry(++failureCount);
   }
+}
+
+function parseReference(reference: string | undefined): { height: number; id: string } | undefined {
+  const [height, , id] = reference?.split("-") ?? [];
+  return id === undefined ? undefined : { height: Number(height), id };
+}
+
+/** Throws `branch_abandoned` if the chain has another block at the height of `reference`. */
+async function checkReference(transport: Transport, reference: string | undefined): Promise<void> {
+  const expected = parseReference(reference);
+  if (!expected) return;
+  const { height } = expected;
+  const request = { path: `v1/blocks/${height}`, query: { receipts: "none" } };
+  const { id } = await transport.requestAnyNode<BlockSummary>(request, IMMUTABLE).catch((error: unknown) => {
+    // An idle feed's latest block can be far older than its position, which the nodes may still have.
+    if (error instanceof ApiError && error.code === "history_unavailable") return expected;
+    throw error;
+  });
+  if (id === expected.id) return;
+  const message = `a recovery has replaced block ${expected.id} at height ${height} with ${id}`;
+  throw new ApiError({ code: "branch_abandoned", message, retryable: false, details: { height } });
 }
 
 /** Yields the blocks of a stream of server-sent events, and throws when it ends or becomes idle. */
 async function* readEventStream(
-  transport: Transport,
   node: NodeUrl,
-  request: ApiRequest,
+  chunks: AsyncIterable<string>,
 ): AsyncGenerator<SubscriptionItem> {
   let isFirstEvent = true;
-  for await (const { event, data } of parseEvents(transport.streamText(node, request))) {
+  for await (const { event, data } of parseEvents(chunks)) {
     if (event === "error") throw new ApiError((JSON.parse(data) as { error: ErrorBody }).error);
     if (event === "block") yield JSON.parse(data) as BlockSummary;
     // A stream can start with a status. Later ones mean that it is idle, for example at a partitioned node.

@@ -2,10 +2,12 @@
 
 import { formatJson } from "./abi/parse.js";
 import { ApiError, MeterchainError } from "./errors.js";
+import { ExhaustedNodes } from "./exhausted-nodes.js";
 import type { ErrorBody } from "./models.js";
 import { NodeUrl, type QueryParameters } from "./node-url.js";
 import type { WebSocketConstructor } from "./socket.js";
 import { SocketConnector } from "./socket-connector.js";
+import { sleep } from "./timers.js";
 
 const MIN_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 2_000;
@@ -69,7 +71,7 @@ export interface ApiResponse<T> {
 }
 
 export interface ReadOptions<T> {
-  /** Returns whether every node gives this answer for ever, so that the node's height is irrelevant. */
+  /** Returns whether later blocks cannot change this answer. A stale node's may still be of an abandoned branch. */
   isImmutable?: (body: T) => boolean;
   /** Returns the first height that the answer covers, if a node with a longer history would add to it. */
   getFirstHeight?: (body: T) => number;
@@ -82,11 +84,11 @@ export interface ReadOptions<T> {
 export class Transport {
   readonly retryTimeoutMs: number;
   readonly responseTimeoutMs: number;
+  readonly allowStaleReads: boolean;
   readonly sockets: SocketConnector;
   readonly #fetch: NonNullable<ClientOptions["fetch"]>;
   /** The first is the current node. */
   readonly #nodes: NodeUrl[];
-  readonly #allowStaleReads: boolean;
   #chainId: string | undefined;
   #minimumHeight = 0;
   #latestFreshness: Freshness | undefined;
@@ -96,7 +98,7 @@ export class Transport {
     this.responseTimeoutMs = options.responseTimeoutMs ?? 1_000;
     this.retryTimeoutMs = options.retryTimeoutMs ?? 15_000;
     this.#fetch = (url, init) => (options.fetch ?? fetch)(url, init);
-    this.#allowStaleReads = options.allowStaleReads ?? false;
+    this.allowStaleReads = options.allowStaleReads ?? false;
     this.#chainId = options.chainId?.trim().toLowerCase();
     this.sockets = new SocketConnector(this, options);
     this.getCurrentNode();
@@ -143,58 +145,67 @@ export class Transport {
     this.#minimumHeight = Math.max(this.#minimumHeight, height);
   }
 
+  /** Forgets the heights of a branch that a recovery has abandoned. */
+  resetHeight(): void {
+    this.#minimumHeight = 0;
+  }
+
   /** Waits, longer each time, whenever `failureCount` completes a round of all nodes. */
   async waitBeforeRetry(failureCount: number): Promise<void> {
     const roundCount = failureCount / this.#nodes.length;
     if (!Number.isInteger(roundCount)) return;
     const delayMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** (roundCount - 1));
-    await new Promise((resolve) => setTimeout(resolve, delayMs * (0.5 + Math.random() / 2)));
+    await sleep(delayMs * (0.5 + Math.random() / 2));
   }
 
   /** Repeats `request` at one node after another until the answer does not depend on the node. */
   async requestAnyNode<T>(request: ApiRequest, options: ReadOptions<T> = {}): Promise<T> {
-    const { isImmutable, getFirstHeight, needsNewNode = false, allowStale = this.#allowStaleReads } = options;
+    const { isImmutable, getFirstHeight, needsNewNode = false, allowStale = this.allowStaleReads } = options;
     const deadline = performance.now() + this.retryTimeoutMs;
-    const exhaustedNodes = new Set<NodeUrl>();
+    const exhaustedNodes = new ExhaustedNodes();
     /** Stale or incomplete answers, of which the best counts once every node has had its turn. */
-    const candidates: (ApiResponse<T> & { firstHeight: number })[] = [];
+    const candidates: (ApiResponse<T> & { firstHeight: number; isFinal: boolean })[] = [];
     let reportedError: MeterchainError | undefined;
+    /** Set once a current node lacks the block, so that a stale node's is of an abandoned branch. */
+    let isBeyondHead = false;
     let node = this.getCurrentNode();
     for (let failureCount = 0; ;) {
       // Later rounds allow for a slow node or link.
       const waitMs = Math.floor(failureCount / this.#nodes.length) * this.responseTimeoutMs;
+      let shouldRetryAtOnce = false;
       try {
         const response = await this.requestJson<T>(node, { ...request, waitMs });
-        const { body, freshnessError } = response;
+        const { body, freshness, freshnessError } = response;
+        const isStale = freshness?.isStale ?? false;
+        isBeyondHead ||= !isStale && body instanceof ApiError && body.code === "not_found" && body.retryable;
         if (isNodeSpecific(body) || (needsNewNode && isUnsupported(body))) throw body;
-        if (!(body instanceof ApiError) && isImmutable?.(body)) return body;
-        if (freshnessError && !(allowStale && freshnessError.code === "node_stale")) throw freshnessError;
+        const isFinal = !(body instanceof ApiError) && isImmutable?.(body) === true;
+        if (isFinal && !isStale) return body;
+        if (freshnessError && !(allowStale && (isFinal || freshnessError.code === "node_stale")))
+          throw freshnessError;
         const firstHeight = body instanceof ApiError ? 0 : (getFirstHeight?.(body) ?? 0);
         if (!freshnessError && firstHeight === 0) return this.#acceptResponse(response);
-        candidates.push({ ...response, firstHeight });
+        candidates.push({ ...response, firstHeight, isFinal });
       } catch (error) {
         if (!isNodeSpecific(error) && !(needsNewNode && isUnsupported(error))) throw error;
-        if (isPermanent(error) || isUnsupported(error)) exhaustedNodes.add(node);
+        if (isPermanent(error) || isUnsupported(error)) shouldRetryAtOnce = exhaustedNodes.recordError(node);
         if (!reportedError || rankError(error) >= rankError(reportedError)) reportedError = error;
       }
       this.skipNode(node);
       node = this.#getNodeAfter(node);
+      if (isBeyondHead) candidates.length = 0;
       if (++failureCount % this.#nodes.length === 0) {
         const [best] = candidates.sort(
           (left, right) =>
             left.firstHeight - right.firstHeight ||
             (right.freshness?.height ?? 0) - (left.freshness?.height ?? 0),
         );
-        if (best) return this.#acceptResponse(best);
+        if (best) return best.isFinal ? getBody(best) : this.#acceptResponse(best);
       }
-      const hasEnded = this.includesAllNodes(exhaustedNodes) || performance.now() >= deadline;
+      const hasEnded = exhaustedNodes.includesAll(this.#nodes) || performance.now() >= deadline;
       if (reportedError && hasEnded && candidates.length === 0) throw reportedError;
-      await this.waitBeforeRetry(failureCount);
+      if (!shouldRetryAtOnce) await this.waitBeforeRetry(failureCount);
     }
-  }
-
-  includesAllNodes(nodes: ReadonlySet<NodeUrl>): boolean {
-    return nodes.size === this.#nodes.length;
   }
 
   #acceptResponse<T>(response: ApiResponse<T>): T {
@@ -311,9 +322,9 @@ export function isPermanent({ code }: MeterchainError): boolean {
   return code === "history_unavailable" || code === "wrong_chain";
 }
 
-/** An answer from a node of the right chain explains a failure best. */
+/** An answer from a current node of the right chain explains a failure best. */
 function rankError({ code }: MeterchainError): number {
-  return code === "wrong_chain" ? 0 : code === "unreachable" ? 1 : 2;
+  return code === "wrong_chain" ? 0 : code === "unreachable" ? 1 : code === "not_found" ? 3 : 2;
 }
 
 function getBody<T>({ body }: ApiResponse<T>): T {
@@ -338,7 +349,7 @@ function findFreshnessError(
   );
 }
 
-function readFreshness(headers: Headers): Freshness | undefined {
+export function readFreshness(headers: Headers): Freshness | undefined {
   const height = headers.get("meterchain-height");
   if (height === null) return undefined;
   return {

@@ -236,10 +236,12 @@ test("computeUsage predicts the node's retry_slot exactly", async () => {
 test("a batch has one result per transaction, and its rows and events span pages", async () => {
   const player = await client.getDevnetSigner("player5");
   const action = arcade.createAction("open_pack", { count: 50 });
-  const signers = [{ ...player, keys: [SecretKey.generate()] }, ...Array.from({ length: 50 }, () => player)];
   const transactions = await Promise.all(
-    signers.map((signer) => client.signAction(signer, action, { maxCpuUs: 20_000 })),
+    Array.from({ length: 50 }, () => client.signAction(player, action, { maxCpuUs: 20_000 })),
   );
+  // A batch goes over HTTP, so the refusal is reported at the expiry.
+  const stranger = { ...player, keys: [SecretKey.generate()] };
+  transactions.unshift(await client.signAction(stranger, action, { maxCpuUs: 20_000, lifetimeSeconds: 20 }));
   expect(await client.submitBatch(transactions)).toMatchObject([
     { code: "invalid_signature" },
     ...transactions.slice(1).map(({ id }) => ({ id, outcome: "executed" })),

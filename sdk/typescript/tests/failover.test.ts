@@ -14,29 +14,32 @@ beforeAll(async () => {
   return () => devnet.stop();
 });
 
-// This restarts the killed nodes and waits until all are ready.
+// This restarts the killed nodes. One that was cut off briefly counts as ready before it has caught up.
 beforeEach(async () => {
   await devnet.controlNodes("up --detach");
+  const clients = devnet.urls.map((url) => new Client(url, { retryTimeoutMs: 60_000 }));
+  const statuses = await Promise.all(clients.map((client) => client.getStatus()));
+  const nextHeight = Math.max(...statuses.map((status) => status.final_height)) + 1;
+  await Promise.all(clients.map((client) => client.getBlockSummary(nextHeight)));
 });
 
-async function getNodeStatus() {
+async function getProcessId(nodeIndex: number) {
   const { nodes } = JSON.parse(await devnet.controlNodes("status --json")) as {
-    nodes: [{ pid: number | null }];
+    nodes: { pid: number | null }[];
   };
-  return nodes[0];
+  return nodes[nodeIndex]?.pid;
 }
 
-async function injectFault(fault: "drain" | "kill" | "pause" | "partition") {
+async function injectFault(fault: "drain" | "kill" | "pause" | "partition", nodeIndex = 0) {
   if (fault === "drain") {
-    const { pid } = await getNodeStatus();
-    process.kill(pid ?? NaN, "SIGTERM");
-    await expect.poll(async () => (await getNodeStatus()).pid).toBeNull();
+    process.kill((await getProcessId(nodeIndex)) ?? NaN, "SIGTERM");
+    await expect.poll(() => getProcessId(nodeIndex)).toBeNull();
     return;
   }
-  await devnet.controlNodes(`${fault} p0`);
+  await devnet.controlNodes(`${fault} p${nodeIndex}`);
   if (fault === "kill") return;
   onTestFinished(async () => {
-    await devnet.controlNodes(fault === "pause" ? "resume p0" : "heal");
+    await devnet.controlNodes(fault === "pause" ? `resume p${nodeIndex}` : "heal");
   });
 }
 
@@ -95,11 +98,12 @@ test.each([
 ] as const)(
   "on a WebSocket, moves and a subscription have no gap or repeat across a %s of their node",
   async (fault, name) => {
-    const socketOrigins = new Set<string>();
+    /** The node of each connection that has opened. */
+    const nodeIndexes: number[] = [];
     class RecordedSocket extends WebSocket {
       constructor(url: string) {
         super(url);
-        this.once("message", () => socketOrigins.add(new URL(url).origin));
+        this.once("message", () => nodeIndexes.push(devnet.urls.indexOf(`http://${new URL(url).host}`)));
       }
     }
     const { client, player, transfer, countTransfers } = await connectPlayer(name, {
@@ -109,9 +113,13 @@ test.each([
     const blocks = client.subscribeBlocks({ fromHeight, sender: name });
     await blocks.next();
     const receipts = [await client.sendAction(player, transfer)];
+    // A slow answer may already have moved the client away from p0.
+    while (nodeIndexes.length === 0) receipts.push(await client.sendAction(player, transfer));
+    const faultyIndex = nodeIndexes.at(-1);
     let isInjecting = true as boolean;
-    const injection = injectFault(fault).then(() => (isInjecting = false));
-    for (let laterMoveCount = 0; laterMoveCount < 2; laterMoveCount += Number(!isInjecting)) {
+    const injection = injectFault(fault, faultyIndex).then(() => (isInjecting = false));
+    const hasFailedOver = () => !isInjecting && nodeIndexes.at(-1) !== faultyIndex;
+    for (let laterMoveCount = 0; laterMoveCount < 2; laterMoveCount += Number(hasFailedOver())) {
       receipts.push(await client.sendAction(player, transfer));
       expect(await countTransfers()).toBe(receipts.length);
     }
@@ -123,7 +131,7 @@ test.each([
       expect(transactions).toEqual(receipts.filter((receipt) => receipt.height === height));
       if (height > (receipts.at(-1)?.height ?? 0)) break;
     }
-    expect(socketOrigins.size).toBeGreaterThan(1);
+    expect(new Set(nodeIndexes).size).toBeGreaterThan(1);
   },
 );
 
@@ -242,7 +250,7 @@ test("a subscription fails once every node has pruned its next block", async () 
     },
   });
   await expect(client.subscribeBlocks({ fromHeight: 0 }).next()).rejects.toMatchObject(error);
-  expect(origins).toEqual(devnet.urls);
+  expect(origins).toEqual(Array.from({ length: 32 }, () => devnet.urls).flat());
 });
 
 test("errors name an unreachable node and an invalid URL", async () => {

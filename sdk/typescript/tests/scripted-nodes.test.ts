@@ -1,163 +1,21 @@
 /** Answers that are hard to time with real nodes: lagging, stale and pruned nodes, upgrades, reloads and tabs. */
 
-import {
-  type Abi,
-  Client,
-  type ClientOptions,
-  decodeTransaction,
-  type PendingTransaction,
-  SecretKey,
-  type SignedTransaction,
-} from "@meterchain/client";
+import { decodeTransaction, type SignedTransaction } from "@meterchain/client";
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 
-const CHAIN_ID = "aa".repeat(32);
-const PLAYER = { account: "alice", keys: [SecretKey.generate()] };
-
-function createAbi(variants: string[]): Abi {
-  const type = { enum: { name: "Move", variants } };
-  const actions = [{ name: "play", args: [{ name: "move", type }], returns: "unit" }] as const;
-  return {
-    version: 1,
-    actions,
-    tables: [{ name: "moves", key: ["name"], value: type }],
-    events: [],
-    errors: [],
-  };
-}
-
-function createError(code: string, retryable = false) {
-  return { error: { code, message: code, retryable, details: {} } };
-}
-
-const REFUSED = { status: "refused", ...createError("allowance_exceeded") };
-const EXECUTED = {
-  status: "final",
-  receipt: { outcome: "executed", height: 100, slot: 100, charged_us: 0, inputs: [], return_value: null },
-};
-
-/** A node whose slot equals its height. */
-class ScriptedNode {
-  chainId = CHAIN_ID;
-  height = 100;
-  firstHeight = 0;
-  isStale = false;
-  isDown = false;
-  hasHeaders = true;
-  hasTopics = true;
-  protocolVersion = 1;
-  /** A transaction with a higher `max_cpu_us` is refused as `pending_limit`. */
-  unreservedUs = Infinity;
-  /** The available allowance of each account. The default exceeds any limit. */
-  allowancesUs: Record<string, number> = {};
-  /** Runs when a transaction arrives. */
-  onSubmission: (() => void) | undefined;
-  versions = [{ activation_slot: 0, abi: createAbi(["attack", "heal"]) }];
-  /** The status of every transaction. One with only `error` fails the whole request. */
-  result: object = { status: "pending" };
-  readonly submissions: string[] = [];
-
-  constructor(fields: Partial<ScriptedNode> = {}) {
-    Object.assign(this, fields);
-  }
-
-  createResponse(url: URL, init: RequestInit): Response {
-    if (this.isDown) throw new TypeError("connection refused");
-    const body = this.#createBody(url, init);
-    const headers = {
-      "meterchain-chain-id": this.chainId,
-      "meterchain-height": String(this.height),
-      "meterchain-stale": String(this.isStale),
-      "meterchain-age-ms": "0",
-    };
-    return Response.json(body, {
-      status: "error" in body ? 503 : 200,
-      headers: this.hasHeaders ? headers : {},
-    });
-  }
-
-  #createBody({ pathname }: URL, init: RequestInit): object {
-    const { height, versions } = this;
-    if (pathname === "/v1/transactions") {
-      this.submissions.push(...(JSON.parse(init.body as string) as { transactions: string[] }).transactions);
-      this.onSubmission?.();
-      const { max_cpu_us, expiry_slot } = decodeTransaction({ transaction: this.submissions.at(-1) ?? "" });
-      if (this.result === EXECUTED && expiry_slot < height) return { results: [{ status: "expired" }] };
-      if (max_cpu_us > this.unreservedUs)
-        return { results: [{ status: "refused", ...createError("pending_limit", true) }] };
-      return "status" in this.result ? { results: [this.result] } : this.result;
-    }
-    if (pathname.startsWith("/v1/transactions/"))
-      return this.result === REFUSED ? { status: "unknown" } : this.result;
-    if (pathname.startsWith("/v1/blocks/")) return { height: ++this.height };
-    if (pathname.endsWith("/abi"))
-      return versions.findLast((version) => version.activation_slot <= height)?.abi ?? {};
-    if (pathname === "/v1/history" && !this.hasTopics) return createError("not_found");
-    if (pathname.endsWith("/nobody")) return createError("unknown_account");
-    const createUsage = (available_us = 1e12) => ({
-      allowance_us: 0,
-      used_us: 0,
-      scaled_usage: 0,
-      available_us,
-    });
-    return {
-      ...{
-        chain_id: this.chainId,
-        parameters: { slot_duration_us: 500_000, max_lifetime_slots: 600, max_transaction_cpu_us: 200_000 },
-        protocol_version: this.protocolVersion,
-      },
-      ...{
-        height,
-        slot: height,
-        final_height: height,
-        final_slot: height,
-        ready: true,
-        pending_bill_us: "0",
-      },
-      ...{ versions, outcome: "executed", inputs: [], warnings: [], suggested_max_cpu_us: 100 },
-      cpu: createUsage(this.allowancesUs[pathname.replace("/v1/accounts/", "")]),
-      ...{ sponsored_cpu: createUsage(), storage_quota_bytes: 0 },
-      ...{ transactions: [], next_cursor: null, first_height: this.firstHeight },
-    };
-  }
-}
-
-function createClient(nodes: ScriptedNode[], options: ClientOptions = {}): Client {
-  return new Client(
-    nodes.map((_, index) => `http://node${index}.test`),
-    {
-      fetch: (url, init) =>
-        new Promise((resolve) => {
-          const node = nodes[Number(/\d+/.exec(url.hostname)?.[0])];
-          resolve(node?.createResponse(url, init) ?? Response.error());
-        }),
-      ...options,
-    },
-  );
-}
-
-async function connectPlayer(nodes: ScriptedNode[], options: ClientOptions = {}) {
-  const client = createClient(nodes, options);
-  const game = await client.loadContract("game");
-  return { client, game, heal: game.createAction("play", { move: "heal" }) };
-}
-
-/** Advances the fake clock until `operation` ends, and returns its value or its error. */
-async function getOutcome(operation: Promise<unknown>): Promise<unknown> {
-  const outcomes: unknown[] = [];
-  void operation.catch((error: unknown) => error).then((outcome) => outcomes.push(outcome));
-  while (outcomes.length === 0) await vi.advanceTimersByTimeAsync(100);
-  return outcomes[0];
-}
-
-function watchTransactions(client: Client) {
-  const record = { pending: [] as PendingTransaction[], outcomes: [] as unknown[] };
-  void client.watchTransactions({
-    onPending: (transactions) => (record.pending = transactions),
-    onSettled: (_, outcome) => record.outcomes.push(outcome),
-  });
-  return record;
-}
+import {
+  CHAIN_ID,
+  connectPlayer,
+  createAbi,
+  createClient,
+  createError,
+  EXECUTED,
+  getOutcome,
+  PLAYER,
+  REFUSED,
+  ScriptedNode,
+  watchTransactions,
+} from "./scripted-node.js";
 
 beforeEach(() => void vi.useFakeTimers());
 afterEach(() => void vi.useRealTimers());
@@ -281,11 +139,12 @@ describe("a repeated action", () => {
     return { node, playMove };
   }
 
-  test("lowers its limit instead of waiting for other pending calls", async () => {
+  test("waits for other pending calls, and lowers the next limit", async () => {
     const { node, playMove } = await playFirstMove();
     expect(await playMove()).toMatchObject([{ max_cpu_us: 200_000n }]);
-    node.unreservedUs = 50_000;
-    expect(await playMove()).toMatchObject([{ max_cpu_us: 200_000n }, { max_cpu_us: 100n }]);
+    node.onSubmission = () => (node.unreservedUs = node.submissions.length === 1 ? 50_000 : Infinity);
+    const [refused, ...resent] = await playMove();
+    expect(resent).toEqual([refused]);
     expect(await playMove()).toMatchObject([{ max_cpu_us: 12_500n }]);
   });
 
@@ -416,10 +275,14 @@ describe("a stored transaction", () => {
     expect(await getOutcome(client.sendAction(PLAYER, heal))).toMatchObject({ code: "unknown_outcome" });
   });
 
-  test("is removed after a prompt refusal", async () => {
-    const storage = {};
-    const { client, heal } = await connectPlayer([new ScriptedNode({ result: REFUSED })], { storage });
-    expect(await getOutcome(client.sendAction(PLAYER, heal))).toMatchObject({ code: "allowance_exceeded" });
+  test("is removed once its expiry confirms a refusal", async () => {
+    const [storage, node] = [{}, new ScriptedNode({ result: REFUSED })];
+    const { client, heal } = await connectPlayer([node], { storage });
+    const call = client.sendAction(PLAYER, heal);
+    await vi.advanceTimersByTimeAsync(30_000);
+    expect(Object.keys(storage)).toContainEqual(expect.stringContaining("pending"));
+    node.height = 300;
+    expect(await getOutcome(call)).toMatchObject({ name: "ApiError", code: "allowance_exceeded" });
     expect(storage).toEqual({});
   });
 

@@ -118,6 +118,7 @@ class ScriptedNode {
 }
 
 class ScriptedSocket extends EventTarget {
+  isTerminated = false;
   readonly receivedTypes: string[] = [];
   #results: ReturnType<ScriptedNetwork["includeTransaction"]>[] = [];
   readonly #subscriptions = new Map<number, Subscription>();
@@ -145,7 +146,8 @@ class ScriptedSocket extends EventTarget {
         this.sendToClient({ type: "result", id, status: "refused", error: createError(node.refusalCode) });
       else if (!node.fault) this.#results.push(node.network.includeTransaction(transaction));
     } else {
-      const message = JSON.parse(data) as Subscription & { type: string };
+      const message = JSON.parse(data) as Subscription & { type: string; after?: string };
+      if (message.after) message.from_height = parseInt(message.after) + 1;
       this.receivedTypes.push(message.type);
       if (message.type === "get_status") this.#sendStatus();
       if (message.type === "subscribe") this.#subscriptions.set(message.subscription, message);
@@ -156,6 +158,10 @@ class ScriptedSocket extends EventTarget {
 
   close(): void {
     this.node.sockets.delete(this);
+  }
+
+  terminate(): void {
+    this.isTerminated = true;
   }
 
   sendToClient(message: object): void {
@@ -344,6 +350,16 @@ test("a slow consumer's subscription is suspended and resumed, without a gap or 
   const heights = collectHeights(blocks);
   await vi.advanceTimersByTimeAsync(100);
   expect(heights).toEqual(listHeights(2, 1_000));
+});
+
+test("the connection to a frozen node ends without a wait for its close frame", async () => {
+  const network = new ScriptedNetwork(2);
+  const client = network.createClient();
+  await playMove(network, client);
+  const [socket] = network.getNode(0).sockets;
+  network.getNode(0).injectFault("frozen");
+  await playMove(network, client);
+  expect(socket?.isTerminated).toBe(true);
 });
 
 test("outside a page, an unused connection closes", async () => {

@@ -2,6 +2,7 @@
 
 import { type Abi, Client, decodeTransaction } from "@meterchain/client";
 import { beforeAll, expect, test } from "vitest";
+import { WebSocket } from "ws";
 
 import { Devnet } from "./devnet.js";
 import { deploySource } from "./echo-contract.js";
@@ -29,7 +30,7 @@ function deployGame(variants: string[]): Promise<void> {
 
 test("a call that was signed before an upgrade keeps its meaning or is refused", async () => {
   await deployGame(["attack", "heal"]);
-  const client = new Client(devnet.urls, { responseTimeoutMs: 60_000 });
+  const client = new Client(devnet.urls, { responseTimeoutMs: 60_000, WebSocket });
   const game = await client.loadContract("game");
   const player = await client.getDevnetSigner("player0");
   const signHeal = () =>

@@ -1,0 +1,82 @@
+/** Finds the common refusals before a transaction is sent. Afterwards, only its expiry may be able to confirm them. */
+
+import type { Client } from "./client.js";
+import { ApiError } from "./errors.js";
+import type { SigningKey } from "./keys.js";
+import type { Account, ChainInfo } from "./models.js";
+import { signTransaction, type Transaction } from "./transaction.js";
+import { CURRENT, type Transport } from "./transport.js";
+
+const SIGNATURE_BYTES = 64;
+
+/** The sender, with its window at the sponsor if there is one, and the sponsor. */
+export interface CallAccounts {
+  sender: Account;
+  sponsor: Account | undefined;
+}
+
+export async function loadAccounts(
+  client: Client,
+  names: Pick<Transaction, "sender" | "sponsor">,
+  requiredUs?: number | bigint,
+): Promise<CallAccounts> {
+  const [sender, sponsor] = await Promise.all([
+    client.getAccount(names.sender, { sponsor: names.sponsor, requiredUs }),
+    names.sponsor === undefined ? undefined : client.getAccount(names.sponsor, { requiredUs }),
+  ]);
+  return { sender, sponsor };
+}
+
+/** Throws `allowance_exceeded`, as a node would, unless the windows that pay for `transaction` cover its limit. */
+export async function checkAllowance(
+  client: Client,
+  transaction: Transaction,
+  knownAccounts: CallAccounts,
+): Promise<void> {
+  const required_us = Number(transaction.max_cpu_us);
+  if (listWindows(knownAccounts).every(({ available_us }) => available_us >= required_us)) return;
+  const accounts = await loadAccounts(client, transaction, required_us);
+  const windows = listWindows(accounts);
+  const available_us = Math.min(...windows.map((window) => Number(window.available_us)));
+  if (available_us >= required_us) return;
+  const retrySlot = Math.max(...windows.map((window) => window.retry_slot ?? Infinity));
+  const retry_slot = retrySlot === Infinity ? null : retrySlot;
+  throw new ApiError({
+    code: "allowance_exceeded",
+    message: `max_cpu_us ${required_us} exceeds the available allowance of ${available_us} µs`,
+    retryable: retry_slot !== null,
+    details: { height: accounts.sender.height, required_us, available_us, retry_slot },
+  });
+}
+
+/** Throws a node's refusal if `sender` is banned, `keys` cannot sign for it, or the limit is out of range. */
+export async function checkAdmission(
+  transport: Transport,
+  chain: ChainInfo,
+  transaction: Transaction,
+  sender: Account,
+  keys: readonly SigningKey[],
+): Promise<void> {
+  const { max_cpu_us, contract } = transaction;
+  const hasValidLimit = max_cpu_us <= chain.parameters.max_transaction_cpu_us;
+  if (hasValidLimit && !sender.is_banned && canSign(sender, contract, keys)) return;
+  // A simulation checks the keys but not their signatures, so this copy cannot execute.
+  const blankKeys = keys.map(({ publicKey }) => ({
+    publicKey,
+    signMessage: () => new Uint8Array(SIGNATURE_BYTES),
+  }));
+  const draft = await signTransaction(chain.chain_id, transaction, blankKeys);
+  await transport.requestAnyNode({ path: "v1/simulate", body: { transaction: draft.transaction } }, CURRENT);
+}
+
+function canSign(account: Account, contract: string, keys: readonly SigningKey[]): boolean {
+  const scopes = keys.map(({ publicKey }) => account.keys.find((key) => key.public_key === publicKey)?.scope);
+  const [first] = scopes;
+  if (scopes.length === 1 && typeof first === "object")
+    return first.session.contract === contract && first.session.expiry_slot > account.slot;
+  return scopes.length >= account.threshold && scopes.every((scope) => scope === "full");
+}
+
+function listWindows({ sender, sponsor }: CallAccounts): Account["cpu"][] {
+  return sponsor && sender.sponsored_cpu ? [sender.sponsored_cpu, sponsor.cpu] : [sender.cpu];
+}

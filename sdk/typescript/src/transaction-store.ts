@@ -1,0 +1,120 @@
+/** The entries that the clients of one storage share. Each has its own key, so that tabs never overwrite each other's. */
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import { concatBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+
+import type { SignedTransaction } from "./models.js";
+import { decodeTransaction, type Transaction } from "./transaction.js";
+
+/** `ID` holds `CHAIN_ID TRANSACTION CLIENT_ID`, and then `pruned` if no node knows its outcome. */
+const PENDING_PREFIX = "meterchain/pending/";
+/** `INTENT_HASH/CLIENT_ID/NUMBER` holds the `Date.now()` at which that call began. */
+const CALL_PREFIX = "meterchain/call/";
+/** The same key holds `CHAIN_ID ID TRANSACTION` of another client's identical transaction that ended during the call. */
+const DUPLICATE_PREFIX = "meterchain/duplicate/";
+/** An older call belongs to a tab that was closed. */
+const MAX_CALL_AGE_MS = 86_400_000;
+
+export type Intent = Pick<Transaction, "sender" | "contract" | "action" | "args">;
+
+/** A stored transaction and its content. */
+export type PendingTransaction = SignedTransaction & Intent;
+
+export function hashIntent({ sender, contract, action, args }: Intent): string {
+  return hex.encode(sha256(concatBytes(utf8ToBytes(`${sender} ${contract} ${action} `), args)));
+}
+
+export class TransactionStore {
+  readonly clientId = hex.encode(randomBytes(8));
+  readonly #storage: Record<string, unknown>;
+  readonly #isShared: boolean;
+  #callCount = 0;
+
+  constructor(storage: Record<string, unknown> | undefined) {
+    this.#storage = storage ?? {};
+    this.#isShared = storage !== undefined;
+  }
+
+  /** Announces a call to the other clients, and returns its id. */
+  registerCall(intentHash: string): string {
+    const callId = `${intentHash}/${this.clientId}/${this.#callCount++}`;
+    if (!this.#isShared) return callId;
+    for (const otherId of this.#listIds(CALL_PREFIX))
+      if (Date.now() - Number(this.#storage[CALL_PREFIX + otherId]) > MAX_CALL_AGE_MS)
+        this.removeCall(otherId);
+    this.#storage[CALL_PREFIX + callId] = String(Date.now());
+    return callId;
+  }
+
+  removeCall(callId: string): void {
+    for (const key of [CALL_PREFIX + callId, DUPLICATE_PREFIX + callId])
+      if (key in this.#storage) Reflect.deleteProperty(this.#storage, key);
+  }
+
+  /** Returns another client's identical transaction that may have executed, and was removed during the call. */
+  findFinishedDuplicate(chainId: string, callId: string): SignedTransaction | undefined {
+    const [storedChainId, id, transaction] = this.#readFields(DUPLICATE_PREFIX + callId);
+    return storedChainId === chainId && id && transaction ? { id, transaction } : undefined;
+  }
+
+  addTransaction(chainId: string, { id, transaction }: SignedTransaction): void {
+    this.#storage[PENDING_PREFIX + id] = `${chainId} ${transaction} ${this.clientId}`;
+  }
+
+  hasTransaction(id: string): boolean {
+    return PENDING_PREFIX + id in this.#storage;
+  }
+
+  isOwnTransaction(id: string): boolean {
+    return this.#readEntry(id).clientId === this.clientId;
+  }
+
+  isPruned(id: string): boolean {
+    return this.#readEntry(id).isPruned;
+  }
+
+  markAsPruned(id: string): void {
+    const { chainId, transaction, clientId } = this.#readEntry(id);
+    if (transaction) this.#storage[PENDING_PREFIX + id] = `${chainId} ${transaction} ${clientId} pruned`;
+  }
+
+  /** With `mayHaveExecuted`, the identical calls that other clients are still preparing learn of the transaction. */
+  removeTransaction(id: string, mayHaveExecuted: boolean): void {
+    const { chainId, transaction, clientId } = this.#readEntry(id);
+    if (transaction && mayHaveExecuted && this.#isShared) {
+      const intentHash = hashIntent(decodeTransaction({ transaction }));
+      for (const callId of this.#listIds(CALL_PREFIX))
+        if (callId.startsWith(intentHash) && !callId.startsWith(`${intentHash}/${clientId}/`))
+          this.#storage[DUPLICATE_PREFIX + callId] = `${chainId} ${id} ${transaction}`;
+    }
+    Reflect.deleteProperty(this.#storage, PENDING_PREFIX + id);
+  }
+
+  listTransactions(chainId: string, excludedIds: { has: (id: string) => boolean }): PendingTransaction[] {
+    return this.#listIds(PENDING_PREFIX).flatMap((id) => {
+      if (excludedIds.has(id)) return [];
+      const { chainId: storedChainId, transaction } = this.#readEntry(id);
+      if (storedChainId !== chainId) return [];
+      const { sender, contract, action, args } = decodeTransaction({ transaction });
+      return [{ id, transaction, sender, contract, action, args }];
+    });
+  }
+
+  /** An entry of release 0.3.0 or earlier has only the first two fields. */
+  #readEntry(id: string) {
+    const [chainId = "", transaction = "", clientId = "", state] = this.#readFields(PENDING_PREFIX + id);
+    return { chainId, transaction, clientId, isPruned: state === "pruned" };
+  }
+
+  #readFields(key: string): string[] {
+    const value = this.#storage[key];
+    return typeof value === "string" ? value.split(" ") : [];
+  }
+
+  #listIds(prefix: string): string[] {
+    return Object.keys(this.#storage).flatMap((key) =>
+      key.startsWith(prefix) ? [key.slice(prefix.length)] : [],
+    );
+  }
+}

@@ -1,0 +1,141 @@
+/** Repeated requests, other tabs and proxies, none of which may make a player pay twice. */
+
+import { type ClientOptions, type PendingTransactionError } from "@meterchain/client";
+import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
+
+import {
+  connectPlayer,
+  createClient,
+  createError,
+  EXECUTED,
+  getOutcome,
+  PLAYER,
+  REFUSED,
+  ScriptedNode,
+  watchTransactions,
+} from "./scripted-node.js";
+
+beforeEach(() => void vi.useFakeTimers());
+afterEach(() => void vi.useRealTimers());
+
+async function connectTab(node: ScriptedNode, options: ClientOptions = {}) {
+  const { client, heal } = await connectPlayer([node], options);
+  return {
+    client,
+    play: (signer: Parameters<typeof client.sendAction>[0] = PLAYER) => client.sendAction(signer, heal),
+  };
+}
+
+describe("a refusal over HTTP", () => {
+  test.each([
+    ["pending_limit", true],
+    ["allowance_exceeded", true],
+    ["invalid_max_cpu", false],
+    ["abi_mismatch", false],
+    ["contract_paused", false],
+  ])(
+    "as %s may be that of a second copy, so the first one's receipt is awaited",
+    async (code, isRetryable) => {
+      const node = new ScriptedNode({ protocolVersion: 2, result: EXECUTED });
+      const { play } = await connectTab(node);
+      await play();
+      node.submissions.length = 0;
+      const refusal = { status: "refused", ...createError(code, isRetryable) };
+      node.onSubmission = () => (node.result = node.submissions.length === 1 ? refusal : EXECUTED);
+      expect(await getOutcome(play())).toEqual(EXECUTED.receipt);
+      expect(new Set(node.submissions).size).toBe(1);
+    },
+  );
+
+  test("of an estimated limit leads to a replacement only after the expiry", async () => {
+    const node = new ScriptedNode({ protocolVersion: 2, result: EXECUTED, unreservedUs: 1_000 });
+    const { play } = await connectTab(node);
+    await play();
+    node.submissions.length = 0;
+    const call = play();
+    await vi.advanceTimersByTimeAsync(59_000);
+    expect(new Set(node.submissions).size).toBe(1);
+    node.height += 121;
+    expect(await getOutcome(call)).toEqual(EXECUTED.receipt);
+    expect(new Set(node.submissions).size).toBe(2);
+  });
+
+  test("for an empty allowance is found before anything is sent", async () => {
+    const node = new ScriptedNode({ result: REFUSED, allowancesUs: { alice: 99 } });
+    const { play } = await connectTab(node);
+    const details = { required_us: 100, available_us: 99 };
+    await expect(play()).rejects.toMatchObject({ name: "ApiError", code: "allowance_exceeded", details });
+    expect(node.submissions).toEqual([]);
+  });
+});
+
+describe("a second tab", () => {
+  test("does not repeat a call that executed while its own was being signed", async () => {
+    const [node, storage] = [new ScriptedNode({ result: EXECUTED }), {}];
+    const [firstTab, secondTab] = [await connectTab(node, { storage }), await connectTab(node, { storage })];
+    const keys = PLAYER.keys.map((key) => ({
+      publicKey: key.publicKey,
+      signMessage: (message: Uint8Array) => firstTab.play().then(() => key.signMessage(message)),
+    }));
+    const error = (await getOutcome(secondTab.play({ ...PLAYER, keys }))) as PendingTransactionError;
+    expect(error).toMatchObject({ code: "transaction_pending" });
+    expect(await getOutcome(secondTab.client.submitTransaction(error.transaction))).toEqual(EXECUTED.receipt);
+    expect([node.submissions, storage]).toEqual([[error.transaction.transaction], {}]);
+    expect(await secondTab.play()).toEqual(EXECUTED.receipt);
+  });
+
+  test.each([true, false])(
+    "sends a pending transaction only if it stays stored (%s)",
+    async (staysStored) => {
+      const [node, secondNode, storage] = [new ScriptedNode(), new ScriptedNode({ result: REFUSED }), {}];
+      void (await connectTab(node, { storage })).play().catch(() => undefined);
+      await vi.advanceTimersByTimeAsync(100);
+      const { client, play } = await connectTab(secondNode, { storage });
+      const { transaction } = (await getOutcome(play())) as PendingTransactionError;
+      void client.submitBatch([transaction]);
+      await vi.advanceTimersByTimeAsync(2_500);
+      // The first tab does this after the refusal of its only copy.
+      if (!staysStored) Reflect.deleteProperty(storage, `meterchain/pending/${transaction.id}`);
+      await vi.advanceTimersByTimeAsync(30_000);
+      expect(secondNode.submissions.length > 0).toBe(staysStored);
+    },
+  );
+});
+
+describe("behind a proxy with two pruned followers and a complete one", () => {
+  function createProxy() {
+    const complete = new ScriptedNode({ result: EXECUTED });
+    const pruned = new ScriptedNode({ overrideBody: () => createError("history_unavailable") });
+    let requestCount = 0;
+    const fetch = (url: URL, init: RequestInit) =>
+      Promise.resolve((++requestCount % 3 === 0 ? complete : pruned).createResponse(url, init));
+    return (options: ClientOptions = {}) =>
+      createClient([complete], { fetch, chainId: complete.chainId, ...options });
+  }
+
+  test("a stored transaction gets its receipt", async () => {
+    const storage = {};
+    await getOutcome((await connectTab(new ScriptedNode(), { storage })).play());
+    const tab = watchTransactions(createProxy()({ storage }));
+    await vi.advanceTimersByTimeAsync(5_000);
+    expect(tab).toEqual({ pending: [], outcomes: [EXECUTED.receipt] });
+  });
+
+  test("a subscription and a read get their block", async () => {
+    const client = createProxy()();
+    const blocks = client.subscribeBlocks({ fromHeight: 100 });
+    expect(await getOutcome(blocks.next())).toMatchObject({ value: { height: 100 } });
+    expect(await getOutcome(client.getBlock(101))).toMatchObject({ height: 101 });
+  });
+});
+
+test("a transaction whose outcome every node has pruned still stops the next identical call", async () => {
+  const [node, storage] = [new ScriptedNode(), {}];
+  await getOutcome((await connectTab(node, { storage })).play());
+  node.result = createError("history_unavailable");
+  const tab = watchTransactions(createClient([node], { storage }));
+  await vi.advanceTimersByTimeAsync(30_000);
+  const { play } = await connectTab(node, { storage });
+  expect(await getOutcome(play())).toMatchObject({ code: "transaction_pending" });
+  expect([tab.outcomes.length, new Set(node.submissions).size, storage]).toEqual([1, 1, {}]);
+});

@@ -1,0 +1,132 @@
+/** Long outages, recoveries that abandon blocks, and nodes of earlier releases. */
+
+import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
+
+import {
+  connectPlayer,
+  createClient,
+  createError,
+  EXECUTED,
+  getOutcome,
+  PLAYER,
+  ScriptedNode,
+  watchTransactions,
+} from "./scripted-node.js";
+
+beforeEach(() => void vi.useFakeTimers());
+afterEach(() => void vi.useRealTimers());
+
+describe("during an outage", () => {
+  async function storeTransaction() {
+    const [node, storage] = [new ScriptedNode(), {}];
+    const { client, heal } = await connectPlayer([node], { storage });
+    await getOutcome(client.sendAction(PLAYER, heal));
+    return { node: Object.assign(node, { isDown: true, result: EXECUTED }), storage };
+  }
+
+  test("a new watcher waits for a node", async () => {
+    const { node, storage } = await storeTransaction();
+    const tab = watchTransactions(createClient([node], { storage }));
+    await vi.advanceTimersByTimeAsync(60_000);
+    node.isDown = false;
+    await vi.advanceTimersByTimeAsync(10_000);
+    expect(tab.outcomes).toEqual([EXECUTED.receipt]);
+  });
+
+  test("a watcher still reports the outcome that another tab has collected", async () => {
+    const { node, storage } = await storeTransaction();
+    const client = createClient([Object.assign(node, { isDown: false })], { storage });
+    await client.getChain();
+    node.isDown = true;
+    const tab = watchTransactions(client);
+    await vi.advanceTimersByTimeAsync(100);
+    watchTransactions(createClient([new ScriptedNode({ result: EXECUTED })], { storage }));
+    await vi.advanceTimersByTimeAsync(10_000);
+    node.isDown = false;
+    await vi.advanceTimersByTimeAsync(10_000);
+    expect(tab.outcomes).toEqual([EXECUTED.receipt]);
+  });
+
+  test.each(["isDown", "isStale"] as const)("a new subscription waits for a node that %s", async (fault) => {
+    const node = new ScriptedNode({ [fault]: true });
+    setTimeout(() => (node[fault] = false), 60_000);
+    expect(await getOutcome(createClient([node]).subscribeBlocks().next())).toMatchObject({ done: false });
+  });
+});
+
+describe("after a recovery", () => {
+  /** Returns a node whose blocks' ids consist of the digit `branch.digit`. */
+  function createNode(branch: { digit: string; knowsAfter?: boolean }, fields: Partial<ScriptedNode> = {}) {
+    const node = new ScriptedNode(fields);
+    node.overrideBody = ({ pathname, searchParams }) => {
+      if (!/blocks|stream/.test(pathname)) return undefined;
+      const [id, after] = [branch.digit.repeat(64), searchParams.get("after")];
+      if (after && !branch.knowsAfter) return createError("malformed");
+      if (after && !after.endsWith(id)) return createError("branch_abandoned");
+      const height = after
+        ? parseInt(after) + 1
+        : Number(searchParams.get("from_height") ?? pathname.split("/")[3]);
+      return height > node.height
+        ? createError("not_found", true)
+        : { height, slot: height, id, transactions: [] };
+    };
+    return node;
+  }
+
+  test.each([true, false])(
+    "an open subscription fails, if the node knows `after` or not (%s)",
+    async (knowsAfter) => {
+      const branch = { digit: "a", knowsAfter };
+      const blocks = createClient([createNode(branch)]).subscribeBlocks({ fromHeight: 50 });
+      for (const height of [50, 51])
+        expect(await getOutcome(blocks.next())).toMatchObject({ value: { height } });
+      branch.digit = "b";
+      expect(await getOutcome(blocks.next())).toMatchObject({ name: "ApiError", code: "branch_abandoned" });
+    },
+  );
+
+  test.each([false, true])(
+    "a stale node's abandoned block is not used, with allowStaleReads %s",
+    async (allowStaleReads) => {
+      const current = createNode({ digit: "b" });
+      const nodes = [current, createNode({ digit: "a" }, { height: 600, isStale: true })];
+      for (const order of [nodes, nodes.toReversed()]) {
+        current.height = 200;
+        const client = createClient(order, { allowStaleReads });
+        expect(await getOutcome(client.getBlock(150))).toMatchObject({ id: "b".repeat(64) });
+        expect(await getOutcome(client.getBlock(500))).toMatchObject({ code: "not_found" });
+        setTimeout(() => (current.height = 500), 60_000);
+        const blocks = createClient(order, { allowStaleReads }).subscribeBlocks({ fromHeight: 500 });
+        expect(await getOutcome(blocks.next())).toMatchObject({ value: { id: "b".repeat(64) } });
+      }
+    },
+  );
+
+  test("a stale node's receipt does not decide a transaction", async () => {
+    const { client, heal } = await connectPlayer([
+      new ScriptedNode(),
+      new ScriptedNode({ isStale: true, result: EXECUTED }),
+    ]);
+    expect(await getOutcome(client.sendAction(PLAYER, heal))).toMatchObject({ code: "unknown_outcome" });
+  });
+});
+
+describe("with a node of an earlier release", () => {
+  test("totals fail unless its history covers the range", async () => {
+    const node = new ScriptedNode({ firstHeight: 40 });
+    node.overrideBody = ({ pathname }) =>
+      pathname === "/v1/blocks/40" ? { height: 40, slot: 40 } : undefined;
+    const readTotals = (from?: Date) => getOutcome(createClient([node]).getAccountTotals("alice", { from }));
+    for (const from of [undefined, new Date(19_500)])
+      expect(await readTotals(from)).toMatchObject({ code: "history_unavailable" });
+    expect(await readTotals(new Date(20_000))).toMatchObject({ first_height: 40 });
+  });
+
+  test("a history continues from a newer node's cursor", async () => {
+    const overrideBody = (url: URL) =>
+      url.searchParams.get("cursor") === "7-2" ? undefined : createError("malformed");
+    const client = createClient([new ScriptedNode({ overrideBody })]);
+    const page = client.getAccountHistory("alice", { cursor: `7-2-90-95-${"a".repeat(64)}` });
+    expect(await getOutcome(page)).toMatchObject({ height: 90 });
+  });
+});
