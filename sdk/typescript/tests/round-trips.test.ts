@@ -11,6 +11,8 @@ const SUBMISSION = "/v1/transactions";
 /** Costs more than `SMALL_ALLOWANCE_US`, even on the fastest permitted producer. */
 const HEAVY_ITERATION_COUNT = 20_000_000;
 const SMALL_ALLOWANCE_US = 2_000;
+/** Over HTTP, a repeated call reports its refusal at its expiry. */
+const SHORT_LIFETIME = { lifetimeSeconds: 15 };
 
 let devnet: Devnet;
 
@@ -197,7 +199,9 @@ test("a costlier deployment executes once, and an incompatible one is not called
   expect(takePaths()).toEqual([SUBMISSION]);
 
   await deployWorker("upgraded", { argumentType: "u16" });
-  await expect(callWork()).rejects.toMatchObject({ name: "AbiError" });
+  await expect(worker.callAction(player, "work", { tag: 0 }, SHORT_LIFETIME)).rejects.toMatchObject({
+    name: "AbiError",
+  });
   expect(await listOutcomes()).toEqual([null, null]);
 });
 
@@ -220,7 +224,10 @@ test.each([
   await devnet.runCommand(
     sponsor ? "account sponsor arcade --player-allowance-us 1" : `account set-allowance ${name} 1`,
   );
-  await expect(roll()).rejects.toMatchObject({ name: "ApiError", code: "allowance_exceeded" });
+  await expect(arcade.callAction(player, "roll", {}, { sponsor, ...SHORT_LIFETIME })).rejects.toMatchObject({
+    name: "ApiError",
+    code: "allowance_exceeded",
+  });
 });
 
 test("a failure of a repeated action is final once, and then found by the simulation", async () => {
