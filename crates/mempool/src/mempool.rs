@@ -50,6 +50,9 @@ pub struct Mempool {
     admitted_count: watch::Sender<u64>,
     /// The height of `Pool::final_state`, for callers that must not wait for the lock.
     final_height: Arc<AtomicU64>,
+    /// Held for writing while `pool` has transactions that its final state has already charged.
+    /// Admission waits for it, so that it counts no bill twice. It is locked before `pool`.
+    finalization: Arc<RwLock<()>>,
 }
 
 struct Pool {
@@ -79,12 +82,14 @@ impl Mempool {
             pool: Arc::new(RwLock::new(pool)),
             admitted_count: watch::Sender::new(0),
             final_height,
+            finalization: Arc::default(),
         }
     }
 
     /// Removes what the final `block` includes or has outlived; `state` is the state after it.
     /// Heights may be skipped, as after a snapshot. A block at or below the last height is ignored.
     pub fn apply_final(&self, block: &Block, state: &ChainState) {
+        let finalization = self.finalization.write();
         let mut pool = self.pool.write();
         let height_step = block
             .header
@@ -107,6 +112,7 @@ impl Mempool {
         let ids: Vec<_> = entries.map(|entry| entry.transaction.id()).collect();
         let included_count = self.remove_entries(&ids);
         self.pool.write().included_count += included_count;
+        drop(finalization);
         self.demote_throttled_entries();
         // Freeing a state can take milliseconds, so it is done last and without the lock.
         drop(previous_state);
@@ -249,6 +255,7 @@ impl Mempool {
         });
         let mut unverified = Vec::new();
         {
+            let _finalization = self.finalization.read();
             let pool = self.pool.read();
             refine_checks(&mut checks, batch, |transaction, _, allowances| {
                 pool.check_limits(transaction, allowances)
@@ -263,6 +270,7 @@ impl Mempool {
             }
         });
         if checks.iter().any(Check::is_ok) {
+            let _finalization = self.finalization.read();
             let mut pool = self.pool.write();
             refine_checks(&mut checks, batch, |transaction, origin, mut allowances| {
                 pool.check_not_pending(transaction)?;
