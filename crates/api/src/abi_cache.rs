@@ -73,6 +73,10 @@ impl AbiCache {
         Ok(abi)
     }
 
+    pub fn clear_slots(&self) {
+        self.by_slot.lock().clear();
+    }
+
     pub fn load_active_abi(&self, state: &State, contract: Name, slot: u64) -> ApiResult<Arc<Abi>> {
         let code_hash = find_active_code_hash(state, contract, slot)?
             .ok_or_else(|| ApiError::unknown_contract(contract))?;

@@ -61,6 +61,10 @@ impl BlockCache {
         block
     }
 
+    pub fn clear_blocks(&self) {
+        let _blocks = std::mem::take(&mut *self.blocks.write());
+    }
+
     pub fn get_block(&self, height: u64) -> Option<Arc<IndexedBlock>> {
         let blocks = self.blocks.read();
         let cached = blocks.iter().find(|cached| cached.height == height)?;

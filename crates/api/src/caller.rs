@@ -2,10 +2,15 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
 
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::limits::Connection;
+use crate::limits::{Connection, Flow};
+
+pub const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
 pub struct Caller {
@@ -21,6 +26,24 @@ impl Caller {
     pub fn charge_requests(&self, request_count: usize) -> ApiResult<()> {
         let window = &self.connection.request_window;
         (self.context.rates).charge_requests(self.client, window, request_count)
+    }
+
+    /// Runs a subscription's `read` of the block at `height`, and retries while the queue is full.
+    pub async fn run_subscription_read<T: Send + 'static>(
+        &self,
+        height: u64,
+        read: impl Fn(&Self) -> ApiResult<T> + Copy + Send + 'static,
+    ) -> ApiResult<T> {
+        let flow = Flow::new(self.client, "stream", self.connection.id);
+        loop {
+            let (context, caller) = (&self.context, self.clone());
+            let pool = context.select_read_pool(context.is_archived(height));
+            match pool.run_job(flow, move || read(&caller)).await {
+                Err(error) if error.is_overloaded() => {}
+                result => return result,
+            }
+            sleep(OVERLOAD_RETRY_DELAY).await;
+        }
     }
 
     /// Fails if the caller must move to another node.

@@ -19,6 +19,7 @@ pub const CHAIN_ID: HeaderName = HeaderName::from_static("meterchain-chain-id");
 pub const MIN_HEIGHT: HeaderName = HeaderName::from_static("meterchain-min-height");
 pub const ALLOW_STALE: HeaderName = HeaderName::from_static("meterchain-allow-stale");
 pub const HEIGHT: HeaderName = HeaderName::from_static("meterchain-height");
+pub const REFUSAL_HEIGHT: HeaderName = HeaderName::from_static("meterchain-refusal-height");
 pub const STALE: HeaderName = HeaderName::from_static("meterchain-stale");
 pub const AGE_MS: HeaderName = HeaderName::from_static("meterchain-age-ms");
 

@@ -5,12 +5,15 @@ use std::time::{Duration, Instant};
 
 use axum::http::HeaderValue;
 use meterchain_chain::ChainState;
-use meterchain_types::{FinalBlock, LocalFault};
+use meterchain_models::BlockReference;
+use meterchain_storage::HistoryStore;
+use meterchain_types::{FinalBlock, LocalFault, TransactionId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::abi_cache::AbiCache;
 use crate::block_cache::BlockCache;
+use crate::block_loader::BlockLoader;
 use crate::config::ApiConfig;
 use crate::delivery::Delivery;
 use crate::error::{ApiError, ApiResult};
@@ -43,6 +46,7 @@ pub(crate) struct Context {
     pub recent_blocks: BlockCache,
     /// Blocks that were read from the history.
     pub stored_blocks: BlockCache,
+    pub block_loader: BlockLoader,
     pub postings: PostingsCache,
     pub abis: AbiCache,
     pub delivery: Delivery,
@@ -72,12 +76,14 @@ impl Context {
                 chain_state,
                 has_caught_up: false,
                 is_lagging: false,
+                generation: 0,
                 due_time: Instant::now(),
                 max_age: Duration::from_millis(config.max_age_ms),
             })),
             arrivals: Mutex::new(ArrivalEstimator::new(Instant::now())),
             recent_blocks: BlockCache::new(MAX_RECENT_BLOCK_BYTES),
             stored_blocks: BlockCache::new(MAX_STORED_BLOCK_BYTES),
+            block_loader: BlockLoader::default(),
             postings: PostingsCache::default(),
             abis: AbiCache::default(),
             bulk_permits: Semaphore::new(MAX_BULK_TASK_COUNT),
@@ -104,6 +110,13 @@ impl Context {
     }
 
     pub fn publish_final(&self, block: &FinalBlock, chain_state: &ChainState) {
+        let is_child = block.block.header.parent_id == self.get_head().chain_state.header.id();
+        if !is_child {
+            self.recent_blocks.clear_blocks();
+            self.stored_blocks.clear_blocks();
+            self.postings.clear_postings();
+            self.abis.clear_slots();
+        }
         // Whoever sees the new head then finds its block.
         self.recent_blocks.insert_block(&block.block);
         self.update_head(|head| {
@@ -112,6 +125,7 @@ impl Context {
                 .arrivals
                 .lock()
                 .estimate_due_time(slot, head.is_lagging, now);
+            head.generation += u64::from(!is_child);
             head.chain_state = chain_state.clone();
         });
     }
@@ -130,12 +144,12 @@ impl Context {
 
     /// Returns once the head is at `height` or above.
     pub async fn wait_for_height(&self, height: u64) {
+        (self.wait_until_head(|head| head.chain_state.header.height >= height)).await;
+    }
+
+    pub async fn wait_until_head(&self, condition: impl Fn(&FinalHead) -> bool) {
         // `self` owns the sender, so the channel cannot close.
-        self.head
-            .subscribe()
-            .wait_for(|head| head.chain_state.header.height >= height)
-            .await
-            .ok();
+        let _ = self.head.subscribe().wait_for(|head| condition(head)).await;
     }
 
     pub fn check_not_draining(&self) -> ApiResult<()> {
@@ -156,11 +170,34 @@ impl Context {
         (self.recent_blocks.get_block(height)).or_else(|| self.stored_blocks.get_block(height))
     }
 
+    /// Returns the block at `height` if it is that of `head` or is cached.
+    pub fn find_block_reference(&self, head: &FinalHead, height: u64) -> Option<BlockReference> {
+        match head.chain_state.header.height == height {
+            true => Some((&*head.chain_state.header).into()),
+            false => Some((&*self.get_cached_block(height)?.block.header).into()),
+        }
+    }
+
     pub fn select_read_pool(&self, reads_archive: bool) -> &FairPool {
         match reads_archive {
             true => &self.archive_reads,
             false => &self.reads,
         }
+    }
+
+    pub fn select_history(&self, reads_archive: bool) -> HistoryStore {
+        match reads_archive {
+            true => self.services.history.clone(),
+            false => self.services.history.without_archive(),
+        }
+    }
+
+    /// Returns the height of the delivered block above `applied_height` that has the transaction
+    /// `id`. A socket may have reported it as final.
+    pub fn find_certified_height(&self, id: &TransactionId, applied_height: u64) -> Option<u64> {
+        let heights = applied_height + 1..=self.delivery.get_height();
+        let block = self.recent_blocks.find_transaction_block(id, heights)?;
+        Some(block.block.header.height)
     }
 
     pub fn is_archived(&self, height: u64) -> bool {

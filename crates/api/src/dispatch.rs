@@ -18,7 +18,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::final_head::FinalHead;
 use crate::limits::{Connection, Lease, Resource};
 use crate::request_body::{REQUEST_OVERHEAD_BYTES, RequestBody, discard_body};
-use crate::request_scope::RequestScope;
+use crate::request_scope::{RequestScope, ResponseFreshness};
 use crate::routes::{TRANSACTIONS_PATH, answer_submission};
 use crate::trusted_proxies::find_client_address;
 
@@ -93,10 +93,11 @@ impl Dispatcher {
         client: IpAddr,
     ) -> ApiResult<Requirements> {
         (self.context.rates).charge_requests(client, &self.connection.request_window, 1)?;
-        let requirements = parse_requirements(&self.context, request.headers())?;
+        let mut requirements = parse_requirements(&self.context, request.headers())?;
         // A socket has a parameter of its own, because browsers cannot set its headers.
         let path = request.uri().path();
-        if !requirements.allows_stale && path.starts_with("/v1/") && path != SOCKET_PATH {
+        requirements.allows_stale |= !path.starts_with("/v1/") || path == SOCKET_PATH;
+        if !requirements.allows_stale {
             self.context.get_head().check_fresh()?;
         }
         Ok(requirements)
@@ -118,39 +119,54 @@ impl Dispatcher {
             .path_and_query()
             .map_or(0, |text| text.as_str().len());
         lease.add_amount(header_bytes + uri_bytes);
-        let (response, freshness) = match self.get_required_head(request.body(), requirements).await
-        {
-            Ok((head, requirements)) => {
-                // A transaction's status is read when its wait ends.
-                let is_wait = request.uri().path().starts_with(TRANSACTIONS_PATH);
-                let freshness = (!is_wait).then(|| head.get_freshness());
-                let (context, connection) = (self.context.clone(), self.connection.clone());
-                request.extensions_mut().insert(RequestScope {
-                    context,
-                    connection,
-                    head,
-                    client,
-                    requirements,
-                });
-                let Ok(response) = self.router.clone().oneshot(request).await;
-                (response, freshness)
-            }
-            Err(error) => {
-                discard_body(&self.connection, request.into_body());
-                (error.into_response(), None)
-            }
-        };
+        let (response, freshness) =
+            match (self.create_scope(request.body(), client, requirements)).await {
+                Ok(scope) => {
+                    // A transaction's status is read when its wait ends.
+                    let is_wait = request.uri().path().starts_with(TRANSACTIONS_PATH);
+                    let freshness = scope.freshness.clone();
+                    request.extensions_mut().insert(scope);
+                    let Ok(response) = self.router.clone().oneshot(request).await;
+                    (response, freshness.take_recorded().filter(|_| !is_wait))
+                }
+                Err(error) => {
+                    discard_body(&self.connection, request.into_body());
+                    (error.into_response(), None)
+                }
+            };
         (lease_response(response, lease).await, freshness)
+    }
+
+    async fn create_scope(
+        &self,
+        body: &Incoming,
+        client: IpAddr,
+        requirements: ApiResult<Requirements>,
+    ) -> ApiResult<RequestScope> {
+        let requirements = requirements?;
+        let head = self
+            .get_required_head(body, requirements.min_height)
+            .await?;
+        let freshness = ResponseFreshness::new(requirements.allows_stale);
+        freshness.record_head(&head)?;
+        Ok(RequestScope {
+            context: self.context.clone(),
+            connection: self.connection.clone(),
+            head,
+            client,
+            requirements,
+            freshness,
+        })
     }
 
     async fn get_required_head(
         &self,
         body: &Incoming,
-        requirements: ApiResult<Requirements>,
-    ) -> ApiResult<(Arc<FinalHead>, Requirements)> {
-        let (head, requirements) = (self.context.get_head(), requirements?);
-        if head.chain_state.header.height >= requirements.min_height {
-            return Ok((head, requirements));
+        min_height: u64,
+    ) -> ApiResult<Arc<FinalHead>> {
+        let head = self.context.get_head();
+        if head.chain_state.header.height >= min_height {
+            return Ok(head);
         }
         drop(head);
         let unread_bytes = body
@@ -161,8 +177,7 @@ impl Dispatcher {
         let _lease = self
             .connection
             .acquire_lease(Resource::Bytes, unread_bytes as usize);
-        let head = wait_for_head(&self.context, requirements.min_height).await?;
-        Ok((head, requirements))
+        wait_for_head(&self.context, min_height).await
     }
 }
 

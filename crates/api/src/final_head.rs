@@ -17,6 +17,9 @@ pub struct FinalHead {
     pub has_caught_up: bool,
     /// Whether peers are several final blocks ahead.
     pub is_lagging: bool,
+    /// How often the head has moved to a block that is not its child. After each such snapshot
+    /// installation, earlier heights can have other blocks.
+    pub generation: u64,
     /// When a node without delay would have received the block.
     pub due_time: Instant,
     /// The age beyond which the head is stale.
@@ -43,10 +46,15 @@ impl FinalHead {
     }
 
     pub fn check_fresh(&self) -> ApiResult<()> {
+        self.check_freshness(false).map(drop)
+    }
+
+    /// Returns the freshness, which is stale only if `allows_stale`.
+    pub fn check_freshness(&self, allows_stale: bool) -> ApiResult<Freshness> {
         let freshness = self.get_freshness();
-        match freshness.stale {
+        match freshness.stale && !allows_stale {
             true => Err(ApiError::from(Refusal::NotReady {}).with_details(json!(freshness))),
-            false => Ok(()),
+            false => Ok(freshness),
         }
     }
 

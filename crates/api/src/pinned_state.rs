@@ -33,6 +33,7 @@ impl RequestScope {
         self.head.check_caught_up()?;
         if let Some(height) = height.filter(|height| *height > self.get_height()) {
             self.head = wait_for_head(&self.context, height).await?;
+            self.freshness.record_head(&self.head)?;
         }
         Ok(self)
     }

@@ -146,6 +146,10 @@ impl PostingsCache {
         }
     }
 
+    pub fn clear_postings(&self) {
+        *self.0.write() = CachedPostings::default();
+    }
+
     /// Returns whether the block at `height` is known to have no entry with `key`.
     pub fn lacks_key(&self, height: u64, key: FilterKey) -> bool {
         (self.0.read().by_height.get(&(height, key.field)))

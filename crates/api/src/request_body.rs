@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{Connection, Lease, Resource};
 
-const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+pub const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_DISCARDED_BYTES: usize = 256 << 20;
 /// The memory of a request in progress, without its body and its response.
 pub const REQUEST_OVERHEAD_BYTES: usize = 2 << 10;

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::response::Response;
+use meterchain_models::Freshness;
+use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::caller::Caller;
@@ -13,7 +15,7 @@ use crate::consistency::Requirements;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
 use crate::final_head::FinalHead;
-use crate::limits::{Connection, Flow, Resource};
+use crate::limits::{Connection, Flow};
 use crate::payload::Payload;
 
 /// The node, the client's connection, and the head that the response's headers describe. A request
@@ -26,6 +28,34 @@ pub struct RequestScope {
     /// See [`Caller::client`].
     pub client: IpAddr,
     pub requirements: Requirements,
+    pub freshness: ResponseFreshness,
+}
+
+/// The freshness in a response's headers. A route that reads from a later head records that one.
+#[derive(Clone)]
+pub struct ResponseFreshness {
+    allows_stale: bool,
+    recorded: Arc<Mutex<Option<Freshness>>>,
+}
+
+impl ResponseFreshness {
+    pub fn new(allows_stale: bool) -> Self {
+        Self {
+            allows_stale,
+            recorded: Arc::default(),
+        }
+    }
+
+    /// Fails if `head` is stale and the request does not allow that.
+    pub fn record_head(&self, head: &FinalHead) -> ApiResult<()> {
+        let freshness = head.check_freshness(self.allows_stale);
+        *self.recorded.lock() = freshness.as_ref().ok().cloned();
+        freshness.map(drop)
+    }
+
+    pub fn take_recorded(&self) -> Option<Freshness> {
+        self.recorded.lock().take()
+    }
 }
 
 impl RequestScope {
@@ -85,7 +115,7 @@ impl RequestScope {
         let flow = Flow::new(self.client, kind, self.connection.id);
         let context = self.context.clone();
         let job = move || {
-            self.context.connections.block_for_room(Resource::Bytes);
+            self.connection.block_for_room()?;
             read(&self)
         };
         context

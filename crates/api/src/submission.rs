@@ -62,7 +62,10 @@ pub async fn admit_transactions(
         AdmissionResult::Refused(refusal)
             if !matches!(refusal, Refusal::Expired { .. })
                 && id.expiry_slot() > state.header.slot
-                && !state.history.contains(&id) =>
+                && !state.history.contains(&id)
+                && context
+                    .find_certified_height(&id, state.header.height)
+                    .is_none() =>
         {
             capacity_refusal_count += u32::from(match refusal {
                 Refusal::MempoolFull {} => true,

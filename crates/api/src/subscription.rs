@@ -4,23 +4,25 @@
 //! subscriptions share, so a slow one holds no block in memory and misses none.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use meterchain_abi::MAX_TOPIC_BYTES;
-use meterchain_models::{ReceiptDetail, SubscribeRequest};
+use meterchain_models::{BlockReference, ReceiptDetail, SubscribeRequest};
+use meterchain_types::Refusal;
 use smallvec::SmallVec;
 use tokio::time::sleep;
 
+use crate::branch_check::check_cached_block;
 use crate::caller::Caller;
 use crate::delivery::{Inbox, Interest, Subscriber};
+use crate::drain::WAIT_GRACE_PERIOD;
 use crate::error::{ApiError, ApiResult};
 use crate::indexed_block::{IndexedBlock, is_large_receipt};
-use crate::limits::{Flow, Lease, Resource};
+use crate::limits::{Lease, Resource};
+use crate::postings::FilterKey;
 use crate::receipts::ReceiptDecoder;
-use crate::routes::load_block;
+use crate::subscription_wait::{SubscriptionWait, WaitCause};
 use crate::transaction_filter::TransactionFilter;
 
-const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A chunk ends with the receipt that takes it beyond this size.
 const CHUNK_BYTES: usize = 28 << 10;
 /// A subscription that has produced this much without catching up waits for a bulk turn.
@@ -37,19 +39,37 @@ pub struct Subscription {
     should_skip_empty: bool,
     /// The first block that has been neither sent whole nor skipped.
     next_height: u64,
+    /// A position at or before `next_height`, from which no block has been sent.
+    resume_position: ResumePosition,
+    /// The generation of the head whose branch is known to have `resume_position`.
+    checked_generation: Option<u64>,
     last_height: u64,
     /// Every block below this height is searched. A later one is searched only if it is marked.
     search_end_height: u64,
     /// The next entry of a block that has been sent in part.
     next_index: Option<usize>,
-    /// The block at `next_height`, from its load until the next chunk.
-    loaded_block: Option<Arc<IndexedBlock>>,
-    /// The next entry, if a read thread must encode its receipt.
-    large_index: Option<usize>,
-    /// The JSON of that receipt, until the next chunk.
+    wait: Option<SubscriptionWait>,
+    /// The JSON of the next receipt, if a read thread has encoded it.
     large_receipt: Option<(Vec<u8>, Lease)>,
     burst_bytes: usize,
     _lease: Lease,
+}
+
+/// Where a client resumes a subscription.
+#[derive(Clone, Copy)]
+pub struct ResumePosition {
+    pub next_height: u64,
+    /// The block before `next_height`, if it is known.
+    pub after: Option<BlockReference>,
+}
+
+impl From<BlockReference> for ResumePosition {
+    fn from(block: BlockReference) -> Self {
+        Self {
+            next_height: block.height.saturating_add(1),
+            after: Some(block),
+        }
+    }
 }
 
 /// The result of [`Subscription::read_chunk`].
@@ -57,7 +77,7 @@ pub enum Step {
     Chunk(Chunk),
     /// There is nothing to send before the next notice.
     CaughtUp,
-    /// It needs [`Subscription::wait_until_unblocked`].
+    /// It waits for a turn, a read or memory, and then signals its inbox.
     Blocked,
 }
 
@@ -69,7 +89,7 @@ pub struct Chunk {
 }
 
 impl Subscription {
-    /// Starts at `request.from_height`, by default after `latest_height`.
+    /// Starts after `request.after` or at `request.from_height`, by default after `latest_height`.
     pub fn start(
         caller: Caller,
         inbox: Arc<Inbox>,
@@ -83,13 +103,24 @@ impl Subscription {
                 topic.len()
             )));
         }
-        let next_height = match request.from_height {
-            Some(height) => height,
-            None => {
-                context.get_head().check_caught_up()?;
+        let head = context.get_head();
+        let next_height = match (request.after, request.from_height) {
+            (Some(_), Some(_)) => {
+                return Err(ApiError::malformed(
+                    "expected only one of `after` and `from_height`",
+                ));
+            }
+            (Some(block), None) => ResumePosition::from(block).next_height,
+            (None, Some(height)) => height,
+            (None, None) => {
+                head.check_caught_up()?;
                 check_height_range(Some(latest_height + 1), request.to_height)?;
                 latest_height + 1
             }
+        };
+        let is_checked = match request.after {
+            Some(block) => check_cached_block(context, &head, block)?,
+            None => true,
         };
         let first_height = context.get_first_height()?;
         if next_height < first_height {
@@ -125,17 +156,36 @@ impl Subscription {
             detail: request.receipts.unwrap_or_default(),
             should_skip_empty,
             next_height,
+            resume_position: ResumePosition {
+                next_height,
+                after: request.after,
+            },
+            checked_generation: is_checked.then_some(head.generation),
             last_height: request.to_height.unwrap_or(u64::MAX),
             next_index: None,
-            loaded_block: None,
-            large_index: None,
+            wait: None,
             large_receipt: None,
             burst_bytes: 0,
         })
     }
 
-    pub fn get_next_height(&self) -> u64 {
-        self.next_height
+    /// Returns the latest position whose block is known, if any block is.
+    pub fn update_resume_position(&mut self) -> ResumePosition {
+        let (context, next_height) = (&self.caller.context, self.next_height);
+        let after = (next_height.checked_sub(1))
+            .and_then(|height| context.find_block_reference(&context.get_head(), height));
+        if self.is_branch_checked() && (after.is_some() || self.resume_position.after.is_none()) {
+            self.resume_position = ResumePosition { next_height, after };
+        }
+        self.resume_position
+    }
+
+    fn is_branch_checked(&self) -> bool {
+        self.checked_generation == Some(self.caller.context.get_head().generation)
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.wait.is_some()
     }
 
     pub fn has_ended(&self) -> bool {
@@ -149,6 +199,9 @@ impl Subscription {
     /// Skips the unmarked blocks, and returns whether one up to `max_height` remains to be searched.
     /// `max_height` must have been delivered.
     pub fn skip_unmarked_blocks(&mut self, max_height: u64) -> bool {
+        if self.is_blocked() || !self.is_branch_checked() {
+            return true;
+        }
         if self.next_height >= self.search_end_height {
             let marked_heights = self.subscriber.marked_heights.lock().take();
             let start_height = marked_heights.map_or(max_height + 1, |heights| {
@@ -166,29 +219,53 @@ impl Subscription {
     }
 
     /// Returns the next chunk of the blocks up to `max_height`. `write_prefix` gets the start of
-    /// each block's text, and its height.
+    /// each block's text, and that block.
     pub fn read_chunk(
         &mut self,
         max_height: u64,
-        write_prefix: impl FnOnce(&mut Vec<u8>, u64),
+        write_prefix: impl FnOnce(&mut Vec<u8>, BlockReference),
     ) -> ApiResult<Step> {
-        while self.skip_unmarked_blocks(max_height) {
-            let (context, loaded_block) = (&self.caller.context, self.loaded_block.take());
-            if self.burst_bytes >= MAX_BURST_BYTES
-                || (loaded_block.is_none() && context.connections.is_overdrawn(Resource::Bytes))
-            {
+        let mut loaded_block = None;
+        if let Some(wait) = &mut self.wait {
+            let Some(output) = wait.take_output()? else {
                 return Ok(Step::Blocked);
+            };
+            loaded_block = output.block.upgrade();
+            self.checked_generation = output.checked_generation.or(self.checked_generation);
+            self.large_receipt = output.large_receipt.or(self.large_receipt.take());
+            (self.wait, self.burst_bytes) = (None, 0);
+        }
+        while self.skip_unmarked_blocks(max_height) {
+            let loaded_block = loaded_block.take();
+            if !self.is_branch_checked() {
+                match self.rewind_position()? {
+                    Some(block) => return Ok(self.start_wait(WaitCause::BranchCheck(block))),
+                    None => continue,
+                }
             }
-            if !self.can_skip_unread() {
-                let block = loaded_block.or_else(|| context.get_cached_block(self.next_height));
-                let Some(block) = block else {
-                    return Ok(Step::Blocked);
+            let (context, height) = (&self.caller.context, self.next_height);
+            if self.burst_bytes >= MAX_BURST_BYTES {
+                return Ok(self.start_wait(WaitCause::BulkTurn));
+            }
+            // A large receipt is already leased, so a wait for room could be a wait for itself.
+            if self.large_receipt.is_none() && context.connections.is_overdrawn(Resource::Bytes) {
+                return Ok(self.start_wait(WaitCause::Memory));
+            }
+            let key = self.get_key();
+            if !key.is_some_and(|key| context.postings.lacks_key(height, key)) {
+                let Some(block) = loaded_block.or_else(|| context.get_cached_block(height)) else {
+                    let field = key.map(|key| key.field);
+                    return Ok(self.start_wait(WaitCause::StoredBlock { height, field }));
                 };
                 let start_index = self.next_index.unwrap_or(0);
                 let index = self.filter.find_match(context, &block, start_index)?;
-                self.large_index = index.filter(|index| self.needs_read_thread(&block, *index));
-                if self.large_index.is_some() {
-                    return Ok(Step::Blocked);
+                if let Some(index) = index.filter(|index| self.needs_read_thread(&block, *index)) {
+                    let detail = self.detail;
+                    return Ok(self.start_wait(WaitCause::LargeReceipt {
+                        height,
+                        index,
+                        detail,
+                    }));
                 }
                 if index.is_some() || !self.should_skip_empty {
                     return (self.encode_chunk(&block, index, write_prefix)).map(Step::Chunk);
@@ -200,66 +277,52 @@ impl Subscription {
         Ok(Step::CaughtUp)
     }
 
-    /// Waits for a turn, the next block and memory. [`Self::read_chunk`] must follow without a wait,
-    /// and its chunk, which can be as large as one receipt, must be leased without a wait.
+    /// Returns when [`Self::read_chunk`] can continue. Fails if the client must move to another node.
     pub async fn wait_until_unblocked(&mut self) -> ApiResult<()> {
-        let context = &self.caller.context;
-        if self.burst_bytes >= MAX_BURST_BYTES {
-            context.wait_for_bulk_turn().await;
-            self.burst_bytes = 0;
+        let Some(wait) = &mut self.wait else {
+            return Ok(());
+        };
+        // A client learns why it is dismissed only after a complete message.
+        let dismissal = async {
+            self.caller.wait_until_unavailable().await;
+            sleep(WAIT_GRACE_PERIOD).await;
+        };
+        tokio::select! {
+            biased;
+            () = wait.wait_for_output() => Ok(()),
+            () = dismissal => self.caller.check_availability(),
         }
-        context.connections.wait_for_room(Resource::Bytes).await;
-        let is_uncached = || context.get_cached_block(self.next_height).is_none();
-        if self.large_index.is_some() || (!self.can_skip_unread() && is_uncached()) {
-            let (block, large_receipt) = self.read_stored_block().await?;
-            // A receipt is already leased, so a wait for room could be a wait for itself.
-            if large_receipt.is_none() {
-                context.connections.wait_for_room(Resource::Bytes).await;
-            }
-            (self.loaded_block, self.large_receipt) = (Some(block), large_receipt);
-            self.large_index = None;
+    }
+
+    /// Returns to `resume_position`, since the blocks that were skipped after it can be of another
+    /// branch. Returns the block that must be checked.
+    fn rewind_position(&mut self) -> ApiResult<Option<BlockReference>> {
+        if self.is_within_block() {
+            return Err(Refusal::NotReady {}.into());
         }
-        Ok(())
+        let ResumePosition { next_height, after } = self.resume_position;
+        self.search_end_height = self.search_end_height.max(self.next_height);
+        (self.next_height, self.large_receipt) = (next_height, None);
+        if after.is_none() {
+            self.checked_generation = Some(self.caller.context.get_head().generation);
+        }
+        Ok(after)
+    }
+
+    fn start_wait(&mut self, cause: WaitCause) -> Step {
+        let (caller, inbox) = (self.caller.clone(), self.subscriber.inbox.clone());
+        self.wait = Some(SubscriptionWait::start(caller, inbox, cause));
+        Step::Blocked
     }
 
     fn needs_read_thread(&self, block: &IndexedBlock, index: usize) -> bool {
         self.large_receipt.is_none() && is_large_receipt(&block.block.entries[index], self.detail)
     }
 
-    fn can_skip_unread(&self) -> bool {
-        let cache = &self.caller.context.postings;
-        matches!(self.interests[0], Interest::Key(key) if cache.lacks_key(self.next_height, key))
-    }
-
-    /// Also encodes the receipt at `large_index`.
-    async fn read_stored_block(&self) -> ApiResult<(Arc<IndexedBlock>, Option<(Vec<u8>, Lease)>)> {
-        let (large_index, detail) = (self.large_index, self.detail);
-        let (caller, height, interest) = (&self.caller, self.next_height, self.interests[0]);
-        // A certified block that has left the cache is readable again once it is applied.
-        caller.context.wait_for_height(height).await;
-        loop {
-            let (context, connection) = (caller.context.clone(), caller.connection.clone());
-            let read = move || {
-                let block = load_block(&context, &context.get_head(), height)?;
-                if let Interest::Key(key) = interest {
-                    block.get_postings(&context, key.field)?;
-                }
-                let large_receipt = large_index.map(|index| {
-                    context.connections.block_for_room(Resource::Bytes);
-                    let (head, mut text) = (context.get_head(), Vec::new());
-                    let mut decoder = ReceiptDecoder::new(&context.abis, &head.chain_state);
-                    block.append_receipt(&mut text, index, detail, &mut decoder);
-                    let lease = connection.acquire_lease(Resource::Bytes, text.len());
-                    (text, lease)
-                });
-                Ok((block, large_receipt))
-            };
-            let flow = Flow::new(caller.client, "stream", caller.connection.id);
-            let pool = (caller.context).select_read_pool(caller.context.is_archived(height));
-            match pool.run_job(flow, read).await {
-                Err(error) if error.is_overloaded() => sleep(OVERLOAD_RETRY_DELAY).await,
-                result => return result,
-            }
+    fn get_key(&self) -> Option<FilterKey> {
+        match self.interests[0] {
+            Interest::Key(key) => Some(key),
+            _ => None,
         }
     }
 
@@ -268,13 +331,13 @@ impl Subscription {
         &mut self,
         block: &IndexedBlock,
         mut index: Option<usize>,
-        write_prefix: impl FnOnce(&mut Vec<u8>, u64),
+        write_prefix: impl FnOnce(&mut Vec<u8>, BlockReference),
     ) -> ApiResult<Chunk> {
         let (context, height) = (&self.caller.context, self.next_height);
         let mut text = Vec::with_capacity(if index.is_some() { 1_536 } else { 640 });
-        let is_first = !self.is_within_block();
+        let (is_first, reference) = (!self.is_within_block(), (&*block.block.header).into());
         if is_first {
-            write_prefix(&mut text, height);
+            write_prefix(&mut text, reference);
             text.extend_from_slice(block.get_summary_text());
         }
         if self.detail != ReceiptDetail::None {
@@ -303,7 +366,10 @@ impl Subscription {
             }
         }
         let is_last = !self.is_within_block();
-        self.next_height += u64::from(is_last);
+        if is_last {
+            self.next_height += 1;
+            self.resume_position = reference.into();
+        }
         self.burst_bytes += text.len();
         Ok(Chunk {
             text,

@@ -2,31 +2,26 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use ahash::HashMap;
-use futures::future::BoxFuture;
-use meterchain_chain::ChainState;
 use meterchain_models::{ReceiptDetail, TransactionResult, TransactionStatus};
 use meterchain_types::TransactionId;
-use tokio::time::sleep;
 
 use crate::caller::Caller;
-use crate::config::MAX_BATCH_SIZE;
 use crate::context::Context;
 use crate::delivery::Inbox;
 use crate::error::{ApiError, ApiResult};
+use crate::history_lookup::HistoryLookups;
 use crate::indexed_block::is_large_receipt;
-use crate::limits::{Flow, Lease, Resource};
+use crate::limits::{Lease, Resource};
 use crate::receipts::{FinalEntry, ReceiptDecoder};
 
 /// The memory of one transaction's result and registration, without what its ABI decodes.
 pub const RESULT_BYTES: usize = 512;
 /// After decoding this much, a tracker waits for a bulk turn.
 const MAX_BURST_BYTES: usize = 256 << 10;
-const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(200);
 
-/// A transaction that is final or expired, or whose fate the node's history does not cover.
+/// A transaction that is final or expired, or whose outcome the node cannot look up.
 pub struct Decision {
     pub result: TransactionResult,
     /// The height of its block, or of the state that shows that it has none.
@@ -35,8 +30,6 @@ pub struct Decision {
     pub decoded_bytes: usize,
 }
 
-type Lookup = BoxFuture<'static, ApiResult<(Vec<Decision>, Lease)>>;
-
 pub struct TransactionTracker {
     caller: Caller,
     pub inbox: Arc<Inbox>,
@@ -44,9 +37,8 @@ pub struct TransactionTracker {
     watched: HashMap<TransactionId, WatchedTransaction>,
     /// The ids to search the recent blocks for.
     due_ids: VecDeque<TransactionId>,
-    /// The ids that need a read thread. `lookup` is searching for the first of them.
-    lookup_ids: Vec<TransactionId>,
-    lookup: Option<Lookup>,
+    /// The ids that need a read thread, if there are any.
+    lookups: Option<Box<HistoryLookups>>,
     /// The output of the last lookup, in reverse order.
     looked_up: Option<(Vec<Decision>, Lease)>,
     burst_bytes: usize,
@@ -67,8 +59,7 @@ impl TransactionTracker {
             detail,
             watched: HashMap::default(),
             due_ids: VecDeque::new(),
-            lookup_ids: Vec::new(),
-            lookup: None,
+            lookups: None,
             looked_up: None,
             burst_bytes: 0,
         }
@@ -122,7 +113,7 @@ impl TransactionTracker {
 
     /// Returns whether a decision can come without another block.
     pub fn is_searching(&self) -> bool {
-        self.is_blocked() || !self.lookup_ids.is_empty()
+        self.is_blocked() || self.lookups.is_some()
     }
 
     /// Returns the next decision that needs no wait. It must be leased without a wait.
@@ -141,7 +132,8 @@ impl TransactionTracker {
     }
 
     /// Returns when [`Self::take_decision`], which has returned `None`, may have more, or when the
-    /// inbox is signalled. After an error the lookup is repeated. It is cancel safe.
+    /// inbox is signalled. It fails only with `overloaded`, and then repeats the lookup.
+    /// It is cancel safe.
     pub async fn wait_for_progress(&mut self) -> ApiResult<()> {
         let context = &self.caller.context;
         if self.is_blocked() {
@@ -154,20 +146,15 @@ impl TransactionTracker {
             return Ok(());
         }
         self.burst_bytes = 0;
-        if self.lookup.is_none() && !self.lookup_ids.is_empty() {
-            self.lookup = Some(self.create_lookup(Duration::ZERO));
-        }
-        let Some(lookup) = &mut self.lookup else {
+        let Some(lookups) = &mut self.lookups else {
             self.inbox.signal.notified().await;
             return Ok(());
         };
-        let output = tokio::select! {
-            output = lookup => output,
+        let (mut decisions, lease) = tokio::select! {
+            output = lookups.wait_for_decisions(&self.caller, self.detail) => output?,
             () = self.inbox.signal.notified() => return Ok(()),
         };
-        self.lookup = (output.is_err()).then(|| self.create_lookup(LOOKUP_RETRY_DELAY));
-        let (mut decisions, lease) = output?;
-        self.lookup_ids = self.lookup_ids.split_off(decisions.len());
+        self.lookups.take_if(|lookups| lookups.is_empty());
         decisions.reverse();
         self.looked_up = Some((decisions, lease));
         Ok(())
@@ -195,38 +182,12 @@ impl TransactionTracker {
                 }
                 Search::NeedsLookup => {
                     watched.needs_lookup = true;
-                    self.lookup_ids.push(id);
+                    self.lookups.get_or_insert_default().add_id(id);
                 }
                 Search::Undecided => {}
             }
         }
         None
-    }
-
-    fn create_lookup(&self, delay: Duration) -> Lookup {
-        let ids = Vec::from_iter(self.lookup_ids.iter().copied().take(MAX_BATCH_SIZE));
-        let (caller, detail) = (self.caller.clone(), self.detail);
-        Box::pin(async move {
-            if !delay.is_zero() {
-                sleep(delay).await;
-            }
-            let history = &caller.context.services.history;
-            let reads_archive = (ids.iter()).any(|id| history.searches_archive(id.expiry_slot()));
-            let flow = Flow::new(caller.client, "lookup", caller.connection.id);
-            let (context, connection) = (caller.context.clone(), caller.connection);
-            let search = move || {
-                context.connections.block_for_room(Resource::Bytes);
-                let head = context.get_head();
-                let mut decoder = ReceiptDecoder::new(&context.abis, &head.chain_state);
-                let decisions = (ids.into_iter())
-                    .map(|id| search_history(&context, &head.chain_state, id, detail, &mut decoder))
-                    .collect::<ApiResult<_>>()?;
-                let lease = connection.acquire_lease(Resource::Bytes, decoder.decoded_bytes);
-                Ok((decisions, lease))
-            };
-            let pool = caller.context.select_read_pool(reads_archive);
-            pool.run_job(flow, search).await
-        })
     }
 }
 
@@ -286,7 +247,7 @@ pub fn create_refused_result(id: Option<TransactionId>, error: ApiError) -> Tran
     }
 }
 
-fn create_final_decision(
+pub fn create_final_decision(
     entry: FinalEntry<'_>,
     detail: ReceiptDetail,
     decoder: &mut ReceiptDecoder<'_>,
@@ -300,46 +261,4 @@ fn create_final_decision(
         height: entry.height,
         decoded_bytes: decoder.decoded_bytes - previous_bytes,
     }
-}
-
-/// Decides `id`, which is final or past its expiry at `head`.
-///
-/// A transaction is `expired` only if the history covers its whole lifetime. Otherwise a client that
-/// sends a replacement could pay twice.
-fn search_history(
-    context: &Context,
-    head: &ChainState,
-    id: TransactionId,
-    detail: ReceiptDetail,
-    decoder: &mut ReceiptDecoder<'_>,
-) -> ApiResult<Decision> {
-    let history = &context.services.history;
-    // After a restore from a snapshot, an id can be final in a block that the node does not have.
-    let is_final = head.history.contains(&id);
-    let report_missing_receipt = |error| {
-        let mut result = create_refused_result(Some(id), error);
-        if is_final {
-            result.status = TransactionStatus::Final;
-        }
-        result
-    };
-    let result = match history.find_transaction(&id) {
-        Ok(Some(stored)) => return Ok(create_final_decision((&stored).into(), detail, decoder)),
-        // Checked after the search, because pruning may run in between.
-        Ok(None) if !is_final && history.covers_lifetime(id.expiry_slot())? => {
-            create_result(Some(id), TransactionStatus::Expired)
-        }
-        Ok(None) => report_missing_receipt(ApiError::history_unavailable(
-            "the transaction's lifetime",
-            context.get_first_height()?,
-        )),
-        // An unavailable archive withholds only the receipt.
-        Err(fault) if is_final => report_missing_receipt(fault.into()),
-        Err(fault) => return Err(fault.into()),
-    };
-    Ok(Decision {
-        result,
-        height: head.header.height,
-        decoded_bytes: 0,
-    })
 }

@@ -249,6 +249,7 @@ impl Connection {
                 let is_new = self.advance_feed(SubscriptionPosition {
                     subscription,
                     next_height: height + 1,
+                    after: None,
                 });
                 self.shared.feeds.lock().record_delivery(height, is_new);
             }

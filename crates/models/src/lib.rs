@@ -6,6 +6,7 @@
 
 mod account;
 mod block;
+mod block_reference;
 mod call;
 mod contract;
 mod error;
@@ -17,6 +18,7 @@ mod transaction;
 
 pub use account::*;
 pub use block::*;
+pub use block_reference::*;
 pub use call::*;
 pub use contract::*;
 pub use error::*;

@@ -19,6 +19,11 @@ pub struct Hash(String);
 #[schema(pattern = "^[0-9a-fA-F]{66}$")]
 pub struct CallId(String);
 
+/// A final block's `height`, `slot` and `id`, joined by hyphens.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[schema(pattern = "^[0-9]{1,19}-[0-9]{1,19}-[0-9a-fA-F]{64}$")]
+pub struct BlockReference(String);
+
 /// Bytes in hex.
 #[derive(Serialize, Deserialize, ToSchema)]
 #[schema(pattern = "^([0-9a-fA-F]{2})*$")]

@@ -4,7 +4,7 @@ use meterchain_types::{Hash, Name, TransactionId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Block, ErrorBody, ReceiptDetail, TransactionResult, schema};
+use crate::{Block, BlockReference, ErrorBody, ReceiptDetail, TransactionResult, schema};
 
 /// The path of the WebSocket endpoint.
 pub const SOCKET_PATH: &str = "/v1/socket";
@@ -49,6 +49,11 @@ pub struct SubscribeRequest {
     /// The first block. The default is the next final one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub from_height: Option<u64>,
+    /// Starts after this block, in place of `from_height`. If a recovery has abandoned it, the
+    /// subscription ends with `branch_abandoned`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::BlockReference>)]
+    pub after: Option<BlockReference>,
     /// The subscription ends after this block.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub to_height: Option<u64>,
@@ -145,4 +150,9 @@ pub struct SubscriptionPosition {
     pub subscription: u32,
     /// Every earlier block of the subscription has been sent or skipped.
     pub next_height: u64,
+    /// The block before `next_height`. It can be absent until a subscription that started with
+    /// `from_height` has reached a block.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = schema::BlockReference, required = false)]
+    pub after: Option<BlockReference>,
 }

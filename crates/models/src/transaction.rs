@@ -32,7 +32,7 @@ pub struct TransactionResult<R = SelectedReceipt> {
     pub id: Option<TransactionId>,
     /// The status.
     pub status: TransactionStatus,
-    /// Present if it is refused, or final in a block that the node does not store.
+    /// Present if it is refused, or if the node cannot read its receipt or look up its outcome.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub error: Option<ErrorBody>,

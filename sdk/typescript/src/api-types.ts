@@ -177,6 +177,8 @@ export interface components {
        */
       view: number;
     };
+    /** @description A final block's `height`, `slot` and `id`, joined by hyphens. */
+    BlockReference: string;
     /** @description The outcome and the bill of a final transaction. */
     BriefReceipt: {
       /**
@@ -310,6 +312,7 @@ export interface components {
         }
       | {
           action?: components["schemas"]["Name"] | null;
+          after?: components["schemas"]["BlockReference"] | null;
           contract?: components["schemas"]["Name"] | null;
           event?: components["schemas"]["Name"] | null;
           /**
@@ -886,7 +889,7 @@ export interface components {
           type: "status";
         }
       | {
-          /** @description Present if it is refused, or final in a block that the node does not store. */
+          /** @description Present if it is refused, or if the node cannot read its receipt or look up its outcome. */
           error?: components["schemas"]["ErrorBody"];
           id: components["schemas"]["Hash"] | null;
           /** @description Present if it is final, except with `receipts=none`. */
@@ -897,6 +900,11 @@ export interface components {
           type: "result";
         }
       | {
+          /**
+           * @description The block before `next_height`. It can be absent until a subscription that started with
+           *     `from_height` has reached a block.
+           */
+          after?: components["schemas"]["BlockReference"];
           /**
            * Format: uint64
            * @description Every earlier block of the subscription has been sent or skipped.
@@ -1034,6 +1042,7 @@ export interface components {
     /** @description The number, range and filter of a subscription. A receipt must match every filter that is set. */
     SubscribeRequest: {
       action?: components["schemas"]["Name"] | null;
+      after?: components["schemas"]["BlockReference"] | null;
       contract?: components["schemas"]["Name"] | null;
       event?: components["schemas"]["Name"] | null;
       /**
@@ -1060,6 +1069,11 @@ export interface components {
     };
     /** @description Where a subscription resumes. */
     SubscriptionPosition: {
+      /**
+       * @description The block before `next_height`. It can be absent until a subscription that started with
+       *     `from_height` has reached a block.
+       */
+      after?: components["schemas"]["BlockReference"];
       /**
        * Format: uint64
        * @description Every earlier block of the subscription has been sent or skipped.
@@ -1090,7 +1104,7 @@ export interface components {
     };
     /** @description The status of one transaction. */
     TransactionResult: {
-      /** @description Present if it is refused, or final in a block that the node does not store. */
+      /** @description Present if it is refused, or if the node cannot read its receipt or look up its outcome. */
       error?: components["schemas"]["ErrorBody"];
       id: components["schemas"]["Hash"] | null;
       /** @description Present if it is final, except with `receipts=none`. */

@@ -10,9 +10,10 @@ use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
 use super::ConnectionTable;
+use super::connection_table::EVICTION_INTERVAL;
 use super::rate_limiter::RequestWindow;
 use super::refusal_budget::LastRefusal;
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
 
 /// All connections to the admin address count as this client, which no peer can be. Operators
 /// therefore have a share of their own, even at the address of the players' proxy.
@@ -179,6 +180,18 @@ impl Connection {
     pub fn lease_buffer(self: &Arc<Self>, buffer: Vec<u8>) -> Bytes {
         self.acquire_lease(Resource::Bytes, buffer.capacity())
             .attach_to(buffer)
+    }
+
+    /// Blocks the thread while the memory limit is overdrawn. It fails once the connection closes,
+    /// because eviction cannot free what the waiting job itself holds.
+    pub fn block_for_room(&self) -> ApiResult<()> {
+        while self.table.is_overdrawn(Resource::Bytes) {
+            if self.is_closing() {
+                return Err(ApiError::overloaded("api.max_buffered_bytes is exceeded"));
+            }
+            std::thread::sleep(EVICTION_INTERVAL);
+        }
+        Ok(())
     }
 
     pub fn is_closing(&self) -> bool {

@@ -32,7 +32,7 @@ const EVICTION_MARGIN_DIVISOR: usize = 32;
 const NEWCOMER_DIVISOR: usize = 32;
 const MIN_NEWCOMER_COUNT: usize = 2;
 /// Lets closed connections release what they hold before the next scan.
-const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
+pub(super) const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
 /// A total may exceed its limit by this fraction while eviction catches up.
 const OVERDRAFT_DIVISOR: usize = 8;
 
@@ -132,13 +132,6 @@ impl ConnectionTable {
     pub async fn wait_for_room(&self, resource: Resource) {
         while self.is_overdrawn(resource) {
             sleep(EVICTION_INTERVAL).await;
-        }
-    }
-
-    /// [`Self::wait_for_room`] for a thread that may block.
-    pub fn block_for_room(&self, resource: Resource) {
-        while self.is_overdrawn(resource) {
-            std::thread::sleep(EVICTION_INTERVAL);
         }
     }
 
@@ -337,6 +330,15 @@ mod tests {
         let _new = connections[1].acquire_lease(Resource::Bytes, 800);
         table.evict_connections(Resource::Bytes, now_us);
         assert_eq!(list_closing(&connections), [true, false]);
+    }
+
+    #[test]
+    fn job_of_an_evicted_connection_does_not_wait_for_its_own_lease() {
+        let table = create_table();
+        let connection = table.admit_connection(SHARED).unwrap();
+        let _lease = connection.acquire_lease(Resource::Bytes, 2_000);
+        table.evict_connections(Resource::Bytes, 1 << 40);
+        assert!(connection.block_for_room().unwrap_err().is_overloaded());
     }
 
     #[test]

@@ -33,6 +33,7 @@ impl FairPool {
     }
 
     /// Runs `job`, or fails with `overloaded` if the queue is full and `flow` has the most jobs in it.
+    /// Dropping the future drops a `job` that has not started, with every lease that it holds.
     pub async fn run_job<T: Send + 'static>(
         &self,
         flow: Flow,
@@ -42,9 +43,10 @@ impl FairPool {
         let threads = self.threads.get_or_init(|| self.start_threads());
         let threads = threads.as_ref().map_err(ApiError::internal)?;
         let (sender, receiver) = oneshot::channel();
+        let owned_job = Arc::new(Mutex::new(Some(job)));
+        let queued_job = Arc::downgrade(&owned_job);
         let job = Box::new(move || {
-            // A closed channel means that the client has disconnected.
-            if !sender.is_closed() {
+            if let Some(job) = queued_job.upgrade().and_then(|job| job.lock().take()) {
                 let result = catch_unwind(AssertUnwindSafe(job)).unwrap_or_else(|_| {
                     Err(ApiError::internal(format!("the {name} job panicked")))
                 });
@@ -118,6 +120,21 @@ mod tests {
             [running.await, first.await, other.await].map(Result::unwrap),
             [1, 2, 2]
         );
+    }
+
+    #[tokio::test]
+    async fn cancelled_job_releases_what_it_holds_before_its_turn() {
+        let (pool, flow) = (FairPool::new("read", 1, 2), create_flow("any"));
+        let (release, released) = std::sync::mpsc::channel();
+        let mut running = Box::pin(pool.run_job(flow, move || Ok(released.recv())));
+        let body = Arc::new([0; 16]);
+        let weak_body = Arc::downgrade(&body);
+        let mut queued = Box::pin(pool.run_job(flow, move || Ok(body.len())));
+        assert!(futures::poll!(&mut running).is_pending());
+        assert!(futures::poll!(&mut queued).is_pending());
+        drop(queued);
+        assert_eq!(weak_body.strong_count(), 0);
+        release.send(()).unwrap();
     }
 
     #[tokio::test]

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use utoipa::IntoParams;
 
 use super::accounts::load_account;
+use super::history_cursor::PageCursor;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{PageLimit, Path, Query};
 use crate::payload::Payload;
@@ -33,7 +34,7 @@ const EMPTY_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 #[into_params(parameter_in = Query)]
 pub struct HistoryOptions {
     /// The `next_cursor` of the previous page.
-    #[param(pattern = "^[0-9]{1,19}-[0-9]{1,9}$")]
+    #[param(pattern = "^[0-9]{1,19}-[0-9]{1,9}(-[0-9]{1,19}-[0-9]{1,19}-[0-9a-fA-F]{64})?$")]
     cursor: Option<String>,
     /// The most transactions that the page covers.
     #[param(value_type = Option<u32>, minimum = 1, maximum = 1000)]
@@ -80,6 +81,14 @@ impl HistoryOptions {
     }
 }
 
+/// The fields that every kind of page has.
+struct PageBounds {
+    /// The final height at the first page.
+    height: u64,
+    first_height: u64,
+    next_cursor: Option<String>,
+}
+
 /// The transactions that an account sent or sponsored, newest first, with the usage after each charge
 #[utoipa::path(
     get,
@@ -94,12 +103,15 @@ pub async fn list_history(
     Query(options): Query<HistoryOptions>,
 ) -> ApiResult<Response> {
     let default_limit = PageLimit::default().0;
-    let describe = move |scope: &RequestScope, filter: &HistoryFilter, page: HistoryPage| {
+    let describe = move |scope: &RequestScope,
+                         filter: &HistoryFilter,
+                         page: HistoryPage,
+                         bounds: PageBounds| {
         Ok(AccountHistory {
             name,
-            height: scope.get_height(),
-            first_height: scope.context.get_first_height()?,
-            next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
+            height: bounds.height,
+            first_height: bounds.first_height,
+            next_cursor: bounds.next_cursor,
             transactions: describe_entries(scope, filter, &page)?,
         })
     };
@@ -118,14 +130,15 @@ pub async fn list_topic_history(
     scope: RequestScope,
     Query(options): Query<HistoryOptions>,
 ) -> ApiResult<Response> {
-    let describe = |scope: &RequestScope, filter: &HistoryFilter, page: HistoryPage| {
-        Ok(TopicHistory {
-            height: scope.get_height(),
-            first_height: scope.context.get_first_height()?,
-            next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
-            transactions: describe_entries(scope, filter, &page)?,
-        })
-    };
+    let describe =
+        |scope: &RequestScope, filter: &HistoryFilter, page: HistoryPage, bounds: PageBounds| {
+            Ok(TopicHistory {
+                height: bounds.height,
+                first_height: bounds.first_height,
+                next_cursor: bounds.next_cursor,
+                transactions: describe_entries(scope, filter, &page)?,
+            })
+        };
     answer_with_page(scope, None, options, PageLimit::default().0, describe).await
 }
 
@@ -152,8 +165,9 @@ pub async fn get_totals(
         let details = json!({ "final_height": final_header.height });
         return Err(error.with_details(details).into_retryable());
     }
-    let describe =
-        move |scope: &RequestScope, _: &HistoryFilter, page| describe_totals(scope, name, page);
+    let describe = move |_: &RequestScope, _: &HistoryFilter, page, bounds| {
+        describe_totals(name, page, bounds)
+    };
     answer_with_page(scope, Some(name), options, usize::MAX, describe).await
 }
 
@@ -164,16 +178,21 @@ async fn answer_with_page<T: Serialize>(
     account: Option<Name>,
     options: HistoryOptions,
     default_limit: usize,
-    describe: impl Fn(&RequestScope, &HistoryFilter, HistoryPage) -> ApiResult<T>
+    describe: impl Fn(&RequestScope, &HistoryFilter, HistoryPage, PageBounds) -> ApiResult<T>
     + Copy
     + Send
     + 'static,
 ) -> ApiResult<Response> {
-    let cursor = options.cursor.as_deref().map(str::parse).transpose();
-    let mut cursor: Option<HistoryCursor> = cursor.map_err(|_| ApiError::invalid_cursor())?;
+    let cursor: Option<PageCursor> = options.cursor.as_deref().map(str::parse).transpose()?;
     let filter = options.create_filter(account)?;
-    // The cursor can be from a node that is ahead, and this one must not skip the blocks between.
-    let scope = (scope.wait_for_state(cursor.and_then(HistoryCursor::get_next_height))).await?;
+    let (origin, scope) = match cursor {
+        Some(cursor) => (cursor.origin, cursor.wait_for_origin(scope).await?),
+        None => (
+            Some((&*scope.head.chain_state.header).into()),
+            scope.wait_for_state(None).await?,
+        ),
+    };
+    let mut cursor = cursor.map(|cursor| cursor.position);
     let mut checks_topics = filter.topic.is_some() && options.from_time_us.is_some();
     let limit = options.limit.map_or(default_limit, |limit| limit.0);
     let deadline = Instant::now() + EMPTY_SEARCH_TIMEOUT;
@@ -188,17 +207,20 @@ async fn answer_with_page<T: Serialize>(
             if let Some(name) = account {
                 filter.sponsor = has_been_sponsor(scope, name)?.then_some(name);
             }
-            let history = match reads_archive {
-                true => scope.context.services.history.clone(),
-                false => scope.context.services.history.without_archive(),
-            };
+            let history = scope.context.select_history(reads_archive);
             let page = history.search_transactions(&filter, &get_topics(scope), cursor, limit)?;
             Ok(match page.next_cursor {
                 Some(cursor) if page.transactions.is_empty() && Instant::now() < deadline => {
                     Err(cursor)
                 }
                 _ => {
-                    let payload = Payload::from_json(&describe(scope, &filter, page)?);
+                    let bounds = PageBounds {
+                        height: origin.map_or(scope.get_height(), |block| block.height),
+                        first_height: scope.context.get_first_height()?,
+                        next_cursor: (page.next_cursor)
+                            .map(|position| PageCursor { position, origin }.to_string()),
+                    };
+                    let payload = Payload::from_json(&describe(scope, &filter, page, bounds)?);
                     Ok(payload.into_response(&scope.connection))
                 }
             })
@@ -252,12 +274,8 @@ fn describe_entries(
     entries.collect()
 }
 
-fn describe_totals(
-    scope: &RequestScope,
-    name: Name,
-    page: HistoryPage,
-) -> ApiResult<AccountTotals> {
-    let first_height = scope.context.get_first_height()?;
+fn describe_totals(name: Name, page: HistoryPage, bounds: PageBounds) -> ApiResult<AccountTotals> {
+    let first_height = bounds.first_height;
     if page.is_truncated {
         let subject = "the start of the range, so the totals would be incomplete";
         return Err(ApiError::history_unavailable(subject, first_height));
@@ -290,9 +308,9 @@ fn describe_totals(
     }
     Ok(AccountTotals {
         name,
-        height: scope.get_height(),
+        height: bounds.height,
         first_height,
-        next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
+        next_cursor: bounds.next_cursor,
         totals: totals.into_values().collect(),
     })
 }

@@ -6,6 +6,7 @@ mod blocks;
 mod calls;
 mod contracts;
 mod epochs;
+mod history_cursor;
 mod metrics;
 mod node;
 mod openapi;
@@ -34,7 +35,9 @@ use utoipa_axum::routes;
 
 pub use self::blocks::load_block;
 pub use self::transactions::{TRANSACTIONS_PATH, answer_submission};
-use crate::consistency::{AGE_MS, ALLOW_STALE, CHAIN_ID, HEIGHT, MIN_HEIGHT, STALE};
+use crate::consistency::{
+    AGE_MS, ALLOW_STALE, CHAIN_ID, HEIGHT, MIN_HEIGHT, REFUSAL_HEIGHT, STALE,
+};
 use crate::error::ApiError;
 use crate::payload::JSON;
 
@@ -128,7 +131,14 @@ pub fn create_cors_layer(origins: &[String]) -> io::Result<Option<CorsLayer>> {
                 MIN_HEIGHT,
                 ALLOW_STALE,
             ])
-            .expose_headers([CHAIN_ID, HEIGHT, STALE, AGE_MS, header::RETRY_AFTER])
+            .expose_headers([
+                CHAIN_ID,
+                HEIGHT,
+                REFUSAL_HEIGHT,
+                STALE,
+                AGE_MS,
+                header::RETRY_AFTER,
+            ])
             .max_age(CORS_PREFLIGHT_LIFETIME),
     ))
 }

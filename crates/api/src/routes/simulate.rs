@@ -26,7 +26,7 @@ use utoipa::ToSchema;
 use super::transactions::decode_transaction;
 use crate::context::Context;
 use crate::error::{ApiError, ApiResult};
-use crate::limits::{Flow, Resource};
+use crate::limits::Flow;
 use crate::payload::Payload;
 use crate::receipts::{FinalEntry, ReceiptDecoder};
 use crate::request_body::RequestBody;
@@ -87,6 +87,12 @@ struct UnsignedRequest {
     abi_fingerprint: Option<AbiFingerprint>,
 }
 
+/// A request that has passed the checks that need no state.
+enum ParsedRequest {
+    Unsigned(Box<UnsignedRequest>),
+    Signed(SignedTransaction),
+}
+
 #[derive(Deserialize)]
 struct Quantity(#[serde(with = "decimal")] u64);
 
@@ -128,6 +134,7 @@ pub async fn simulate_transaction(
         connection,
         head,
         client,
+        freshness,
         ..
     }: RequestScope,
     body: Body,
@@ -149,20 +156,25 @@ pub async fn simulate_transaction(
     );
     loop {
         let (job_context, connection, body) = (context.clone(), connection.clone(), body.clone());
+        let freshness = freshness.clone();
         let simulate = move || {
-            job_context.connections.block_for_room(Resource::Bytes);
+            connection.block_for_room()?;
+            let request = parse_request(&body, is_signed)?;
             let head = job_context.get_head();
-            let simulation = match is_signed {
-                true => parse_signed_request(&head.chain_state, &body),
-                false => parse_unsigned_request(&job_context, &head.chain_state, &body),
+            freshness.record_head(&head)?;
+            let simulation = match request {
+                ParsedRequest::Signed(signed) => resolve_signed_request(&head.chain_state, &signed),
+                ParsedRequest::Unsigned(request) => {
+                    resolve_unsigned_request(&job_context, &head.chain_state, *request)
+                }
             }
             .and_then(|transaction| {
                 let limit_us = ATTEMPT_LIMITS_US[attempt];
                 run_simulation(&job_context, &head.chain_state, transaction, limit_us)
             })
             .map_err(|error| match error.body.code.as_str() {
-                "malformed" | "expired" | "internal_error" => error,
-                // Later blocks could reverse any other.
+                "expired" | "internal_error" => error,
+                // Later blocks could reverse any other. `malformed` depends on the ABI and the rules.
                 _ if head.is_stale() => Refusal::NotReady {}.into(),
                 _ => error,
             })?;
@@ -233,8 +245,19 @@ fn run_simulation(
     }))
 }
 
-/// A transaction without a real key is a draft, in which 0 selects the default limit or expiry.
-fn parse_signed_request(head: &ChainState, body: &RequestBody) -> ApiResult<Transaction> {
+fn parse_request(body: &RequestBody, is_signed: bool) -> ApiResult<ParsedRequest> {
+    if !is_signed {
+        let request: UnsignedRequest = body.parse_json()?;
+        if matches!(request.max_cpu_us, Some(Quantity(0))) {
+            return Err(ApiError::malformed(
+                "max_cpu_us: expected at least 1, got 0",
+            ));
+        }
+        if request.expiry_slot.is_some() && request.sender.is_none() {
+            return Err(ApiError::malformed("`expiry_slot` requires `sender`"));
+        }
+        return Ok(ParsedRequest::Unsigned(Box::new(request)));
+    }
     let request: SignedRequest = body.parse_json()?;
     let signed = decode_transaction(&request.transaction, &mut Vec::new())?;
     if let Some(id) = request.id.filter(|id| *id != signed.id()) {
@@ -244,9 +267,14 @@ fn parse_signed_request(head: &ChainState, body: &RequestBody) -> ApiResult<Tran
         );
         return Err(ApiError::malformed(message));
     }
+    Ok(ParsedRequest::Signed(signed))
+}
+
+/// A transaction without a real key is a draft, in which 0 selects the default limit or expiry.
+fn resolve_signed_request(head: &ChainState, signed: &SignedTransaction) -> ApiResult<Transaction> {
     let mut transaction = signed.body().clone();
     if (signed.authorizations().iter()).any(|signer| signer.public_key != PublicKey::ZERO) {
-        check_admissible(head, &signed)?;
+        check_admissible(head, signed)?;
         return Ok(transaction);
     }
     if transaction.expiry_slot == 0 {
@@ -290,10 +318,10 @@ fn check_admissible(head: &ChainState, transaction: &SignedTransaction) -> ApiRe
     }
 }
 
-fn parse_unsigned_request(
+fn resolve_unsigned_request(
     context: &Context,
     head: &ChainState,
-    body: &RequestBody,
+    request: UnsignedRequest,
 ) -> ApiResult<Transaction> {
     let UnsignedRequest {
         sender,
@@ -304,14 +332,9 @@ fn parse_unsigned_request(
         expiry_slot,
         sponsor,
         abi_fingerprint,
-    } = body.parse_json()?;
+    } = request;
     let slot = head.header.slot + 1;
     let load_abi = || context.abis.load_active_abi(&head.state, contract, slot);
-    if max_cpu_us.as_ref().is_some_and(|quantity| quantity.0 == 0) {
-        return Err(ApiError::malformed(
-            "max_cpu_us: expected at least 1, got 0",
-        ));
-    }
     let (has_sender, args) = (sender.is_some(), args.map_or(json!({}), |json| json.0));
     let sender = match sender {
         Some(sender) => sender,
@@ -349,9 +372,6 @@ fn parse_unsigned_request(
     // A view without a sender is a read, which no ban forbids.
     if has_sender {
         check_draft(head, &transaction, max_cpu_us.is_some())?;
-    } else if expiry_slot.is_some() {
-        let message = "`expiry_slot` requires `sender`";
-        return Err(ApiError::malformed(message));
     }
     Ok(transaction)
 }

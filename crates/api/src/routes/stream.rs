@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io::Write;
+use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,9 @@ use axum::body::Body;
 use axum::http::{HeaderMap, HeaderName, header};
 use axum::response::IntoResponse;
 use futures::stream;
-use meterchain_models::{ErrorResponse, ReceiptDetail, SubscribeRequest, schema};
+use meterchain_models::{
+    BlockReference, ErrorResponse, InvalidBlockReference, ReceiptDetail, SubscribeRequest, schema,
+};
 use meterchain_types::Name;
 use serde::Deserialize;
 use tokio::time::{Instant, sleep_until};
@@ -33,6 +36,9 @@ const STATUS_INTERVAL: Duration = Duration::from_secs(5);
 pub struct StreamOptions {
     /// The default is the next final block.
     from_height: Option<u64>,
+    /// Starts after this block, in place of `from_height`. If a recovery has abandoned it, the stream fails with `branch_abandoned`.
+    #[param(value_type = Option<schema::BlockReference>)]
+    after: Option<BlockReference>,
     /// The stream ends after this block.
     to_height: Option<u64>,
     #[param(value_type = Option<schema::Name>)]
@@ -52,6 +58,20 @@ pub struct StreamOptions {
     skip_empty: Option<bool>,
 }
 
+/// The block that a `Last-Event-ID` resumes after.
+enum EventId {
+    Block(BlockReference),
+    Height(u64),
+}
+
+impl FromStr for EventId {
+    type Err = InvalidBlockReference;
+
+    fn from_str(text: &str) -> Result<Self, InvalidBlockReference> {
+        (text.parse().map(Self::Height)).or_else(|_| text.parse().map(Self::Block))
+    }
+}
+
 struct EventStream {
     caller: Caller,
     inbox: Arc<Inbox>,
@@ -68,7 +88,7 @@ struct EventStream {
     operation_id = "streamBlocks",
     params(
         StreamOptions,
-        ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "Resume after this height. Overrides `from_height`.")
+        ("Last-Event-ID" = Option<String>, Header, nullable = false, pattern = "^[0-9]{1,19}(-[0-9]{1,19}-[0-9a-fA-F]{64})?$", description = "Resume after the event with this id, or after this height. Overrides `from_height` and `after`.")
     ),
     responses((status = OK, content(("text/event-stream"))))
 )]
@@ -77,11 +97,16 @@ pub async fn stream_blocks(
     Query(options): Query<StreamOptions>,
     headers: HeaderMap,
 ) -> ApiResult<impl IntoResponse> {
-    let last_event_id = parse_header::<u64>(&headers, &LAST_EVENT_ID, "a height")?;
+    let (from_height, after) = match parse_header(&headers, &LAST_EVENT_ID, "an event id")? {
+        Some(EventId::Block(block)) => (None, Some(block)),
+        Some(EventId::Height(height)) => (Some(height.saturating_add(1)), None),
+        None => (options.from_height, options.after),
+    };
     check_height_range(options.from_height, options.to_height)?;
     let request = SubscribeRequest {
         subscription: 0,
-        from_height: (last_event_id.map(|height| height.saturating_add(1))).or(options.from_height),
+        from_height,
+        after,
         to_height: options.to_height,
         sender: options.sender,
         contract: options.contract,
@@ -92,9 +117,10 @@ pub async fn stream_blocks(
         skip_empty: options.skip_empty,
     };
     // Without a start of its own, a client needs an id to resume from before the first block.
-    let status_delay = request
-        .from_height
-        .map_or(Duration::ZERO, |_| STATUS_INTERVAL);
+    let status_delay = match (from_height, after) {
+        (None, None) => Duration::ZERO,
+        _ => STATUS_INTERVAL,
+    };
     let (height, caller, inbox) = (scope.get_height(), scope.into_caller(), Arc::default());
     let events = EventStream {
         subscription: Subscription::start(caller.clone(), Arc::clone(&inbox), request, height)?,
@@ -121,8 +147,8 @@ pub async fn stream_blocks(
 impl EventStream {
     /// Returns the next part of the stream, or `None` at its end.
     async fn create_chunk(&mut self) -> Option<Vec<u8>> {
-        let write_prefix = |text: &mut Vec<u8>, height| {
-            let _ = write!(text, "event: block\nid: {height}\ndata: ");
+        let write_prefix = |text: &mut Vec<u8>, block| {
+            let _ = write!(text, "event: block\nid: {block}\ndata: ");
         };
         while !self.has_failed && !self.subscription.has_ended() {
             // No event is ahead of the applied state, so the client's next request finds its effects.
@@ -142,13 +168,13 @@ impl EventStream {
                     }
                     return Some(chunk.text);
                 }
-                Ok(Step::Blocked) => {
+                Ok(Step::Blocked) if self.subscription.is_within_block() => {
                     if let Err(error) = Box::pin(self.subscription.wait_until_unblocked()).await {
                         return Some(self.create_error_event(error));
                     }
                 }
                 Ok(Step::CaughtUp) if self.subscription.has_ended() => {}
-                Ok(Step::CaughtUp) => {
+                Ok(Step::Blocked | Step::CaughtUp) => {
                     tokio::select! {
                         biased;
                         () = self.inbox.signal.notified() => {}
@@ -168,7 +194,10 @@ impl EventStream {
     fn create_status_event(&mut self, max_height: u64) -> Vec<u8> {
         self.subscription.skip_unmarked_blocks(max_height);
         let mut event = b"event: status\n".to_vec();
-        if let Some(height) = self.subscription.get_next_height().checked_sub(1) {
+        let position = self.subscription.update_resume_position();
+        if let Some(block) = position.after {
+            let _ = writeln!(event, "id: {block}");
+        } else if let Some(height) = position.next_height.checked_sub(1) {
             let _ = writeln!(event, "id: {height}");
         }
         event.extend_from_slice(b"data: ");

@@ -16,15 +16,16 @@ use meterchain_models::{
 use meterchain_types::{Refusal, SignedTransaction, TransactionId, decode};
 use serde::Deserialize;
 use smallvec::SmallVec;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::caller::Caller;
 use crate::config::MAX_BATCH_SIZE;
-use crate::consistency::wait_for_head;
+use crate::consistency::{REFUSAL_HEIGHT, wait_for_head};
 use crate::drain::WAIT_GRACE_PERIOD;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Path, Query, parse_query};
+use crate::history_lookup::describe_failed_lookup;
 use crate::limits::{Lease, Resource};
 use crate::payload::Payload;
 use crate::request_body::RequestBody;
@@ -132,28 +133,16 @@ impl<'a> ResultSet<'a> {
     async fn wait_for_decisions(&mut self) {
         self.take_decisions();
         while !self.tracker.is_empty() {
-            // A failed lookup is repeated.
+            // A lookup that finds its queue full is repeated.
             let _ = self.tracker.wait_for_progress().await;
             self.take_decisions();
         }
     }
 
-    /// A socket may have reported a transaction of a certified block, which therefore must not be
-    /// reported as undecided. This fails with `not_ready` unless that block is applied soon.
     async fn search_final_blocks(&mut self) -> ApiResult<()> {
-        let context = &self.caller.context;
-        let applied_height = context.get_head().chain_state.header.height;
-        let heights = applied_height + 1..=context.delivery.get_height();
-        let certified_height = (self.undecided.keys())
-            .filter_map(|id| (context.recent_blocks).find_transaction_block(id, heights.clone()))
-            .map(|block| block.block.header.height)
-            .max();
-        let wait_for_block = async |height| {
-            self.caller.check_availability()?;
-            wait_for_head(context, height).await.map(drop)
-        };
-        let outcome = match certified_height {
-            Some(height) => wait_for_block(height).await,
+        let height = find_latest_certified_height(self.caller, self.undecided.keys().copied());
+        let outcome = match height {
+            Some(height) => wait_for_certified_block(self.caller, height, None).await,
             None => Ok(()),
         };
         // The notices of the latest applied block may not have arrived yet.
@@ -164,6 +153,16 @@ impl<'a> ResultSet<'a> {
             self.take_decisions();
         }
         outcome
+    }
+
+    /// Reports the undecided transactions that are final, with `error` in place of their receipts.
+    fn report_missing_receipts(&mut self, error: &ApiError) {
+        let state = &self.caller.context.get_head().chain_state;
+        for (id, indexes) in (self.undecided.iter()).filter(|(id, _)| state.history.contains(id)) {
+            for index in indexes {
+                self.results[*index] = describe_failed_lookup(state, *id, error.clone());
+            }
+        }
     }
 
     fn take_decisions(&mut self) {
@@ -178,6 +177,33 @@ impl<'a> ResultSet<'a> {
             }
         }
     }
+}
+
+fn find_latest_certified_height(
+    caller: &Caller,
+    ids: impl Iterator<Item = TransactionId>,
+) -> Option<u64> {
+    let applied_height = caller.context.get_head().chain_state.header.height;
+    ids.filter_map(|id| caller.context.find_certified_height(&id, applied_height))
+        .max()
+}
+
+/// A socket may have reported a transaction of a certified block, which therefore must not be
+/// reported as undecided. This fails with `not_ready` unless the block at `height` is applied by
+/// `deadline` or soon after it.
+async fn wait_for_certified_block(
+    caller: &Caller,
+    height: u64,
+    deadline: Option<Instant>,
+) -> ApiResult<()> {
+    if let Some(deadline) = deadline {
+        tokio::select! {
+            _ = timeout_at(deadline, caller.context.wait_for_height(height)) => {}
+            () = caller.wait_until_unavailable() => {}
+        }
+    }
+    caller.check_availability()?;
+    wait_for_head(&caller.context, height).await.map(drop)
 }
 
 /// The body of `POST /v1/transactions`.
@@ -201,7 +227,11 @@ struct Base64Text<'a>(#[serde(borrow)] Cow<'a, str>);
     operation_id = "submitTransactions",
     params(StatusOptions),
     request_body = Submission,
-    responses((status = OK, body = SubmissionResults))
+    responses((
+        status = OK,
+        body = SubmissionResults,
+        headers(("Meterchain-Refusal-Height" = u64, description = "Present if a result is `refused`: no older state has judged it."))
+    ))
 )]
 pub async fn submit_transactions(scope: RequestScope, uri: Uri, body: Body) -> ApiResult<Response> {
     let caller = scope.into_caller();
@@ -217,6 +247,12 @@ pub async fn answer_submission(caller: Caller, uri: Uri, body: RequestBody) -> A
     let deadline = options.compute_deadline()?;
     let (mut results, transactions) = decode_submission(&caller, &body)?;
     let lease = (caller.connection).acquire_lease(Resource::Bytes, results.len() * RESULT_BYTES);
+    // Once it has admitted anything, the request cannot fail.
+    if let Some(height) =
+        find_latest_certified_height(&caller, transactions.iter().map(SignedTransaction::id))
+    {
+        Box::pin(wait_for_certified_block(&caller, height, deadline)).await?;
+    }
     // The client may have seen any applied block.
     let height = caller.context.get_head().chain_state.header.height;
     let min_heights = MinHeights {
@@ -231,12 +267,17 @@ pub async fn answer_submission(caller: Caller, uri: Uri, body: RequestBody) -> A
         *result = admitted;
     }
     let mut set = ResultSet::new(&caller, &options, results);
-    // A request that has admitted anything must not fail, so an error leaves a result `pending` or `unknown`.
-    let _ = set.decide_results(deadline).await;
-    let results = SubmissionResults {
-        results: set.results,
-    };
-    Ok(Payload::from_json(&results).into_leased_response(set.lease))
+    if let Err(error) = set.decide_results(deadline).await {
+        set.report_missing_receipts(&error);
+    }
+    let results = set.results;
+    let has_refusal = (results.iter()).any(|result| result.status == TransactionStatus::Refused);
+    let mut response =
+        Payload::from_json(&SubmissionResults { results }).into_leased_response(set.lease);
+    if has_refusal {
+        response.headers_mut().insert(REFUSAL_HEIGHT, height.into());
+    }
+    Ok(response)
 }
 
 /// Returns a result for each item, and the transactions of the results that have an id.

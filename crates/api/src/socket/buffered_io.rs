@@ -48,6 +48,10 @@ impl BufferedIo {
         }
     }
 
+    pub fn get_input_meter(&self) -> &FrameMeter {
+        &self.input_meter
+    }
+
     pub fn get_output_bytes(&self) -> usize {
         self.output.as_ref().map_or(0, |output| output.bytes.len())
     }

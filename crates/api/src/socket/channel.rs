@@ -8,7 +8,7 @@ use futures::{SinkExt, StreamExt};
 use hyper::upgrade::Upgraded;
 use meterchain_models::ServerMessage;
 use meterchain_types::MAX_TRANSACTION_BYTES;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::protocol::frame::Frame;
@@ -20,6 +20,7 @@ use super::buffered_io::BufferedIo;
 use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::payload::append_json;
+use crate::request_body::BODY_TIMEOUT;
 
 /// Every idle socket holds this much, so it fits only a few ordinary transactions.
 const READ_BUFFER_BYTES: usize = 1 << 10;
@@ -118,19 +119,32 @@ impl Channel {
     }
 
     pub async fn close_connection(mut self, end: SessionEnd) {
-        let close = async {
-            if let SessionEnd::Dismissed(error) = end {
-                self.send_close(error).await;
-            }
-            // The library does not flush its reply to the client's close.
-            self.socket.get_mut().shutdown().await
-        };
-        let _ = timeout(CLOSE_TIMEOUT, close).await;
+        if let SessionEnd::Dismissed(error) = end
+            && let Ok(Ok(())) = timeout(CLOSE_TIMEOUT, self.send_close(error)).await
+        {
+            let _ = timeout(BODY_TIMEOUT, self.discard_input()).await;
+        }
+        // The library does not flush its reply to the client's close.
+        let _ = timeout(CLOSE_TIMEOUT, self.socket.get_mut().shutdown()).await;
     }
 
-    /// Sends `error`, and waits for the client's close. Closing the socket with unread input would
-    /// reset the connection, and could discard the error.
-    async fn send_close(&mut self, error: ApiError) {
+    /// Reads up to the client's close. Closing the socket with unread input would reset the
+    /// connection, and could discard the error. It bypasses the library, which reads nothing after
+    /// an invalid or oversized frame.
+    async fn discard_input(&mut self) {
+        let (stream, mut buffer) = (self.socket.get_mut(), vec![0; MAX_FRAME_BYTES]);
+        while !stream.get_input_meter().is_closed() {
+            let read_timeout = match stream.get_input_meter().is_within_message() {
+                true => BODY_TIMEOUT,
+                false => CLOSE_TIMEOUT,
+            };
+            let Ok(Ok(1..)) = timeout(read_timeout, stream.read(&mut buffer)).await else {
+                return;
+            };
+        }
+    }
+
+    async fn send_close(&mut self, error: ApiError) -> Result<(), Error> {
         let code = match error.status {
             _ if error.is_draining() => CloseCode::Restart,
             _ if error.body.retryable => CloseCode::Again,
@@ -141,8 +155,6 @@ impl Channel {
         if !self.is_within_message {
             let _ = self.queue_message(&ServerMessage::Closing { error: *error.body });
         }
-        if (self.socket.close(Some(CloseFrame { code, reason })).await).is_ok() {
-            while self.receive_message().await.is_ok() {}
-        }
+        self.socket.close(Some(CloseFrame { code, reason })).await
     }
 }

@@ -5,7 +5,7 @@ use std::io::Cursor;
 use meterchain_types::MAX_TRANSACTION_BYTES;
 use smallvec::SmallVec;
 use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
-use tokio_tungstenite::tungstenite::protocol::frame::coding::OpCode;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{Control, OpCode};
 
 /// The library reserves a frame's announced length before its payload arrives, and never shrinks
 /// its buffer. A connection therefore holds as much as the largest message that it has announced.
@@ -16,6 +16,7 @@ pub struct FrameMeter {
     unread_payload_bytes: u64,
     message_bytes: u64,
     peak_bytes: u64,
+    has_close_frame: bool,
 }
 
 impl FrameMeter {
@@ -42,7 +43,17 @@ impl FrameMeter {
         self.peak_bytes.min(MAX_TRANSACTION_BYTES as u64) as usize
     }
 
+    pub fn is_within_message(&self) -> bool {
+        self.unread_payload_bytes > 0 || self.message_bytes > 0
+    }
+
+    /// Returns whether a close frame has arrived whole.
+    pub fn is_closed(&self) -> bool {
+        self.has_close_frame && self.unread_payload_bytes == 0
+    }
+
     fn record_frame(&mut self, header: &FrameHeader, length: u64) {
+        self.has_close_frame |= header.opcode == OpCode::Control(Control::Close);
         self.unread_payload_bytes = length;
         let total_bytes = self.message_bytes.saturating_add(length);
         self.peak_bytes = self.peak_bytes.max(total_bytes);

@@ -29,7 +29,7 @@ use crate::request_body::parse_json_object;
 use crate::submission::{
     MinHeights, admit_transactions, check_submissions_allowed, record_refusal,
 };
-use crate::subscription::{Step, Subscription, check_height_range};
+use crate::subscription::{ResumePosition, Step, Subscription, check_height_range};
 use crate::transaction_tracker::{RESULT_BYTES, TransactionTracker, create_refused_result};
 
 /// Below the 60 s after which nginx closes a silent connection by default.
@@ -116,7 +116,7 @@ impl Session {
             }
             tokio::select! {
                 biased;
-                // A failed lookup is repeated.
+                // A lookup that finds its queue full is repeated.
                 _ = self.tracker.wait_for_progress() => {}
                 () = &mut status_change => {
                     status_change.set(connection.status_signal.notified());
@@ -140,7 +140,8 @@ impl Session {
         report_times.fold(self.last_write_time, Instant::min) + HEARTBEAT_INTERVAL
     }
 
-    /// Sends the decided results and one block of each subscription. Returns whether more are due.
+    /// Sends the decided results and one block of each subscription. Returns whether more can be
+    /// sent without a signal.
     async fn send_final_blocks(&mut self) -> SessionResult<bool> {
         while let Some(decision) = self.tracker.take_decision() {
             self.sent_height = self.sent_height.max(decision.height);
@@ -154,23 +155,26 @@ impl Session {
             }
         }
         let marked_height = self.tracker.inbox.marked_height.load(Ordering::Relaxed);
-        if self.caught_up_height < Some(marked_height) {
-            self.send_subscribed_blocks().await?;
-        }
+        let can_continue =
+            self.caught_up_height < Some(marked_height) && self.send_subscribed_blocks().await?;
         if self.channel.has_output() {
             self.last_write_time = Instant::now();
             self.channel.flush_output().await?;
         }
-        Ok(self.caught_up_height.is_none())
+        Ok(can_continue)
     }
 
-    async fn send_subscribed_blocks(&mut self) -> SessionResult {
+    /// Returns whether a subscription that is not blocked has more to send.
+    async fn send_subscribed_blocks(&mut self) -> SessionResult<bool> {
         let max_height = self.caller.context.delivery.get_height();
-        let (mut has_backlog, mut index) = (false, 0);
+        let (mut has_backlog, mut can_continue, mut index) = (false, false, 0);
         while index < self.subscriptions.len() {
             let error = self.send_next_block(index, max_height).await?.err();
             let subscription = &mut self.subscriptions[index].subscription;
-            has_backlog |= subscription.skip_unmarked_blocks(max_height);
+            if subscription.skip_unmarked_blocks(max_height) {
+                has_backlog = true;
+                can_continue |= !subscription.is_blocked();
+            }
             if error.is_some() || subscription.has_ended() {
                 let number = self.subscriptions.remove(index).number;
                 self.queue_unsubscribed(number, error)?;
@@ -179,7 +183,7 @@ impl Session {
             }
         }
         self.caught_up_height = (!has_backlog).then_some(max_height);
-        Ok(())
+        Ok(can_continue)
     }
 
     /// The inner error ends only the subscription.
@@ -188,9 +192,9 @@ impl Session {
         index: usize,
         max_height: u64,
     ) -> SessionResult<ApiResult<()>> {
-        let (entry, mut has_waited) = (&mut self.subscriptions[index], false);
+        let entry = &mut self.subscriptions[index];
         let (number, subscription) = (entry.number, &mut entry.subscription);
-        let write_prefix = |text: &mut Vec<u8>, _height| {
+        let write_prefix = |text: &mut Vec<u8>, _block| {
             let _ = write!(text, r#"{{"type":"block","subscription":{number},"block":"#);
         };
         let error = loop {
@@ -205,12 +209,10 @@ impl Session {
                         return Ok(Ok(()));
                     }
                 }
-                Ok(Step::Blocked) if !has_waited || subscription.is_within_block() => {
-                    has_waited = true;
+                // No other message can be sent before this one is complete.
+                Ok(Step::Blocked) if subscription.is_within_block() => {
                     self.channel.flush_output().await?;
-                    if let Err(error) = Box::pin(subscription.wait_until_unblocked()).await {
-                        break error;
-                    }
+                    Box::pin(subscription.wait_until_unblocked()).await?;
                 }
                 Ok(Step::Blocked | Step::CaughtUp) => return Ok(Ok(())),
                 Err(error) => break error,
@@ -352,12 +354,12 @@ impl Session {
             Ok(subscription) => subscription,
             Err(error) => return self.queue_unsubscribed(number, Some(error)),
         };
-        let entry = NumberedSubscription {
+        let mut entry = NumberedSubscription {
             number,
             subscription,
             report_time: Instant::now(),
         };
-        (self.channel).queue_message(&ServerMessage::Subscribed(entry.get_position()))?;
+        (self.channel).queue_message(&ServerMessage::Subscribed(entry.update_position()))?;
         // Nearly every socket has one subscription.
         self.subscriptions.reserve_exact(1);
         self.subscriptions.push(entry);
@@ -406,7 +408,7 @@ impl Session {
         let positions = self.subscriptions.iter_mut().map(|entry| {
             entry.subscription.skip_unmarked_blocks(max_height);
             entry.report_time = now;
-            entry.get_position()
+            entry.update_position()
         });
         let status = SocketStatus {
             chain_id: context.services.chain.id(),
@@ -424,10 +426,12 @@ impl Session {
 }
 
 impl NumberedSubscription {
-    fn get_position(&self) -> SubscriptionPosition {
+    fn update_position(&mut self) -> SubscriptionPosition {
+        let ResumePosition { next_height, after } = self.subscription.update_resume_position();
         SubscriptionPosition {
             subscription: self.number,
-            next_height: self.subscription.get_next_height(),
+            next_height,
+            after,
         }
     }
 }

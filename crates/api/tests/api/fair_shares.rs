@@ -224,7 +224,7 @@ fn burst_of_connections_closes_no_earlier_stream_or_socket() {
                         .text()
                         .await
                         .unwrap()
-                        .contains("event: block\nid: 1\n")
+                        .contains("event: block\nid: 1-")
                 );
             }
         });
@@ -269,9 +269,26 @@ fn newcomer_gets_a_connection_and_a_stream_when_all_are_taken() {
                     .text()
                     .await
                     .unwrap()
-                    .contains("event: block\nid: 1\n")
+                    .contains("event: block\nid: 1-")
             );
             wait_for_metric(&server, resource, |count| count <= 8).await;
         });
     }
+}
+
+#[test]
+fn abandoned_reads_release_their_connections_while_the_disk_hangs() {
+    run_with_small_buffers(async |server| {
+        server.disk.set_blocked(true);
+        let mut abandoned = Vec::new();
+        for _ in 0..20 {
+            let request = b"GET /v1/blocks/0 HTTP/1.1\r\nhost: x\r\n\r\n";
+            abandoned.push(send_and_stall(&server, request).await);
+        }
+        wait_for_metric(&server, "buffered_bytes", |bytes| bytes >= 21 * 2_048).await;
+        drop(abandoned);
+        // Two read threads, and the request for the metric.
+        wait_for_metric(&server, "connections", |count| count <= 3).await;
+        server.disk.set_blocked(false);
+    });
 }

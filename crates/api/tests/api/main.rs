@@ -1,6 +1,9 @@
 //! Tests of the HTTP interface over loopback, with a real mempool, history and chain.
 
+mod abandoned_branch;
+mod answer_height;
 mod fair_shares;
+mod faulty_disk;
 mod feeds;
 mod limits;
 mod openapi;
@@ -9,6 +12,7 @@ mod private_access;
 mod reads;
 mod server;
 mod simulation;
+mod slow_reads;
 mod socket;
 mod socket_client;
 mod staleness;

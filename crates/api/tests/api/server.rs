@@ -15,11 +15,13 @@ use meterchain_mempool::{Admission, AdmissionConfig, Mempool, MempoolConfig};
 use meterchain_platform::{Clocks, CpuClock, SystemClock};
 use meterchain_storage::{HistoryConfig, HistoryStore, MemoryFileSystem, StateStore};
 use meterchain_testkit::{ARCADE_CODE, TestChain};
-use meterchain_types::{Block, FinalBlock, SignedTransaction};
+use meterchain_types::{Block, FinalBlock, Hash, SignedTransaction};
 use reqwest::{Client, RequestBuilder};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
+
+use crate::faulty_disk::FaultyDisk;
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(180);
 
@@ -28,6 +30,7 @@ pub struct TestServer {
     pub api: Api,
     pub chain: TestChain,
     pub history: HistoryStore,
+    pub disk: Arc<FaultyDisk>,
     pub state_store: StateStore,
     pub mempool: Mempool,
     pub client: Client,
@@ -79,11 +82,8 @@ pub fn run_with_mempool_config(
             genesis.accounts[7].used_us,
         ) = (172_800, 172_800);
     });
-    let history = HistoryStore::open(
-        Arc::new(MemoryFileSystem::default()),
-        HistoryConfig::default(),
-    )
-    .unwrap();
+    let disk = Arc::new(FaultyDisk::default());
+    let history = HistoryStore::open(disk.clone(), HistoryConfig::default()).unwrap();
     let block = Block::new((*chain.head.header).clone(), Vec::new());
     history
         .append_final(&[FinalBlock {
@@ -130,6 +130,7 @@ pub fn run_with_mempool_config(
             api,
             chain,
             history,
+            disk,
             state_store,
             mempool,
             client: create_client(),
@@ -256,6 +257,25 @@ impl TestServer {
         (self.history.append_final(std::slice::from_ref(block))).unwrap();
         self.api.publish_final(block, state);
         self.mempool.apply_final(&block.block, state);
+    }
+
+    /// Installs a snapshot at the last of `blocks`, which are all of `self.chain` after genesis.
+    pub fn install_snapshot(&self, blocks: &[FinalBlock]) {
+        let mut seeds = self.history.read_seeds(0..=0).unwrap();
+        seeds.extend(blocks.iter().map(|block| block.block.header.seed()));
+        let entries = blocks.iter().flat_map(|block| block.block.entries.iter());
+        let ids = entries.map(|entry| entry.transaction.id()).collect();
+        let block = blocks.last().unwrap();
+        (self
+            .history
+            .install_snapshot(block, Hash::ZERO, seeds, ids, Vec::new()))
+        .unwrap();
+        self.api.publish_final(block, &self.chain.head);
+        self.mempool.apply_final(&block.block, &self.chain.head);
+    }
+
+    pub fn finalize_empty_blocks(&mut self, block_count: usize) {
+        (0..block_count).for_each(|_| drop(self.finalize_block(&[])));
     }
 
     pub fn sign_arcade_call(&self, sender: &str, action: &str, args: Value) -> SignedTransaction {

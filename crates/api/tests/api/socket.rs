@@ -8,7 +8,7 @@ use meterchain_types::{Hash, MAX_TRANSACTION_BYTES, SystemAction};
 use serde_json::json;
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::server::{create_config, get_error, run_test, run_with_config};
+use crate::server::{create_config, encode_batch, get_error, run_test, run_with_config};
 
 #[test]
 fn submission_gets_one_result_and_a_resend_gets_it_again() {
@@ -131,6 +131,12 @@ fn certified_receipt_reaches_a_socket_first_and_never_becomes_pending_again() {
         let result = socket.receive_message("result").await;
         assert_eq!(result["receipt"]["height"], 1);
 
+        for query in ["", "wait=final&timeout_ms=1"] {
+            let resend =
+                server.build_post(&format!("/v1/transactions?{query}"), encode_batch(&batch));
+            assert_eq!(get_error(resend).await, "503 not_ready");
+        }
+
         // Other clients at the same address neither wait nor get anything ahead of the state.
         let path = format!("/v1/transactions/{}", batch[0].id());
         assert_eq!(get_error(server.build_get(&path)).await, "503 not_ready");
@@ -158,7 +164,7 @@ fn certified_receipt_reaches_a_socket_first_and_never_becomes_pending_again() {
                 .await
                 .unwrap()
                 .unwrap()
-                .contains("event: block\nid: 1\n")
+                .contains("event: block\nid: 1-")
         );
     });
 }
@@ -275,6 +281,16 @@ fn invalid_message_closes_the_socket() {
         }
         let mut socket = server.open_socket("").await;
         let message = Message::binary(vec![0; MAX_TRANSACTION_BYTES + 1]);
+        socket.stream.send(message).await.unwrap();
+        assert_eq!(socket.receive_close().await, "1009 request_too_large");
+    });
+}
+
+#[test]
+fn sender_of_a_message_that_exceeds_the_socket_buffers_gets_the_close_code() {
+    run_test(async |server| {
+        let mut socket = server.open_socket("").await;
+        let message = Message::binary(vec![0; 16 << 20]);
         socket.stream.send(message).await.unwrap();
         assert_eq!(socket.receive_close().await, "1009 request_too_large");
     });

@@ -10,7 +10,7 @@ use crate::server::{
 };
 
 /// Returns the HTTP status, the height and the staleness, as in `200 7 false`.
-async fn describe_response(request: RequestBuilder) -> String {
+pub async fn describe_response(request: RequestBuilder) -> String {
     let response = request.send().await.unwrap();
     let get_header = |name: &str| response.headers()[name].to_str().unwrap();
     assert!(get_header("meterchain-chain-id").parse::<Hash>().is_ok());
@@ -76,6 +76,14 @@ fn lagging_node_admits_and_makes_no_refusal_from_its_state() {
             let body = json!({ "sender": sender, "contract": contract, "action": "roll" });
             let error = get_error(server.build_post("/v1/simulate", body)).await;
             assert_eq!(error, "503 not_ready");
+        }
+        // A later deployment could accept these arguments, but no block changes the request's form.
+        for (field, expected) in [("args", "503 not_ready"), ("max_cpu_us", "400 malformed")] {
+            let body = json!({ "sender": "player0", "contract": "arcade", "action": "roll", field: { "item": 1 } });
+            assert_eq!(
+                get_error(server.build_post("/v1/simulate", body)).await,
+                expected
+            );
         }
     });
 }

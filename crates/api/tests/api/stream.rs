@@ -54,7 +54,7 @@ fn stream_has_an_id_to_resume_from_before_its_first_block() {
         let path = "/v1/stream?sender=player0&skip_empty=true&to_height=3";
         let mut response = server.build_get(path).send().await.unwrap();
         let first_chunk = response.chunk().await.unwrap().unwrap();
-        assert!(first_chunk.starts_with(b"event: status\nid: 1\n"));
+        assert!(first_chunk.starts_with(b"event: status\nid: 1-"));
         drop(response);
         server.finalize_block(&[server.chain.sign_roll("player0")]);
         server.finalize_block(&[]);

@@ -1,4 +1,4 @@
-use meterchain_types::{Hash, Input, SystemAction};
+use meterchain_types::{Input, SystemAction};
 use serde_json::json;
 
 use crate::server::{encode_batch, get_error, run_test, send_request};
@@ -167,33 +167,14 @@ fn resubmission_is_final_before_the_mempool_sees_the_block() {
 fn node_without_the_history_never_answers_expired() {
     run_test(async |mut server| {
         let batch = [server.chain.sign_roll("player0")];
-        let genesis_seed = server.chain.head.header.seed();
         let blocks = [
             server.chain.append_final_block(&batch),
             server.chain.append_final_block(&[]),
         ];
-        let seeds = vec![
-            genesis_seed,
-            blocks[0].block.header.seed(),
-            blocks[1].block.header.seed(),
-        ];
-        server
-            .history
-            .install_snapshot(
-                &blocks[1],
-                Hash::ZERO,
-                seeds,
-                vec![batch[0].id()],
-                Vec::new(),
-            )
-            .unwrap();
-        server.api.publish_final(&blocks[1], &server.chain.head);
-        server
-            .mempool
-            .apply_final(&blocks[1].block, &server.chain.head);
+        server.install_snapshot(&blocks);
 
         // Once within the lifetime, and once after it.
-        for _ in 0..2 {
+        for status in ["final", "unknown"] {
             for path in [
                 &format!("/v1/transactions/{}", batch[0].id()),
                 "/v1/blocks/1",
@@ -206,6 +187,10 @@ fn node_without_the_history_never_answers_expired() {
             }
             let results = server.submit_batch("wait=final", &batch).await.unwrap();
             assert_eq!(results[0]["error"]["code"], "history_unavailable");
+            assert_eq!(results[0]["status"], status);
+            let mut socket = server.open_socket("").await;
+            socket.submit_transaction(&batch[0]).await;
+            assert_eq!(socket.receive_message("result").await, results[0]);
             server.chain.next_slot += 1_000;
             server.finalize_block(&[]);
         }

@@ -1,0 +1,168 @@
+//! What a subscription waits for. Each wait is a task of its own, so it delays nothing else on its
+//! connection, and a client that stops reading holds no bulk turn and no block.
+
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::future::{MaybeDone, maybe_done};
+use meterchain_models::{BlockReference, ReceiptDetail};
+use tokio::task::AbortHandle;
+use tokio::time::sleep;
+
+use crate::block_loader::load_delivered_block;
+use crate::branch_check::{check_cached_block, check_stored_block};
+use crate::caller::Caller;
+use crate::delivery::Inbox;
+use crate::error::{ApiError, ApiResult};
+use crate::final_head::FinalHead;
+use crate::indexed_block::IndexedBlock;
+use crate::limits::{Lease, Resource};
+use crate::postings::FilterField;
+use crate::receipts::ReceiptDecoder;
+
+/// How long a loaded block is kept for a subscription that does not take it.
+const BLOCK_RETENTION: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+pub enum WaitCause {
+    BulkTurn,
+    Memory,
+    /// The check that a block is on this node's branch.
+    BranchCheck(BlockReference),
+    StoredBlock {
+        height: u64,
+        field: Option<FilterField>,
+    },
+    LargeReceipt {
+        height: u64,
+        index: usize,
+        detail: ReceiptDetail,
+    },
+}
+
+#[derive(Default)]
+pub struct WaitOutput {
+    /// The generation of the head against which a branch check has passed.
+    pub checked_generation: Option<u64>,
+    pub block: Weak<IndexedBlock>,
+    pub large_receipt: Option<(Vec<u8>, Lease)>,
+}
+
+/// Dropping it cancels the wait and releases the block.
+pub struct SubscriptionWait {
+    output: MaybeDone<oneshot::Receiver<ApiResult<WaitOutput>>>,
+    task: AbortHandle,
+}
+
+impl SubscriptionWait {
+    /// Starts a wait that signals `inbox` when it ends.
+    pub fn start(caller: Caller, inbox: Arc<Inbox>, cause: WaitCause) -> Self {
+        let (sender, output) = oneshot::channel();
+        let task = tokio::spawn(async move {
+            let mut block = None;
+            drop(sender.send(resolve_cause(&caller, cause, &mut block).await));
+            inbox.signal.notify_one();
+            if block.is_some() {
+                sleep(BLOCK_RETENTION).await;
+            }
+        });
+        Self {
+            output: maybe_done(output),
+            task: task.abort_handle(),
+        }
+    }
+
+    pub async fn wait_for_output(&mut self) {
+        (&mut self.output).await;
+    }
+
+    /// Returns `None` until the wait has ended.
+    pub fn take_output(&mut self) -> ApiResult<Option<WaitOutput>> {
+        let output = match &mut self.output {
+            MaybeDone::Future(receiver) => receiver.try_recv(),
+            done => Pin::new(done).take_output().transpose(),
+        };
+        output.map_err(ApiError::internal)?.transpose()
+    }
+}
+
+impl Drop for SubscriptionWait {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// `retained_block` gets the strong reference to the output's block.
+async fn resolve_cause(
+    caller: &Caller,
+    cause: WaitCause,
+    retained_block: &mut Option<Arc<IndexedBlock>>,
+) -> ApiResult<WaitOutput> {
+    let (context, mut output) = (&caller.context, WaitOutput::default());
+    match cause {
+        WaitCause::BulkTurn => context.wait_for_bulk_turn().await,
+        WaitCause::Memory => context.connections.wait_for_room(Resource::Bytes).await,
+        WaitCause::BranchCheck(block) => {
+            output.checked_generation = Some(check_branch(caller, block).await?);
+        }
+        WaitCause::StoredBlock { height, field } => {
+            // A certified block that has left the cache is readable again once it is applied.
+            context.wait_for_height(height).await;
+            let load = context
+                .block_loader
+                .load_indexed_block(caller, height, field);
+            *retained_block = Some(load.await?);
+        }
+        WaitCause::LargeReceipt {
+            height,
+            index,
+            detail,
+        } => {
+            let encode = move |caller: &Caller| encode_large_receipt(caller, height, index, detail);
+            let (block, receipt) = caller.run_subscription_read(height, encode).await?;
+            (*retained_block, output.large_receipt) = (Some(block), Some(receipt));
+        }
+    }
+    output.block = retained_block
+        .as_ref()
+        .map_or_else(Weak::new, Arc::downgrade);
+    Ok(output)
+}
+
+/// Returns the generation of the head whose branch has `block`.
+async fn check_branch(caller: &Caller, block: BlockReference) -> ApiResult<u64> {
+    let has_passed = |head: &FinalHead| {
+        let header = &head.chain_state.header;
+        header.height >= block.height || header.slot >= block.slot
+    };
+    caller.context.wait_until_head(has_passed).await;
+    let check = move |Caller { context, .. }: &Caller| {
+        let head = context.get_head();
+        if !check_cached_block(context, &head, block)? {
+            check_stored_block(context, &head, block)?;
+        }
+        Ok(head.generation)
+    };
+    caller.run_subscription_read(block.height, check).await
+}
+
+fn encode_large_receipt(
+    Caller {
+        context,
+        connection,
+        ..
+    }: &Caller,
+    height: u64,
+    index: usize,
+    detail: ReceiptDetail,
+) -> ApiResult<(Arc<IndexedBlock>, (Vec<u8>, Lease))> {
+    connection.block_for_room()?;
+    let block = load_delivered_block(context, height)?;
+    let (head, mut text) = (context.get_head(), Vec::new());
+    let mut decoder = ReceiptDecoder::new(&context.abis, &head.chain_state);
+    block.append_receipt(&mut text, index, detail, &mut decoder);
+    let lease = connection.acquire_lease(Resource::Bytes, text.len());
+    Ok((block, (text, lease)))
+}

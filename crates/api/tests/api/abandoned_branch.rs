@@ -1,0 +1,169 @@
+//! Positions and caches when a recovery has given heights to other blocks.
+
+use meterchain_testkit::TestChain;
+use meterchain_types::FinalBlock;
+use serde_json::json;
+
+use crate::server::{TestServer, get_error, run_test};
+use crate::stream::read_blocks;
+
+fn format_reference(block: &FinalBlock) -> String {
+    let header = &block.block.header;
+    format!("{}-{}-{}", header.height, header.slot, header.id())
+}
+
+fn append_rolls(chain: &mut TestChain, block_count: usize) -> Vec<FinalBlock> {
+    let append_roll = |_| chain.append_final_block(&[chain.sign_roll("player0")]);
+    (0..block_count).map(append_roll).collect()
+}
+
+/// Returns blocks on top of the head that the server never gets. Its next block has a later slot.
+fn abandon_blocks(server: &mut TestServer, block_count: usize) -> Vec<FinalBlock> {
+    let mut branch = server.chain.clone();
+    let blocks = append_rolls(&mut branch, block_count);
+    server.chain.next_slot = branch.next_slot;
+    blocks
+}
+
+/// Returns the height of the first block after `block`, or the error code.
+async fn resume_feed(server: &TestServer, block: &FinalBlock) -> String {
+    let mut socket = server.open_socket("allow_stale=true").await;
+    let after = format_reference(block);
+    (socket.send_json(json!({ "type": "subscribe", "subscription": 1, "after": after }))).await;
+    loop {
+        let message = socket.receive_any_message().await;
+        match message["type"].as_str().unwrap() {
+            "subscribed" => assert_eq!(message["after"], after),
+            "block" => return message["block"]["height"].to_string(),
+            _ => return message["error"]["code"].as_str().unwrap().to_owned(),
+        }
+    }
+}
+
+#[test]
+fn feed_resumes_only_after_a_block_of_the_live_branch() {
+    run_test(async |mut server| {
+        let common = server.finalize_block(&[]);
+        let abandoned = abandon_blocks(&mut server, 5).pop().unwrap();
+        let reference = format_reference(&abandoned);
+        let mut early_socket = server.open_socket("").await;
+        let fields = json!({ "after": reference, "sender": "player1", "skip_empty": true });
+        assert_eq!(early_socket.start_subscription(1, fields).await, 7);
+        let resume_stream = |server: &TestServer| {
+            server
+                .build_get("/v1/stream")
+                .header("Last-Event-ID", &reference)
+        };
+        let early_stream = resume_stream(&server).send().await.unwrap();
+
+        // The abandoned height is above the head, then cached, and then only stored.
+        for block_count in [1, 10, 40] {
+            server.finalize_empty_blocks(block_count);
+            assert_eq!(resume_feed(&server, &abandoned).await, "branch_abandoned");
+            assert_eq!(resume_feed(&server, &common).await, "2");
+            let text = resume_stream(&server)
+                .send()
+                .await
+                .unwrap()
+                .text()
+                .await
+                .unwrap();
+            assert!(text.contains("branch_abandoned") && !text.contains("event: block"));
+        }
+        let reply = early_socket.receive_message("unsubscribed").await;
+        assert_eq!(reply["error"]["code"], "branch_abandoned");
+        assert!(
+            early_stream
+                .text()
+                .await
+                .unwrap()
+                .contains("branch_abandoned")
+        );
+        server.api.set_lagging(true);
+        assert_eq!(resume_feed(&server, &abandoned).await, "not_ready");
+    });
+}
+
+#[test]
+fn positions_name_the_last_sent_or_skipped_block() {
+    run_test(async |mut server| {
+        let mut socket = server.open_socket("").await;
+        (socket.start_subscription(1, json!({ "sender": "player1", "skip_empty": true }))).await;
+        server.finalize_empty_blocks(2);
+        let reference = format_reference(&server.finalize_block(&[]));
+        while socket.get_status().await["subscriptions"][0]["next_height"] != 4 {}
+        assert_eq!(
+            socket.get_status().await["subscriptions"][0]["after"],
+            reference
+        );
+        for (query, event) in [("", "status"), ("from_height=3", "block")] {
+            let response = server
+                .build_get(&format!("/v1/stream?{query}"))
+                .send()
+                .await;
+            let chunk = response.unwrap().chunk().await.unwrap().unwrap();
+            assert!(chunk.starts_with(format!("event: {event}\nid: {reference}\n").as_bytes()));
+        }
+    });
+}
+
+#[test]
+fn snapshot_of_another_branch_ends_feeds_and_empties_the_caches() {
+    run_test(async |mut server| {
+        let mut live_chain = server.chain.clone();
+        let mut socket = server.open_socket("").await;
+        (socket.start_subscription(1, json!({ "sender": "player0", "skip_empty": true }))).await;
+        server.finalize_empty_blocks(40);
+        while socket.get_status().await["subscriptions"][0]["next_height"] != 41 {}
+        server.get_json("/v1/blocks/1").await;
+
+        live_chain.next_slot = server.chain.next_slot;
+        let blocks = append_rolls(&mut live_chain, 41);
+        server.chain = live_chain;
+        server.install_snapshot(&blocks);
+        for path in ["/v1/blocks/1", "/v1/blocks/40"] {
+            assert_eq!(
+                get_error(server.build_get(path)).await,
+                "410 history_unavailable"
+            );
+        }
+        let reply = socket.receive_message("unsubscribed").await;
+        assert_eq!(reply["error"]["code"], "branch_abandoned");
+        let path = format!(
+            "/v1/stream?after={}&to_height=41",
+            format_reference(&blocks[39])
+        );
+        let response = server.build_get(&path).send().await.unwrap();
+        assert_eq!(read_blocks(response).await[0]["height"], 41);
+    });
+}
+
+#[test]
+fn history_cursor_keeps_the_height_and_the_branch_of_the_first_page() {
+    run_test(async |mut server| {
+        server.finalize_block(&[server.chain.sign_roll("player0")]);
+        let abandoned_blocks = abandon_blocks(&mut server, 3);
+        let origin = server.finalize_block(&[server.chain.sign_roll("player0")]);
+        let path = "/v1/accounts/player0/history?limit=1";
+        let first_page = server.get_json(path).await;
+        let next_path = format!(
+            "{path}&cursor={}",
+            first_page["next_cursor"].as_str().unwrap()
+        );
+        for block_count in [1, 40] {
+            server.finalize_empty_blocks(block_count);
+            let page = server.get_json(&next_path).await;
+            assert_eq!(
+                [&page["height"], &page["transactions"][0]["height"]],
+                [2, 1]
+            );
+            for block in &abandoned_blocks {
+                let path = next_path.replace(&format_reference(&origin), &format_reference(block));
+                assert_eq!(
+                    get_error(server.build_get(&path)).await,
+                    "409 branch_abandoned"
+                );
+            }
+        }
+    });
+}
