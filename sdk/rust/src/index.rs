@@ -2,10 +2,9 @@
 
 use alloc::string::String;
 use alloc::vec::Vec;
-use core::ops::Deref;
 
 use crate::abi::Declaration;
-use crate::table::{remove_value, write_value};
+use crate::table::{AnyTable, Rows, remove_value, write_value};
 use crate::{Data, Key, KeyPrefix, Table, decode_argument, read_arguments, return_output};
 
 /// Orders the rows of an [`IndexedTable<K, V>`] by a key `I` that is computed from each row.
@@ -86,17 +85,23 @@ impl<I: Key, K: Key> Key for EntryKey<I, K> {
 ///
 /// A row that is older than an index enters it when the row is next written, so `contract deploy`
 /// refuses an upgrade under which an index would lack rows.
+///
+/// It does not convert to a [`Table`], whose writes would bypass the indexes:
+///
+/// ```compile_fail,E0308
+/// # use meterchain_sdk::prelude::*;
+/// fn convert_table(table: &IndexedTable<Name, u64>) -> &Table<Name, u64> {
+///     table
+/// }
+/// ```
 pub struct IndexedTable<K: 'static, V: 'static> {
     table: Table<K, V>,
     indexes: &'static [&'static dyn AnyIndex<K, V>],
 }
 
-/// Provides the reads. A write through this reference would bypass the indexes.
-impl<K, V> Deref for IndexedTable<K, V> {
-    type Target = Table<K, V>;
-
-    fn deref(&self) -> &Table<K, V> {
-        &self.table
+impl<K, V> AnyTable<K, V> for IndexedTable<K, V> {
+    fn get_name(&self) -> &'static str {
+        self.table.name
     }
 }
 
@@ -132,6 +137,22 @@ impl<K: Key, V: Data> IndexedTable<K, V> {
             }));
             return_output((String::from(self.table.name), entries));
         });
+    }
+
+    /// Returns the value stored at `key`.
+    #[inline]
+    pub fn get(&self, key: &K) -> Option<V> {
+        self.table.get(key)
+    }
+
+    /// See [`Table::iter`].
+    pub fn iter(&self) -> Rows<K, V> {
+        self.table.iter()
+    }
+
+    /// See [`Table::iter_prefix`].
+    pub fn iter_prefix(&self, prefix: &impl KeyPrefix<K>) -> Rows<K, V> {
+        self.table.iter_prefix(prefix)
     }
 
     /// Creates or replaces the row at `key`.

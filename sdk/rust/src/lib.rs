@@ -68,7 +68,7 @@ pub use name::Name;
 pub use random::{
     Generator, Random, RevealStatus, RevealTicket, SeededGenerator, get_block_seed, reserve_fuel,
 };
-pub use table::{Key, KeyPart, KeyPrefix, Rows, Table};
+pub use table::{AnyTable, Key, KeyPart, KeyPrefix, Rows, Table};
 
 #[doc(hidden)]
 pub use call::{ActionOutput, decode_argument, finish_arguments, read_arguments, return_output};

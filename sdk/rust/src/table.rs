@@ -350,3 +350,15 @@ impl<K: Key, V: Data> DoubleEndedIterator for Rows<K, V> {
         row
     }
 }
+
+/// A [`Table`] or an [`IndexedTable`](crate::IndexedTable).
+pub trait AnyTable<K, V> {
+    /// Returns the name of the table.
+    fn get_name(&self) -> &'static str;
+}
+
+impl<K, V> AnyTable<K, V> for Table<K, V> {
+    fn get_name(&self) -> &'static str {
+        self.name
+    }
+}

@@ -26,6 +26,17 @@ fn add_dependency(workspace: &Workspace, project: &str, line: &str) {
     );
 }
 
+/// Makes the project `game` depend on a crate with `source`.
+fn add_numbers_crate(workspace: &Workspace, source: &str) {
+    std::fs::create_dir_all(workspace.get_path("numbers/src")).unwrap();
+    workspace.write_file(
+        "numbers/Cargo.toml",
+        "[package]\nname = 'numbers'\nedition = '2024'\n",
+    );
+    workspace.write_file("numbers/src/lib.rs", source);
+    add_dependency(workspace, "game", "numbers = { path = '../numbers' }");
+}
+
 /// Builds with Cargo alone, from the toolchain that `scripts/build-contracts` installs.
 fn run_plain_cargo(workspace: &Workspace, project: &str, flags: Option<&str>) -> Completion {
     let script = r#"PATH=$(ls -d "${XDG_CACHE_HOME:-$HOME/.cache}"/meterchain/rust-*/bin | tail -n 1):$PATH
@@ -51,19 +62,13 @@ fn simulate_call(devnet: &TestDevnet, call: &str) -> Value {
 fn no_build_wraps_and_dependencies_can_use_std() {
     let devnet = TestDevnet::start("--producers 1 --accounts 1");
     devnet.run_json("contract new game");
-    std::fs::create_dir_all(devnet.get_path("numbers/src")).unwrap();
-    devnet.write_file(
-        "numbers/Cargo.toml",
-        "[package]\nname = 'numbers'\nedition = '2024'\n",
-    );
-    devnet.write_file(
-        "numbers/src/lib.rs",
+    add_numbers_crate(
+        &devnet,
         r#"pub fn decrement(value: u64) -> u64 {
             debug_assert!(value > 0, "overflow");
             std::collections::HashMap::from([(1, value)])[&1].wrapping_sub(1)
         }"#,
     );
-    add_dependency(&devnet, "game", "numbers = { path = '../numbers' }");
     write_source(
         &devnet,
         "game",
@@ -105,6 +110,38 @@ fn no_build_wraps_and_dependencies_can_use_std() {
             "contract deploy --devnet net --account plain --module {PLAIN_MODULE} --force"
         ))
         .expect_failure("arithmetic can wrap");
+}
+
+#[test]
+fn only_an_overflow_check_makes_a_panic_a_rejection() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json("contract new game");
+    write_source(
+        &devnet,
+        "game",
+        r#"extern crate alloc;
+           use core::time::Duration;
+           #[action] pub fn subtract(value: u64) -> u64 { (Duration::ZERO - Duration::from_secs(value)).as_secs() }
+           #[action] pub fn count(value: u64) -> bool { (value..u64::MAX).count() > 0 }
+           #[action] pub fn find(value: alloc::string::String) { panic!("{value} is unknown") }"#,
+    );
+    for account in ["plain", "hooked"] {
+        run_offline(&devnet, "game", "contract build").expect_success();
+        devnet.run_json(&format!(
+            "contract deploy --devnet net --account {account} --module game/game.wasm"
+        ));
+        for (call, expected) in [
+            (r#"subtract {"value":1}"#, "arithmetic_overflow"),
+            (r#"count {"value":1}"#, "arithmetic_overflow"),
+            (r#"find {"value":"overflow"}"#, "unreachable"),
+        ] {
+            let result = simulate_call(&devnet, &format!("{account} {call}"));
+            assert_eq!(result["error_code"], expected, "{account} {call}: {result}");
+        }
+        if account == "plain" {
+            add_numbers_crate(&devnet, "");
+        }
+    }
 }
 
 #[test]

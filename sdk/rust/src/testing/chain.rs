@@ -10,7 +10,7 @@ use super::Receipt;
 use super::protocol::{
     self, Deployment, RequestKind, Row, Script, Transaction, read_frame, write_frame,
 };
-use crate::{Call, Data, Key, Name, Table};
+use crate::{AnyTable, Call, Data, Key, Name, Table};
 
 const SLOT_DURATION_US: u64 = 500_000;
 /// 2030-01-01T00:00:00Z.
@@ -150,21 +150,21 @@ impl TestChain {
 
     /// Returns a row of the selected contract.
     #[track_caller]
-    pub fn get_row<K: Key, V: Data>(&mut self, table: &Table<K, V>, key: &K) -> Option<V> {
+    pub fn get_row<K: Key, V: Data>(&mut self, table: &impl AnyTable<K, V>, key: &K) -> Option<V> {
         let row = Row {
             contract: self.contract,
-            key: table.encode_row_key(key),
+            key: Table::<K, V>::new(table.get_name()).encode_row_key(key),
             value: Vec::new(),
         };
         let bytes: Option<Vec<u8>> = self.send_request(RequestKind::GetRow, &row);
         Some(V::from_bytes(&bytes?).expect("the row does not match the table's type"))
     }
 
-    /// Writes a row of the selected contract without a transaction.
-    pub fn set_row<K: Key, V: Data>(&mut self, table: &Table<K, V>, key: &K, value: &V) {
+    /// Writes a row of the selected contract without a transaction, and without its index entries.
+    pub fn set_row<K: Key, V: Data>(&mut self, table: &impl AnyTable<K, V>, key: &K, value: &V) {
         let row = Row {
             contract: self.contract,
-            key: table.encode_row_key(key),
+            key: Table::<K, V>::new(table.get_name()).encode_row_key(key),
             value: value.to_bytes(),
         };
         self.send_request(RequestKind::SetRow, &row)
