@@ -81,6 +81,20 @@ impl Abi {
         Ok(abi)
     }
 
+    /// Returns the number of bytes of JSON that [`Self::from_wasm`] parses for `code`.
+    pub fn count_section_bytes(code: &[u8]) -> u64 {
+        let payloads = Parser::new(0).parse_all(code).map_while(Result::ok);
+        let lengths = payloads.map(|payload| match payload {
+            Payload::CustomSection(section)
+                if [ABI_SECTION_NAME, TOPICS_SECTION_NAME].contains(&section.name()) =>
+            {
+                section.data().len()
+            }
+            _ => 0,
+        });
+        lengths.sum::<usize>().try_into().unwrap_or(u64::MAX)
+    }
+
     fn merge_fragments(fragments: Vec<Document>) -> Result<Self, AbiError> {
         let mut merged = Document {
             version: ABI_VERSION,

@@ -3,7 +3,7 @@
 //! Field names, variant names, their order and the types carry meaning. The names of struct and
 //! enum types do not.
 
-use std::fmt;
+use std::fmt::{self, Display};
 
 use meterchain_types::Hash;
 
@@ -47,14 +47,22 @@ impl Action {
         } else {
             &next.args
         };
-        compare_fields(&format!("action {}", self.name), &self.args, next_args)
+        let path = format!("action {}", self.name);
+        collect_changes(|visit| compare_fields(&path, &self.args, next_args, visit))
+    }
+
+    /// Returns whether `next` reads all arguments encoded for this action as they were meant. Its
+    /// time is linear in the size of the two actions.
+    pub fn is_readable_by(&self, next: &Self) -> bool {
+        compare_fields(&"", &self.args, &next.args, &mut |_, _, _| false)
     }
 }
 
 impl Event {
     /// Lists the changes through which `next` could misread, or fail to read, emitted events.
     pub fn list_incompatibilities(&self, next: &Self) -> Vec<Incompatibility> {
-        compare_fields(&format!("event {}", self.name), &self.fields, &next.fields)
+        let path = format!("event {}", self.name);
+        collect_changes(|visit| compare_fields(&path, &self.fields, &next.fields, visit))
     }
 }
 
@@ -62,7 +70,8 @@ impl Table {
     /// Lists the changes through which `next` could misread, or fail to read, this table's rows.
     pub fn list_incompatibilities(&self, next: &Self) -> Vec<Incompatibility> {
         let path = format!("table {}", self.name);
-        let mut changes = compare_types(&path, &self.value, &next.value);
+        let mut changes =
+            collect_changes(|visit| compare_types(&path, &self.value, &next.value, visit));
         if self.key != next.key {
             let [previous, next] = [self, next].map(|table| {
                 let parts: Vec<_> = table.key.iter().map(Type::to_string).collect();
@@ -90,15 +99,33 @@ fn have_equal_names(left: &[Field], right: &[Field]) -> bool {
     (left.iter().map(|field| &field.name)).eq(right.iter().map(|field| &field.name))
 }
 
-fn compare_fields(path: &str, previous: &[Field], next: &[Field]) -> Vec<Incompatibility> {
+/// Receives the path and both signatures of a change, and returns whether the comparison goes on.
+/// Nothing is formatted unless it does so.
+type ChangeVisitor<'a> = dyn FnMut(&dyn Display, &dyn Display, &dyn Display) -> bool + 'a;
+
+fn collect_changes(compare: impl FnOnce(&mut ChangeVisitor<'_>) -> bool) -> Vec<Incompatibility> {
+    let mut changes = Vec::new();
+    compare(&mut |path, previous, next| {
+        changes.extend(report_change(&path.to_string(), previous, next));
+        true
+    });
+    changes
+}
+
+/// Returns false once `visit` has ended the comparison.
+fn compare_fields(
+    path: &dyn Display,
+    previous: &[Field],
+    next: &[Field],
+    visit: &mut ChangeVisitor<'_>,
+) -> bool {
     if !have_equal_names(previous, next) {
-        return report_change(path, Fields(previous), Fields(next));
+        return visit(path, &Fields(previous), &Fields(next));
     }
-    let compare_pair = |(previous, next): (&Field, &Field)| {
-        let path = format!("{path}.{}", previous.name);
-        compare_types(&path, &previous.value_type, &next.value_type)
-    };
-    previous.iter().zip(next).flat_map(compare_pair).collect()
+    previous.iter().zip(next).all(|(previous, next)| {
+        let path = format_args!("{path}.{}", previous.name);
+        compare_types(&path, &previous.value_type, &next.value_type, visit)
+    })
 }
 
 /// Returns whether `next` starts with the names of `previous`, with data in the same variants.
@@ -109,11 +136,17 @@ fn extends_variants(previous: &[Variant], next: &[Variant]) -> bool {
         })
 }
 
-fn compare_types(path: &str, previous: &Type, next: &Type) -> Vec<Incompatibility> {
+/// Returns false once `visit` has ended the comparison.
+fn compare_types(
+    path: &dyn Display,
+    previous: &Type,
+    next: &Type,
+    visit: &mut ChangeVisitor<'_>,
+) -> bool {
     use Type::{Array, Enum, List, Option, Struct, Tuple};
     match (previous, next) {
         (Option(previous), Option(next)) | (List(previous), List(next)) => {
-            compare_types(path, previous, next)
+            compare_types(path, previous, next, visit)
         }
         (
             Array { element, length },
@@ -121,39 +154,25 @@ fn compare_types(path: &str, previous: &Type, next: &Type) -> Vec<Incompatibilit
                 element: next_element,
                 length: next_length,
             },
-        ) if length == next_length => compare_types(path, element, next_element),
-        (Struct { fields, .. }, Struct { fields: next, .. }) => compare_fields(path, fields, next),
+        ) if length == next_length => compare_types(path, element, next_element, visit),
+        (Struct { fields, .. }, Struct { fields: next, .. }) => {
+            compare_fields(path, fields, next, visit)
+        }
         (Enum { variants, .. }, Enum { variants: next, .. })
             if extends_variants(variants, next) =>
         {
-            let compare_pair = |(previous, next): (&Variant, &Variant)| {
-                let path = format!("{path}.{}", previous.name);
-                Some(compare_types(
-                    &path,
-                    previous.data_type.as_ref()?,
-                    next.data_type.as_ref()?,
-                ))
-            };
-            variants
-                .iter()
-                .zip(next)
-                .filter_map(compare_pair)
-                .flatten()
-                .collect()
+            variants.iter().zip(next).all(|(previous, next)| {
+                let path = format_args!("{path}.{}", previous.name);
+                (previous.data_type.as_ref().zip(next.data_type.as_ref()))
+                    .is_none_or(|(previous, next)| compare_types(&path, previous, next, visit))
+            })
         }
         (Tuple(elements), Tuple(next)) if elements.len() == next.len() => {
-            let compare_pair = |(index, (previous, next))| {
-                compare_types(&format!("{path}.{index}"), previous, next)
-            };
-            elements
-                .iter()
-                .zip(next)
-                .enumerate()
-                .flat_map(compare_pair)
-                .collect()
+            (elements.iter().zip(next).enumerate()).all(|(index, (previous, next))| {
+                compare_types(&format_args!("{path}.{index}"), previous, next, visit)
+            })
         }
-        _ if previous == next => Vec::new(),
-        _ => report_change(path, previous, next),
+        _ => previous == next || visit(path, previous, next),
     }
 }
 

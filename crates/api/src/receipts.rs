@@ -7,7 +7,7 @@ use meterchain_models::{
     SelectedReceipt,
 };
 use meterchain_types::{
-    Block, BlockEntry, CallId, DeferredCall, ErrorCode, Event, Input, Name, SystemAction,
+    Block, BlockEntry, CallId, DeferredCall, ErrorCode, Event, Input, Name, SystemRequest,
 };
 use serde_json::value::{RawValue, to_raw_value};
 
@@ -126,7 +126,7 @@ impl<'a> ReceiptDecoder<'a> {
         let (contract, action) = (transaction.contract, transaction.action);
         let abi = self.abis.find_receipt_abi(self.head, contract, slot);
         let (args, args_hex) = if contract == Name::SYSTEM
-            && let Ok(system_action) = SystemAction::decode(&action, &transaction.args)
+            && let Ok(system_action) = SystemRequest::decode(&action, &transaction.args)
         {
             self.decoded_bytes += 2 * transaction.args.len();
             (

@@ -4,14 +4,17 @@
 //!
 //! The check is not metered, and unsigned requests reach it. A process therefore parses a module once
 //! for its fingerprints, and once for each deployment that it is compared with, which `deploy` has
-//! paid for. Every other check is a few lookups.
+//! paid for. Every other check is a few lookups. A leader cannot tell what its voters have cached, so
+//! it counts the parsing as time once in each block.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use meterchain_abi::{Abi, Action};
 use meterchain_state::StateReader;
-use meterchain_types::{AbiFingerprint, Hash, LocalFault, Name, Transaction};
+use meterchain_types::{
+    AbiFingerprint, BlockEntry, ErrorCode, Hash, LocalFault, Name, Transaction,
+};
 use meterchain_vm::limits::MAX_EXPORTS;
 use parking_lot::RwLock;
 
@@ -19,6 +22,8 @@ use crate::records::{read_active_deployment, read_code, read_latest_versions};
 
 /// A fingerprint can stem from this many of the latest deployments.
 const MAX_SEARCHED_VERSIONS: usize = 8;
+/// The time to parse and to fingerprint or compare one byte of the slowest kind of ABI.
+const PARSE_NS_PER_BYTE: u64 = 30;
 
 /// An entry is a function of its key alone, so all chains of a process share a cache. Nothing is
 /// evicted, or requests could force a parse each. An entry has at most [`MAX_EXPORTS`] items.
@@ -28,6 +33,8 @@ type Cache<K, T> = RwLock<BTreeMap<K, Arc<[T]>>>;
 static FINGERPRINTS: Cache<Hash, (Name, AbiFingerprint)> = RwLock::new(BTreeMap::new());
 /// For each action of the first module, in that order, whether the second reads its arguments.
 static COMPATIBILITY: Cache<(Hash, Hash), bool> = RwLock::new(BTreeMap::new());
+/// The estimated time to parse a module's ABI, as the only item.
+static PARSE_TIMES_NS: Cache<Hash, u64> = RwLock::new(BTreeMap::new());
 
 fn load_cached<K: Ord, T>(
     cache: &Cache<K, T>,
@@ -78,10 +85,7 @@ fn load_compatibility(
     load_cached(&COMPATIBILITY, (code_hash, active_hash), || {
         let active_actions = parse_actions(state, &active_hash)?;
         let is_compatible = |(name, action): (&Name, &Action)| {
-            active_actions.get(name).is_some_and(|active| {
-                action.args.len() == active.args.len()
-                    && action.list_incompatibilities(active).is_empty()
-            })
+            (active_actions.get(name)).is_some_and(|active| action.is_readable_by(active))
         };
         let actions = parse_actions(state, &code_hash)?;
         Ok(actions.iter().map(is_compatible).collect())
@@ -95,6 +99,63 @@ pub(crate) fn has_matching_abi(
     transaction: &Transaction,
     slot: u64,
 ) -> Result<bool, LocalFault> {
+    compare_abi(state, transaction, slot, |_| ())
+}
+
+/// The combinations of contract, action and fingerprint that the entries of a block have checked.
+#[derive(Clone, Default)]
+pub(crate) struct CheckedAbis(Arc<RwLock<BTreeSet<CheckKey>>>);
+
+type CheckKey = (AbiFingerprint, Name, Name);
+
+fn get_check_key(transaction: &Transaction) -> Option<CheckKey> {
+    let fingerprint = transaction.options.abi_fingerprint?;
+    Some((fingerprint, transaction.contract, transaction.action))
+}
+
+impl CheckedAbis {
+    fn find_new_key(&self, transaction: &Transaction) -> Option<CheckKey> {
+        get_check_key(transaction).filter(|key| !self.0.read().contains(key))
+    }
+
+    pub fn record_entry(&self, entry: &BlockEntry) {
+        if entry.receipt.error_code != Some(ErrorCode::AllowanceExceeded)
+            && let Some(key) = self.find_new_key(&entry.transaction)
+        {
+            self.0.write().insert(key);
+        }
+    }
+
+    /// Returns the time of [`has_matching_abi`] on a voter that has replayed only this block.
+    pub fn estimate_check_ns(
+        &self,
+        state: &impl StateReader,
+        transaction: &Transaction,
+        slot: u64,
+    ) -> Result<u64, LocalFault> {
+        let mut code_hashes = Vec::new();
+        if self.find_new_key(transaction).is_some() {
+            compare_abi(state, transaction, slot, |hash| code_hashes.push(hash))?;
+        }
+        code_hashes
+            .into_iter()
+            .try_fold(0_u64, |total_ns, code_hash| {
+                let parse_ns = load_cached(&PARSE_TIMES_NS, code_hash, || {
+                    let byte_count = Abi::count_section_bytes(&read_code(state, &code_hash)?);
+                    Ok([byte_count.saturating_mul(PARSE_NS_PER_BYTE)].into())
+                })?;
+                Ok(total_ns.saturating_add(parse_ns[0]))
+            })
+    }
+}
+
+/// Calls `visit_module` for each time that a process with empty caches parses a module.
+fn compare_abi(
+    state: &impl StateReader,
+    transaction: &Transaction,
+    slot: u64,
+    mut visit_module: impl FnMut(Hash),
+) -> Result<bool, LocalFault> {
     let (contract, action_name) = (&transaction.contract, &transaction.action);
     let Some(fingerprint) = transaction.options.abi_fingerprint else {
         return Ok(true);
@@ -104,6 +165,7 @@ pub(crate) fn has_matching_abi(
         return Ok(true);
     };
     let active_hash = deployment.code_hash;
+    visit_module(active_hash);
     let Some((_, active_fingerprint)) = find_action(state, active_hash, action_name)? else {
         return Ok(false);
     };
@@ -111,9 +173,12 @@ pub(crate) fn has_matching_abi(
         return Ok(true);
     }
     for version in read_latest_versions(state, contract, MAX_SEARCHED_VERSIONS)? {
+        visit_module(version.code_hash);
         if let Some((index, known)) = find_action(state, version.code_hash, action_name)?
             && known == fingerprint
         {
+            visit_module(version.code_hash);
+            visit_module(active_hash);
             return Ok(load_compatibility(state, version.code_hash, active_hash)?[index]);
         }
     }

@@ -69,6 +69,11 @@ pub(crate) trait Batch: Clone + Send + Sync + 'static {
         self.clone()
     }
 
+    /// Returns how many disk reads a dry run of transaction `index` may start.
+    fn get_read_limit(&self, _index: usize) -> u64 {
+        u64::MAX
+    }
+
     /// Returns what a run does at a page that is on disk, until its first draw.
     fn get_disk_policy(&self) -> DiskPolicy {
         DiskPolicy::Wait

@@ -5,6 +5,9 @@ use meterchain_types::{BlockEntry, Outcome, ResourceCost, Rules, TransactionId};
 
 use crate::{ChainState, InvalidBlock};
 
+/// A rejection is large if it exceeds the rejections' share divided by this.
+const LARGE_REJECTION_DIVISOR: u64 = 16;
+
 /// What a block can still use.
 #[derive(Clone, Copy)]
 pub(crate) struct Budget {
@@ -73,7 +76,7 @@ impl Budget {
     }
 
     /// Subtracts `cost` from the share of the rejections.
-    pub fn subtract_rejection(
+    fn subtract_rejection(
         mut self,
         id: TransactionId,
         cost: ResourceCost,
@@ -94,6 +97,23 @@ impl Budget {
             Err(error) => return Err(error),
         }
         Ok(self)
+    }
+
+    /// Returns whether a builder includes a rejection of `cost`. It keeps the exemption for a large
+    /// one, which small ones would otherwise keep out of every block.
+    pub fn admits_rejection(
+        mut self,
+        rules: &Rules,
+        id: TransactionId,
+        cost: ResourceCost,
+    ) -> bool {
+        self.allows_large_rejection &= (rules.resources.as_ref()).is_some_and(|rules| {
+            let share = rules.rejection_share;
+            cost.fuel > share.fuel / LARGE_REJECTION_DIVISOR
+                || cost.bytes > share.bytes / LARGE_REJECTION_DIVISOR
+                || cost.cold_keys > share.cold_keys / LARGE_REJECTION_DIVISOR
+        });
+        self.subtract_rejection(id, cost).is_ok()
     }
 
     pub fn subtract_entry(self, entry: &BlockEntry) -> Result<Self, InvalidBlock> {

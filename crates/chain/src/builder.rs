@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use meterchain_crypto::ProducerKeys;
 use meterchain_metering::{
-    AbandonReason, Recorder, RecorderConfig, RunCost, RunKind, SharedDrawPrefix, TrialLimit,
-    Watchdog,
+    AbandonReason, InputSource, Recorder, RecorderConfig, RunCost, RunKind, SharedDrawPrefix,
+    TrialLimit, Watchdog,
 };
 use meterchain_platform::{Clocks, DiskPolicy};
 use meterchain_types::{
@@ -14,17 +15,19 @@ use meterchain_types::{
     SignedTransaction, TransactionId,
 };
 
+use crate::abi_check::CheckedAbis;
 use crate::batch::{Attempt, Batch};
-use crate::execution::{Environment, TransactionOutput, check_sponsor_exposure, run_transaction};
+use crate::execution::{
+    Environment, ExecutionError, TransactionOutput, check_sponsor_exposure, run_transaction,
+};
 use crate::executor::Executor;
+use crate::lookahead::MAX_DRY_RUN_NS;
 use crate::open_block::OpenBlock;
 use crate::sender_spacing::compute_spaced_order;
 use crate::speculation::MIN_HEAVY_FUEL;
 use crate::transaction_state::{PendingWrites, TransactionState};
 use crate::{BlockError, Chain, ChainState, InvalidBlock};
 
-/// A run that only starts disk reads takes at most this long.
-const MAX_DRY_RUN_US: u64 = 8_000;
 /// The extra time of a run that repeats one that has drawn, so that noise does not abandon it.
 const REPETITION_MARGIN_US: u64 = 8_000;
 /// The time to hash and to store an ordinary write.
@@ -49,6 +52,7 @@ struct RecordedBatch {
     trial: TrialLimit,
     heavy_actions: HeavyActions,
     circulated_ids: Arc<BTreeSet<TransactionId>>,
+    checked_abis: CheckedAbis,
     kind: RunKind,
 }
 
@@ -65,7 +69,7 @@ impl Batch for RecordedBatch {
             RunKind::Repeated => batch.trial.may_wait_for_disk = true,
             RunKind::Dry => {
                 batch.config = self.config.without_seed();
-                batch.trial.elapsed_us = self.trial.elapsed_us.min(MAX_DRY_RUN_US);
+                batch.trial.elapsed_us = self.trial.elapsed_us.min(MAX_DRY_RUN_NS / 1_000);
             }
         }
         batch
@@ -120,8 +124,14 @@ impl Batch for RecordedBatch {
         }
         let (rules, parameters) = (environment.rules, &environment.epoch.parameters);
         watchdog.start_timer(&*self.config.get_clocks().cpu, rules, parameters, trial);
-        let source = watchdog.supervise_source(source);
-        let result = run_transaction(environment, state, transaction, sender, source);
+        let mut source = watchdog.supervise_source(source);
+        let check_ns =
+            (self.checked_abis).estimate_check_ns(state, transaction, environment.slot)?;
+        source.add_deferred_work(check_ns);
+        let result = match (check_ns > 0).then(|| source.check_interruption()) {
+            Some(Err(interruption)) => Err(ExecutionError::Input(interruption)),
+            _ => run_transaction(environment, state, transaction, sender, source),
+        };
         Attempt::from_result(result, &watchdog, |error| match error {})
     }
 }
@@ -192,6 +202,7 @@ pub struct BlockBuilder {
     heavy_actions: HeavyActions,
     /// The transactions that may use unshared native code; see [`crate::stopped_runs`].
     circulated_ids: Arc<BTreeSet<TransactionId>>,
+    checked_abis: CheckedAbis,
     entries: Vec<BlockEntry>,
     is_full: bool,
 }
@@ -212,6 +223,8 @@ impl BlockBuilder {
                 parent.header.id()
             )),
         })?;
+        // A leader has caught up, although its clock can have been ahead at the start.
+        (chain.start_slot).fetch_min(context.slot, Relaxed);
         let seed_proof = keys.prove_seed(&block.compute_seed_input());
         let recorder_config = RecorderConfig::new(
             clocks,
@@ -224,6 +237,7 @@ impl BlockBuilder {
         Ok(Self {
             block,
             circulated_ids: Arc::new(circulated_ids),
+            checked_abis: CheckedAbis::default(),
             keys: keys.clone(),
             seed_proof,
             recorder_config,
@@ -307,6 +321,7 @@ impl BlockBuilder {
             trial,
             heavy_actions: self.heavy_actions.clone(),
             circulated_ids: Arc::clone(&self.circulated_ids),
+            checked_abis: self.checked_abis.clone(),
             kind: RunKind::First,
         };
         let worker_count = self.block.shared.chain.speculation_worker_count;
@@ -364,8 +379,9 @@ impl BlockBuilder {
     }
 
     fn is_known_excess_rejection(&self, id: TransactionId) -> bool {
-        (self.block.shared.chain.omitted_rejections.get_cost(&id))
-            .is_some_and(|cost| self.block.budget.subtract_rejection(id, cost).is_err())
+        (self.block.shared.chain.omitted_rejections.get_cost(&id)).is_some_and(|cost| {
+            !(self.block.budget).admits_rejection(self.block.shared.rules, id, cost)
+        })
     }
 
     /// Appends the transaction if it fits. Leaving it out cancels its draws, so the decision uses
@@ -390,7 +406,7 @@ impl BlockBuilder {
         let (id, budget) = (transaction.id(), self.block.budget);
         if entry.receipt.outcome() == Outcome::Rejected {
             let (shared, cost) = (&self.block.shared, ResourceCost::of_entry(&entry));
-            if budget.subtract_rejection(id, cost).is_err() {
+            if !budget.admits_rejection(shared.rules, id, cost) {
                 (shared.chain.omitted_rejections).record_cost(id, cost, shared.context.slot);
                 return RunStatus::RejectionShareExhausted;
             }
@@ -406,6 +422,7 @@ impl BlockBuilder {
                     .saturating_add(extra_count.unwrap_or(usize::MAX));
                 self.block
                     .append_entry(&entry, output.writes, output.code_uses);
+                self.checked_abis.record_entry(&entry);
                 self.entries.push(entry);
                 self.is_full = budget.cold_keys == 0;
                 RunStatus::Included

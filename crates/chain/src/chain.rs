@@ -2,12 +2,14 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
+use ahash::RandomState;
+use indexmap::IndexSet;
 use meterchain_crypto::TransactionVerifier;
-use meterchain_platform::{CpuClock, WorkerPool};
+use meterchain_platform::{CpuClock, SystemClock, WorkerPool};
 use meterchain_types::{Block, BlockEntry, Hash, LocalFault, Refusal, SignedTransaction};
-use meterchain_vm::{Engine, MAX_PREFETCH_COUNT};
+use meterchain_vm::{Engine, MAX_PREFETCH_BYTES, MAX_PREFETCH_COUNT};
 
 use crate::omitted_rejections::OmittedRejections;
 use crate::replay_observer::{ReplayMeter, ReplayObserver};
@@ -26,10 +28,12 @@ pub struct Chain {
     pub(crate) speculation_worker_count: usize,
     pub(crate) omitted_rejections: OmittedRejections,
     pub(crate) stopped_runs: StoppedRuns,
-    pub(crate) start_slot: u64,
+    pub(crate) start_slot: Arc<AtomicU64>,
     /// The keys that the latest block accessed, which sizes the key table of the next.
     pub(crate) latest_key_count: Arc<AtomicUsize>,
     pub(crate) replay_meter: Option<ReplayMeter>,
+    /// Limits the runs whose results no block needs, so it never reaches a verdict.
+    pub(crate) scheduling_clock: Arc<dyn CpuClock>,
     verifier: TransactionVerifier,
 }
 
@@ -62,8 +66,9 @@ impl Chain {
             latest_key_count: Arc::default(),
             omitted_rejections: OmittedRejections::default(),
             stopped_runs: StoppedRuns::default(),
-            start_slot: 0,
+            start_slot: Arc::default(),
             replay_meter: None,
+            scheduling_clock: Arc::new(SystemClock),
         }
     }
 
@@ -82,11 +87,23 @@ impl Chain {
         Self { engine, ..self }
     }
 
-    /// Makes blocks before `start_slot` share no native code. Other producers can have replayed them
+    /// Makes calls before `start_slot` share no native code. Other producers can have replayed them
     /// before a restart, which has emptied their code caches.
     #[must_use]
     pub fn with_start_slot(self, start_slot: u64) -> Self {
-        Self { start_slot, ..self }
+        Self {
+            start_slot: Arc::new(start_slot.into()),
+            ..self
+        }
+    }
+
+    /// Times dry and speculative runs with `scheduling_clock` instead of the system's.
+    #[must_use]
+    pub fn with_scheduling_clock(self, scheduling_clock: Arc<dyn CpuClock>) -> Self {
+        Self {
+            scheduling_clock,
+            ..self
+        }
     }
 
     /// Measures every replayed transaction with `clock`, and reports its cost to `observer`.
@@ -100,6 +117,12 @@ impl Chain {
             replay_meter: Some(ReplayMeter { clock, observer }),
             ..self
         }
+    }
+
+    /// Returns a function that gives the nanoseconds of real time since this call.
+    pub(crate) fn start_stopwatch(&self) -> impl Fn() -> u64 {
+        let start_ns = self.scheduling_clock.monotonic_ns();
+        move || (self.scheduling_clock.monotonic_ns()).saturating_sub(start_ns)
     }
 
     /// Returns the chain id.
@@ -189,21 +212,32 @@ impl Chain {
         (replayer.map(|replayer| replayer.finish(&block.header))).transpose()
     }
 
-    /// Hints the code of the first few contracts to the engine, which saves a small chain the
-    /// interpreter after a start. Its time does not depend on the number of contracts.
+    /// Makes the engine compile the deployed modules, as many as its queue holds. A leader that has
+    /// not restarted times its runs on their native code.
     pub fn prepare_contracts(&self, head: &ChainState) -> Result<(), LocalFault> {
         let Ok(rules) = head.epoch.get_rules() else {
             return Ok(());
         };
-        // The engine takes the latest hint first.
-        for (_, record) in records::list_contracts(&head.state, MAX_PREFETCH_COUNT)?
-            .iter()
-            .rev()
-        {
-            if let Some(version) = record.versions.last() {
-                let code = records::read_code(&head.state, &version.code_hash)?;
-                self.engine.prefetch_code(rules, version.code_hash, code);
+        let mut code_hashes = IndexSet::with_hasher(RandomState::new());
+        for (_, record) in records::list_contracts(&head.state, MAX_PREFETCH_COUNT)? {
+            let versions = [
+                record.get_active_version(head.header.slot),
+                record.versions.last(),
+            ];
+            code_hashes.extend(versions.iter().flatten().map(|version| version.code_hash));
+        }
+        let (mut modules, mut total_bytes) = (Vec::new(), 0_usize);
+        for code_hash in code_hashes {
+            let code = records::read_code(&head.state, &code_hash)?;
+            total_bytes = total_bytes.saturating_add(code.len());
+            if total_bytes > MAX_PREFETCH_BYTES {
+                break;
             }
+            modules.push((code_hash, code));
+        }
+        // The engine takes the latest hint first.
+        for (code_hash, code) in modules.into_iter().rev() {
+            self.engine.prefetch_code(rules, code_hash, code);
         }
         Ok(())
     }

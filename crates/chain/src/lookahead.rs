@@ -3,6 +3,9 @@
 //! Once the executing thread has waited for the disk, it runs the following transactions on a view
 //! that only starts their reads, and discards the results. It goes on for as long as those runs
 //! find reads to start, so a state that is in memory costs nothing.
+//!
+//! A contract can tell that the view is false, and then take a path that no leader has timed. The
+//! discarded runs therefore get only as much real time as the reads that they can save.
 
 use std::cell::Cell;
 
@@ -17,6 +20,11 @@ use crate::transaction_state::TransactionState;
 /// Discarded runs may use this much fuel, about the time of a disk read, for each read that they
 /// start or that was awaited.
 const FUEL_PER_READ: u64 = 6_000_000;
+/// They may take this long for each awaited read, and for each run that starts any. Only a run's
+/// first read is one that the real run needs too.
+const NS_PER_READ: u64 = 500_000;
+/// One of them takes at most this long.
+pub(crate) const MAX_DRY_RUN_NS: u64 = 8_000_000;
 /// What a run counts in addition to its fuel.
 const RUN_OVERHEAD_FUEL: u64 = 100_000;
 /// A leader may end its batch early, so the reads of more distant transactions could be in vain.
@@ -80,6 +88,10 @@ pub(crate) struct Lookahead {
     /// The transactions whose latest discarded run started a read, in ascending order.
     missed_indexes: Vec<usize>,
     next_repeat_index: usize,
+    /// The real time that the discarded runs may take in total.
+    allowed_ns: u64,
+    /// The real time that they have taken.
+    used_ns: u64,
 }
 
 impl Lookahead {
@@ -89,11 +101,17 @@ impl Lookahead {
             next_index: 0,
             missed_indexes: Vec::new(),
             next_repeat_index: 0,
+            allowed_ns: 0,
+            used_ns: 0,
         }
     }
 
     fn count_new_waits(&self) -> u64 {
         get_disk_wait_count().wrapping_sub(self.wait_count)
+    }
+
+    fn allow_reads(&mut self, read_count: u64) {
+        self.allowed_ns = (self.allowed_ns).saturating_add(read_count.saturating_mul(NS_PER_READ));
     }
 
     /// Tells whether the current run should stop, and be repeated after [`Self::start_reads`].
@@ -114,6 +132,7 @@ impl Lookahead {
         if available_fuel == 0 {
             return;
         }
+        self.allow_reads(self.count_new_waits());
         let mut indexes = Vec::from_iter(self.is_run_stalled().then_some(index));
         if index >= self.next_repeat_index {
             indexes.extend(
@@ -128,14 +147,19 @@ impl Lookahead {
 
         let dry_run = DryRun::new(block, batch);
         for index in indexes {
-            if available_fuel == 0 || is_cancelled() {
+            let limit_ns = (self.allowed_ns.saturating_sub(self.used_ns)).min(MAX_DRY_RUN_NS);
+            if available_fuel == 0 || limit_ns == 0 || is_cancelled() {
                 break;
             }
+            let get_elapsed_ns = block.chain.start_stopwatch();
+            let should_stop = || get_elapsed_ns() >= limit_ns || is_cancelled();
             let RunCost {
                 fuel,
                 started_read_count: miss_count,
                 ..
-            } = dry_run.run_transaction(index, u64::MAX, is_cancelled);
+            } = dry_run.run_transaction(index, batch.get_read_limit(index), &should_stop);
+            self.used_ns = self.used_ns.saturating_add(get_elapsed_ns());
+            self.allow_reads(miss_count.min(1));
             self.missed_indexes
                 .extend((miss_count > 0).then_some(index));
             self.next_index = self.next_index.max(index.saturating_add(1));

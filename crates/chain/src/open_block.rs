@@ -252,10 +252,12 @@ impl OpenBlock {
     ) -> Result<ChainState, LocalFault> {
         let fold_writes = self.prepare_fold()?;
         let (chain, slot) = (&self.shared.chain, self.shared.context.slot);
-        if slot >= chain.start_slot {
-            let code_uses = std::mem::take(&mut self.code_uses);
-            (chain.engine).record_block_uses(self.shared.rules, slot, code_uses);
+        let mut code_uses = std::mem::take(&mut self.code_uses);
+        if slot < chain.start_slot.load(Relaxed) {
+            // Every node compiles a deployed module: at the deployment, or at a later start.
+            code_uses.retain(|code_use| matches!(code_use, CodeUse::Prefetch { .. }));
         }
+        (chain.engine).record_block_uses(self.shared.rules, slot, code_uses);
         let key_count = self.shared.writes.map.count_keys();
         (self.shared.chain.latest_key_count).store(key_count, Relaxed);
         let (ids, mut history) = (

@@ -60,6 +60,15 @@ pub fn read_owed_call(
     read_record(state, &state_key::owed_call(id))
 }
 
+/// Returns the size of the calls that `debtor` owes for draws of `sender`, and that no quota counts.
+pub fn read_owed_bytes(
+    state: &impl StateReader,
+    debtor: &Name,
+    sender: &Name,
+) -> Result<u64, LocalFault> {
+    Ok(read_record(state, &state_key::owed_bytes(debtor, sender))?.unwrap_or(0))
+}
+
 /// Returns the height at which the operator cancelled the call `id`, if it did.
 pub fn read_cancellation_height(
     state: &impl StateReader,

@@ -18,6 +18,11 @@ use crate::replay_observer::ReplayMeter;
 use crate::transaction_state::TransactionState;
 use crate::{BlockError, Chain, ChainState, InvalidBlock, VerifiedEntries};
 
+/// The reads of accounts, code and adjacent leaves, which are not among a receipt's cold keys.
+const UNCOUNTED_READ_COUNT: u64 = 16;
+/// Half the price of `get_row`, which can need a page of each of two trees.
+const MIN_FUEL_PER_READ: u64 = 3_000;
+
 #[derive(Clone)]
 struct ReplayedBatch {
     entries: VerifiedEntries,
@@ -38,6 +43,16 @@ impl Batch for ReplayedBatch {
 
     fn estimate_fuel(&self, index: usize) -> u64 {
         self.entries[index].receipt.fuel
+    }
+
+    fn get_read_limit(&self, index: usize) -> u64 {
+        let receipt = &self.entries[index].receipt;
+        let key_count = match receipt.resource_us {
+            // Rules without a resource charge count no keys.
+            0 => receipt.fuel / MIN_FUEL_PER_READ,
+            _ => receipt.cold_key_count.into(),
+        };
+        key_count.saturating_add(UNCOUNTED_READ_COUNT)
     }
 
     fn run_with_source(

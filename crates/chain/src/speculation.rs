@@ -10,8 +10,8 @@
 //! `journal/parallel-execution.md` has the measurements.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use ahash::RandomState;
 use crossbeam_utils::CachePadded;
@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 
 use crate::batch::{Attempt, Batch};
 use crate::open_block::SharedBlock;
-use crate::transaction_state::{PendingWrites, ReadSet, TransactionState};
+use crate::transaction_state::{Heartbeat, PendingWrites, ReadSet, TransactionState};
 
 /// A transaction that uses this much fuel, about 25 µs, is heavy.
 pub(crate) const MIN_HEAVY_FUEL: u64 = 300_000;
@@ -40,6 +40,8 @@ const FUEL_PER_WORKER: u64 = 30_000;
 const IDLE_POLL_COUNT: u32 = 5_000;
 /// A worker that reaches no checkpoint within this many polls has probably been descheduled.
 const HEARTBEAT_POLL_COUNT: u32 = 3_000;
+/// The calling thread cancels a light task after this long, since stale state can make it slow.
+const MAX_LIGHT_TASK_NS: u64 = 1_000_000;
 /// Speculation ends for a batch once conflicts outnumber successes by this much.
 const MAX_EXCESS_CONFLICTS: usize = 16;
 
@@ -71,7 +73,7 @@ enum TaskStatus {
 struct Task {
     /// Locked during a run. No thread ever blocks on it.
     status: Mutex<TaskStatus>,
-    heartbeat: AtomicU32,
+    heartbeat: Heartbeat,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -222,15 +224,20 @@ impl<B: Batch> Schedule<B> {
     /// Waits for a running task for as long as its worker progresses, and may run light tasks meanwhile.
     fn close_task(&self, index: usize, is_cancelled: &dyn Fn() -> bool) -> Option<TaskStatus> {
         let task = &self.tasks[index];
+        task.heartbeat.needs_validation.store(true, Release);
+        let run_light_task = || {
+            let get_elapsed_ns = self.block.chain.start_stopwatch();
+            self.run_light_task(&|| get_elapsed_ns() > MAX_LIGHT_TASK_NS || is_cancelled())
+        };
         loop {
             if let Some(mut status) = task.status.try_lock() {
                 return Some(std::mem::replace(&mut *status, TaskStatus::Closed));
             }
-            let heartbeat = task.heartbeat.load(Relaxed);
+            let heartbeat = task.heartbeat.count.load(Relaxed);
             let has_progressed =
-                || !task.status.is_locked() || task.heartbeat.load(Relaxed) != heartbeat;
+                || !task.status.is_locked() || task.heartbeat.count.load(Relaxed) != heartbeat;
             if is_cancelled()
-                || (B::HAS_SECRET_DRAWS || !self.run_light_task(is_cancelled))
+                || (B::HAS_SECRET_DRAWS || !run_light_task())
                     && !poll_briefly(HEARTBEAT_POLL_COUNT, has_progressed)
             {
                 return None;

@@ -16,7 +16,7 @@ struct StoppedRun {
 }
 
 /// The first runs that this node abandoned as too slow for any block. Each took half a slot or
-/// more, which bounds their number.
+/// more, or waits for a contract that is being compiled, which bounds their number.
 #[derive(Clone, Default)]
 pub(crate) struct StoppedRuns(Arc<Mutex<BTreeMap<TransactionId, StoppedRun>>>);
 

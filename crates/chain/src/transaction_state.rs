@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
@@ -22,6 +22,16 @@ use crate::versioned_map::{
 const INLINE_WRITE_COUNT: usize = 3;
 /// A checkpoint validates only this many reads, so that its cost is constant.
 const MAX_CHECKPOINT_READS: usize = 16;
+
+/// Connects a speculative run with the committing thread.
+#[derive(Default)]
+pub(crate) struct Heartbeat {
+    /// The run increments it at each interval checkpoint.
+    pub count: AtomicU32,
+    /// Set at the transaction's turn. The run then goes on only if all its reads are current, so
+    /// the committing thread never waits for a path that the real run does not take.
+    pub needs_validation: AtomicBool,
+}
 
 /// The keys that a transaction read from its block, with their versions.
 #[derive(Default)]
@@ -98,12 +108,12 @@ pub(crate) struct TransactionState<'a> {
     undo_log: Option<Vec<(KeyId, Replaced)>>,
     /// Built from `writes` by the first scan.
     scan_index: RefCell<Option<ScanIndex>>,
-    /// Present in a speculative run, which increments it at each interval checkpoint.
-    heartbeat: Option<&'a AtomicU32>,
+    /// Present in a speculative run.
+    heartbeat: Option<&'a Heartbeat>,
 }
 
 impl<'a> TransactionState<'a> {
-    pub fn new(block: BlockState<'a>, heartbeat: Option<&'a AtomicU32>) -> Self {
+    pub fn new(block: BlockState<'a>, heartbeat: Option<&'a Heartbeat>) -> Self {
         Self {
             block,
             reads: RefCell::default(),
@@ -238,12 +248,15 @@ impl<'a> TransactionState<'a> {
     /// longer pass validation, which is permanent because versions only increase.
     pub fn report_progress(&self) -> bool {
         self.heartbeat.is_none_or(|heartbeat| {
-            heartbeat.fetch_add(1, Relaxed);
-            self.scan_index.borrow().is_none()
-                && self
-                    .reads
-                    .borrow()
-                    .is_prefix_current(&self.block.writes.map, MAX_CHECKPOINT_READS)
+            let (reads, map) = (self.reads.borrow(), &self.block.writes.map);
+            if heartbeat.needs_validation.load(Acquire) {
+                if !reads.is_current(map) {
+                    return false;
+                }
+                heartbeat.needs_validation.store(false, Relaxed);
+            }
+            heartbeat.count.fetch_add(1, Relaxed);
+            self.scan_index.borrow().is_none() && reads.is_prefix_current(map, MAX_CHECKPOINT_READS)
         })
     }
 
@@ -384,7 +397,8 @@ mod tests {
 
     #[test]
     fn only_a_commit_to_a_read_key_or_a_scan_invalidates_a_speculative_run() {
-        let (parent, writes, heartbeat) = (State::empty(), BlockWrites::new(0), AtomicU32::new(0));
+        let (parent, writes, heartbeat) =
+            (State::empty(), BlockWrites::new(0), Heartbeat::default());
         let block = BlockState {
             parent: &parent,
             writes: &writes,
@@ -402,7 +416,10 @@ mod tests {
             let state = TransactionState::new(block, Some(&heartbeat));
             (0..100).for_each(|key| drop(state.get(&[key]).unwrap()));
             commit_key(written_key);
+            heartbeat.needs_validation.store(false, Relaxed);
             let can_continue = state.report_progress();
+            heartbeat.needs_validation.store(true, Relaxed);
+            assert_eq!([(); 2].map(|()| state.report_progress()), [expected.1; 2]);
             assert_eq!(
                 (
                     can_continue,

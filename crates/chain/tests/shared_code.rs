@@ -9,8 +9,10 @@ use libtest_mimic::{Arguments, Trial};
 use meterchain_chain::RunStatus;
 use meterchain_metering::{AbandonReason, FuelBand, TrialLimit};
 use meterchain_platform::CpuClock;
-use meterchain_testkit::{Step, TestChain, compile_probe, create_steady_clocks};
-use meterchain_types::{Hash, Rules, SignedTransaction, SystemAction, Transaction};
+use meterchain_testkit::{Step, TestChain, compile_probe, create_steady_clocks, parse_name};
+use meterchain_types::{
+    GenesisAccount, GenesisContract, Hash, Rules, SignedTransaction, SystemAction, Transaction,
+};
 use meterchain_vm::{Compilation, CompilerProcess, DEFAULT_CACHE_BYTES, Engine};
 
 /// Its fuel alone makes the probe hot.
@@ -70,11 +72,16 @@ impl Node {
     }
 
     fn wait_for_native_code(&self) {
+        assert!(self.finish_compilation());
+    }
+
+    /// Waits until the compiler is idle, and returns whether the probe has native code.
+    fn finish_compilation(&self) -> bool {
         while self.engine.is_compiling() {
             std::thread::sleep(Duration::from_millis(5));
         }
         let code_hash = Hash::of_bytes(&compile_probe());
-        assert!(self.engine.is_compiled(self.rules, &code_hash));
+        self.engine.is_compiled(self.rules, &code_hash)
     }
 
     /// Runs `transaction` in a discarded draft. The interpreter pauses the meter, so only native
@@ -141,7 +148,8 @@ fn own_and_replayed_blocks_share_code_after_a_delay(rules: &'static Rules) {
 fn blocks_before_the_start_share_no_code(rules: &'static Rules) {
     let mut node = Node::new(rules);
     node.chain.chain = (node.chain.chain).with_start_slot(node.chain.next_slot + 1);
-    node.chain.append_block(&[node.sign_hot_call()]);
+    let (block, _) = TestChain::with_rules(rules).build_block(&[node.sign_hot_call()]);
+    node.chain.apply_block(&block).unwrap();
     node.wait_for_native_code();
     node.chain.next_slot += MAX_DELAY_SLOTS;
     assert!(!node.is_native_code_used());
@@ -178,6 +186,71 @@ fn stopped_call_uses_native_code_after_a_rotation(rules: &'static Rules) {
     assert!(!node.is_native_code_used());
 }
 
+fn long_draw_waits_for_native_code(rules: &'static Rules) {
+    let mut node = Node::new(rules);
+    let script = [Step::Reserve(60_000_000), Step::Draw(1)];
+    let [first, second] = [(); 2].map(|()| {
+        [node.chain.sign_transaction(Transaction {
+            max_cpu_us: 100_000,
+            expiry_slot: node.chain.next_slot + 2 * MAX_DELAY_SLOTS,
+            ..node.chain.create_script("player0", &script)
+        })]
+    });
+    for _ in 0..node.chain.head.epoch.producers.len() {
+        assert!(node.chain.append_block(&first).entries.is_empty());
+        node.wait_for_native_code();
+    }
+    assert_eq!(node.chain.append_block(&first).entries.len(), 1);
+    node.chain.next_slot += MAX_DELAY_SLOTS;
+    assert_eq!(node.chain.append_block(&second).entries.len(), 1);
+}
+
+/// Starts a node on a chain with `count` contracts before the probe, and returns whether it compiles the probe.
+fn is_probe_compiled_at_start(rules: &'static Rules, count: usize) -> bool {
+    let mut node = Node::new(rules);
+    node.chain = TestChain::with_genesis(|genesis| {
+        genesis.protocol_version = rules.version;
+        genesis.contracts.remove(0);
+        for name in (0..count).map(|index| parse_name(&index.to_string())) {
+            let owner = genesis.accounts.last().unwrap().clone();
+            genesis.accounts.push(GenesisAccount { name, ..owner });
+            let (code, rows) = (wat::parse_str("(memory 1)").unwrap(), Vec::new());
+            genesis.contracts.push(GenesisContract { name, code, rows });
+        }
+    });
+    let chain = node.chain.chain.clone().with_engine(node.engine.clone());
+    chain.prepare_contracts(&node.chain.head).unwrap();
+    node.finish_compilation()
+}
+
+fn start_compiles_every_contract(rules: &'static Rules) {
+    assert!(is_probe_compiled_at_start(rules, 100));
+}
+
+fn deployment_before_the_start_is_compiled(rules: &'static Rules) {
+    let mut node = Node::new(rules);
+    node.chain.chain = node.chain.chain.with_start_slot(u64::MAX);
+    let leader = TestChain::with_rules(rules);
+    let deployment = SystemAction::Deploy {
+        code: compile_probe(),
+    };
+    let deployment =
+        leader.sign_transaction(leader.create_system_transaction("callee", &deployment));
+    node.chain
+        .apply_block(&leader.build_block(&[deployment]).0)
+        .unwrap();
+    node.wait_for_native_code();
+}
+
+fn leader_whose_clock_was_ahead_at_the_start_shares_code(rules: &'static Rules) {
+    let mut node = Node::new(rules);
+    node.chain.chain = (node.chain.chain).with_start_slot(node.chain.next_slot + 7_200);
+    node.chain.append_block(&[node.sign_hot_call()]);
+    node.wait_for_native_code();
+    node.chain.next_slot += MAX_DELAY_SLOTS;
+    assert!(node.is_native_code_used());
+}
+
 macro_rules! list_trials {
     ($($test:ident),*) => {
         vec![$(Trial::test(stringify!($test), || {
@@ -194,6 +267,10 @@ fn main() {
         own_and_replayed_blocks_share_code_after_a_delay,
         blocks_before_the_start_share_no_code,
         sealed_deployment_shares_code,
+        long_draw_waits_for_native_code,
+        start_compiles_every_contract,
+        deployment_before_the_start_is_compiled,
+        leader_whose_clock_was_ahead_at_the_start_shares_code,
         stopped_call_uses_native_code_after_a_rotation
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit();

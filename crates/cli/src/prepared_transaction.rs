@@ -8,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use meterchain_crypto::{SecretKey, verify_signature};
 use meterchain_types::{
     AbiFingerprint, AccountKey, Authorization, Hash, MAX_LIFETIME_SLOTS, Name, PublicKey,
-    SLOT_DURATION_US, Signature, SignedTransaction, SystemAction, Transaction, TransactionOptions,
+    SLOT_DURATION_US, Signature, SignedTransaction, SystemRequest, Transaction, TransactionOptions,
     Version,
 };
 use serde::{Deserialize, Serialize};
@@ -149,9 +149,12 @@ impl PreparedTransaction {
             .keys()
             .map(|public_key| format!("\n  {public_key}"))
             .collect();
+        let expected_state: String = (self.replaced_state.iter())
+            .map(|(name, value)| format!("\nprovided that {name} is still {value}"))
+            .collect();
         output.print_result(
             &json!({ "id": id, "valid_from": valid_from, "valid_until": valid_until, "transaction": document }),
-            format_args!("transaction {id}\non chain {chain_id}\nvalid from {valid_from} until {valid_until}\n{sender} calls {contract}.{action} with {args:#}\nsignatures: {}{signers}", self.signatures.len()),
+            format_args!("transaction {id}\non chain {chain_id}\nvalid from {valid_from} until {valid_until}\n{sender} calls {contract}.{action} with {args:#}{expected_state}\nsignatures: {}{signers}", self.signatures.len()),
         )
     }
 
@@ -245,7 +248,7 @@ impl PreparedTransaction {
             salt,
             ..
         } = self.body;
-        let args = SystemAction::decode(&action, &self.body.args)
+        let args = SystemRequest::decode(&action, &self.body.args)
             .ok()
             .filter(|_| contract == Name::SYSTEM)
             .map(|action| action.to_json());
@@ -289,7 +292,7 @@ impl PreparedTransaction {
         } = document;
         let args = match (args, args_hex) {
             (Some(args), None) if contract == Name::SYSTEM => {
-                SystemAction::from_json(action.as_str(), &args)?.encode_args()
+                SystemRequest::from_json(action.as_str(), &args)?.encode_args()
             }
             (None, Some(text)) if contract != Name::SYSTEM => hex::decode(text)?,
             _ => bail!("expected args for a system action, and args_hex for any other"),

@@ -15,7 +15,9 @@ use serde_json::{Value, json};
 use crate::options::{KeyOptions, Network, NetworkOptions};
 use crate::output::Output;
 use crate::preflight::check_call;
-use crate::preflight::replaced_state::{ReplacedState, check_unchanged, read_replaced_state};
+use crate::preflight::replaced_state::{
+    ReplacedState, attach_account_base, check_unchanged, read_replaced_state,
+};
 use crate::prepared_transaction::PreparedTransaction;
 use crate::receipt::{describe_error, submit_transaction};
 use crate::time::FutureTime;
@@ -140,6 +142,7 @@ impl SubmitOptions {
         checks: Checks,
         output: Output,
     ) -> anyhow::Result<()> {
+        let call = attach_account_base(network, call).await?;
         check_call(network, &call, checks.is_forced).await?;
         let (client, chain_id) = (&network.client, network.get_chain_id().await?);
         let max_cpu_us = match self.max_cpu_us {

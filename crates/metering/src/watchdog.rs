@@ -23,6 +23,9 @@ const INTERPRETED_FUEL_PER_US: u64 = 125;
 const MAX_REPEATED_NS: u64 = 16_000_000;
 /// A run that the rules forbid to end with a receipt is abandoned this long after its limit.
 pub const LAST_RESORT_DELAY_US: u64 = 64_000;
+/// The action that has drawn can pass its limit by this much: through waits for the disk, and
+/// through [`LAST_RESORT_DELAY_US`] under rules that have it.
+pub const MAX_DRAW_OVERRUN_US: u64 = 128_000;
 
 /// What one run may use. Times are those of [`CpuClock::work_ns`], plus the deferred work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,6 +118,14 @@ struct Limits {
     paused_ns: u64,
     /// The longest interval between two checks after the draw, with a running meter.
     longest_stall_ns: u64,
+    /// [`CpuClock::waited_ns`] at the latest check.
+    waited_ns: u64,
+    /// The waits of the action after its draw, except that in the longest interval.
+    draw_wait_ns: u64,
+    /// The wait in the longest interval.
+    stall_wait_ns: u64,
+    /// Whether the action has returned, so that the player's code can be running.
+    is_in_deferred_calls: bool,
     /// The time that loading code can take without a checkpoint: before the draw for the game's own
     /// code, and afterwards for that of its callees.
     expected_load_ns: u64,
@@ -135,14 +146,39 @@ impl Limits {
             .min(self.max_run_us)
     }
 
-    fn record_time(&mut self, cost: RunCost) {
+    /// Returns whether no run has the time to interpret the rest of the reservation.
+    fn needs_native_code(&self, cost: RunCost) -> bool {
+        let fuel = cost.reserved_fuel.saturating_sub(cost.fuel);
+        self.is_meter_paused && fuel / INTERPRETED_FUEL_PER_US > self.max_run_us
+    }
+
+    fn record_time(&mut self, cost: RunCost, waited_ns: u64) {
+        let wait_ns = waited_ns.saturating_sub(std::mem::replace(&mut self.waited_ns, waited_ns));
         let run_ns = cost.elapsed_ns.saturating_sub(cost.deferred_ns);
         let interval_ns = run_ns.saturating_sub(std::mem::replace(&mut self.checked_ns, run_ns));
         if self.is_meter_paused {
             self.paused_ns = self.paused_ns.saturating_add(interval_ns);
         } else if cost.has_drawn {
-            self.longest_stall_ns = self.longest_stall_ns.max(interval_ns);
+            let mut wait_ns = if self.is_in_deferred_calls {
+                0
+            } else {
+                wait_ns
+            };
+            if interval_ns > self.longest_stall_ns {
+                self.longest_stall_ns = interval_ns;
+                std::mem::swap(&mut wait_ns, &mut self.stall_wait_ns);
+            }
+            self.draw_wait_ns = self.draw_wait_ns.saturating_add(wait_ns);
         }
+    }
+
+    /// Returns the time that the limit after a draw gains, because one outcome can read more rows
+    /// from a slow disk than another.
+    fn compute_wait_exemption_us(&self) -> u64 {
+        (self.draw_wait_ns / 1_000).min(match self.protected_fuel {
+            0 => MAX_DRAW_OVERRUN_US,
+            _ => MAX_DRAW_OVERRUN_US - LAST_RESORT_DELAY_US,
+        })
     }
 
     /// Returns whether the run must end as `time_exceeded` at the next checkpoint that permits it.
@@ -150,7 +186,8 @@ impl Limits {
         // One stall, such as a disk read behind a sync, must not cancel a draw.
         let elapsed_us = cost.elapsed_ns.saturating_sub(self.longest_stall_ns) / 1_000;
         if cost.has_drawn {
-            let limit_us = self.trial.draw_elapsed_us;
+            let limit_us =
+                (self.trial.draw_elapsed_us).saturating_add(self.compute_wait_exemption_us());
             let is_last_resort = self.protected_fuel > 0
                 && !self.is_stoppable
                 && elapsed_us > limit_us.saturating_add(LAST_RESORT_DELAY_US);
@@ -229,6 +266,10 @@ impl<'a> Watchdog<'a> {
             checked_ns: 0,
             paused_ns: 0,
             longest_stall_ns: 0,
+            waited_ns: clock.waited_ns(),
+            draw_wait_ns: 0,
+            stall_wait_ns: 0,
+            is_in_deferred_calls: false,
             expected_load_ns: 0,
         });
         self.start_stopwatch(clock);
@@ -269,7 +310,7 @@ impl<'a> Watchdog<'a> {
         self.limits.as_ref()?;
         self.cost = self.measure_cost();
         let limits = self.limits.as_mut()?;
-        limits.record_time(self.cost);
+        limits.record_time(self.cost, self.stopwatch?.0.waited_ns());
         Some(limits)
     }
 
@@ -293,6 +334,9 @@ impl<'a> Watchdog<'a> {
         let (cost, Some(limits)) = (self.cost, &self.limits) else {
             return Ok(());
         };
+        if self.kind.is_some() && limits.needs_native_code(cost) {
+            return Err(AbandonReason::RealTimeStop);
+        }
         let end_us =
             (cost.elapsed_ns / 1_000).saturating_add(limits.compute_draw_allowance_us(cost));
         if end_us > limits.trial.draw_elapsed_us {
@@ -389,6 +433,9 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
     }
 
     fn begin_deferred_call(&mut self) -> Result<(), Self::Error> {
+        if let Some(limits) = &mut self.watchdog.limits {
+            limits.is_in_deferred_calls = true;
+        }
         match self.watchdog.kind {
             Some(RunKind::Speculative) => Err(Interruption::Abandoned(AbandonReason::Cancelled)),
             _ => Ok(()),

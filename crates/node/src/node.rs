@@ -66,6 +66,7 @@ impl Node {
         resources: NodeResources,
     ) -> anyhow::Result<Self> {
         let chain = Chain::new(chain_id, resources.workers.clone())
+            .with_scheduling_clock(resources.clocks.cpu.clone())
             .with_start_slot(get_slot(resources.clocks.wall.now_us()));
         let mut metrics = NodeMetrics::default();
         metrics.activities.compilation = chain.get_compilation_activity();

@@ -29,6 +29,11 @@ pub trait CpuClock: Send + Sync {
     fn work_ns(&self) -> u64 {
         self.monotonic_ns()
     }
+
+    /// Returns the part of [`Self::work_ns`] that is declared waits. By default there are none.
+    fn waited_ns(&self) -> u64 {
+        0
+    }
 }
 
 /// The clocks of one node.

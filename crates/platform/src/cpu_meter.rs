@@ -53,6 +53,10 @@ impl CpuClock for CpuMeter {
     fn work_ns(&self) -> u64 {
         crate::work_clock::read_work_ns()
     }
+
+    fn waited_ns(&self) -> u64 {
+        crate::work_clock::read_waited_ns()
+    }
 }
 
 impl Reading {

@@ -60,6 +60,10 @@ pub(crate) fn read_work_ns() -> u64 {
     clock.work_ns
 }
 
+pub(crate) fn read_waited_ns() -> u64 {
+    WAITED_NS.get()
+}
+
 /// Calls `wait`, which blocks on the disk or on another thread, and counts its duration in
 /// [`CpuClock::work_ns`].
 pub fn measure_wait<T>(wait: impl FnOnce() -> T) -> T {

@@ -41,7 +41,8 @@ impl Default for TestChain {
 impl TestChain {
     /// Starts the chain of `genesis`, whose keys must derive from names as in [`create_genesis`].
     pub fn new(genesis: &Genesis) -> Self {
-        let chain = Chain::new(genesis.compute_chain_id(), WorkerPool::inline());
+        let chain = Chain::new(genesis.compute_chain_id(), WorkerPool::inline())
+            .with_scheduling_clock(create_steady_clocks(0, 0).cpu);
         let (_, head) = chain.create_genesis(genesis, State::empty()).unwrap();
         Self {
             chain,

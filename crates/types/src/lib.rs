@@ -30,6 +30,7 @@ mod rules;
 mod slot;
 pub mod state_key;
 mod system_action;
+mod system_request;
 mod transaction;
 
 pub use account::{
@@ -59,6 +60,7 @@ pub use slot::{
     get_block_time_us, get_slot,
 };
 pub use system_action::SystemAction;
+pub use system_request::SystemRequest;
 pub use transaction::{
     AbiFingerprint, Authorization, MAX_AUTHORIZATIONS, MAX_TRANSACTION_BYTES, SignedTransaction,
     Transaction, TransactionId, TransactionOptions,

@@ -146,6 +146,8 @@ pub enum ErrorCode {
     StaleEpochChange,
     /// `retry_call` or `cancel_call` names a call that is not owed. It needs protocol version 3.
     CallNotOwed,
+    /// The account has changed since the action was prepared. It needs protocol version 4.
+    StaleAccountChange,
 }
 
 impl ErrorCode {

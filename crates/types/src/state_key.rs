@@ -25,6 +25,8 @@ pub const OWED_CALL_PREFIX: u8 = 8;
 pub const SPONSORED_UNPAID_PREFIX: u8 = 9;
 /// The first byte of [`cancelled_call`] keys.
 pub const CANCELLED_CALL_PREFIX: u8 = 10;
+/// The first byte of [`owed_bytes`] keys.
+pub const OWED_BYTES_PREFIX: u8 = 11;
 
 /// Calls `visit` with the key that consists of `prefix` and `name`, without allocating.
 pub fn with_name_key<T>(prefix: u8, name: &Name, visit: impl FnOnce(&[u8]) -> T) -> T {
@@ -89,4 +91,9 @@ pub fn cancelled_call(id: &CallId) -> Bytes {
 /// The key of what the bills that `sponsor` paid for `player` left unpaid, a positive Borsh `u64`.
 pub fn sponsored_unpaid(sponsor: &Name, player: &Name) -> Bytes {
     encode(&(SPONSORED_UNPAID_PREFIX, sponsor, player)).into()
+}
+
+/// The key of the size of the calls that `debtor` owes for draws of `sender`, a positive Borsh `u64`.
+pub fn owed_bytes(debtor: &Name, sender: &Name) -> Bytes {
+    encode(&(OWED_BYTES_PREFIX, debtor, sender)).into()
 }

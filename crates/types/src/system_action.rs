@@ -7,7 +7,7 @@ use strum::VariantNames;
 
 use crate::{
     AccountKey, CallId, ErrorCode, Hash, Name, Parameters, Producer, PublicKey, Role, Rules,
-    Sponsorship, decimal, decode, encode,
+    Sponsorship, SystemRequest, decimal, encode,
 };
 
 /// A system action. Its name is the variant in snake case and its arguments are the Borsh-encoded fields.
@@ -177,21 +177,33 @@ impl SystemAction {
         encode(self).split_off(1)
     }
 
-    /// Decodes a transaction's `action` and `args` fields as an action of any protocol version.
+    /// Decodes a transaction's `action` and `args` fields as an action of any protocol version. It
+    /// drops the [`base`](SystemRequest::base).
     pub fn decode(action: &Name, args: &[u8]) -> Result<Self, ErrorCode> {
         Self::decode_under(Rules::LATEST, action, args)
     }
 
     /// Like [`Self::decode`], but an action that `rules` lack is unknown.
     pub fn decode_under(rules: &Rules, action: &Name, args: &[u8]) -> Result<Self, ErrorCode> {
+        SystemRequest::decode_under(rules, action, args).map(|request| request.action)
+    }
+
+    /// Returns the action whose fields start `args`, and the bytes after them.
+    pub(crate) fn decode_prefix(
+        rules: &Rules,
+        action: &Name,
+        args: &[u8],
+    ) -> Result<(Self, Vec<u8>), ErrorCode> {
         let (_, tag) = Self::VARIANTS
             .iter()
             .take(rules.system_action_count)
             .zip(0..=u8::MAX)
             .find(|(name, _)| **name == action.as_str())
             .ok_or(ErrorCode::UnknownAction)?;
-        (decode::<Self>(&[&[tag], args].concat()).ok())
+        let mut remaining = &[&[tag], args].concat()[..];
+        (<Self as BorshDeserialize>::deserialize(&mut remaining).ok())
             .filter(|action| action.has_valid_fields(rules))
+            .map(|action| (action, remaining.to_vec()))
             .ok_or(ErrorCode::InvalidArguments)
     }
 

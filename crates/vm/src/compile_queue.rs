@@ -1,7 +1,7 @@
 //! Decides which contracts are compiled in the background, and in which order.
 //!
-//! All work follows from a call or a deployment, so an idle chain compiles nothing, however many
-//! contracts it has.
+//! All work follows from a start, a call or a deployment, so an idle chain compiles nothing, however
+//! many contracts it has.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,7 +17,9 @@ use crate::contract::{Code, CodeKey, Contract, PreparedModule};
 use crate::native::NativeCode;
 
 /// How many modules can wait that no call has needed yet. A newer one displaces the oldest.
-pub const MAX_PREFETCH_COUNT: usize = 16;
+pub const MAX_PREFETCH_COUNT: usize = 1_024;
+/// Their total size, whose native code about fills the cache.
+pub const MAX_PREFETCH_BYTES: usize = 16 << 20;
 
 pub(crate) struct Prefetch {
     pub rules: &'static Rules,
@@ -74,6 +76,11 @@ impl CompileQueue {
         self.add_job(|jobs| {
             jobs.prefetches.truncate(MAX_PREFETCH_COUNT - 1);
             jobs.prefetches.push_front(prefetch);
+            let mut total_bytes = 0_usize;
+            jobs.prefetches.retain(|prefetch| {
+                total_bytes = total_bytes.saturating_add(prefetch.code.len());
+                total_bytes <= MAX_PREFETCH_BYTES
+            });
         });
     }
 

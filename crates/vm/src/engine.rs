@@ -308,7 +308,11 @@ impl Engine {
         if let Some(was_paused) = was_paused {
             frame.session.set_meter_paused(was_paused);
         }
-        let fuel = frame.session.get_fuel().saturating_sub(start_fuel);
+        // A large reservation needs native code for its draw, however little of it is used.
+        let reserved_fuel =
+            (frame.session.reserved_fuel).filter(|_| frame.session.callers.is_empty());
+        let fuel =
+            (frame.session.get_fuel().max(reserved_fuel.unwrap_or(0))).saturating_sub(start_fuel);
         self.report_call(frame.session, &contract.module, fuel);
         let is_due = contract.get_trigger().is_some_and(|mut trigger| {
             trigger.record_call(fuel, cpu_ns);

@@ -6,7 +6,7 @@
 
 use std::ptr::NonNull;
 
-use meterchain_types::{ErrorCode, LocalFault};
+use meterchain_types::{ErrorCode, LocalFault, Rules};
 use parking_lot::Mutex;
 use wasmi::{
     Caller, CompilationMode, Config, CustomFuelCosts, Engine, Error, Extern, Func, Global, Memory,
@@ -191,7 +191,7 @@ impl Instance for InterpretedInstance {
                 Some(halt) => halt.clone(),
                 None => {
                     frame.session.round_up_fuel();
-                    classify_trap(&error)?.into()
+                    classify_trap(&error, frame.session.call.rules)?.into()
                 }
             }),
         }
@@ -199,11 +199,12 @@ impl Instance for InterpretedInstance {
 }
 
 /// Maps the traps that WebAssembly defines to error codes. Anything else is a local fault.
-fn classify_trap(error: &Error) -> Result<ErrorCode, LocalFault> {
+fn classify_trap(error: &Error, rules: &Rules) -> Result<ErrorCode, LocalFault> {
     use TrapCode::*;
     match error.as_trap_code() {
         Some(UnreachableCodeReached) => Ok(ErrorCode::Unreachable),
         Some(MemoryOutOfBounds) => Ok(ErrorCode::MemoryOutOfBounds),
+        Some(IntegerOverflow) if rules.rejects_every_overflow => Ok(ErrorCode::ArithmeticOverflow),
         Some(IntegerDivisionByZero | IntegerOverflow | BadConversionToInteger) => {
             Ok(ErrorCode::InvalidArithmetic)
         }

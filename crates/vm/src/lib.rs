@@ -41,7 +41,7 @@ mod session;
 mod validate;
 
 pub use block_usage::CodeUse;
-pub use compile_queue::MAX_PREFETCH_COUNT;
+pub use compile_queue::{MAX_PREFETCH_BYTES, MAX_PREFETCH_COUNT};
 pub use compiler_process::CompilerProcess;
 pub use contract::ModuleSize;
 pub use debug_log::LogEntry;

@@ -145,8 +145,11 @@ fn contract_that_is_slow_without_using_fuel_is_compiled() {
 
 fn only_the_latest_deployments_are_compiled_without_a_call() {
     let host = create_host(Vec::new(), CompilerProcess::from_current_executable());
-    let modules = Vec::from_iter((0..500).map(|index| {
-        let code = build_action("", &format!("(call $return (i64.const {index}))"));
+    let modules = Vec::from_iter((0..200).map(|index| {
+        let mut code = build_action("", &format!("(call $return (i64.const {index}))"));
+        // A custom section with an empty name, with which the modules exceed the queue's bytes.
+        code.extend([0, 0x80, 0x80, 0x1f]);
+        code.resize(code.len() + (0x1f << 14), 0);
         (Hash::of_bytes(&code), code)
     }));
     for (code_hash, code) in &modules {

@@ -16,7 +16,7 @@ use meterchain_models::{Simulation, SimulationLog, SimulationWarning, schema};
 use meterchain_platform::{Clocks, CpuClock};
 use meterchain_types::{
     AbiFingerprint, Authorization, BlockEntry, Hash, Name, PublicKey, Refusal, Signature,
-    SignedTransaction, SystemAction, Transaction, TransactionId, TransactionOptions, Version,
+    SignedTransaction, SystemRequest, Transaction, TransactionId, TransactionOptions, Version,
     decimal,
 };
 use serde::Deserialize;
@@ -349,7 +349,7 @@ fn resolve_unsigned_request(
         }
     };
     let args = if contract == Name::SYSTEM {
-        SystemAction::from_json(action.as_str(), &args)
+        SystemRequest::from_json(action.as_str(), &args)
             .map_err(ApiError::malformed)?
             .encode_args()
     } else {

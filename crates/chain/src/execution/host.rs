@@ -23,6 +23,7 @@ pub(super) struct TransactionHost<'a, 'block, S: InputSource> {
     pub meter: Meter<S>,
     /// The contract that the transaction calls.
     pub contract: Name,
+    pub sender: Name,
     pub storage_deltas: &'a mut StorageDeltas,
     pub accessed_keys: AccessedKeys,
     pub entered_modules: EnteredModules,
@@ -155,8 +156,11 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
 
     fn record_module(&mut self, code_hash: &Hash, size: ModuleSize) -> Result<(), Halt> {
         if self.entered_modules.record_entry(code_hash) {
-            self.meter
-                .count_module(size, self.storage_deltas.has_drawn())?;
+            self.meter.count_module(
+                size,
+                self.storage_deltas.has_drawn(),
+                self.environment.rules,
+            )?;
         }
         Ok(())
     }
@@ -266,6 +270,7 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
     }
 
     fn draw_random(&mut self, output: &mut [u8]) -> Result<(), Halt> {
+        self.check_owed_bytes()?;
         if self.environment.rules.has_isolated_draws {
             self.storage_deltas.record_draw();
         }

@@ -4,7 +4,7 @@
 use meterchain_metering::{
     Checkpoint, CheckpointKind, FuelBand, InputSource, MeterValue, TimeStop,
 };
-use meterchain_types::{ErrorCode, Receipt, get_encoded_length};
+use meterchain_types::{ErrorCode, Receipt, Rules, get_encoded_length};
 use meterchain_vm::{Execution, ModuleSize};
 
 use super::resources::ResourceCounter;
@@ -84,6 +84,16 @@ impl<S: InputSource> Meter<S> {
         Ok(())
     }
 
+    /// Counts the estimated compile time of a deployed module.
+    pub fn count_compilation(&mut self, estimated_us: u64, rules: &Rules) -> Result<(), ErrorCode> {
+        let previous = self.resources;
+        let result = self.use_resources(|resources| resources.record_compilation(estimated_us));
+        if result.is_err() && !rules.charges_uncovered_compilation {
+            self.resources = previous;
+        }
+        result
+    }
+
     fn get_cold_key_count(&self) -> u32 {
         (self.resources.as_ref()).map_or(0, |resources| resources.cold_key_count)
     }
@@ -115,12 +125,17 @@ impl<S: InputSource> Meter<S> {
         Ok(())
     }
 
-    /// Counts a module that the transaction enters for the first time. A reservation defers this charge
-    /// only if the run `has_drawn`, where the sender's `max_cpu_us` must not decide a call's outcome.
-    pub fn count_module(&mut self, size: ModuleSize, has_drawn: bool) -> Result<(), ErrorCode> {
+    /// Counts a module that the transaction enters for the first time. Once the run `has_drawn`, all
+    /// `rules` defer this charge, because the sender's `max_cpu_us` must not decide a call's outcome.
+    pub fn count_module(
+        &mut self,
+        size: ModuleSize,
+        has_drawn: bool,
+        rules: &Rules,
+    ) -> Result<(), ErrorCode> {
         if let Some(resources) = &mut self.resources
             && resources.add_module(size)
-            && !has_drawn
+            && !(has_drawn || self.is_reserved && rules.defers_module_charges)
             && resources.compute_charge_us() > self.max_cpu_us
         {
             return Err(ErrorCode::ResourcesExceeded);
@@ -215,7 +230,11 @@ impl<S: InputSource> Meter<S> {
     }
 
     /// Runs the exit checkpoint, where `cpu_exceeded` takes precedence over the action's result.
-    pub fn into_receipt(mut self, execution: Execution) -> Result<Receipt, S::Error> {
+    pub fn into_receipt(
+        mut self,
+        execution: Execution,
+        rules: &Rules,
+    ) -> Result<Receipt, S::Error> {
         self.charge_extension(&execution);
         let mut receipt = Receipt {
             fuel: execution.fuel,
@@ -236,6 +255,11 @@ impl<S: InputSource> Meter<S> {
             && receipt.error_code.is_none()
         {
             receipt.record_failure(code);
+        }
+        if rules.rejects_every_overflow && receipt.error_code == Some(ErrorCode::ArithmeticOverflow)
+        {
+            // As within a reservation, the meter is capped at `max_cpu_us` instead of exceeding it.
+            self.reserved_fuel = u64::MAX;
         }
         let bill = match receipt.error_code {
             Some(code @ ErrorCode::CpuExceeded { .. }) => Err(code),

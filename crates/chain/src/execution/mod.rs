@@ -390,6 +390,7 @@ fn run_action<S: InputSource>(
         state,
         meter,
         contract: transaction.contract,
+        sender: transaction.sender,
         storage_deltas,
         accessed_keys: Default::default(),
         entered_modules: Default::default(),
@@ -413,7 +414,7 @@ fn run_action<S: InputSource>(
     let draw = describe_draw(&execution);
     let receipt = host
         .meter
-        .into_receipt(execution)
+        .into_receipt(execution, environment.rules)
         .map_err(ExecutionError::Input)?;
     let required_cost = compute_required_cost(environment.rules, transaction, &receipt, draw);
     Ok((receipt, reserved_fuel, required_cost))

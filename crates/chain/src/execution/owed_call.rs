@@ -3,15 +3,16 @@
 
 use meterchain_metering::InputSource;
 use meterchain_types::{
-    CallId, CallReceipt, ErrorCode, OwedCall, SignedTransaction, Version, encode, state_key,
+    CallId, CallReceipt, ErrorCode, OwedCall, SignedTransaction, Version, encode,
+    get_encoded_length, state_key,
 };
 use meterchain_vm::{Call, Execution, Halt, Host};
 
 use super::host::TransactionHost;
-use crate::records::read_owed_call;
+use crate::records::{compute_row_bytes, read_owed_bytes, read_owed_call};
 
 impl<S: InputSource> TransactionHost<'_, '_, S> {
-    /// Stores each failed call of `transaction` at the expense of the contract that drew.
+    /// Stores each failed call of `transaction`.
     pub fn store_owed_calls(
         &mut self,
         transaction: &SignedTransaction,
@@ -71,6 +72,17 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
         Ok((self.state).write_record(&state_key::cancelled_call(id), &self.environment.height)?)
     }
 
+    /// Fails a first draw of a sender whose owed calls have passed their limit.
+    pub fn check_owed_bytes(&self) -> Result<(), Halt> {
+        if let Some(max_bytes) = self.environment.rules.max_owed_bytes
+            && !self.storage_deltas.has_drawn()
+            && read_owed_bytes(self.state, &self.contract, &self.sender)? > max_bytes
+        {
+            return Err(ErrorCode::QuotaExceeded.into());
+        }
+        Ok(())
+    }
+
     fn write_owed_call(
         &mut self,
         record: &OwedCall,
@@ -78,6 +90,24 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
         value: Option<&[u8]>,
     ) -> Result<(), Halt> {
         let id = self.state.intern_key(key)?;
-        self.replace_counted_value(&record.debtor, id, key, value)
+        if self.environment.rules.max_owed_bytes.is_none() {
+            return self.replace_counted_value(&record.debtor, id, key, value);
+        }
+        self.state.replace_value(id, value)?;
+        let record_bytes = compute_row_bytes(key, get_encoded_length(record));
+        let owed_bytes = read_owed_bytes(self.state, &record.debtor, &record.sender)?;
+        let total_bytes = record_bytes
+            .and_then(|record_bytes| match value {
+                Some(_) => owed_bytes.checked_add(record_bytes)?.try_into().ok(),
+                None => owed_bytes.checked_signed_diff(record_bytes),
+            })
+            .ok_or(ErrorCode::ArithmeticOverflow)?;
+        let total_key = state_key::owed_bytes(&record.debtor, &record.sender);
+        if total_bytes > 0 {
+            return Ok((self.state).write_record(&total_key, &total_bytes.unsigned_abs())?);
+        }
+        // The debtor's storage usage holds the bytes of the calls from earlier protocol versions.
+        self.storage_deltas.total.insert(record.debtor, total_bytes);
+        Ok(self.state.remove_value(&total_key)?)
     }
 }

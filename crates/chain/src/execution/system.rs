@@ -5,8 +5,8 @@ use meterchain_metering::InputSource;
 use meterchain_metering::window::{WindowOverflow, add_charge, compute_usage};
 use meterchain_types::{
     Account, AccountKey, ContractRecord, ContractVersion, EpochConfig, ErrorCode, Event, Hash,
-    KeyScope, LocalFault, Name, Parameters, Producer, Role, RoleGrant, SystemAction, Transaction,
-    UsageWindow, Version, compute_epoch_base, state_key,
+    KeyScope, LocalFault, Name, Parameters, Producer, Role, RoleGrant, SystemAction, SystemRequest,
+    Transaction, UsageWindow, Version, compute_epoch_base, state_key,
 };
 use meterchain_vm::fuel::CHECKPOINT_INTERVAL;
 use meterchain_vm::{Execution, Halt, Host, validate_module};
@@ -56,7 +56,7 @@ pub(super) fn run_system_action<S: InputSource>(
     let result = call
         .charge_fuel(rules.engine.fuel.system_action)
         .and_then(|()| {
-            call.run_action(SystemAction::decode_under(
+            call.run_action(SystemRequest::decode_under(
                 rules,
                 &transaction.action,
                 &transaction.args,
@@ -147,8 +147,12 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
         Ok(require_condition(is_player, ErrorCode::Unauthorized)?)
     }
 
-    fn run_action(&mut self, action: SystemAction) -> Result<(), Halt> {
+    fn run_action(&mut self, SystemRequest { action, base }: SystemRequest) -> Result<(), Halt> {
         self.authorize_action(&action)?;
+        if let Some((base, name)) = base.zip(action.get_changed_account(self.sender)) {
+            let current_base = action.compute_account_base(&self.load_account(&name)?);
+            require_condition(base == current_base, ErrorCode::StaleAccountChange)?;
+        }
         let environment = self.host.environment;
         match action {
             SystemAction::CreateAccount {
@@ -373,8 +377,7 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
         let rules = self.host.environment.rules;
         self.charge_fuel(rules.engine.fuel.deploy.compute_fuel(code.len()))?;
         let summary = validate_module(rules, &code).map_err(|_| ErrorCode::InvalidModule)?;
-        let estimated_us = summary.compile_us;
-        (self.host.meter).use_resources(|resources| resources.record_compilation(estimated_us))?;
+        (self.host.meter).count_compilation(summary.compile_us, rules)?;
         let (slot, parameters) = (
             self.host.environment.slot,
             &self.host.environment.epoch.parameters,

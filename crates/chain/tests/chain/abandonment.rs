@@ -409,3 +409,66 @@ fn game_draws_only_if_translating_its_own_code_fits() {
         assert_eq!(list_statuses(&runs), [expected]);
     }
 }
+
+/// A machine that waits 25 ms for its disk before each reading from `first_wait_index` on.
+struct SlowDiskClock {
+    read_count: AtomicU64,
+    first_wait_index: u64,
+}
+
+impl CpuClock for SlowDiskClock {
+    fn thread_cpu_ns(&self) -> u64 {
+        0
+    }
+
+    fn work_ns(&self) -> u64 {
+        self.read_count.fetch_add(1, Ordering::Relaxed);
+        self.waited_ns()
+    }
+
+    fn waited_ns(&self) -> u64 {
+        (self.read_count.load(Ordering::Relaxed)).saturating_sub(self.first_wait_index) * 25_000_000
+    }
+}
+
+/// Returns the error code of a light run that waits `wait_count` times after its draw.
+fn draw_on_slow_disk(wait_count: u64) -> Option<ErrorCode> {
+    let script = [
+        &[Reserve(2_000_000), Draw(1)][..],
+        &[GetRow(1); 40],
+        &[Loop(20_000)],
+    ]
+    .concat();
+    let run_script = |first_wait_index| {
+        let mut chain = TestChain::default();
+        let clock = Arc::new(SlowDiskClock {
+            read_count: 0.into(),
+            first_wait_index,
+        });
+        chain.clocks.cpu = clock.clone();
+        let transactions = [sign_script(&chain, &script, 20_000)];
+        let mut builder = chain.start_block();
+        let report = builder.execute_batch(&transactions, LIGHT_LIMIT, |_| false);
+        (
+            report.unwrap().entries[0].receipt.error_code,
+            clock.read_count.load(Ordering::Relaxed),
+        )
+    };
+    let (_, read_count) = run_script(u64::MAX);
+    run_script(read_count - wait_count).0
+}
+
+#[test]
+fn a_few_slow_reads_do_not_cancel_a_draw() {
+    assert_eq!(draw_on_slow_disk(8), None);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a slow disk cancels a draw")]
+fn known_issue_many_slow_reads_cancel_a_draw() {
+    assert_eq!(
+        draw_on_slow_disk(30),
+        None,
+        "known issue: a slow disk cancels a draw"
+    );
+}

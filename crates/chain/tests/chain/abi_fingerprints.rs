@@ -1,6 +1,7 @@
 //! Arguments that were encoded for one ABI are never read under an incompatible one.
 
 use meterchain_abi::Abi;
+use meterchain_chain::{AbandonReason, RunStatus, TrialLimit};
 use meterchain_testkit::TestChain;
 use meterchain_types::{AbiFingerprint, ErrorCode, Outcome, SystemAction, Transaction};
 use serde_json::{Value, json};
@@ -95,4 +96,37 @@ fn only_a_compatible_upgrade_accepts_earlier_transactions() {
         };
         assert_eq!(chain.run_transaction(unchecked).error_code, None);
     }
+}
+
+#[test]
+fn leader_counts_a_cached_comparison_once_in_each_block() {
+    let args = json!([{ "name": "items", "type": { "tuple": vec!["u8"; 20_000] } }]);
+    let code = create_module(&args, "first");
+    let fingerprint = Abi::from_wasm(&code)
+        .unwrap()
+        .get_action("act")
+        .unwrap()
+        .compute_fingerprint();
+    let chain = TestChain::with_genesis(|genesis| genesis.contracts[1].code = code);
+    let mut builder = chain.start_block();
+    let statuses = [2_000, 2_000, u64::MAX, 2_000].map(|elapsed_us| {
+        let mut call = chain.create_transaction("player0", "probe", "act", Vec::new());
+        call.options.abi_fingerprint = Some(AbiFingerprint(fingerprint));
+        let calls = [chain.sign_transaction(call)];
+        chain.head.check_admission(&calls[0]).unwrap().unwrap();
+        let trial = TrialLimit {
+            elapsed_us,
+            ..TrialLimit::NONE
+        };
+        builder
+            .execute_batch(&calls, trial, |_| false)
+            .unwrap()
+            .runs[0]
+            .status
+    });
+    let (abandoned, included) = (
+        RunStatus::Abandoned(AbandonReason::TrialTime),
+        RunStatus::Included,
+    );
+    assert_eq!(statuses, [abandoned, abandoned, included, included]);
 }

@@ -2,7 +2,7 @@
 
 use meterchain_testkit::Step::*;
 use meterchain_testkit::{TestChain, create_steady_clocks, parse_name};
-use meterchain_types::{ErrorCode, Outcome, Refusal, SystemAction, WINDOW_SLOTS, encode};
+use meterchain_types::{ErrorCode, Outcome, Refusal, Rules, SystemAction, WINDOW_SLOTS, encode};
 
 use crate::support::*;
 
@@ -108,8 +108,9 @@ fn failure_is_charged_and_drops_writes_and_events() {
 
 #[test]
 fn cpu_exceeded_takes_precedence_at_exit() {
-    let chain = create_slow_producer(&TestChain::default());
-    for step in [EmitEvent, Abort(1), Overflow, Trap, ReadCpu] {
+    let cases = [EmitEvent, Abort(1), Trap, ReadCpu].map(|step| (Rules::LATEST, step));
+    for (rules, step) in cases.into_iter().chain([(Rules::V3, Overflow)]) {
+        let chain = create_slow_producer(&TestChain::with_rules(rules));
         let block = chain
             .clone()
             .append_block(&[sign_script(&chain, &[step], 10)]);

@@ -1,7 +1,11 @@
 //! Execution on a state whose pages are on a disk.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use meterchain_platform::CpuClock;
 use meterchain_state::get_disk_wait_count;
-use meterchain_testkit::{ColdDisk, TestChain, create_genesis};
+use meterchain_testkit::{ColdDisk, Step, TestChain, create_genesis};
 
 const PLAYER_COUNT: usize = 10_000;
 const TRANSACTION_COUNT: usize = 100;
@@ -34,4 +38,46 @@ fn building_and_replay_start_most_reads_before_they_need_them() {
                 .unwrap();
         }
     }
+}
+
+/// Real time in milliseconds, which only the test advances.
+#[derive(Default)]
+struct ManualClock(AtomicU64);
+
+impl CpuClock for ManualClock {
+    fn thread_cpu_ns(&self) -> u64 {
+        0
+    }
+
+    fn monotonic_ns(&self) -> u64 {
+        self.0.load(Ordering::Relaxed) * 1_000_000
+    }
+}
+
+#[test]
+fn slow_dry_runs_delay_a_replay_by_little_more_than_its_disk_reads() {
+    let mut chain = TestChain::new(&create_genesis(4, PLAYER_COUNT));
+    let transactions = Vec::from_iter((0..PLAYER_COUNT).step_by(500).map(|index| {
+        let script = [Step::Loop(1_000_000)];
+        chain.sign_transaction(chain.create_script(&format!("player{index}"), &script))
+    }));
+    let (block, _) = chain.build_block(&transactions);
+    // Each safepoint and each state access takes a millisecond.
+    let measure_replay_ms = |chain: &TestChain| {
+        let clock = Arc::new(ManualClock::default());
+        let advance_clock = || clock.0.fetch_add(1, Ordering::Relaxed) == u64::MAX;
+        let replayer = chain.chain.clone().with_scheduling_clock(clock.clone());
+        let head = replayer.apply_block_until(&chain.head, &block, &advance_clock);
+        assert!(head.unwrap().is_some());
+        clock.0.load(Ordering::Relaxed)
+    };
+    let warm_ms = measure_replay_ms(&chain);
+    let disk = ColdDisk::default();
+    chain.head.state = disk.store_state(&chain.head.state);
+    let delay_ms = measure_replay_ms(&chain) - warm_ms;
+    let read_count = disk.get_read_count() as u64;
+    assert!(
+        delay_ms > 0 && delay_ms <= read_count + 8,
+        "{delay_ms} ms for {read_count} reads"
+    );
 }

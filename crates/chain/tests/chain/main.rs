@@ -2,6 +2,7 @@
 
 mod abandonment;
 mod abi_fingerprints;
+mod account_bases;
 mod billing;
 mod builder;
 mod cold_state;
@@ -13,6 +14,7 @@ mod formats;
 mod genesis;
 mod history;
 mod honest_blocks;
+mod overflows;
 mod owed_calls;
 mod parallel;
 mod protocol_versions;

@@ -1,7 +1,7 @@
 //! A call after a draw is a transaction of its own, which stays owed until it succeeds.
 
 use meterchain_chain::records::{
-    compute_code_bytes, list_owed_calls, read_cancellation_height, read_owed_call,
+    compute_code_bytes, list_owed_calls, read_cancellation_height, read_owed_bytes, read_owed_call,
     read_storage_usage,
 };
 use meterchain_testkit::Step::{self, *};
@@ -24,8 +24,15 @@ fn set_paused(chain: &mut TestChain, contract: &str, is_paused: bool) {
     );
 }
 
+/// Returns the bytes that count against the quota of `probe`, and against the limit of `player0` there.
+fn get_counted_bytes(chain: &TestChain) -> [u64; 2] {
+    let (state, debtor) = (&chain.head.state, parse_name("probe"));
+    let owed_bytes = read_owed_bytes(state, &debtor, &parse_name("player0"));
+    [read_storage_usage(state, &debtor), owed_bytes].map(Result::unwrap)
+}
+
 fn get_storage_usage(chain: &TestChain) -> u64 {
-    read_storage_usage(&chain.head.state, &parse_name("probe")).unwrap()
+    get_counted_bytes(chain).iter().sum()
 }
 
 /// Draws, calls `steps` in `callee`, and returns the id of that call with the receipt.
@@ -142,7 +149,7 @@ fn anyone_retries_and_the_call_runs_only_once() {
     assert_eq!(receipt.calls[0].error_code, Some(ErrorCode::ContractPaused));
     assert!(
         get_storage_usage(&chain) > usage_bytes + 100,
-        "the debtor pays"
+        "the record is counted"
     );
     assert_eq!(
         retry_call(&mut chain, id).error_code,
@@ -319,7 +326,7 @@ fn an_action_queues_128_calls_with_64_kib_of_arguments() {
     for (call_count, byte_count, expected) in [(128_u32, 512_u32, 128), (129, 0, 0), (128, 513, 0)]
     {
         let args = encode(&(call_count, byte_count));
-        let receipt = chain.run_transaction(Transaction {
+        let receipt = chain.clone().run_transaction(Transaction {
             max_cpu_us: 100_000,
             ..chain.create_transaction("player0", "probe", "play", args)
         });
@@ -328,5 +335,59 @@ fn an_action_queues_128_calls_with_64_kib_of_arguments() {
             (expected == 0).then_some(ErrorCode::CallAfterDraw)
         );
         assert_eq!(receipt.calls.len(), expected);
+    }
+}
+
+#[test]
+fn owed_calls_stop_only_the_draws_of_their_sender() {
+    for (rules, expected) in [
+        (Rules::V3, Some(ErrorCode::QuotaExceeded)),
+        (Rules::V4, None),
+    ] {
+        let mut chain = TestChain::with_rules(rules);
+        let quota = SystemAction::SetQuota {
+            account: parse_name("probe"),
+            storage_quota_bytes: get_storage_usage(&chain) + 10_000,
+        };
+        chain.run_system_action("operator", &quota);
+        set_paused(&mut chain, "callee", true);
+        let plays = [(); 20].map(|()| play_with_call(&mut chain, &[SkipIfBelow(0); 250]));
+        assert_eq!(plays[19].1.error_code, Some(ErrorCode::QuotaExceeded));
+        let receipt = chain.run_transaction(chain.create_script("player1", &DRAW));
+        assert_eq!(receipt.error_code, expected);
+
+        set_paused(&mut chain, "callee", false);
+        assert_eq!(retry_call(&mut chain, plays[0].0).error_code, None);
+        assert_eq!(chain.run_script(&DRAW).error_code, None);
+    }
+}
+
+#[test]
+fn calls_from_before_and_after_version_4_free_what_they_counted() {
+    let mut chain = TestChain::with_rules(Rules::V3);
+    chain.run_script(&[SetRow(1)]);
+    let expected = get_counted_bytes(&chain);
+    set_paused(&mut chain, "callee", true);
+    let (old_id, _) = play_with_call(&mut chain, &[EmitEvent; 3]);
+    let upgrade = SystemAction::ScheduleEpoch {
+        activation_height: 0,
+        protocol_version: 4,
+        producers: chain.head.epoch.producers.clone(),
+        parameters: chain.head.epoch.parameters.clone(),
+    };
+    assert_eq!(
+        chain.run_system_action("operator", &upgrade).error_code,
+        None
+    );
+    let (new_id, _) = play_with_call(&mut chain, &[EmitEvent]);
+    assert!(get_counted_bytes(&chain)[1] > 0);
+    set_paused(&mut chain, "callee", false);
+    for ids in [[old_id, new_id], [new_id, old_id]] {
+        let mut chain = chain.clone();
+        assert_eq!(
+            ids.map(|id| retry_call(&mut chain, id).error_code),
+            [None; 2]
+        );
+        assert_eq!(get_counted_bytes(&chain), expected);
     }
 }

@@ -88,3 +88,22 @@ fn large_rejection_runs_once_and_then_waits_for_its_height() {
     assert_eq!(included, [(32, 0), (64, 1)]);
     assert_eq!(chain.head.state.root(), initial_root);
 }
+
+#[test]
+fn small_rejections_leave_the_exemption_to_a_large_one() {
+    let mut chain = TestChain::default();
+    while chain.head.header.height < 31 {
+        chain.append_block(&[]);
+    }
+    // The first fits in an empty share, and the second in none.
+    for iteration_count in [get_share().fuel / 20, get_share().fuel / 5] {
+        let small = sign_scripts(&chain, &[Loop(15_000), Overflow], 400);
+        let large = sign_scripts(&chain, &[Loop(iteration_count), Overflow], 1);
+        let block = chain.clone().append_block(&[&small[..], &large].concat());
+        assert!(block.entries.len() < small.len());
+        assert_eq!(
+            block.entries.last().unwrap().transaction.id(),
+            large[0].id()
+        );
+    }
+}

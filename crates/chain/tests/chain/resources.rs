@@ -301,3 +301,62 @@ fn operator_can_correct_parameters_whatever_its_action_costs() {
     });
     assert_eq!((receipt.error_code, chain.head.epoch.epoch), (None, 1));
 }
+
+#[test]
+fn deployment_that_cannot_pay_for_its_compilation_does_not_owe_it() {
+    let code = wat::parse_str(format!("(memory 1) {}", "(func)".repeat(2_000))).unwrap();
+    let action = SystemAction::Deploy { code };
+    for (rules, expected_debt) in [(Rules::V3, true), (Rules::V4, false)] {
+        let mut chain = TestChain::with_rules(rules);
+        let receipt = chain.run_transaction(Transaction {
+            max_cpu_us: 20_000,
+            ..chain.create_system_transaction("probe", &action)
+        });
+        assert_eq!(receipt.error_code, Some(ErrorCode::ResourcesExceeded));
+        assert_eq!(chain.get_account("probe").unpaid_us > 0, expected_debt);
+    }
+}
+
+#[test]
+fn module_does_not_end_a_run_within_its_reservation() {
+    for (rules, expected) in [
+        (Rules::V3, Some(ErrorCode::ResourcesExceeded)),
+        (Rules::V4, None),
+    ] {
+        let mut chain = TestChain::with_rules(rules);
+        deploy_module(
+            &mut chain,
+            "callee",
+            r#"(memory 1) (table 4096 4096 funcref) (func (export "run"))"#,
+        );
+        let receipt = chain.run_transaction(Transaction {
+            max_cpu_us: 100,
+            ..chain.create_script("player0", &[Reserve(300_000), CallNested(0)])
+        });
+        assert_eq!(receipt.error_code, expected);
+        assert_eq!(
+            chain.get_account("player0").unpaid_us + 100,
+            u64::from(receipt.resource_us)
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: other keys raise a charge")]
+fn known_issue_long_keys_raise_the_charge_for_their_prefix() {
+    let charges_us = [0, 200].map(|row_count| {
+        let mut chain = TestChain::with_genesis(|genesis| {
+            let keys = (1..=row_count).map(|length| [vec![1; length], vec![2]].concat());
+            let rows = keys.map(|key| meterchain_types::GenesisRow {
+                key,
+                value: vec![0; 100],
+            });
+            genesis.contracts[1].rows.extend(rows);
+        });
+        chain.run_script(&[GetRow(1)]).resource_us
+    });
+    assert_eq!(
+        charges_us[0], charges_us[1],
+        "known issue: other keys raise a charge"
+    );
+}

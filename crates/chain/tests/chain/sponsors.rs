@@ -281,3 +281,16 @@ fn nodes_of_version_2_keep_a_debt_from_the_sponsor() {
     chain.append_block(&[sign_script(&chain, &[], 50_000)]);
     assert_eq!(chain.append_block(&[sponsored]).entries.len(), 1);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a debt with a sponsor stays unpaid")]
+fn known_issue_player_that_leaves_a_sponsor_leaves_its_last_call_unpaid() {
+    let mut chain = TestChain::default();
+    set_sponsorship(&mut chain, Some(100_000));
+    let sponsored = chain.run_transaction(add_sponsor(create_underpaid_call(&chain), 500));
+    let own = chain.run_script(&[]);
+    assert!(
+        sponsored.cpu_us + own.cpu_us >= u64::from(sponsored.resource_us + own.resource_us),
+        "known issue: a debt with a sponsor stays unpaid"
+    );
+}

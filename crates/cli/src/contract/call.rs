@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use meterchain_abi::ExactJson;
-use meterchain_types::{AbiFingerprint, Name, SystemAction, TransactionOptions};
+use meterchain_types::{AbiFingerprint, Name, SystemAction, SystemRequest, TransactionOptions};
 
 use crate::output::{Output, print_json};
 use crate::preflight::check_new_points;
@@ -43,12 +43,12 @@ impl CallOptions {
         let network = self.submit.network.connect().await?;
         let mut abi_fingerprint = None;
         let args = if contract == Name::SYSTEM {
-            let action = SystemAction::from_json(action.as_str(), &args)?;
-            check_new_points(&action)?;
+            let request = SystemRequest::from_json(action.as_str(), &args)?;
+            check_new_points(&request.action)?;
             ensure!(
                 self.simulate
                     || !matches!(
-                        action,
+                        request.action,
                         SystemAction::SetKeys {
                             account: Name::OPERATOR,
                             ..
@@ -56,7 +56,7 @@ impl CallOptions {
                     ),
                 "the operator's new keys need proofs of possession; use `meterchain account rotate-keys operator`"
             );
-            action.encode_args()
+            request.encode_args()
         } else {
             let abi = network.get_abi(contract).await?;
             if network.accepts_fingerprints().await? {

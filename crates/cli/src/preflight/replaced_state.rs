@@ -1,11 +1,13 @@
 //! The part of the chain's state that an action overwrites or was encoded for.
 //!
 //! If it changes between the preparation of a transaction and its submission, the transaction
-//! would silently undo that change.
+//! would silently undo that change, or give a right to keys that its signers have not seen.
 
 use anyhow::ensure;
-use meterchain_client::ChainInfo;
-use meterchain_types::{KeyScope, Name, SystemAction};
+use meterchain_client::{AccountInfo, ChainInfo};
+use meterchain_types::{
+    Account, KeyScope, Name, RoleGrant, Rules, SystemAction, SystemRequest, UsageWindow,
+};
 use serde_json::{Map, Value, json};
 
 use crate::options::Network;
@@ -32,68 +34,116 @@ pub async fn read_replaced_state(network: &Network, call: &Call) -> anyhow::Resu
         let signature = abi.get_action(call.action.as_str())?.format_signature();
         return Ok(create_state([("arguments", signature.into())]));
     }
-    Ok(match call.decode_system_action() {
-        Some(SystemAction::ScheduleEpoch { .. } | SystemAction::ChangeEpoch { .. }) => {
+    let Some(action) = call.decode_system_action() else {
+        return Ok(ReplacedState::new());
+    };
+    if let Some(name) = action.get_changed_account(call.sender) {
+        let account = convert_account(network.get_account(name).await?);
+        return Ok(describe_account(&action, &account));
+    }
+    Ok(match action {
+        SystemAction::ScheduleEpoch { .. } | SystemAction::ChangeEpoch { .. } => {
             describe_epochs(&network.client.get_chain().await?)
         }
-        Some(SystemAction::SetKeys { account, .. }) => read_full_keys(network, account).await?,
-        Some(SystemAction::AddKey { .. } | SystemAction::RemoveKey { .. }) => {
-            read_full_keys(network, call.sender).await?
+        SystemAction::RemoveKey { .. } => {
+            describe_full_keys(&convert_account(network.get_account(call.sender).await?))
         }
-        Some(SystemAction::SetAllowance { account, .. }) => {
-            let allowance_us = network.get_account(account).await?.cpu.allowance_us;
-            create_state([("allowance_us", allowance_us.to_string().into())])
-        }
-        Some(SystemAction::SetQuota { account, .. }) => {
-            let quota_bytes = network.get_account(account).await?.storage_quota_bytes;
-            create_state([("storage_quota_bytes", quota_bytes.to_string().into())])
-        }
-        Some(SystemAction::SetDeployPermission { account, .. }) => create_state([(
-            "can_deploy",
-            network.get_account(account).await?.can_deploy.into(),
-        )]),
-        Some(SystemAction::Deploy { .. }) => {
+        SystemAction::Deploy { .. } => {
             let contract = network.client.find_contract(call.sender).await?;
             let latest = contract.and_then(|mut contract| contract.versions.pop());
             create_state([("code_hash", json!(latest.map(|version| version.code_hash)))])
         }
-        Some(SystemAction::SetRole { account, .. }) => {
-            let role = network.get_account(account).await?.role;
-            create_state([("role", json!(role.map(|role| role.rights)))])
-        }
-        Some(SystemAction::SetBanned { account, .. }) => create_state([(
-            "is_banned",
-            network.get_account(account).await?.is_banned.into(),
-        )]),
-        Some(SystemAction::SetPaused { contract, .. }) => {
+        SystemAction::SetPaused { contract, .. } => {
             let contract = network.client.find_contract(contract).await?;
             create_state([(
                 "is_paused",
                 json!(contract.map(|contract| contract.is_paused)),
             )])
         }
-        Some(SystemAction::SetSponsorship { .. }) => {
-            let sponsorship = network.get_account(call.sender).await?.sponsorship;
-            create_state([("sponsorship", json!(sponsorship))])
-        }
         _ => ReplacedState::new(),
     })
 }
 
+/// Makes the chain itself refuse `call` if the account that it changes differs at its execution,
+/// which can be minutes after [`check_unchanged`]. Protocol versions 1 to 3 cannot do so.
+pub async fn attach_account_base(network: &Network, mut call: Call) -> anyhow::Result<Call> {
+    if call.contract == Name::SYSTEM
+        && let Ok(SystemRequest { action, base: None }) =
+            SystemRequest::decode(&call.action, &call.args)
+        && let Some(name) = action.get_changed_account(call.sender)
+        && Rules::find(network.client.get_chain().await?.protocol_version)
+            .is_none_or(|rules| rules.has_account_bases)
+    {
+        // An account that is created meanwhile has keys, and so differs from the default one.
+        let account = network.client.find_account(name).await?;
+        let account = account.map(convert_account).unwrap_or_default();
+        let base = Some(action.compute_account_base(&account));
+        call.args = SystemRequest { action, base }.encode_args();
+    }
+    Ok(call)
+}
+
+/// Returns the record of `account`, without its usage.
+fn convert_account(account: AccountInfo) -> Account {
+    let window = UsageWindow::default();
+    Account {
+        window: UsageWindow {
+            allowance_us: account.cpu.allowance_us,
+            ..window
+        },
+        storage_quota_bytes: account.storage_quota_bytes,
+        can_deploy: account.can_deploy,
+        threshold: account.threshold,
+        keys: account.keys,
+        is_banned: account.is_banned,
+        unpaid_us: account.unpaid_us,
+        role: (account.role.map(|role| role.rights))
+            .map(|role| Box::new(RoleGrant { role, window })),
+        sponsorship: account.sponsorship,
+    }
+}
+
+fn describe_account(action: &SystemAction, account: &Account) -> ReplacedState {
+    let mut state = match action {
+        SystemAction::SetAllowance { .. } => create_state([(
+            "allowance_us",
+            account.window.allowance_us.to_string().into(),
+        )]),
+        SystemAction::SetQuota { .. } => create_state([(
+            "storage_quota_bytes",
+            account.storage_quota_bytes.to_string().into(),
+        )]),
+        SystemAction::SetDeployPermission { .. } => {
+            create_state([("can_deploy", account.can_deploy.into())])
+        }
+        SystemAction::SetRole { .. } => {
+            create_state([("role", json!(account.role.as_ref().map(|grant| grant.role)))])
+        }
+        SystemAction::SetBanned { .. } => create_state([("is_banned", account.is_banned.into())]),
+        SystemAction::SetSponsorship { .. } => {
+            create_state([("sponsorship", json!(account.sponsorship))])
+        }
+        _ => ReplacedState::new(),
+    };
+    if action.depends_on_keys(account) {
+        state.extend(describe_full_keys(account));
+    }
+    state
+}
+
 /// Session keys come and go without affecting who controls the account.
-async fn read_full_keys(network: &Network, name: Name) -> anyhow::Result<ReplacedState> {
-    let account = network.get_account(name).await?;
+fn describe_full_keys(account: &Account) -> ReplacedState {
     let full_keys = account
         .keys
         .iter()
         .filter(|key| key.scope == KeyScope::Full);
-    Ok(create_state([
+    create_state([
         (
             "full_keys",
             full_keys.map(|key| json!(key.public_key)).collect(),
         ),
         ("threshold", account.threshold.into()),
-    ]))
+    ])
 }
 
 /// Fails unless the state that `call` replaces is still `expected`.

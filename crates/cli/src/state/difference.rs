@@ -48,6 +48,7 @@ pub fn parse_key(key: &[u8]) -> Option<(&'static str, String, &[u8])> {
         state_key::STORAGE_USAGE_PREFIX => "storage_usage",
         state_key::SPONSORED_USAGE_PREFIX => "sponsored_usage",
         state_key::SPONSORED_UNPAID_PREFIX => "sponsored_unpaid",
+        state_key::OWED_BYTES_PREFIX => "owed_bytes",
         state_key::OWED_CALL_PREFIX => return Some(("owed_call", hex::encode(rest), &[])),
         state_key::CANCELLED_CALL_PREFIX => {
             return Some(("cancelled_call", hex::encode(rest), &[]));
@@ -99,7 +100,9 @@ pub fn decode_value(key: &[u8], value: &[u8]) -> Option<Value> {
         state_key::CODE_PREFIX => {
             json!({ "byte_count": value.len(), "hash": Hash::of_bytes(value) })
         }
-        state_key::STORAGE_USAGE_PREFIX | state_key::SPONSORED_UNPAID_PREFIX => {
+        state_key::STORAGE_USAGE_PREFIX
+        | state_key::SPONSORED_UNPAID_PREFIX
+        | state_key::OWED_BYTES_PREFIX => {
             json!(decode::<u64>(value).ok()?.to_string())
         }
         state_key::EPOCH_PREFIX => json!(decode::<EpochConfig>(value).ok()?),

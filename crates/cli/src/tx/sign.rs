@@ -8,8 +8,8 @@ use anyhow::{Context, bail};
 use meterchain_abi::{Abi, ExactJson};
 use meterchain_client::{DEFAULT_LIFETIME_SLOTS, encode_transaction};
 use meterchain_types::{
-    AbiFingerprint, Name, SignedTransaction, SystemAction, Transaction, TransactionId,
-    TransactionOptions, decimal,
+    AbiFingerprint, Name, SignedTransaction, SystemAction, SystemRequest, Transaction,
+    TransactionId, TransactionOptions, decimal,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -155,12 +155,12 @@ impl RequestEncoder {
         args: &Value,
     ) -> anyhow::Result<(Vec<u8>, Option<AbiFingerprint>)> {
         if contract == Name::SYSTEM {
-            let action = SystemAction::from_json(action.as_str(), args)?;
-            check_new_points(&action)?;
-            if let SystemAction::Deploy { code } = &action {
+            let request = SystemRequest::from_json(action.as_str(), args)?;
+            check_new_points(&request.action)?;
+            if let SystemAction::Deploy { code } = &request.action {
                 check_overflow_protection(code)?;
             }
-            return Ok((action.encode_args(), None));
+            return Ok((request.encode_args(), None));
         }
         (self.abis).retain(|_, (_, loaded_at)| loaded_at.elapsed() < ABI_LIFETIME);
         let (abi, _) = match self.abis.entry(contract) {

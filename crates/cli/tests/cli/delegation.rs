@@ -71,3 +71,43 @@ fn sponsor_pays_up_to_the_limit_of_each_player_with_pending_bills_counted() {
     run("account end-sponsorship arcade").expect_success();
     run(roll).expect_failure("does not sponsor");
 }
+
+#[test]
+fn prepared_grant_reaches_no_key_that_was_added_meanwhile() {
+    for protocol_version in [3, 4] {
+        let devnet = TestDevnet::start(&format!(
+            "--producers 1 --accounts 1 --allowance-us 1000 --protocol-version {protocol_version}"
+        ));
+        let run = |command: &str| devnet.run_command(&format!("{command} --devnet net"));
+        let grants = [
+            "set-role player0 --ban --actions-per-day 5",
+            "allow-deploy player0",
+            "set-allowance player0 2000",
+            "set-quota player0 1000",
+        ];
+        for (index, grant) in grants.iter().enumerate() {
+            run(&format!("account {grant} --prepare {index}.json")).expect_success();
+        }
+        let public_key = devnet
+            .run_command("key generate other.key")
+            .expect_success()
+            .stdout;
+        run(&format!(
+            "account recover player0 --public-key {}",
+            public_key.trim()
+        ))
+        .expect_success();
+        for index in 0..grants.len() {
+            run(&format!("tx submit {index}.json")).expect_failure("stale: full_keys");
+            // The chain decides if the keys change after that check.
+            let prepared = devnet.run_json(&format!("tx show {index}.json"))["transaction"].take();
+            let (action, args) = (prepared["action"].as_str().unwrap(), &prepared["args"]);
+            if protocol_version == 4 {
+                run(&format!(
+                    "contract call system {action} {args} --sender operator --max-cpu-us 500"
+                ))
+                .expect_failure("stale_account_change");
+            }
+        }
+    }
+}

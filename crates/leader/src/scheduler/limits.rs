@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use meterchain_chain::TrialLimit;
-use meterchain_metering::LAST_RESORT_DELAY_US;
+use meterchain_metering::MAX_DRAW_OVERRUN_US;
 
 use crate::cost::{FUEL_PER_NS, MAX_LIGHT_COST_NS, SLOW_RUN_NS};
 use crate::timing::{
@@ -36,7 +36,7 @@ pub(super) struct Reputation {
 
 const _: () = {
     // The slowest run that starts at the latest seal leaves the proposal and its replay in time.
-    let overrun_us = DRAW_GRACE_TIME.as_micros() + LAST_RESORT_DELAY_US as u128;
+    let overrun_us = DRAW_GRACE_TIME.as_micros() + MAX_DRAW_OVERRUN_US as u128;
     assert!(MAX_BUILD_TIME.as_micros() + overrun_us < LEADER_TIMEOUT.as_micros());
     let voter_us = MAX_LAG.as_micros() + 2 * overrun_us + STORE_TIME.as_micros();
     assert!(LEADER_TIMEOUT.as_micros() + voter_us < CERTIFICATION_TIMEOUT.as_micros());

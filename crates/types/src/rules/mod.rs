@@ -43,6 +43,18 @@ pub struct Rules {
     pub has_account_recovery: bool,
     /// Whether the seed of a block after many skipped views depends on its slot.
     pub has_slot_in_resumed_seed: bool,
+    /// Whether a change of an account can have a [`base`](crate::SystemRequest::base).
+    pub has_account_bases: bool,
+    /// Whether an overflowing division or conversion is `arithmetic_overflow`, and `cpu_exceeded`
+    /// cannot replace that code.
+    pub rejects_every_overflow: bool,
+    /// If present, owed calls count against no storage quota. Instead, a sender cannot draw in a
+    /// contract while its owed calls there have more bytes than this.
+    pub max_owed_bytes: Option<u64>,
+    /// Whether a deployment that fails because `max_cpu_us` does not cover its compilation owes that.
+    pub charges_uncovered_compilation: bool,
+    /// Whether a reservation defers the charge for a module before a draw, as it does after one.
+    pub defers_module_charges: bool,
 }
 
 impl Rules {
@@ -60,6 +72,11 @@ impl Rules {
         has_sponsored_unpaid: false,
         has_account_recovery: false,
         has_slot_in_resumed_seed: false,
+        has_account_bases: false,
+        rejects_every_overflow: false,
+        max_owed_bytes: None,
+        charges_uncovered_compilation: true,
+        defers_module_charges: false,
     };
 
     /// Protocol version 2. It is released, so no value may change.
@@ -76,9 +93,14 @@ impl Rules {
         has_sponsored_unpaid: false,
         has_account_recovery: false,
         has_slot_in_resumed_seed: false,
+        has_account_bases: false,
+        rejects_every_overflow: false,
+        max_owed_bytes: None,
+        charges_uncovered_compilation: true,
+        defers_module_charges: false,
     };
 
-    /// Protocol version 3.
+    /// Protocol version 3. It is released, so no value may change.
     pub const V3: &'static Self = &Self {
         version: 3,
         engine: EngineRules::V3,
@@ -92,11 +114,23 @@ impl Rules {
         ..*Self::V2
     };
 
+    /// Protocol version 4.
+    pub const V4: &'static Self = &Self {
+        version: 4,
+        has_account_bases: true,
+        rejects_every_overflow: true,
+        max_owed_bytes: Some(32 << 10),
+        charges_uncovered_compilation: false,
+        defers_module_charges: true,
+        resources: Some(ResourceRules::V3),
+        ..*Self::V3
+    };
+
     /// The rules of [`PROTOCOL_VERSION`].
-    pub const LATEST: &'static Self = Self::V3;
+    pub const LATEST: &'static Self = Self::V4;
 
     /// Every version that this build implements, oldest first.
-    pub const ALL: [&'static Self; 3] = [Self::V1, Self::V2, Self::V3];
+    pub const ALL: [&'static Self; 4] = [Self::V1, Self::V2, Self::V3, Self::V4];
 
     /// Returns the rules of `version`, or `None` if this build does not implement it.
     pub fn find(version: u32) -> Option<&'static Self> {

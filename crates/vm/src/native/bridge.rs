@@ -2,7 +2,7 @@
 
 use std::ptr::NonNull;
 
-use meterchain_types::{ErrorCode, LocalFault};
+use meterchain_types::{ErrorCode, LocalFault, Rules};
 use wasmtime::{Caller, Linker, Memory, Store, Trap, TypedFunc};
 
 use crate::frame::{Frame, GuestMemory};
@@ -47,17 +47,20 @@ pub(crate) fn call_action(
         Err(Ok(halt)) => Err(halt),
         Err(Err(error)) => {
             frame.session.round_up_fuel();
-            Err(classify_trap(&error)?.into())
+            Err(classify_trap(&error, frame.session.call.rules)?.into())
         }
     }
 }
 
 /// Maps the traps that WebAssembly defines to error codes. Anything else, such as exhaustion of
 /// the native stack, depends on this machine and is a local fault.
-fn classify_trap(error: &wasmtime::Error) -> Result<ErrorCode, LocalFault> {
+fn classify_trap(error: &wasmtime::Error, rules: &Rules) -> Result<ErrorCode, LocalFault> {
     match error.downcast_ref::<Trap>() {
         Some(Trap::UnreachableCodeReached) => Ok(ErrorCode::Unreachable),
         Some(Trap::MemoryOutOfBounds) => Ok(ErrorCode::MemoryOutOfBounds),
+        Some(Trap::IntegerOverflow) if rules.rejects_every_overflow => {
+            Ok(ErrorCode::ArithmeticOverflow)
+        }
         Some(
             Trap::IntegerOverflow | Trap::IntegerDivisionByZero | Trap::BadConversionToInteger,
         ) => Ok(ErrorCode::InvalidArithmetic),

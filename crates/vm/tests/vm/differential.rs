@@ -7,7 +7,7 @@ use std::convert::Infallible;
 
 use meterchain_types::{ErrorCode, Rules};
 use meterchain_vm::instrument::instrument_module;
-use meterchain_vm::validate_module;
+use meterchain_vm::{Compilation, DEFAULT_CACHE_BYTES, Engine, validate_module};
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wasm_encoder::reencode::{self, Reencode};
@@ -267,6 +267,10 @@ fn compare_engines(code: &[u8], seed: u64) -> Option<ErrorCode> {
     }
     host.rules = Rules::V2;
     assert_eq!(host.run_action("run").fuel, execution.fuel, "seed {seed}");
+    host.rules = Rules::V4;
+    let native = host.run_action("run");
+    host.engine = Engine::new(Compilation::Disabled, DEFAULT_CACHE_BYTES);
+    assert_eq!(host.run_action("run"), native, "version 4, seed {seed}");
     execution.result.err()
 }
 

@@ -13,7 +13,7 @@ from audit.recorder.collection import wait_until
 from audit.recorder.mutable_accounts import encode_custom_section
 
 DAY_MS = 86_400_000
-NEWEST_PROTOCOL_VERSION = 3
+NEWEST_PROTOCOL_VERSION = 4
 
 logger = logging.getLogger(__name__)
 
@@ -351,7 +351,7 @@ def inject_faults(devnet: Devnet, seed: int, fault_names: list[str], round_count
         names = random.sample(fault_names, len(fault_names))
         if upgrade_protocol.__name__ in names:  # Most faults should hit the newest version.
             names.remove(upgrade_protocol.__name__)
-            for index in (len(names) // 3, len(names) // 6):
+            for index in (len(names) // 2, len(names) // 3, len(names) // 6):
                 names.insert(index, upgrade_protocol.__name__)
         for name in names:
             logger.info("fault: %s", name)

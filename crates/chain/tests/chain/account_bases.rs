@@ -1,0 +1,159 @@
+//! A change of an account takes effect only on the state that its signer saw.
+
+use meterchain_testkit::{TestChain, derive_full_key, parse_name};
+use meterchain_types::SystemAction::{self, *};
+use meterchain_types::{AccountKey, ErrorCode, Hash, Role, Rules, SystemRequest, Transaction};
+
+use crate::support::create_session_key;
+
+const STALE: Option<ErrorCode> = Some(ErrorCode::StaleAccountChange);
+
+/// Returns a change of `player0` with the base of the head.
+fn prepare_change(chain: &TestChain, sender: &str, action: &SystemAction) -> Transaction {
+    let request = SystemRequest {
+        action: action.clone(),
+        base: Some(action.compute_account_base(&chain.get_account("player0"))),
+    };
+    Transaction {
+        args: request.encode_args(),
+        ..chain.create_system_transaction(sender, action)
+    }
+}
+
+/// Returns the action that gives `player0` its genesis key and `other_key`.
+fn create_key_change(other_key: AccountKey) -> SystemAction {
+    SetKeys {
+        account: parse_name("player0"),
+        keys: vec![derive_full_key("player0"), other_key],
+        threshold: 1,
+    }
+}
+
+/// Returns the error code of `pending` if `sender` runs `later` first.
+fn run_overtaken(
+    chain: &TestChain,
+    pending: Transaction,
+    sender: &str,
+    later: &SystemAction,
+) -> Option<ErrorCode> {
+    assert_eq!(
+        chain.clone().run_transaction(pending.clone()).error_code,
+        None
+    );
+    let mut chain = chain.clone();
+    assert_eq!(chain.run_system_action(sender, later).error_code, None);
+    chain.run_transaction(pending).error_code
+}
+
+#[test]
+fn new_key_stops_a_pending_grant_but_no_restriction() {
+    let (chain, account) = (TestChain::default(), parse_name("player0"));
+    for is_grant in [true, false] {
+        let limit = if is_grant { u64::MAX } else { 0 };
+        for action in [
+            SetRole {
+                account,
+                role: is_grant.then(Role::default),
+            },
+            SetDeployPermission {
+                account,
+                can_deploy: is_grant,
+            },
+            SetAllowance {
+                account,
+                allowance_us: limit,
+            },
+            SetQuota {
+                account,
+                storage_quota_bytes: limit,
+            },
+            SetBanned {
+                account,
+                is_banned: !is_grant,
+            },
+        ] {
+            let pending = prepare_change(&chain, "operator", &action);
+            let later = create_key_change(derive_full_key("intruder"));
+            let error_code = run_overtaken(&chain, pending, "player0", &later);
+            assert_eq!(error_code, STALE.filter(|_| is_grant), "{action:?}");
+        }
+    }
+}
+
+#[test]
+fn pending_change_reinstates_no_revoked_key() {
+    for key in [
+        derive_full_key("lost"),
+        create_session_key("lost", "arcade", u64::MAX),
+    ] {
+        let mut chain = TestChain::default();
+        chain.run_system_action("player0", &AddKey { key });
+        let pending = prepare_change(&chain, "operator", &create_key_change(key));
+        let public_key = key.public_key;
+        assert_eq!(
+            run_overtaken(
+                &chain,
+                pending.clone(),
+                "player0",
+                &RemoveKey { public_key }
+            ),
+            STALE
+        );
+        let key = create_session_key("unrelated", "arcade", u64::MAX);
+        assert_eq!(
+            run_overtaken(&chain, pending, "player0", &AddKey { key }),
+            None
+        );
+    }
+}
+
+#[test]
+fn pending_change_reinstates_no_revoked_role() {
+    let (mut chain, account) = (TestChain::default(), parse_name("player0"));
+    let [grant, revocation] = [Some(Role::default()), None].map(|role| SetRole { account, role });
+    chain.run_system_action("operator", &grant);
+    let pending = prepare_change(&chain, "operator", &grant);
+    assert_eq!(
+        run_overtaken(&chain, pending, "operator", &revocation),
+        STALE
+    );
+}
+
+#[test]
+fn only_a_change_of_an_account_under_version_4_has_a_base() {
+    let mut chain = TestChain::with_rules(Rules::V3);
+    let action = create_key_change(derive_full_key("other"));
+    let pending = prepare_change(&chain, "operator", &action);
+    let request = SystemRequest::decode(&pending.action, &pending.args).unwrap();
+    assert_eq!(
+        SystemRequest::from_json("set_keys", &request.to_json()).unwrap(),
+        request
+    );
+    assert!(
+        SystemRequest::decode(&pending.action, &pending.args[..pending.args.len() - 1]).is_err()
+    );
+    assert_eq!(
+        chain.run_transaction(pending).error_code,
+        Some(ErrorCode::InvalidArguments)
+    );
+
+    let request = SystemRequest {
+        action: Deploy { code: Vec::new() },
+        base: Some(Hash::ZERO),
+    };
+    assert!(SystemRequest::decode(&request.action.name(), &request.encode_args()).is_err());
+    assert!(SystemRequest::from_json("deploy", &request.to_json()).is_err());
+}
+
+#[test]
+#[should_panic(expected = "known issue: version 3 reinstates a revoked key")]
+fn known_issue_pending_change_undoes_a_revocation_under_version_3() {
+    let chain = TestChain::with_rules(Rules::V3);
+    let [earlier, later] = ["lost", "new"].map(|name| create_key_change(derive_full_key(name)));
+    let pending = chain.create_system_transaction("operator", &earlier);
+    let error_code = run_overtaken(&chain, pending, "operator", &later);
+    assert!(
+        error_code.is_some(),
+        "known issue: version 3 reinstates a revoked key"
+    );
+}

@@ -1,0 +1,136 @@
+//! Ties a change of an account to the state of the account that its signer saw.
+
+use serde::Deserialize;
+use serde::de::Error;
+use serde_json::{Value, json};
+
+use crate::{
+    Account, AccountKey, ErrorCode, Hash, KeyScope, Name, Rules, SystemAction, decode, encode,
+};
+
+/// The `action` and `args` fields of a transaction for the `system` contract.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SystemRequest {
+    /// The action.
+    pub action: SystemAction,
+    /// The result of [`SystemAction::compute_account_base`] without which the action fails. It
+    /// follows the action's fields, and needs protocol version 4.
+    pub base: Option<Hash>,
+}
+
+impl SystemRequest {
+    /// Returns the transaction's `args` field.
+    pub fn encode_args(&self) -> Vec<u8> {
+        let mut args = self.action.encode_args();
+        args.extend(self.base.iter().flat_map(|base| base.0));
+        args
+    }
+
+    /// Decodes a request of any protocol version.
+    pub fn decode(action: &Name, args: &[u8]) -> Result<Self, ErrorCode> {
+        Self::decode_under(Rules::LATEST, action, args)
+    }
+
+    /// Like [`Self::decode`], but fails for what `rules` lack.
+    pub fn decode_under(rules: &Rules, action: &Name, args: &[u8]) -> Result<Self, ErrorCode> {
+        let (action, remaining) = SystemAction::decode_prefix(rules, action, args)?;
+        let base = (decode(&remaining).ok())
+            .filter(|_| rules.has_account_bases && action.accepts_account_base());
+        if base.is_none() && !remaining.is_empty() {
+            return Err(ErrorCode::InvalidArguments);
+        }
+        Ok(Self { action, base })
+    }
+
+    /// Reads the arguments of `action` from JSON.
+    pub fn from_json(action: &str, args: &Value) -> Result<Self, serde_json::Error> {
+        let mut args = args.clone();
+        let base = (args.as_object_mut()).and_then(|fields| fields.remove(BASE_FIELD));
+        let request = Self {
+            action: SystemAction::from_json(action, &args)?,
+            base: base.map(Hash::deserialize).transpose()?,
+        };
+        if request.base.is_some() && !request.action.accepts_account_base() {
+            return Err(Error::custom(format!("{action} takes no {BASE_FIELD}")));
+        }
+        Ok(request)
+    }
+
+    /// Returns the arguments as JSON.
+    pub fn to_json(&self) -> Value {
+        let mut args = self.action.to_json();
+        if let Some(base) = self.base {
+            args[BASE_FIELD] = json!(base);
+        }
+        args
+    }
+}
+
+const BASE_FIELD: &str = "account_base";
+
+impl SystemAction {
+    /// Returns the existing account that the action changes if `sender` sends it.
+    pub fn get_changed_account(&self, sender: Name) -> Option<Name> {
+        match self {
+            Self::SetAllowance { account, .. }
+            | Self::SetQuota { account, .. }
+            | Self::SetDeployPermission { account, .. }
+            | Self::SetKeys { account, .. }
+            | Self::SetRole { account, .. }
+            | Self::SetBanned { account, .. } => Some(*account),
+            Self::AddKey { .. } | Self::SetSponsorship { .. } => Some(sender),
+            _ => None,
+        }
+    }
+
+    fn accepts_account_base(&self) -> bool {
+        self.get_changed_account(Name::SYSTEM).is_some()
+    }
+
+    /// Returns whether the action changes the keys of `account`, or can give their holders more
+    /// rights. No other action depends on the keys, so an account cannot evade a restriction by
+    /// changing them.
+    pub fn depends_on_keys(&self, account: &Account) -> bool {
+        match self {
+            Self::SetKeys { .. } | Self::AddKey { .. } => true,
+            Self::SetAllowance { allowance_us, .. } => *allowance_us > account.window.allowance_us,
+            Self::SetQuota {
+                storage_quota_bytes,
+                ..
+            } => *storage_quota_bytes > account.storage_quota_bytes,
+            Self::SetDeployPermission { can_deploy, .. } => *can_deploy,
+            Self::SetRole { role, .. } => role.is_some(),
+            Self::SetBanned { is_banned, .. } => !is_banned,
+            _ => false,
+        }
+    }
+
+    /// Returns the digest of the parts of `account` that the action replaces or depends on.
+    pub fn compute_account_base(&self, account: &Account) -> Hash {
+        // Other session keys come and go without affecting the change.
+        let encode_existing_entries = |new_keys: &[AccountKey]| {
+            let is_listed =
+                |key: &&AccountKey| (new_keys.iter()).any(|new| new.public_key == key.public_key);
+            encode(&Vec::from_iter(account.keys.iter().filter(is_listed)))
+        };
+        let replaced_value = match self {
+            Self::SetAllowance { .. } => encode(&account.window.allowance_us),
+            Self::SetQuota { .. } => encode(&account.storage_quota_bytes),
+            Self::SetDeployPermission { .. } => encode(&account.can_deploy),
+            Self::SetKeys { keys, .. } => encode_existing_entries(keys),
+            Self::AddKey { key } => encode_existing_entries(&[*key]),
+            Self::SetRole { .. } => encode(&account.role.as_ref().map(|grant| grant.role)),
+            Self::SetBanned { .. } => encode(&account.is_banned),
+            Self::SetSponsorship { .. } => encode(&account.sponsorship),
+            _ => Vec::new(),
+        };
+        let full_keys = (account.keys.iter()).filter(|key| key.scope == KeyScope::Full);
+        let authority =
+            (self.depends_on_keys(account)).then(|| (account.threshold, Vec::from_iter(full_keys)));
+        Hash::of_parts(&[
+            b"meterchain/account-base/v1",
+            &encode(&authority),
+            &replaced_value,
+        ])
+    }
+}
