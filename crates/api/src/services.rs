@@ -33,6 +33,8 @@ pub struct Services {
     pub record_refusal: Arc<dyn Fn(&str) + Send + Sync>,
     /// Returns the producers whose turns are being skipped, or `None` unless the node votes.
     pub list_skipped_producers: Arc<dyn Fn() -> Option<Vec<SkippedProducer>> + Send + Sync>,
+    /// Returns the producers whose consensus port the node reaches, or `None` on a follower.
+    pub list_reachable_peers: Arc<dyn Fn() -> Option<Vec<String>> + Send + Sync>,
     /// The signing key of a node that is configured as a producer.
     pub producer_key: Option<PublicKey>,
     /// Whether the genesis allows publicly derivable keys.

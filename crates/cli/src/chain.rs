@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use meterchain_metering::compute_resume_gap;
 use meterchain_node::{DataDirectory, NodeConfig, load_genesis};
 use meterchain_platform::Clocks;
@@ -15,7 +15,8 @@ pub enum ChainCommand {
     /// Prepares a producer for the first start of a new chain
     ///
     /// Run it once on each producer of the genesis. Never run it after a disk loss, and never from a
-    /// startup script: a producer with an empty disk catches up from the others by itself.
+    /// startup script: a producer with an empty disk catches up from the others by itself. The file
+    /// `KEY_FILE.chains` records the chain, so that the command refuses to create it again.
     Create {
         /// The stopped node's TOML configuration
         #[arg(long, value_name = "FILE")]
@@ -58,7 +59,8 @@ fn authorize_producer(
         "{} has no [producer] section; a follower needs no such step",
         config_path.display()
     );
-    let chain_id = load_genesis(&config.genesis_file)?.compute_chain_id();
+    let genesis = load_genesis(&config.genesis_file)?;
+    let chain_id = genesis.compute_chain_id();
     let directory = DataDirectory::open(&config.data_directory, &chain_id)?;
     let (history, _) = directory.open_stores(&config)?;
     let final_height = history.get_final_height()?.unwrap_or(0);
@@ -67,6 +69,22 @@ fn authorize_producer(
         "{} ends at block {final_height}, expected block {height}",
         config.data_directory.display()
     );
+    for header in directory.fetch_seed_headers(&config, &genesis, u64::MAX)? {
+        ensure!(
+            header.height <= height,
+            "a seed knows the final block {}, which a chain from block {height} would replace; start this node without the command, and it catches up. To abandon that block, first stop every node",
+            header.height
+        );
+    }
+    if resume_height.is_none() {
+        let archived_height = (history.find_last_archived_height())
+            .context("cannot check whether the archive has blocks of this chain")?;
+        if let Some(archived_height) = archived_height {
+            bail!(
+                "the archive has the final block {archived_height}, which a second chain would replace; start this node without the command, and it catches up"
+            );
+        }
+    }
     let header = history.read_header(height)?;
     let (epoch, parent_view) = header.map_or((0, 0), |header| match header.next_epoch {
         Some(_) => (header.epoch + 1, 0),
@@ -82,10 +100,13 @@ fn authorize_producer(
         "{} will follow chain {chain_id} after block {height}",
         config.name
     );
-    if config.producer.is_some() {
-        let now_us = Clocks::system().wall.now_us();
-        let skip_through = resume_height.map_or(0, |_| parent_view + compute_resume_gap(now_us));
-        directory.authorize_voting(epoch, skip_through)?;
+    if let Some(producer) = &config.producer {
+        if resume_height.is_some() {
+            let now_us = Clocks::system().wall.now_us();
+            directory.resume_chain(epoch, parent_view + compute_resume_gap(now_us))?;
+        } else {
+            directory.create_chain(&producer.key_file)?;
+        }
         text = format!(
             "{} will vote on chain {chain_id} after block {height}",
             config.name

@@ -4,9 +4,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
-use std::time::Duration;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::time::{Duration, UNIX_EPOCH};
 
+use commonware_runtime::Clock;
 use meterchain_crypto::get_quorum;
 use meterchain_platform::WallClock;
 
@@ -16,6 +18,17 @@ const SAMPLE_COUNT: usize = 4;
 const MIN_CORRECTION_US: i64 = 4_000;
 /// Clocks that differ by at most this agree.
 const AGREEMENT_US: u64 = 50_000;
+/// A larger change of a wall clock against the monotonic clock is a step.
+const MAX_DRIFT_US: u64 = 500_000;
+/// How long up to `f` clocks that have not stepped can keep the agreed time against all others.
+const MAX_HOLD_US: u64 = 600_000_000;
+/// A step of the local clock takes effect by itself if no peer has answered for this long.
+const READING_LIFETIME_US: u64 = 3_000_000;
+
+pub(crate) fn read_monotonic_us(clock: &impl Clock) -> u64 {
+    let elapsed = clock.current().duration_since(UNIX_EPOCH);
+    elapsed.unwrap_or_default().as_micros() as u64
+}
 
 /// The recent readings of one peer's wall clock.
 #[derive(Default)]
@@ -79,15 +92,103 @@ pub(crate) fn compute_correction_us(mut differences_us: Vec<i64>, producer_count
     }
 }
 
+/// The time on which a quorum last agreed, continued by the monotonic clock.
+#[derive(Default)]
+pub(crate) struct AgreedTime {
+    /// That time minus the monotonic clock.
+    offset_us: Option<i64>,
+    /// When more than `f` clocks last showed it, by the monotonic clock.
+    confirmation_time_us: u64,
+}
+
+impl AgreedTime {
+    /// Like [`compute_correction_us`], but it follows a step only once no clock shows the agreed time,
+    /// or once at most `f` have shown it for [`MAX_HOLD_US`]. Block time cannot go back, so a step
+    /// forward that is later undone would halt the chain.
+    ///
+    /// `own_offset_us` is the local wall clock minus the monotonic clock `now_us`.
+    pub fn select_correction_us(
+        &mut self,
+        mut differences_us: Vec<i64>,
+        producer_count: usize,
+        own_offset_us: i64,
+        now_us: u64,
+    ) -> i64 {
+        let quorum = get_quorum(producer_count);
+        let mut correction_us = compute_correction_us(differences_us.clone(), producer_count);
+        differences_us.push(0);
+        differences_us.sort_unstable();
+        let list_near_differences = |center_us: i64| {
+            let differences_us = differences_us.iter().copied();
+            Vec::from_iter(differences_us.filter(|value| value.abs_diff(center_us) <= MAX_DRIFT_US))
+        };
+        let mut is_confirmed = list_near_differences(correction_us).len() >= quorum;
+        if let Some(held_us) =
+            (self.offset_us).map(|offset_us| offset_us.saturating_sub(own_offset_us))
+            && held_us.abs_diff(correction_us) > 2 * MAX_DRIFT_US
+        {
+            let near_us = list_near_differences(held_us);
+            if near_us.len() > producer_count - quorum {
+                (correction_us, is_confirmed) = (near_us[near_us.len() / 2], true);
+            } else if !near_us.is_empty()
+                && now_us.saturating_sub(self.confirmation_time_us) < MAX_HOLD_US
+            {
+                return held_us;
+            }
+        }
+        if is_confirmed {
+            self.offset_us = Some(own_offset_us.saturating_add(correction_us));
+            self.confirmation_time_us = now_us;
+        }
+        correction_us
+    }
+}
+
 /// The local wall clock plus the current correction.
 pub(crate) struct CorrectedClock {
     pub local: Arc<dyn WallClock>,
-    pub correction_us: AtomicI64,
+    read_monotonic_us: Box<dyn Fn() -> u64 + Send + Sync>,
+    correction_us: AtomicI64,
+    /// The corrected time minus the monotonic clock, at the last correction.
+    offset_us: AtomicI64,
+    /// The monotonic time until which `offset_us` overrides a step of the local clock.
+    expiry_time_us: AtomicU64,
+}
+
+impl CorrectedClock {
+    pub fn new(
+        local: Arc<dyn WallClock>,
+        read_monotonic_us: impl Fn() -> u64 + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            local,
+            read_monotonic_us: Box::new(read_monotonic_us),
+            correction_us: 0.into(),
+            offset_us: 0.into(),
+            expiry_time_us: 0.into(),
+        }
+    }
+
+    /// `own_offset_us` is the local wall clock minus the monotonic clock `now_us`.
+    pub fn set_correction(&self, correction_us: i64, own_offset_us: i64, now_us: u64) {
+        (self.offset_us).store(own_offset_us.saturating_add(correction_us), Relaxed);
+        self.correction_us.store(correction_us, Relaxed);
+        (self.expiry_time_us).store(now_us.saturating_add(READING_LIFETIME_US), Release);
+    }
 }
 
 impl WallClock for CorrectedClock {
     fn now_us(&self) -> u64 {
-        (self.local.now_us()).saturating_add_signed(self.correction_us.load(Ordering::Relaxed))
+        let expiry_time_us = self.expiry_time_us.load(Acquire);
+        let wall_us = (self.local.now_us()).saturating_add_signed(self.correction_us.load(Relaxed));
+        let monotonic_us = (self.read_monotonic_us)();
+        let continued_us = monotonic_us.saturating_add_signed(self.offset_us.load(Relaxed));
+        // The next reading of a peer's clock decides whether a local step counts.
+        if monotonic_us < expiry_time_us && wall_us.abs_diff(continued_us) > MAX_DRIFT_US {
+            continued_us
+        } else {
+            wall_us
+        }
     }
 }
 
@@ -140,6 +241,24 @@ mod tests {
             assert_eq!(
                 compute_correction_us(differences_us, 21),
                 (10 - own_index) * 5_000
+            );
+        }
+    }
+
+    #[test]
+    fn step_is_followed_once_it_is_unanimous_or_has_lasted() {
+        const STEP_US: i64 = 40_000_000;
+        let (all_but_one, all) = (vec![-STEP_US, 0, 0], vec![0; 3]);
+        for (last_differences_us, last_time_us) in [(&all, 2), (&all_but_one, MAX_HOLD_US)] {
+            let mut time = AgreedTime::default();
+            assert_eq!(time.select_correction_us(all.clone(), 4, 0, 0), 0);
+            assert_eq!(
+                time.select_correction_us(all_but_one.clone(), 4, STEP_US, 1),
+                -STEP_US
+            );
+            assert_eq!(
+                time.select_correction_us(last_differences_us.clone(), 4, STEP_US, last_time_us),
+                0
             );
         }
     }

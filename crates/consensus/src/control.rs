@@ -15,6 +15,7 @@ use meterchain_platform::Clocks;
 use meterchain_types::{Version, decode, encode};
 use tokio::sync::{OwnedMutexGuard, mpsc};
 
+use crate::clock_offset::read_monotonic_us;
 use crate::gate::state::SharedGate;
 use crate::mesh::{ChannelSender, MeshReceiver};
 use crate::status::HEARTBEAT_MS;
@@ -137,10 +138,7 @@ pub(crate) struct ControlActor<A> {
 impl<A: Application> ControlActor<A> {
     pub async fn run(mut self, context: impl Clock) {
         let interval = Duration::from_millis(HEARTBEAT_MS);
-        let read_clock_us = || {
-            let elapsed = context.current().duration_since(UNIX_EPOCH);
-            elapsed.unwrap_or_default().as_micros() as u64
-        };
+        let read_clock_us = || read_monotonic_us(&context);
         let mut timer = Box::pin(context.sleep(interval));
         loop {
             tokio::select! {

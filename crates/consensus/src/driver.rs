@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::automaton::EngineAutomaton;
 use crate::control::{ControlActor, ControlSender};
-use crate::duplicate_key::warn_about_duplicate_key;
+use crate::duplicate_key::DuplicateKeyDetector;
 use crate::elector::EpochElector;
 use crate::gate::journal::{self, BUFFER_BYTES};
 use crate::gate::poll::Poller;
@@ -43,6 +43,8 @@ pub(crate) struct Driver<A> {
     pub chain_status: watch::Receiver<ChainStatus>,
     /// Whether this process has opened the gate in some epoch.
     pub has_polled: AtomicBool,
+    /// Whether another node appears to vote with this key. It outlasts an epoch.
+    pub is_duplicate: AtomicBool,
 }
 
 impl<A: Application> Driver<A> {
@@ -54,8 +56,7 @@ impl<A: Application> Driver<A> {
         mut epochs: watch::Receiver<EpochStart>,
     ) -> ConsensusError {
         let driver = Arc::new(self);
-        let first_epoch = epochs.borrow().config.epoch;
-        let record = match VotingRecord::open(&context, first_epoch).await {
+        let record = match VotingRecord::open(&context).await {
             Ok(record) => Arc::new(record),
             Err(error) => return error,
         };
@@ -101,8 +102,7 @@ impl<A: Application> Driver<A> {
         let epoch = start.config.epoch;
         let mut chain_status = self.chain_status.clone();
         let scheme = self.mesh.join_producer_set(&self.config, &start.config)?;
-        let disk_state = record.get_disk_state(epoch);
-        if disk_state == DiskState::Superseded {
+        if record.get_disk_state(epoch) == DiskState::Superseded {
             tracing::warn!(
                 epoch,
                 "not voting: the block log is older than the voting record"
@@ -120,8 +120,9 @@ impl<A: Application> Driver<A> {
             inner: Arc::new(scheme),
             gate: Arc::default(),
         };
+        let store = journal::load_journal(&context, epoch, &scheme, record).await?;
+        let disk_state = record.get_disk_state(epoch);
         scheme.gate.lock().is_disk_lost = disk_state == DiskState::Lost;
-        let store = journal::load_journal(&context, epoch, &scheme).await?;
         let local_key = get_private_key(&self.config.keys).public_key();
         let own_index = scheme
             .participants()
@@ -138,16 +139,47 @@ impl<A: Application> Driver<A> {
             self.start_control(&context, &start, &scheme, &turns).await;
         let import = poller.import_certificates(chain_status.clone());
         context.child("certificates").spawn(|_| import);
-        let key_check =
-            warn_about_duplicate_key(chain_status.clone(), scheme.gate.clone(), epoch, own_index);
+        let last_view = scheme.gate.lock().notarize_view;
+        let mut detector = DuplicateKeyDetector {
+            chain_status: chain_status.clone(),
+            gate: scheme.gate.clone(),
+            epoch,
+            own_index,
+            last_view,
+        };
+        let key_check = detector.clone().log_warnings();
         context.child("key_check").spawn(|_| key_check);
 
         let observed_view = record.get_observed_view(epoch);
-        let poll = if self.has_polled.load(Ordering::Relaxed) {
-            poller.poll_peers(Duration::ZERO).await
-        } else {
-            let is_launch = disk_state == DiskState::Intact && epoch == 0 && observed_view == 0;
-            poller.poll_after_start(&self.chain_status, is_launch).await
+        let is_launch = disk_state == DiskState::Intact
+            && (epoch, observed_view) == (0, 0)
+            && chain_status.borrow().has_recent_block;
+        let poll = loop {
+            // In the mesh, this node would take the other one's connection to each peer that restarts.
+            if self.is_duplicate.load(Ordering::Relaxed) {
+                tracing::warn!(
+                    epoch,
+                    "not voting while another node uses this producer key"
+                );
+                self.mesh.disconnect_peers();
+                self.mesh.status.set_gate_state(GateState::NotProducer);
+                detector.wait_for_silence(&context).await;
+                self.is_duplicate.store(false, Ordering::Relaxed);
+                self.mesh.status.set_gate_state(GateState::Polling);
+                self.mesh.join_producer_set(&self.config, &start.config)?;
+            }
+            let polling = async {
+                if self.has_polled.load(Ordering::Relaxed) {
+                    poller.poll_peers(Duration::ZERO).await
+                } else {
+                    poller.poll_after_start(&self.chain_status, is_launch).await
+                }
+            };
+            tokio::select! {
+                biased;
+                () = detector.wait_for_duplicate() => self.is_duplicate.store(true, Ordering::Relaxed),
+                poll = polling => break poll,
+            }
         };
         let limits = derive_limits(&poll, observed_view);
         // Only a resumed chain has a record that is further ahead than the poll.

@@ -5,6 +5,7 @@
 //! views in which it may already have voted.
 
 pub(crate) mod journal;
+pub(crate) mod journal_end;
 pub(crate) mod poll;
 pub(crate) mod record;
 pub mod rules;

@@ -19,6 +19,7 @@ use meterchain_types::{decode, encode};
 use parking_lot::Mutex;
 
 use crate::gate::journal::{BUFFER_BYTES, create_page_cache, remove_partition};
+use crate::gate::journal_end::{JournalEnd, Position};
 use crate::gate::state::SharedGate;
 use crate::layered_context::ContextLayer;
 
@@ -31,9 +32,22 @@ type Record = Vec<(Vec<u8>, Option<Vec<u8>>)>;
 /// Each item is an encoded [`Record`].
 type Log<E> = Journal<E, Vec<u8>>;
 
+const PARTITION_PREFIXES: [&str; 2] = ["journal-", "votes-"];
+
 /// Returns the partitions of the log of `epoch`, and of the files that release 0.2.0 wrote.
 pub(crate) fn get_partitions(epoch: u64) -> [String; 2] {
-    [format!("journal-{epoch}"), format!("votes-{epoch}")]
+    PARTITION_PREFIXES.map(|prefix| format!("{prefix}{epoch}"))
+}
+
+/// Returns whether `name`, an entry of the consensus directory, holds the journal of some epoch.
+pub fn is_journal_partition(name: &str) -> bool {
+    let mut suffixes = (PARTITION_PREFIXES.iter()).filter_map(|prefix| name.strip_prefix(prefix));
+    suffixes.any(|suffix| suffix.parse::<u64>().is_ok())
+}
+
+fn get_end_position<E: Storage + Metrics>(log: &Log<E>) -> Result<Position, JournalError> {
+    let section = log.newest_section().unwrap_or(0);
+    Ok((section, log.size(section)?))
 }
 
 #[derive(Default)]
@@ -50,6 +64,7 @@ pub(crate) struct JournalStore<E: Storage + Metrics> {
     files: Arc<Mutex<Files>>,
     /// `None` after a failed or cancelled commit.
     log: Arc<tokio::sync::Mutex<Option<Log<E>>>>,
+    log_end: Arc<JournalEnd<E::Blob>>,
 }
 
 impl<E: Storage + Metrics> Clone for JournalStore<E> {
@@ -58,12 +73,14 @@ impl<E: Storage + Metrics> Clone for JournalStore<E> {
             gate: self.gate.clone(),
             files: self.files.clone(),
             log: self.log.clone(),
+            log_end: self.log_end.clone(),
         }
     }
 }
 
 impl<E: Storage + Metrics> JournalStore<E> {
-    /// Reads the log of `epoch`, and moves into it any files of release 0.2.0.
+    /// Reads the log of `epoch`, and moves into it any files of release 0.2.0. It fails if the log has
+    /// lost a commit that was synced.
     pub async fn open(context: &E, epoch: u64, gate: SharedGate) -> Result<Self, JournalError> {
         let [partition, file_partition] = get_partitions(epoch);
         let config = Config {
@@ -78,15 +95,26 @@ impl<E: Storage + Metrics> JournalStore<E> {
             .replay(0, 0, BUFFER_BYTES, ReadOptions::default())
             .await?;
         let mut files = Files::default();
+        let mut last_section = 0;
         while let Some(item) = replay.next().await {
+            let (section, _, _, bytes) = item?;
+            last_section = section;
             let record: Record =
-                decode(&item?.3).map_err(|error| JournalError::Corruption(error.to_string()))?;
+                decode(&bytes).map_err(|error| JournalError::Corruption(error.to_string()))?;
             for (name, contents) in record {
                 match contents {
                     Some(contents) => files.contents.insert(name, contents),
                     None => files.contents.remove(&name),
                 };
             }
+        }
+        let log = replay.finish()?;
+        let (log_end, synced_position) = JournalEnd::open(context, epoch).await?;
+        let position = (last_section, log.size(last_section)?);
+        if position < synced_position {
+            return Err(JournalError::Corruption(format!(
+                "the log ends at (section, size) {position:?}, but was synced through {synced_position:?}"
+            )));
         }
         let names = match context.scan(&file_partition).await {
             Err(Error::PartitionMissing(_)) => Vec::new(),
@@ -105,7 +133,8 @@ impl<E: Storage + Metrics> JournalStore<E> {
         let store = Self {
             gate,
             files: Arc::new(files.into()),
-            log: Arc::new(Some(replay.finish()?).into()),
+            log: Arc::new(Some(log).into()),
+            log_end: Arc::new(log_end),
         };
         if !names.is_empty() {
             store.commit_changes().await?;
@@ -117,12 +146,15 @@ impl<E: Storage + Metrics> JournalStore<E> {
     async fn commit_changes(&self) -> Result<(), JournalError> {
         let mut slot = self.log.lock().await;
         let log = slot.take().ok_or(Error::Closed)?;
-        let mut section = log.newest_section().unwrap_or(0);
+        let (mut section, mut section_bytes) = get_end_position(&log)?;
         let record = {
             let files = &mut *self.files.lock();
             let live_bytes: usize = files.contents.values().map(Vec::len).sum();
-            if log.size(section)? > SECTION_BYTES + 2 * live_bytes as u64 {
-                section += 1;
+            if section_bytes > SECTION_BYTES + 2 * live_bytes as u64 {
+                (section, section_bytes) = (section + 1, 0);
+            }
+            // A crash can also have left the newest section empty.
+            if section_bytes == 0 {
                 files.changed_names.extend(files.contents.keys().cloned());
             }
             let names = std::mem::take(&mut files.changed_names).into_iter();
@@ -131,7 +163,9 @@ impl<E: Storage + Metrics> JournalStore<E> {
             })))
         };
         let (log, ..) = log.append(section, &record).await?;
-        *slot = Some(log.sync(section).await?.prune(section).await?.0);
+        let log = log.sync(section).await?;
+        self.log_end.write_position(get_end_position(&log)?).await?;
+        *slot = Some(log.prune(section).await?.0);
         Ok(())
     }
 }
@@ -335,6 +369,24 @@ mod tests {
                 });
             assert_eq!(recover_files(checkpoint), [(view_count, 1), (1_000, 9)]);
         }
+    }
+
+    #[test]
+    fn section_that_a_crash_left_empty_starts_with_all_files() {
+        let ((), checkpoint) =
+            deterministic::Runner::default().start_and_recover(|context| async move {
+                for view in 1..=2 {
+                    let store =
+                        open_store(&context.child("start").with_attribute("view", view)).await;
+                    store.layer.gate.lock().has_unwritten_vote = true;
+                    write_file(&store, view, vec![5]).await;
+                    drop(store);
+                    let section_name = 1_u64.to_be_bytes();
+                    let (blob, _) = context.open("journal-0", &section_name).await.unwrap();
+                    blob.sync().await.unwrap();
+                }
+            });
+        assert_eq!(recover_files(checkpoint), [(1, 5), (2, 5)]);
     }
 
     #[test]

@@ -32,7 +32,9 @@ use tokio::sync::watch;
 
 pub use application::{Application, Event, ViewContext};
 pub use config::{ConsensusConfig, Timeouts};
-pub use gate::record::{RECORD_PARTITION, authorize_voting};
+pub use gate::journal_end::has_journal_end;
+pub use gate::record::{RECORD_PARTITION, authorize_voting, read_voting_record};
+pub use journal_store::is_journal_partition;
 pub use mesh::{Channel, MAX_MESSAGE_BYTES, MeshReceiver, MeshSender};
 pub use status::{ConsensusStatus, GateState};
 pub use steady_context::SteadyContext;
@@ -63,6 +65,9 @@ pub struct ChainStatus {
     pub certificate: Option<Certificate>,
     /// Whether `certificate` includes the answer of every node that was reachable after the start.
     pub is_surveyed: bool,
+    /// Whether the last block, or the genesis, was only seconds old at the start. A chain with an
+    /// older genesis may already exist, so its launch waits for the survey.
+    pub has_recent_block: bool,
     /// The node's epoch, if the node has caught up with a running chain.
     pub live_epoch: Option<u64>,
     /// The epoch and view of the last block in the block log, unless that block ends its epoch.
@@ -127,6 +132,7 @@ pub fn start<E: RuntimeContext>(
         mesh,
         chain_status,
         has_polled: Default::default(),
+        is_duplicate: Default::default(),
     };
     let failure = context
         .child("driver")

@@ -263,6 +263,12 @@ impl Mesh {
         self.peer_sets.send_replace(peer_set);
         Ok(scheme)
     }
+
+    /// Stops dialling and accepting peers, until the next [`Self::join_producer_set`].
+    pub(crate) fn disconnect_peers(&self) {
+        self.control.sender.links.set_peers(Vec::new());
+        self.peer_sets.send_replace(PeerSet::new());
+    }
 }
 
 /// A running mesh.
@@ -281,7 +287,7 @@ pub struct StartedMesh {
 
 /// Starts listening. No peer is admitted before [`Mesh::join_producer_set`].
 pub fn start<E: RuntimeContext>(context: E, config: &ConsensusConfig) -> StartedMesh {
-    let status = ConsensusStatus::new(config);
+    let status = ConsensusStatus::new(context.child("clock"), config);
     let network_config = create_network_config(config);
     let (mut network, oracle) = lookup::Network::new(context.child("network"), network_config);
     let register_channel = |index: u8| {

@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use commonware_cryptography::ed25519::PublicKey;
+use commonware_runtime::Clock;
 use meterchain_crypto::get_quorum;
 use meterchain_platform::{PeerFilter, WallClock};
 use meterchain_types::{EpochConfig, Name};
 use parking_lot::Mutex;
 
-use crate::clock_offset::{CorrectedClock, PeerClock, compute_correction_us};
+use crate::clock_offset::{AgreedTime, CorrectedClock, PeerClock, read_monotonic_us};
 use crate::turns::{TurnMonitor, Turns};
 use crate::{ConsensusConfig, ProducerReport};
 
@@ -25,7 +25,7 @@ const RECONNECT_TICKS: u64 = 6;
 /// How far the rejoin gate has progressed in the current epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum GateState {
-    /// The epoch does not list this node's key.
+    /// The epoch does not list this node's key, or another node votes with it.
     NotProducer,
     /// Waiting for the peers' replies.
     #[default]
@@ -51,6 +51,7 @@ struct State {
     peers: BTreeMap<PublicKey, Peer>,
     tick: u64,
     clock_skew_us: Option<i64>,
+    agreed_time: AgreedTime,
     gate: GateState,
     turns: Option<(Arc<EpochConfig>, Turns)>,
 }
@@ -73,15 +74,14 @@ impl std::fmt::Debug for ConsensusStatus {
 }
 
 impl ConsensusStatus {
-    pub(crate) fn new(config: &ConsensusConfig) -> Self {
+    pub(crate) fn new(monotonic_clock: impl Clock, config: &ConsensusConfig) -> Self {
         Self {
             state: Arc::default(),
             peer_filter: config.peer_filter.clone(),
             active_ticks: config.timeouts.skip_ms.div_ceil(HEARTBEAT_MS).max(2),
-            clock: Arc::new(CorrectedClock {
-                local: config.clocks.wall.clone(),
-                correction_us: 0.into(),
-            }),
+            clock: Arc::new(CorrectedClock::new(config.clocks.wall.clone(), move || {
+                read_monotonic_us(&monotonic_clock)
+            })),
         }
     }
 
@@ -197,10 +197,15 @@ impl ConsensusStatus {
         differences_us.sort_unstable();
         let median_us = differences_us.get(differences_us.len() / 2);
         state.clock_skew_us = median_us.map(|median_us| median_us.saturating_neg());
-        let correction_us = compute_correction_us(differences_us, state.peers.len() + 1);
+        let producer_count = state.peers.len() + 1;
+        let correction_us = (state.agreed_time).select_correction_us(
+            differences_us,
+            producer_count,
+            own_offset_us,
+            now_us,
+        );
         self.clock
-            .correction_us
-            .store(correction_us, Ordering::Relaxed);
+            .set_correction(correction_us, own_offset_us, now_us);
     }
 
     fn is_recent(&self, peer: &Peer, current_tick: u64) -> bool {

@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use commonware_runtime::{Blob, BlobVersion, Clock, Error, Network, SinkOf, Storage, StreamOf};
@@ -22,13 +24,16 @@ pub type SteadyContext<E> = LayeredContext<E, SteadyLayer>;
 #[derive(Clone)]
 pub struct SteadyLayer {
     origin: (SystemTime, Instant),
+    storage_directory: Arc<Path>,
 }
 
 impl<E: Clock> SteadyContext<E> {
-    /// Wraps `inner`. The clock starts at the current time of `inner`.
-    pub fn new(inner: E) -> Self {
+    /// Wraps `inner`, which stores its files in `storage_directory`. The clock starts at the current
+    /// time of `inner`.
+    pub fn new(inner: E, storage_directory: &Path) -> Self {
         let layer = SteadyLayer {
             origin: (inner.current(), Instant::now()),
+            storage_directory: storage_directory.into(),
         };
         Self { inner, layer }
     }
@@ -56,6 +61,37 @@ impl ContextLayer for SteadyLayer {
         let (blob, length, version) = inner.open_versioned(partition, name, versions).await?;
         Ok((LimitedBlob(blob), length, version))
     }
+
+    /// Lists only a journal's own files, which are named by a `u64`. The runtime would call a partition
+    /// corrupt if another program has put a file there.
+    async fn scan_blobs(
+        &self,
+        inner: &impl Storage,
+        partition: &str,
+    ) -> Result<Vec<Vec<u8>>, Error> {
+        // The runtime's scan syncs the directory, and reports a missing one.
+        match inner.scan(partition).await {
+            Ok(_) | Err(Error::PartitionCorrupt(_)) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(list_numbered_blobs(
+            &self.storage_directory.join(partition),
+        )?)
+    }
+}
+
+/// Returns the blob names in `directory` that are a `u64`.
+pub(crate) fn list_numbered_blobs(directory: &Path) -> std::io::Result<Vec<Vec<u8>>> {
+    let mut names = Vec::new();
+    for entry in std::fs::read_dir(directory)? {
+        let file_name = entry?.file_name();
+        if let Ok(number) = u64::from_str_radix(&file_name.to_string_lossy(), 16)
+            && file_name == *format!("{number:016x}")
+        {
+            names.push(number.to_be_bytes().to_vec());
+        }
+    }
+    Ok(names)
 }
 
 impl<E: Send + Sync + 'static> Network for SteadyContext<E> {

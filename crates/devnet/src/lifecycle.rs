@@ -10,6 +10,7 @@ use tracing::warn;
 
 use crate::control::ControlState;
 use crate::directory::get_node_directory;
+use crate::node_files::KEY_FILE;
 use crate::ports::{Reservation, reserve_ports};
 use crate::process::{ProcessId, kill_processes, spawn_detached};
 use crate::{Devnet, NodeEntry, Role};
@@ -83,7 +84,8 @@ impl Devnet {
         if node.role == Role::Follower {
             return Ok(());
         }
-        DataDirectory::open(&node.data_directory, &self.chain_id())?.authorize_voting(0, 0)
+        let key_file = get_node_directory(&self.directory, &node.name).join(KEY_FILE);
+        DataDirectory::open(&node.data_directory, &self.chain_id())?.create_chain(&key_file)
     }
 
     fn list_names(&self) -> Vec<String> {

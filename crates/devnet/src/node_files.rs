@@ -14,7 +14,7 @@ use crate::directory::{get_node_directory, replace_file};
 use crate::{Devnet, NodeEntry, Role};
 
 pub(crate) const FAULT_CONTROLS_FILE: &str = "faults.json";
-const KEY_FILE: &str = "producer.key";
+pub(crate) const KEY_FILE: &str = "producer.key";
 const FOLLOWER_SEED_COUNT: usize = 4;
 const MAX_WORKER_THREADS: usize = 16;
 

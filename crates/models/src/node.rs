@@ -55,6 +55,9 @@ pub struct NodeStatus {
     #[serde(default)]
     #[schema(required)]
     pub skipped_producers: Option<Vec<SkippedProducer>>,
+    /// The names in `producer.peers` whose address accepts connections from this node.
+    #[serde(default)]
+    pub reachable_peers: Option<Vec<String>>,
     /// The node's release.
     pub version: String,
 }

@@ -13,6 +13,7 @@ pub(crate) const MAX_ADDRESS_BYTES: usize = 260;
 const MAX_PRODUCER_COUNT: usize = 128;
 const MAX_FOLLOWER_COUNT: usize = 32;
 const SHARED_FOLLOWER_COUNT: usize = 4;
+const OWN_SEED_SUSPENSION_TICKS: u64 = 20;
 
 /// The role of a peer, as the peer or a third node reported it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,10 +62,15 @@ impl AddressBook {
         self.tick = self.tick.saturating_add(1);
     }
 
-    /// Excludes an address that turned out to lead to this node.
+    /// Excludes an address that turned out to lead to this node. A seed is only suspended, because it
+    /// can be a balancer or a name of several nodes.
     pub(crate) fn record_own_address(&mut self, address: &str) {
-        self.entries.remove(address);
-        self.own_address = address.to_owned();
+        if self.entries.get(address).is_some_and(|entry| entry.is_seed) {
+            self.suspend_address(address, OWN_SEED_SUSPENSION_TICKS);
+        } else {
+            self.entries.remove(address);
+            self.own_address = address.to_owned();
+        }
     }
 
     /// Records a completed handshake.
@@ -232,5 +238,25 @@ impl AddressBook {
         if let Some(address) = evicted {
             self.entries.remove(&address);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn seed_that_once_led_to_this_node_is_dialled_again() {
+        let seed = "balancer:8481".to_owned();
+        let (seeds, rng) = (std::slice::from_ref(&seed), ChaCha8Rng::seed_from_u64(0));
+        let mut book = AddressBook::new(seeds, "own:8481".to_owned(), rng);
+        book.record_own_address(&seed);
+        assert_eq!(book.choose_seed(|_| false), None);
+        let address = book.choose_address(Role::Producer, |_| false);
+        assert_eq!(address.as_ref(), Some(&seed));
+        (0..100).for_each(|_| book.advance_tick());
+        assert_eq!(book.choose_seed(|_| false), Some(seed));
     }
 }

@@ -4,7 +4,7 @@
 //! differ. The file is replaced periodically, which also exposes a restore over the existing files.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -18,37 +18,41 @@ fn get_creation_time_ns(file: &File) -> Option<u128> {
 }
 
 /// A stamp that is missing, or that a power loss has cut short, proves nothing.
-pub(crate) fn is_copy(directory: &Path) -> bool {
-    let compare_times = || {
-        let file = File::open(directory.join(STAMP_FILE)).ok()?;
-        let text = io::read_to_string(&file).ok()?;
-        let stamped_time_ns: u128 = text.strip_suffix('\n')?.parse().ok()?;
-        Some(stamped_time_ns != get_creation_time_ns(&file)?)
-    };
-    compare_times().unwrap_or(false)
+pub(crate) fn is_copy(directory: &Path) -> io::Result<bool> {
+    let path = directory.join(STAMP_FILE);
+    if !has_stamp(directory)? {
+        return Ok(false);
+    }
+    let stamp = fs::read(&path)?;
+    Ok(stamp.ends_with(b"\n") && stamp != format_stamp(&File::open(path)?).as_bytes())
+}
+
+fn format_stamp(file: &File) -> String {
+    get_creation_time_ns(file).map_or_else(String::new, |time_ns| format!("{time_ns}\n"))
 }
 
 fn write_stamp(directory: &Path) -> io::Result<()> {
     let temporary_path = directory.join(STAMP_FILE).with_extension("tmp");
     let mut file = File::create(&temporary_path)?;
-    if let Some(time_ns) = get_creation_time_ns(&file) {
-        file.write_all(format!("{time_ns}\n").as_bytes())?;
-    }
+    file.write_all(format_stamp(&file).as_bytes())?;
     fs::rename(temporary_path, directory.join(STAMP_FILE))
 }
 
-pub(crate) fn remove_stamp(directory: &Path) -> io::Result<()> {
-    match fs::remove_file(directory.join(STAMP_FILE)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        result => result.and_then(|()| File::open(directory)?.sync_all()),
-    }
+pub(crate) fn has_stamp(directory: &Path) -> io::Result<bool> {
+    directory.join(STAMP_FILE).try_exists()
+}
+
+/// Makes `directory` count as an original.
+pub(crate) fn renew_stamp(directory: &Path) -> io::Result<()> {
+    write_stamp(directory)?;
+    File::open(directory.join(STAMP_FILE))?.sync_all()?;
+    // A power loss must not bring back the stamp of a copy that has since caught up.
+    File::open(directory)?.sync_all()
 }
 
 /// Writes the stamp now, and then periodically on a thread of its own.
 pub(crate) fn start_stamping(directory: PathBuf) -> io::Result<()> {
-    write_stamp(&directory)?;
-    // A power loss must not bring back the stamp of a copy that has since caught up.
-    File::open(&directory)?.sync_all()?;
+    renew_stamp(&directory)?;
     std::thread::Builder::new()
         .name("stamp".to_owned())
         .spawn(move || {
@@ -59,4 +63,25 @@ pub(crate) fn start_stamping(directory: PathBuf) -> io::Result<()> {
             }
         })?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_matching_missing_or_torn_stamp_counts_as_an_original() {
+        let directory = tempfile::tempdir().unwrap();
+        let (directory, path) = (directory.path(), directory.path().join(STAMP_FILE));
+        assert!(!is_copy(directory).unwrap());
+        renew_stamp(directory).unwrap();
+        assert!(!is_copy(directory).unwrap());
+        for (stamp, expected) in [(&b""[..], false), (b"17\n", true), (b"1\xb7\n", true)] {
+            fs::write(&path, stamp).unwrap();
+            assert_eq!(is_copy(directory).unwrap(), expected);
+        }
+        fs::remove_file(&path).unwrap();
+        fs::create_dir(&path).unwrap();
+        assert!(is_copy(directory).is_err());
+    }
 }

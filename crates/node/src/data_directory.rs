@@ -1,16 +1,21 @@
 //! The layout and the exclusive lock of a node's data directory.
 
 use std::fs::{File, OpenOptions, TryLockError};
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use commonware_runtime::{Runner, tokio as runtime};
-use meterchain_consensus::{RECORD_PARTITION, authorize_voting};
+use meterchain_consensus::{RECORD_PARTITION, has_journal_end};
+use meterchain_network::fetch_seed_headers;
+use meterchain_platform::AllowAllPeers;
+use meterchain_storage::snapshot::resume_installation;
 use meterchain_storage::{DiskFileSystem, HistoryConfig, HistoryStore, StateConfig, StateStore};
-use meterchain_types::{Hash, LocalFault};
+use meterchain_transport::NetworkKeys;
+use meterchain_types::{Genesis, Hash, LocalFault, SignedHeader};
 
+use crate::network_keys::read_network_keys;
 use crate::{NodeConfig, copy_detection};
 
 const MIN_SEGMENT_BYTES: u64 = 64 << 10;
@@ -81,7 +86,21 @@ impl DataDirectory {
     ) -> anyhow::Result<StateStore> {
         let path = self.path.join("state");
         let open_store = || StateStore::open_directory(&path, config);
-        let result = match open_store() {
+        let mut result = open_store();
+        if let Ok(store) = &result {
+            resume_installation(history, store)?;
+            // In a copy of a running node, the checkpoint can be newer than the blocks.
+            if let Some((header, _)) = store.load_checkpoint()?
+                && let Some(final_height) = history.get_final_height()?
+                && final_height < header.height
+            {
+                result = Err(LocalFault::Corruption(format!(
+                    "the state checkpoint has height {}, but the block log ends at {final_height}",
+                    header.height
+                )));
+            }
+        }
+        let result = match result {
             Err(fault @ LocalFault::Corruption(_)) => {
                 ensure!(
                     history.get_first_height()?.unwrap_or(0) == 0,
@@ -111,37 +130,76 @@ impl DataDirectory {
         self.path.join("consensus")
     }
 
-    /// Lets this node vote from `epoch` on, without the confirmation of other producers. It is the
-    /// operator's declaration that the node has signed nothing that this directory does not know.
-    /// The node votes for no block up to the view `skip_through`.
-    pub fn authorize_voting(&self, epoch: u64, skip_through: u64) -> anyhow::Result<()> {
-        Self::accept_move(&self.path)?;
+    pub(crate) fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    pub(crate) fn get_chain_id(&self) -> Hash {
+        self.chain_id
+    }
+
+    /// Runs `task` on a temporary runtime, whose storage is the consensus directory.
+    pub(crate) fn run_on_runtime<T: Send, F: Future<Output = T>>(
+        &self,
+        task: impl FnOnce(runtime::Context) -> F + Send,
+    ) -> T {
         let config = runtime::Config::new().with_storage_directory(self.get_consensus_path());
         // The runtime cannot start on a thread of another runtime.
-        let authorize = move || {
-            runtime::Runner::new(config).start(|context| async move {
-                authorize_voting(&context, epoch, skip_through).await
-            })
-        };
-        let result = std::thread::spawn(authorize).join();
-        Ok(result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
+        let run_task = || runtime::Runner::new(config).start(task);
+        let result = std::thread::scope(|scope| scope.spawn(run_task).join());
+        result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+
+    /// Calls [`fetch_seed_headers`] for a node that is not running.
+    pub fn fetch_seed_headers(
+        &self,
+        config: &NodeConfig,
+        genesis: &Genesis,
+        height: u64,
+    ) -> anyhow::Result<Vec<Arc<SignedHeader>>> {
+        let keys = read_network_keys(&config.relay.network_key_file, genesis.is_devnet)?;
+        let (keys, peer_filter) = (NetworkKeys::new(&keys), Arc::new(AllowAllPeers));
+        let config = config.create_network_config(self.chain_id, keys, peer_filter, 0);
+        Ok(
+            self.run_on_runtime(async |context| {
+                fetch_seed_headers(&context, &config, height).await
+            }),
+        )
+    }
+
+    /// Durably deletes the subdirectory `name` of the consensus directory, if it exists.
+    pub(crate) fn remove_partition(&self, name: &str) -> std::io::Result<()> {
+        match std::fs::remove_dir_all(self.get_consensus_path().join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.and_then(|()| File::open(self.get_consensus_path())?.sync_all()),
+        }
     }
 
     /// Declares that the directory at `path` was moved there, and is not an older copy.
     pub fn accept_move(path: &Path) -> std::io::Result<()> {
-        copy_detection::remove_stamp(path)
+        match copy_detection::renew_stamp(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
     }
 
     /// Deletes the voting record if this directory is a copy, which may lack its producer's latest
     /// votes. Then keeps the stamp that reveals a copy current, until the process exits.
     pub(crate) fn guard_against_copies(&self) -> anyhow::Result<()> {
         let record_path = self.get_consensus_path().join(RECORD_PARTITION);
-        if copy_detection::is_copy(&self.path) && record_path.exists() {
+        let is_copy = copy_detection::is_copy(&self.path)
+            .with_context(|| format!("cannot read the file stamp in {}", self.path.display()))?;
+        // Each release that writes journal ends keeps a stamp, so a restore has left that out.
+        let is_partial_copy = || {
+            Ok::<_, std::io::Error>(
+                !copy_detection::has_stamp(&self.path)? && has_journal_end(&record_path)?,
+            )
+        };
+        if record_path.try_exists()? && (is_copy || is_partial_copy()?) {
             tracing::warn!(
                 "the data directory is a copy, so it counts as a lost disk until it has caught up"
             );
-            std::fs::remove_dir_all(&record_path)?;
-            File::open(self.get_consensus_path())?.sync_all()?;
+            self.remove_partition(RECORD_PARTITION)?;
         }
         copy_detection::start_stamping(self.path.clone())
             .with_context(|| format!("cannot write to {}", self.path.display()))

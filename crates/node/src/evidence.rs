@@ -19,15 +19,17 @@ const RECORD_FILE: &str = "record.bin";
 const PARENT_FILE: &str = "parent.snapshot";
 
 /// Returns a record of conflicting certificates in `directory`. Only an operator removes one.
-pub(crate) fn find_conflict_evidence(directory: &Path) -> Option<PathBuf> {
-    let mut entries = fs::read_dir(directory).ok()?.flatten();
-    let entry = entries.find(|entry| {
-        entry
-            .file_name()
-            .as_encoded_bytes()
-            .starts_with(b"conflict-")
-    });
-    Some(entry?.path())
+pub(crate) fn find_conflict_evidence(directory: &Path) -> std::io::Result<Option<PathBuf>> {
+    if !directory.try_exists()? {
+        return Ok(None);
+    }
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if (entry.file_name().as_encoded_bytes()).starts_with(b"conflict-") {
+            return Ok(Some(entry.path()));
+        }
+    }
+    Ok(None)
 }
 
 /// A block that a quorum finalized and this node found invalid.

@@ -28,6 +28,7 @@ mod maintenance;
 mod metrics;
 mod network_keys;
 mod node;
+mod peer_probe;
 mod peers;
 mod preflight;
 mod process;
@@ -44,6 +45,7 @@ mod stream;
 mod sync;
 mod task_set;
 mod timer;
+mod voting_authorization;
 pub mod wire;
 mod wiring;
 

@@ -24,6 +24,7 @@ use crate::files::read_key_file;
 use crate::genesis_summary::GenesisSummary;
 use crate::network_keys::watch_network_keys;
 use crate::node::Node;
+use crate::peer_probe::start_peer_probes;
 use crate::preflight::check_config;
 use crate::resources::{NodeListener, NodeResources};
 use crate::signals::{catch_hangups, handle_signals};
@@ -97,7 +98,7 @@ fn run_runtime(config: NodeConfig) -> anyhow::Result<()> {
         .with_storage_directory(directory.get_consensus_path());
     runtime::Runner::new(runtime_config).start(|context| {
         serve_node(
-            SteadyContext::new(context),
+            SteadyContext::new(context, &directory.get_consensus_path()),
             config,
             summary,
             &directory,
@@ -126,6 +127,7 @@ async fn serve_node(
 
     let (metrics, refusal_metrics) = (node.metrics.clone(), node.metrics.clone());
     let (snapshots, turn_metrics) = (node.snapshots.clone(), node.metrics.clone());
+    let reachable_peers = config.producer.as_ref().map(start_peer_probes);
     let services = Services {
         read_snapshot: Arc::new(move |query| Box::pin(snapshots.clone().answer_query(query))),
         chain: node.chain.clone(),
@@ -137,6 +139,16 @@ async fn serve_node(
         render_metrics: Arc::new(move || metrics.render_text()),
         record_refusal: Arc::new(move |code| refusal_metrics.record_refusal(code)),
         list_skipped_producers: Arc::new(move || turn_metrics.turns.list_skipped_producers()),
+        list_reachable_peers: Arc::new(move || {
+            Some(
+                reachable_peers
+                    .as_ref()?
+                    .lock()
+                    .iter()
+                    .map(ToString::to_string)
+                    .collect(),
+            )
+        }),
         producer_key,
         is_devnet,
     };

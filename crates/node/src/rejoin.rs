@@ -17,19 +17,32 @@ const SURVEY_WINDOW: Duration = Duration::from_secs(1);
 const OLD_BLOCK_SURVEY_WINDOW: Duration = Duration::from_secs(4);
 const OLD_BLOCK_AGE_US: u64 = 10_000_000;
 
+/// Returns the status of a node that starts at `start_time_us` with `local_status`.
+pub(crate) fn create_chain_status(
+    network: &Network,
+    start_time_us: u64,
+    local_status: &LocalStatus,
+) -> ChainStatus {
+    let block_time_us = get_block_time_us(local_status.header.slot).unwrap_or(u64::MAX);
+    ChainStatus {
+        certificate: network.get_highest_certificate(),
+        has_recent_block: start_time_us.saturating_sub(block_time_us) <= OLD_BLOCK_AGE_US,
+        ..ChainStatus::default()
+    }
+}
+
 /// Keeps `chain_status` current until the node stops.
 pub(crate) async fn publish_chain_status(
     context: impl Runtime,
     network: Network,
-    start_time_us: u64,
     mut local_status: watch::Receiver<LocalStatus>,
     chain_status: watch::Sender<ChainStatus>,
 ) {
-    let block_time_us = get_block_time_us(local_status.borrow().header.slot).unwrap_or(u64::MAX);
-    let window = if start_time_us.saturating_sub(block_time_us) > OLD_BLOCK_AGE_US {
-        OLD_BLOCK_SURVEY_WINDOW
-    } else {
+    let has_recent_block = chain_status.borrow().has_recent_block;
+    let window = if has_recent_block {
         SURVEY_WINDOW
+    } else {
+        OLD_BLOCK_SURVEY_WINDOW
     };
     let mut survey = pin!(network.survey_peers(&context, window).fuse());
     let mut network_status = network.subscribe();
@@ -45,6 +58,7 @@ pub(crate) async fn publish_chain_status(
         let status = ChainStatus {
             certificate: network.get_highest_certificate(),
             is_surveyed,
+            has_recent_block,
             applied_round: (local.header.next_epoch.is_none())
                 .then_some((local.header.epoch, local.header.view)),
             live_epoch: local.is_ready.then_some(local.epoch.epoch),

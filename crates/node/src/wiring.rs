@@ -8,9 +8,7 @@ use anyhow::anyhow;
 use bytes::Bytes;
 use futures::future::{self, FutureExt};
 use meterchain_chain::{Chain, ChainState, VerifiedEntries};
-use meterchain_consensus::{
-    ChainStatus, ConsensusConfig, EpochStart, MeshReceiver, RuntimeContext,
-};
+use meterchain_consensus::{ConsensusConfig, EpochStart, MeshReceiver, RuntimeContext};
 use meterchain_mempool::{Admission, Mempool};
 use meterchain_network::{LocalStatus, Network, NetworkConfig};
 use meterchain_platform::WallClock;
@@ -29,7 +27,7 @@ use crate::metrics::{NodeMetrics, StatusSampler};
 use crate::peers::Mesh;
 use crate::progress::Progress;
 use crate::recovery::RecoveredChain;
-use crate::rejoin::{forward_conflicts, publish_chain_status};
+use crate::rejoin::{create_chain_status, forward_conflicts, publish_chain_status};
 use crate::relay_host::RelayHost;
 use crate::resources::{NodeListener, NodeResources};
 use crate::signature_stage::{SignatureStage, VerifiedRange};
@@ -160,14 +158,14 @@ impl<E: RuntimeContext> Wiring<'_, E> {
         config: ConsensusConfig,
         network: &Network,
     ) -> (Mesh, (MeshReceiver, MeshReceiver)) {
-        let (status_sender, chain_status) = watch::channel(ChainStatus {
-            certificate: network.get_highest_certificate(),
-            ..ChainStatus::default()
-        });
+        let (status_sender, chain_status) = watch::channel(create_chain_status(
+            network,
+            self.resources.clocks.wall.now_us(),
+            &self.status.local_status.borrow(),
+        ));
         let task = publish_chain_status(
             self.context.child("survey"),
             network.clone(),
-            self.resources.clocks.wall.now_us(),
             self.status.local_status.subscribe(),
             status_sender,
         );
@@ -319,6 +317,16 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             .spawn_monitored("checkpoints", &self.metrics.activities.checkpoint, async {
                 Ok(checkpoints.await?)
             });
+        // Admission and the API only fail the request that meets a damaged page.
+        let (fault_sender, mut faults) = mpsc::channel(1);
+        (self.resources.state_store)
+            .observe_read_faults(move |fault| drop(fault_sender.try_send(fault.clone())));
+        self.tasks.spawn_shared("state_faults", async move {
+            faults
+                .recv()
+                .await
+                .map_or(Ok(()), |fault| Err(fault.into()))
+        });
     }
 
     pub fn start_committer(&mut self) -> mpsc::Sender<Commit> {
@@ -402,9 +410,9 @@ async fn run_ledger(
     evidence_directory: Option<PathBuf>,
     has_diverged: watch::Sender<bool>,
 ) -> anyhow::Result<()> {
-    if let Some(path) = evidence_directory
-        .as_deref()
-        .and_then(find_conflict_evidence)
+    if let Some(directory) = &evidence_directory
+        && let Some(path) = find_conflict_evidence(directory)
+            .map_err(|error| anyhow!("cannot read {}: {error}", directory.display()))?
     {
         has_diverged.send_replace(true);
         error!(path = %path.display(), "this node has seen conflicting certificates and applies no blocks; move the evidence away to continue on this node's branch");

@@ -588,6 +588,8 @@ export interface components {
        */
       pending_count: number;
       producer_key: components["schemas"]["Hash"] | null;
+      /** @description The names in `producer.peers` whose address accepts connections from this node. */
+      reachable_peers?: string[] | null;
       /** @description Whether the node has caught up and is not stale. */
       ready: boolean;
       /** @description The producers whose next turns this node will skip. Only a voting producer knows them. */

@@ -33,6 +33,7 @@ pub async fn get_status(
         producer_key: services.producer_key,
         max_protocol_version: Some(PROTOCOL_VERSION),
         skipped_producers: (services.list_skipped_producers)(),
+        reachable_peers: (services.list_reachable_peers)(),
         version: env!("CARGO_PKG_VERSION").to_owned(),
     }))
 }

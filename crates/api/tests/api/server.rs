@@ -115,6 +115,7 @@ pub fn run_with_mempool_config(
             },
             is_devnet: true,
             list_skipped_producers: Arc::new(|| None),
+            list_reachable_peers: Arc::new(|| None),
             producer_key: None,
             state_store: state_store.clone(),
             read_snapshot: Arc::new(|_| Box::pin(async { Err("no snapshot".to_owned()) })),

@@ -20,6 +20,8 @@ const BLOCK_TIMEOUT: Duration = Duration::from_secs(30);
 const IN_FLIGHT_BLOCK_COUNT: u64 = 2;
 /// A producer that makes no block in this many rotations counts as stopped.
 const ROTATION_COUNT: u64 = 3;
+/// Within this time, a node probes each of its peers at least once.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the current epoch, or fails if `activation_height` has passed. The chain would then
 /// activate the change at once.
@@ -35,7 +37,8 @@ pub async fn check_activation(
     Ok(network.client.get_chain().await?)
 }
 
-/// Fails unless a quorum of `producers` is running, has caught up and implements `protocol_version`.
+/// Fails unless a quorum of `producers` is running, has caught up, implements `protocol_version` and
+/// can connect in pairs.
 pub async fn check_producers(
     network: &Network,
     chain: &ChainInfo,
@@ -70,8 +73,7 @@ pub async fn check_producers(
         (nodes.iter())
             .any(|(_, status)| status.ready && status.producer_key == Some(producer.public_key))
     };
-    let (mut working, mut unobserved, mut failures) =
-        (BTreeSet::new(), BTreeSet::new(), Vec::new());
+    let (mut added, mut retained, mut failures) = (Vec::new(), Vec::new(), Vec::new());
     for producer in producers {
         let is_retained = chain.producers.contains(producer);
         if (is_upgrade || !is_retained) && !has_ready_node(producer) {
@@ -80,22 +82,36 @@ pub async fn check_producers(
                 producer.name
             ));
         } else if is_retained {
-            unobserved.insert(producer.name);
+            retained.push(producer);
         } else {
-            working.insert(producer.name);
+            added.push(producer);
         }
     }
     let quorum = get_quorum(producers.len());
-    if working.len() + unobserved.len() >= quorum {
-        let required_count = quorum.saturating_sub(working.len());
-        let observed = observe_producers(network, chain, &unobserved, required_count).await?;
-        let silent = unobserved
-            .difference(&observed)
-            .filter(|_| observed.len() < required_count);
-        failures.extend(silent.map(|name| format!("{name}: it made no block during the check")));
-        unobserved = observed;
+    let mut working_count = added.len() + retained.len();
+    if working_count >= quorum {
+        let mut retained_names = BTreeSet::from_iter(retained.iter().map(|producer| producer.name));
+        let mut mesh = PlannedMesh::new(&nodes, chain, &added, &retained);
+        let deadline = Instant::now() + PROBE_TIMEOUT;
+        while mesh.count_connected(&retained_names) < quorum && Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
+            mesh = PlannedMesh::new(&list_statuses(network).await, chain, &added, &retained);
+        }
+        failures.extend(mesh.missing_links.iter().map(|[name, peer]| {
+            format!(
+                "{name}: neither it nor {peer} reaches the other by an address in producer.peers"
+            )
+        }));
+        let is_quorum = |names: &BTreeSet<Name>| mesh.count_connected(names) >= quorum;
+        if is_quorum(&retained_names) {
+            let observed = observe_producers(network, chain, &retained_names, is_quorum).await?;
+            let silent = (retained_names.difference(&observed)).filter(|_| !is_quorum(&observed));
+            failures
+                .extend(silent.map(|name| format!("{name}: it made no block during the check")));
+            retained_names = observed;
+        }
+        working_count = mesh.count_connected(&retained_names);
     }
-    let working_count = working.len() + unobserved.len();
     ensure!(
         working_count >= quorum,
         "the new quorum is {quorum}, but at most {working_count} of the {} producers are known to work, so the chain could halt:\n  {}\nstart them and add their APIs to --url, change fewer at a time, or use --force",
@@ -108,6 +124,76 @@ pub async fn check_producers(
     Ok(())
 }
 
+/// The connections that the added producers would have. The retained ones are connected already.
+struct PlannedMesh {
+    /// Those with the fewest missing links come first.
+    added_names: Vec<Name>,
+    /// The pairs of which neither side is known to reach the other.
+    missing_links: BTreeSet<[Name; 2]>,
+}
+
+impl PlannedMesh {
+    fn new(
+        nodes: &[(&str, NodeStatus)],
+        chain: &ChainInfo,
+        added: &[&Producer],
+        retained: &[&Producer],
+    ) -> Self {
+        let can_dial = |source: &Producer, target: &Producer| {
+            // The address of a name whose key is replaced may still lead to the old node.
+            let is_replaced = |old: &Producer| old.name == target.name && old != target;
+            let mut statuses = nodes.iter().map(|(_, status)| status);
+            !chain.producers.iter().any(is_replaced)
+                && statuses.any(|status| {
+                    status.producer_key == Some(source.public_key)
+                        && match &status.reachable_peers {
+                            Some(names) => names.contains(&target.name.to_string()),
+                            // Releases up to 0.3.0 do not probe. They are installed with the current producers as peers.
+                            None => retained.contains(&target),
+                        }
+                })
+        };
+        let mut missing_links = BTreeSet::new();
+        for (index, producer) in added.iter().enumerate() {
+            for peer in added[index + 1..].iter().chain(retained) {
+                if !can_dial(producer, peer) && !can_dial(peer, producer) {
+                    missing_links.insert([producer.name, peer.name]);
+                }
+            }
+        }
+        let mut added_names = Vec::from_iter(added.iter().map(|producer| producer.name));
+        added_names.sort_by_cached_key(|name| {
+            missing_links
+                .iter()
+                .filter(|link| link.contains(name))
+                .count()
+        });
+        Self {
+            added_names,
+            missing_links,
+        }
+    }
+
+    /// Returns the size of a group of `retained_names` and added producers in which every pair can
+    /// connect. The search is greedy, so a larger group can exist.
+    fn count_connected(&self, retained_names: &BTreeSet<Name>) -> usize {
+        let (mut retained_group, mut added_group) = (retained_names.clone(), Vec::new());
+        let mut max_count = retained_group.len();
+        for &name in &self.added_names {
+            let is_linked = |&peer: &Name| {
+                !self.missing_links.contains(&[name, peer])
+                    && !self.missing_links.contains(&[peer, name])
+            };
+            if added_group.iter().all(is_linked) {
+                added_group.push(name);
+                retained_group.retain(is_linked);
+                max_count = max_count.max(added_group.len() + retained_group.len());
+            }
+        }
+        max_count
+    }
+}
+
 async fn list_statuses(network: &Network) -> Vec<(&str, NodeStatus)> {
     let responses = stream::iter(network.client.nodes())
         .map(async |node| Some((node.url(), node.identify_chain().await.ok()?.1)))
@@ -115,18 +201,18 @@ async fn list_statuses(network: &Network) -> Vec<(&str, NodeStatus)> {
     responses.filter_map(std::future::ready).collect().await
 }
 
-/// Returns those of `candidates` that make a new block, as soon as there are `required_count`.
+/// Returns those of `candidates` that make a new block, as soon as they satisfy `is_quorum`.
 async fn observe_producers(
     network: &Network,
     chain: &ChainInfo,
     candidates: &BTreeSet<Name>,
-    required_count: usize,
+    is_quorum: impl Fn(&BTreeSet<Name>) -> bool,
 ) -> anyhow::Result<BTreeSet<Name>> {
-    tracing::info!("waiting for new blocks of {required_count} producers");
+    tracing::info!("waiting for new blocks of the producers that stay");
     let mut height = network.select_node().await?.final_height + IN_FLIGHT_BLOCK_COUNT;
     let last_height = height + ROTATION_COUNT * chain.producers.len() as u64;
     let (mut observed, mut deadline) = (BTreeSet::new(), Instant::now() + BLOCK_TIMEOUT);
-    while observed.len() < required_count && height < last_height && Instant::now() < deadline {
+    while !is_quorum(&observed) && height < last_height && Instant::now() < deadline {
         sleep(POLL_INTERVAL).await;
         let headers = (network.client)
             .request_with_retries(|node| node.list_headers(height + 1..=last_height))

@@ -158,3 +158,32 @@ fn producers_lead_in_the_order_that_the_operator_states() {
     });
     check_leaders(["p3", "p0", "p1", "p2"]);
 }
+
+#[test]
+fn new_producers_count_only_if_they_reach_each_other() {
+    let devnet = TestDevnet::start("--producers 1 --standbys 2 --accounts 10");
+    let original_config = devnet.load_config("s0");
+    devnet.run_verb("kill s0 s1");
+    for name in ["s0", "s1"] {
+        let command = format!("key show net/nodes/{name}/producer.key --producer {name}");
+        devnet.write_file(name, devnet.run_json(&command).to_string());
+        devnet.edit_config(name, |config| {
+            let peers = &mut config.producer.as_mut().unwrap().peers;
+            peers.retain(|peer, _| peer.as_str() == "p0");
+        });
+    }
+    let schedule_epoch = || {
+        devnet.run_verb("start s0 s1");
+        for name in ["s0", "s1"] {
+            devnet.wait_for_height(name, devnet.get_height("p0") + 2);
+        }
+        devnet.run_command("epoch schedule --devnet net --add-producer s0 --add-producer s1")
+    };
+    schedule_epoch().expect_failure("s0: neither it nor s1 reaches the other");
+
+    // One direction suffices.
+    devnet.run_verb("kill s0");
+    devnet.edit_config("s0", |config| *config = original_config);
+    schedule_epoch().expect_success();
+    devnet.wait_for_height("s1", devnet.get_height("p0") + 4);
+}

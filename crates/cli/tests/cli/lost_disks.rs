@@ -14,7 +14,7 @@ fn copy_files(devnet: &TestDevnet, source: &str, destination: &str) {
     assert!(command.status().unwrap().success());
 }
 
-fn wait_for_log(devnet: &TestDevnet, node_name: &str, text: &str) {
+pub fn wait_for_log(devnet: &TestDevnet, node_name: &str, text: &str) {
     wait_until(&format!("{node_name} logs {text:?}"), || {
         devnet
             .read_file(&format!("net/nodes/{node_name}/node.log"))
@@ -106,7 +106,7 @@ fn conflicting_certificates_stop_a_node_with_evidence_and_across_a_restart() {
     devnet.wait_for_height("f0", 4);
     devnet.run_verb("kill p0 f0");
     devnet.wipe_node("p0");
-    devnet.run_json("chain create --config net/nodes/p0/config.toml");
+    devnet.run_json("chain resume --config net/nodes/p0/config.toml --height 0");
     devnet.run_verb("start p0");
     devnet.wait_for_height("p0", 1);
     devnet.run_verb("start f0");
@@ -125,4 +125,96 @@ fn conflicting_certificates_stop_a_node_with_evidence_and_across_a_restart() {
     devnet.run_verb("kill p0 f0");
     devnet.run_verb("start f0");
     wait_for_log(&devnet, "f0", "this node has seen conflicting certificates");
+}
+
+#[test]
+fn chain_is_not_created_or_resumed_over_known_final_blocks() {
+    let devnet = TestDevnet::start("--producers 2 --accounts 10");
+    let run_chain_command =
+        |verb| devnet.run_command(&format!("chain {verb} --config net/nodes/p0/config.toml"));
+    let get_node_path = |name| devnet.get_path("net/nodes/p0").join(name);
+    devnet.wait_for_height("p1", 2);
+    devnet.wipe_node("p0");
+    for verb in ["create", "resume --height 0"] {
+        run_chain_command(verb).expect_failure("a seed knows the final block");
+    }
+
+    // No node answers, so only the file beside the key shows that the chain exists.
+    devnet.run_verb("kill p1");
+    run_chain_command("create").expect_failure("producer.key.chains");
+
+    // Without that file, the votes of a disk that has lost only its blocks show it.
+    std::fs::remove_file(get_node_path("producer.key.chains")).unwrap();
+    copy_files(
+        &devnet,
+        "net/nodes/p1/data/consensus",
+        "net/nodes/p0/data/consensus",
+    );
+    run_chain_command("create").expect_failure("has already voted");
+
+    // The command can be repeated until the producer has voted.
+    devnet.wipe_node("p0");
+    for _ in 0..2 {
+        run_chain_command("create").expect_success();
+    }
+}
+
+/// Leaves the stopped node with a copy of its data, whose `subdirectory` was read some blocks later.
+pub fn restore_uneven_copy(devnet: &TestDevnet, node_name: &str, subdirectory: &str) {
+    let data_path = format!("net/nodes/{node_name}/data");
+    let read_checkpoint = || std::fs::read(devnet.get_path(&data_path).join("state/checkpoint"));
+    devnet.wait_for_height(node_name, 2);
+    devnet.run_verb(&format!("kill {node_name}"));
+    copy_files(devnet, &data_path, "backup");
+    devnet.run_verb("up --detach");
+    devnet.wait_for_height(node_name, devnet.get_height(node_name) + 4);
+    let checkpoint = read_checkpoint().unwrap();
+    wait_until("the node writes a checkpoint", || {
+        read_checkpoint().unwrap() != checkpoint
+    });
+    devnet.run_verb(&format!("kill {node_name}"));
+    let [source, destination] = [&data_path, "backup"].map(|path| format!("{path}/{subdirectory}"));
+    copy_files(devnet, &source, &destination);
+    devnet.wipe_node(node_name);
+    copy_files(devnet, "backup", &data_path);
+}
+
+#[test]
+fn chain_resumes_from_a_copy_whose_journal_is_ahead_of_its_blocks() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 10");
+    restore_uneven_copy(&devnet, "p0", "consensus");
+    devnet.run_verb("start p0");
+    wait_until("p0 answers", || {
+        get_json(&devnet.get_url("p0"), "/v1/status").is_ok()
+    });
+    let height = devnet.get_height("p0");
+    devnet.run_verb("kill p0");
+    devnet.run_json(&format!(
+        "chain resume --config net/nodes/p0/config.toml --height {height}"
+    ));
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", height + 2);
+}
+
+#[test]
+fn copy_taken_after_chain_resume_or_without_its_stamp_counts_as_lost() {
+    for has_stamp in [true, false] {
+        let devnet = TestDevnet::start("--producers 1 --accounts 10");
+        if has_stamp {
+            devnet.wipe_node("p0");
+            devnet.run_json("chain resume --config net/nodes/p0/config.toml --height 0");
+        } else {
+            devnet.run_verb("kill p0");
+            std::fs::remove_file(devnet.get_path("net/nodes/p0/data/stamp")).unwrap();
+        }
+        copy_files(&devnet, "net/nodes/p0/data", "backup");
+        devnet.wipe_node("p0");
+        copy_files(&devnet, "backup", "net/nodes/p0/data");
+        devnet.run_verb("start p0");
+        wait_until("p0 answers", || {
+            get_json(&devnet.get_url("p0"), "/v1/status").is_ok()
+        });
+        let log = devnet.read_file("net/nodes/p0/node.log");
+        assert!(log.contains("the data directory is a copy"));
+    }
 }

@@ -9,6 +9,7 @@ mod compatibility;
 mod contract;
 mod contract_features;
 mod contract_safety;
+mod damaged_state;
 mod day_behind;
 mod delegation;
 mod demo;

@@ -12,6 +12,8 @@ use commonware_storage::journal::Error as JournalError;
 use commonware_storage::journal::segmented::variable::{Config, Journal};
 use commonware_utils::{NZU16, NZUsize};
 
+use super::journal_end::remove_journal_end;
+use super::record::VotingRecord;
 use crate::journal_store::{JournalStore, get_partitions};
 use crate::layered_context::LayeredContext;
 use crate::scheme::{GatedScheme, ViewCertificate};
@@ -41,25 +43,25 @@ pub(crate) async fn remove_journal(context: &impl Storage, epoch: u64) -> Result
     for partition in get_partitions(epoch) {
         remove_partition(context, &partition).await?;
     }
-    Ok(())
+    remove_journal_end(context, epoch).await
 }
 
 pub(super) fn is_corruption(error: &RuntimeError) -> bool {
     matches!(
         error,
         RuntimeError::BlobCorrupt(..)
-            | RuntimeError::PartitionCorrupt(_)
             | RuntimeError::InvalidChecksum
             | RuntimeError::BlobInsufficientLength
     )
 }
 
 /// Loads the journal of `epoch` into the gate, so that polls are answered before the engine runs.
-/// A corrupt journal is deleted: the gate makes an empty one safe.
+/// A damaged journal cannot prove what was voted, so `record` is cleared before an empty one starts.
 pub(crate) async fn load_journal<E: RuntimeContext>(
     context: &E,
     epoch: u64,
     scheme: &GatedScheme,
+    record: &VotingRecord,
 ) -> Result<JournalStore<E>, ConsensusError> {
     let mut has_deleted = false;
     loop {
@@ -70,7 +72,8 @@ pub(crate) async fn load_journal<E: RuntimeContext>(
                 return Err(RuntimeError::from(std::io::Error::other(error)).into());
             }
             Err(error) => {
-                tracing::warn!(epoch, %error, "deleting the corrupt consensus journal");
+                tracing::warn!(epoch, %error, "the consensus journal is damaged, so the disk counts as lost until it has caught up");
+                record.clear_entry().await?;
                 remove_journal(context, epoch).await?;
                 has_deleted = true;
             }

@@ -19,18 +19,19 @@ pub const RECORD_PARTITION: &str = "gate";
 
 /// An epoch and its `observe_through`.
 type Entry = (u64, u64);
+type WriteReply = oneshot::Sender<Result<(), metadata::Error>>;
 type Store<E> = Metadata<E, U64, u64>;
 
 /// The record, written by a task of its own so that the end of an epoch cannot interrupt a write.
 pub(crate) struct VotingRecord {
     entry: Arc<Mutex<Option<Entry>>>,
-    writes: mpsc::UnboundedSender<(Entry, oneshot::Sender<Result<(), metadata::Error>>)>,
+    writes: mpsc::UnboundedSender<(Option<Entry>, WriteReply)>,
 }
 
 impl VotingRecord {
-    /// Opens the record. A corrupt one is replaced by that of `epoch`, the block log's epoch.
-    pub async fn open(context: &impl RuntimeContext, epoch: u64) -> Result<Self, ConsensusError> {
-        let mut store = open_store(context, epoch).await?;
+    /// Opens the record. A corrupt one counts as none.
+    pub async fn open(context: &impl RuntimeContext) -> Result<Self, ConsensusError> {
+        let mut store = open_store(context).await?;
         let entry = Arc::new(Mutex::new(get_entry(&store)));
         let (writes, mut requests) = mpsc::unbounded_channel();
         let record = Self {
@@ -66,8 +67,17 @@ impl VotingRecord {
     /// The engine journals a nullify vote only on its first attempt, so a vote that the gate
     /// releases later is not journaled. The record keeps later processes from finalizing that view.
     pub async fn store(&self, epoch: u64, observe_through: u64) -> Result<(), ConsensusError> {
+        self.request_write(Some((epoch, observe_through))).await
+    }
+
+    /// Makes the disk a lost one, and syncs.
+    pub async fn clear_entry(&self) -> Result<(), ConsensusError> {
+        self.request_write(None).await
+    }
+
+    async fn request_write(&self, entry: Option<Entry>) -> Result<(), ConsensusError> {
         let (reply, result) = oneshot::channel();
-        drop(self.writes.send(((epoch, observe_through), reply)));
+        drop(self.writes.send((entry, reply)));
         Ok(result
             .await
             .map_err(|_| ConsensusError::Stopped("voting record"))??)
@@ -83,14 +93,18 @@ pub async fn authorize_voting(
     epoch: u64,
     skip_through: u64,
 ) -> Result<(), ConsensusError> {
-    write_entry(open_store(context, epoch).await?, (epoch, skip_through)).await?;
+    write_entry(open_store(context).await?, Some((epoch, skip_through))).await?;
     Ok(())
 }
 
-async fn open_store<E: RuntimeContext>(
-    context: &E,
-    epoch: u64,
-) -> Result<Store<E>, ConsensusError> {
+/// Returns the epoch and the `observe_through` of the record, or `None` if the disk is lost.
+pub async fn read_voting_record(
+    context: &impl RuntimeContext,
+) -> Result<Option<(u64, u64)>, ConsensusError> {
+    Ok(get_entry(&open_store(context).await?))
+}
+
+async fn open_store<E: RuntimeContext>(context: &E) -> Result<Store<E>, ConsensusError> {
     let open_metadata = || {
         let config = metadata::Config {
             partition: RECORD_PARTITION.to_owned(),
@@ -102,10 +116,10 @@ async fn open_store<E: RuntimeContext>(
         Ok(store) => Ok(store),
         Err(metadata::Error::Runtime(error)) if !is_corruption(&error) => Err(error.into()),
         Err(error) => {
-            tracing::warn!(%error, "deleting the corrupt rejoin gate record");
+            tracing::warn!(%error, "the voting record is corrupt, so the disk counts as lost until it has caught up");
             emit_event(NodeEvent::VotingRecordRepaired);
             remove_partition(context, RECORD_PARTITION).await?;
-            Ok(write_entry(open_metadata().await?, (epoch, 0)).await?)
+            Ok(open_metadata().await?)
         }
     }
 }
@@ -117,10 +131,19 @@ fn get_entry<E: RuntimeContext>(store: &Store<E>) -> Option<Entry> {
 
 async fn write_entry<E: RuntimeContext>(
     mut store: Store<E>,
-    (epoch, observe_through): Entry,
+    entry: Option<Entry>,
 ) -> Result<Store<E>, metadata::Error> {
-    let key = U64::new(epoch);
-    let view = observe_through.max(store.get(&key).copied().unwrap_or(0));
-    store.clear();
-    store.put_sync(key, view).await
+    let entry = entry.map(|(epoch, observe_through)| {
+        let stored_view = store.get(&U64::new(epoch)).copied().unwrap_or(0);
+        (epoch, observe_through.max(stored_view))
+    });
+    // The store alternates between two files, and silently reads the other one if one is damaged.
+    for _ in 0..2 {
+        store.clear();
+        if let Some((epoch, view)) = entry {
+            store.put(U64::new(epoch), view);
+        }
+        store = store.sync().await?;
+    }
+    Ok(store)
 }

@@ -170,6 +170,7 @@ impl PeerFilter for TestApplication {
 /// A running producer. Dropping it stops its runtime without a shutdown sequence.
 pub struct Process {
     pub consensus: Option<Consensus>,
+    pub chain_status: watch::Sender<ChainStatus>,
     stop_signal: watch::Sender<()>,
     thread: Option<JoinHandle<()>>,
 }
@@ -224,13 +225,30 @@ impl Cluster {
 
     /// Does what an operator does to create or resume the chain in epoch 0.
     pub fn authorize_producer(&self, index: usize) {
+        self.authorize_epoch(index, 0);
+    }
+
+    pub fn authorize_epoch(&self, index: usize, epoch: u64) {
         let config = runtime::Config::new().with_storage_directory(self.directories[index].path());
         runtime::Runner::new(config)
-            .start(|context| async move { authorize_voting(&context, 0, 0).await })
+            .start(|context| async move { authorize_voting(&context, epoch, 0).await })
             .unwrap();
     }
 
+    /// Adds a stopped node with an empty disk, and returns its index.
+    pub fn add_node(&mut self) -> usize {
+        self.records.push(Arc::default());
+        self.directories.push(TempDir::new().unwrap());
+        self.addresses.push(allocate_address());
+        self.records.len() - 1
+    }
+
     pub fn start_producer(&mut self, index: usize) {
+        self.start_node(index, index);
+    }
+
+    /// Starts node `index` with the keys of producer `key_index`.
+    pub fn start_node(&mut self, index: usize, key_index: usize) {
         let application = TestApplication {
             record: self.records[index].clone(),
             epochs: self.epochs.clone(),
@@ -244,7 +262,7 @@ impl Cluster {
         let config = ConsensusConfig {
             datagram_socket: None,
             chain_id: CHAIN_ID,
-            keys: create_keys(index),
+            keys: create_keys(key_index),
             listen_address: self.addresses[index],
             peer_addresses: self
                 .addresses
@@ -256,16 +274,17 @@ impl Cluster {
             clocks: Clocks::system(),
             timeouts: Timeouts::default(),
         };
-        let runner = runtime::Runner::new(
-            runtime::Config::new().with_storage_directory(self.directories[index].path()),
-        );
+        let directory = self.directories[index].path().to_owned();
+        let runner =
+            runtime::Runner::new(runtime::Config::new().with_storage_directory(&directory));
+        let chain_status = application.chain_status.clone();
         let (stop_signal, mut stop_receiver) = watch::channel(());
         let (consensus_sender, consensus_receiver) = oneshot::channel();
         let thread = std::thread::spawn(move || {
             runner.start(|context| async move {
                 let epochs = application.current_epoch.subscribe();
                 let chain_status = application.chain_status.subscribe();
-                let context = SteadyContext::new(context.child("consensus"));
+                let context = SteadyContext::new(context.child("consensus"), &directory);
                 let _ = consensus_sender.send(meterchain_consensus::start(
                     context,
                     config,
@@ -281,6 +300,7 @@ impl Cluster {
             index,
             Process {
                 consensus,
+                chain_status,
                 stop_signal,
                 thread: Some(thread),
             },

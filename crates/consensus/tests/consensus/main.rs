@@ -2,6 +2,8 @@
 
 mod certificates;
 mod cluster;
+mod damaged_files;
+mod duplicate_key;
 mod engine;
 mod epoch_model;
 mod gate_model;

@@ -50,7 +50,7 @@ pub(crate) async fn deliver_blocks<E: Runtime>(context: E, shared: Arc<Shared>, 
             .send_if_modified(|status| status.sync.take().is_some());
         if outcome == CatchUpOutcome::SnapshotNeeded {
             snapshot_attempt_count = snapshot_attempt_count.saturating_add(1);
-            download_snapshot(&context, &shared, &host).await;
+            download_snapshot(&context, &shared, &host, snapshot_attempt_count > 1).await;
         }
     }
 }

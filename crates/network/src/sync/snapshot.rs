@@ -38,15 +38,20 @@ struct Offer<E: Runtime> {
 type ImportFailure = (Option<String>, PeerError);
 
 /// Installs a snapshot above the node's height, or returns after a failed attempt.
+///
+/// With `is_retry`, half of the sources are producers, because followers that have just installed a
+/// snapshot decline.
 pub(super) async fn download_snapshot<E: Runtime>(
     context: &E,
     shared: &Arc<Shared>,
     host: &impl Host,
+    is_retry: bool,
 ) {
     // When the host rejects parts from several peers as a whole, the faulty one is unknown. With
     // a single source it is known.
     for source_count in [MAX_SOURCE_COUNT, 1] {
-        let offers = collect_offers(context, shared, source_count).await;
+        let min_producer_count = if is_retry { source_count / 2 } else { 0 };
+        let offers = collect_offers(context, shared, source_count, min_producer_count).await;
         let result = import_snapshot(context, shared, host, offers).await;
         shared
             .status
@@ -75,11 +80,12 @@ async fn collect_offers<E: Runtime>(
     context: &E,
     shared: &Arc<Shared>,
     source_count: usize,
+    min_producer_count: usize,
 ) -> Vec<Offer<E>> {
     let mut addresses = BTreeSet::new();
-    for _ in 0..source_count {
+    for index in 0..source_count {
         // Writing a snapshot costs CPU time, which followers can spare more easily.
-        let role = if shared.draw_one_in(8) {
+        let role = if index < min_producer_count || shared.draw_one_in(8) {
             Role::Producer
         } else {
             Role::Follower

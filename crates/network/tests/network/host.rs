@@ -145,7 +145,9 @@ impl Host for TestHost {
     }
 
     async fn get_snapshot_manifest(&self) -> Option<(u64, Bytes)> {
-        Some((self.get_height(), encode(&self.get_height()).into()))
+        // A node that has just installed a snapshot lacks the recent history for one.
+        let can_serve = self.state.lock().installed_snapshot_height.is_none();
+        can_serve.then(|| (self.get_height(), encode(&self.get_height()).into()))
     }
 
     async fn read_snapshot_part(&self, height: u64, index: u32) -> Option<Bytes> {

@@ -140,9 +140,11 @@ fn all_producers_restart_from_every_phase_of_a_view_with_one_empty_disk() {
 }
 
 #[test]
-fn chain_resumes_after_every_consensus_journal_is_lost_between_views() {
-    let mut scenario = Scenario::new(1, 4, 5_000);
+fn chain_halts_after_every_consensus_journal_is_lost_until_the_operator_resumes_it() {
+    let mut scenario = Scenario::new(1, 4, 22_000);
     scenario.add_fault(4_250, 100, 0..4, Fault::Crash(DiskFault::CorruptJournal));
+    scenario.add_fault(4_300, 14_000, [], Fault::ExpectedHalt);
+    scenario.add_fault(18_500, 100, 0..4, Fault::OperatorResume);
     assert_reached(&run_checked(&scenario), "gate.repaired_records", 4);
 }
 

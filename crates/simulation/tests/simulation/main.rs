@@ -3,6 +3,7 @@
 
 mod byzantine_producers;
 mod capacity;
+mod clock_steps;
 mod degraded_producers;
 mod faults;
 mod followers;

@@ -77,7 +77,8 @@ impl StagedSnapshot {
     }
 }
 
-/// Completes an installation that a crash interrupted. Call it before reading the checkpoint.
+/// Completes an installation that a crash interrupted after its commit point, or else discards it.
+/// Call it before reading the checkpoint.
 pub fn resume_installation(
     history: &HistoryStore,
     state_store: &StateStore,
@@ -92,9 +93,10 @@ pub fn resume_installation(
         .load_checkpoint()?
         .is_none_or(|(header, _)| header.height < staged.height);
     if is_final && is_newer {
-        state_store.activate_import(staged.id())?;
+        state_store.activate_import(staged.id()).map(drop)
+    } else {
+        state_store.discard_staged_state()
     }
-    Ok(())
 }
 
 /// Loads only the state of a snapshot into a scratch store, for inspection. The state is checked

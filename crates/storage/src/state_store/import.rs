@@ -53,6 +53,11 @@ impl StateStore {
         Some(self.0.stored.lock().record.staged.as_ref()?.header.clone())
     }
 
+    /// Forgets the staged state, so that its segments can be deleted.
+    pub(crate) fn discard_staged_state(&self) -> Result<(), LocalFault> {
+        (self.0.stored.lock()).update_record(&*self.0.files, |record| record.staged = None)
+    }
+
     /// Makes the staged state of `block_id` the checkpoint and the newest final state.
     pub fn activate_import(&self, block_id: Hash) -> Result<State, LocalFault> {
         let mut stored = self.0.stored.lock();

@@ -176,6 +176,11 @@ impl StateStore {
         Ok(header.clone().map(|header| (header, state.clone())))
     }
 
+    /// Calls `observer` whenever any reader cannot read a stored page. Only the first call has an effect.
+    pub fn observe_read_faults(&self, observer: impl Fn(&LocalFault) + Send + Sync + 'static) {
+        drop(self.0.segments.fault_observer.set(Box::new(observer)));
+    }
+
     /// Returns the state to build genesis on. If the store has a final state already, the result
     /// is independent of the store.
     pub fn get_empty_state(&self) -> State {
@@ -287,7 +292,13 @@ impl StateStore {
             .collect::<Result<_, _>>()?;
         let pending = (stored.checkpoint).write_state(&state, min_segments, &mut stored.log)?;
         let active = StateRecord::new(header, pending.stored.clone())?;
-        stored.update_record(&*self.0.files, |record| record.active = Some(active))?;
+        stored.update_record(&*self.0.files, |record| {
+            record.active = Some(active);
+            // A snapshot that replay has overtaken is never installed, and would keep all later segments.
+            record
+                .staged
+                .take_if(|staged| staged.header.height <= height);
+        })?;
 
         let lease = create_lease(&self.0.pager, &pending.stored, &stored.log);
         let reader = pending.stored.open_reader(&self.0.pager, lease.clone());

@@ -6,7 +6,7 @@ use std::{
     collections::BTreeMap,
     io,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
@@ -79,11 +79,14 @@ struct Segment {
     length: u64,
 }
 
+type FaultObserver = Box<dyn Fn(&LocalFault) + Send + Sync>;
+
 /// The segments of both streams, for any number of readers.
 #[derive(Clone, Default)]
 pub(super) struct Segments {
     files: Arc<RwLock<BTreeMap<(Stream, u32), Segment>>>,
     miss_count: Arc<AtomicU64>,
+    pub fault_observer: Arc<OnceLock<FaultObserver>>,
 }
 
 impl Segments {
@@ -130,13 +133,25 @@ impl Segments {
         (self
             .get_file(location)?
             .read_at(location.offset.into(), &mut stored))
-        .map_err(convert_error)?;
+        .map_err(|error| self.report_fault(convert_error(error)))?;
         Ok(stored)
     }
-}
 
-fn decode_stored_page(location: &Location, stored: &[u8]) -> Result<Vec<u8>, LocalFault> {
-    decompress_page(stored).ok_or_else(|| create_page_fault(location, "fails its checksum"))
+    fn decode_stored_page(
+        &self,
+        location: &Location,
+        stored: &[u8],
+    ) -> Result<Vec<u8>, LocalFault> {
+        decompress_page(stored)
+            .ok_or_else(|| self.report_fault(create_page_fault(location, "fails its checksum")))
+    }
+
+    fn report_fault(&self, fault: LocalFault) -> LocalFault {
+        if let Some(observer) = self.fault_observer.get() {
+            observer(&fault);
+        }
+        fault
+    }
 }
 
 fn create_page_fault(location: &Location, problem: &str) -> LocalFault {
@@ -149,16 +164,16 @@ fn create_page_fault(location: &Location, problem: &str) -> LocalFault {
 
 impl PageReader for Segments {
     fn read_page(&self, location: &Location) -> Result<Vec<u8>, LocalFault> {
-        decode_stored_page(location, &self.read_stored_page(location)?)
+        self.decode_stored_page(location, &self.read_stored_page(location)?)
     }
 
     fn try_read_page(&self, location: &Location) -> Result<Option<Vec<u8>>, LocalFault> {
         let (file, mut stored) = (self.get_file(location)?, vec![0; location.length as usize]);
-        let is_read =
-            (file.try_read_at(location.offset.into(), &mut stored)).map_err(convert_error)?;
+        let is_read = (file.try_read_at(location.offset.into(), &mut stored))
+            .map_err(|error| self.report_fault(convert_error(error)))?;
         self.miss_count.fetch_add((!is_read).into(), Relaxed);
         is_read
-            .then(|| decode_stored_page(location, &stored))
+            .then(|| self.decode_stored_page(location, &stored))
             .transpose()
     }
 }
@@ -225,7 +240,7 @@ impl PageLog {
         Ok(Self {
             segments: Segments {
                 files: Arc::new(segments.into()),
-                miss_count: Arc::default(),
+                ..Segments::default()
             },
             files,
             segment_bytes,

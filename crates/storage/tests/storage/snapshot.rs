@@ -346,6 +346,32 @@ fn crash_during_installation_leaves_the_old_or_the_new_snapshot() {
 }
 
 #[test]
+fn snapshot_that_is_never_installed_stops_being_staged() {
+    let source = Source::create();
+    let snapshot = source.take_snapshot(&source.history);
+    for has_restarted in [true, false] {
+        let disk = Arc::new(MemoryFileSystem::default());
+        let mut store = StateStore::open(disk.clone()).unwrap();
+        drop(source.stage_snapshot(&snapshot, &store).unwrap());
+        if has_restarted {
+            store = StateStore::open(disk).unwrap();
+            resume_installation(&open_history(&MemoryFileSystem::default()), &store).unwrap();
+        } else {
+            // Replay reaches the snapshot's height.
+            let state = store.get_empty_state();
+            let header = crate::state_header::create_header(
+                snapshot.manifest.header().height,
+                state.get_summary().hash,
+            );
+            store.finalize(&header, &state);
+            store.checkpoint().unwrap();
+        }
+        let result = store.activate_import(snapshot.manifest.header().id());
+        assert!(result.is_err_and(|fault| fault.to_string().contains("no state is staged")));
+    }
+}
+
+#[test]
 fn snapshot_file_is_refused_unless_complete() {
     let source = Source::create();
     let file = MemoryFileSystem::default().create_file("snapshot").unwrap();

@@ -1,0 +1,80 @@
+//! The operator's declarations that let a producer vote without the confirmation of others.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use meterchain_consensus::{
+    RECORD_PARTITION, authorize_voting, is_journal_partition, read_voting_record,
+};
+
+use crate::{DataDirectory, copy_detection};
+
+impl DataDirectory {
+    /// Lets the producer with `key_file` vote from genesis on, unless it may already have voted.
+    ///
+    /// An emptied directory looks like a new one, so a file beside the key lists the created chains.
+    pub fn create_chain(&self, key_file: &Path) -> anyhow::Result<()> {
+        let record =
+            self.run_on_runtime(|context| async move { read_voting_record(&context).await })?;
+        ensure!(
+            record.is_none_or(|entry| entry == (0, 0)) && self.list_journal_names()?.is_empty(),
+            "{} shows that this producer has already voted on the chain; start it without this command",
+            self.get_consensus_path().display()
+        );
+        let list_path = std::path::absolute(key_file)?.with_added_extension("chains");
+        let mut options = OpenOptions::new();
+        options.read(true).append(true).create(true);
+        let mut list_file = (options.open(&list_path))
+            .with_context(|| format!("cannot record the new chain in {}", list_path.display()))?;
+        let chain_id = self.get_chain_id().to_string();
+        let is_listed = io::read_to_string(&list_file)?.contains(&chain_id);
+        ensure!(
+            !is_listed || (record.is_some() && !copy_detection::is_copy(self.get_path())?),
+            "{} shows that this key has already created chain {chain_id}, and a second one would replace its final blocks; start the producer without this command, or see `meterchain chain resume --help` if the chain has halted",
+            list_path.display()
+        );
+        self.write_voting_record(0, 0)?;
+        if !is_listed {
+            writeln!(list_file, "{chain_id}")?;
+            list_file.sync_all()?;
+            File::open(list_path.with_file_name(""))?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// Lets the producer vote from `epoch` on, for no block up to the view `skip_through`.
+    ///
+    /// It deletes the journals, because a certificate there can name a lost block, which every leader
+    /// would have to extend.
+    pub fn resume_chain(&self, epoch: u64, skip_through: u64) -> anyhow::Result<()> {
+        // The record goes first, so an interruption leaves a lost disk.
+        for name in [
+            vec![RECORD_PARTITION.to_owned()],
+            self.list_journal_names()?,
+        ]
+        .concat()
+        {
+            self.remove_partition(&name)?;
+        }
+        self.write_voting_record(epoch, skip_through)
+    }
+
+    fn write_voting_record(&self, epoch: u64, skip_through: u64) -> anyhow::Result<()> {
+        self.run_on_runtime(|context| async move {
+            authorize_voting(&context, epoch, skip_through).await
+        })?;
+        // The declaration covers this directory, even if it is a copy, but no later copy of it.
+        Ok(copy_detection::renew_stamp(self.get_path())?)
+    }
+
+    fn list_journal_names(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(self.get_consensus_path())? {
+            let name = entry?.file_name().into_string().ok();
+            names.extend(name.filter(|name| is_journal_partition(name)));
+        }
+        Ok(names)
+    }
+}

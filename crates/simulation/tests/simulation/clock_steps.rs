@@ -1,0 +1,36 @@
+//! Steps of more clocks than the fault bound covers. The checker fails a block from the future.
+
+use meterchain_simulation::{Fault, Scenario};
+
+use crate::{assert_reached, run_checked};
+
+/// Returns 32 slots of seven producers, of which `wrong_count` have a wrong clock from `start_ms` on.
+fn create_scenario(start_ms: u64, wrong_count: usize, offset_ms: i64) -> Scenario {
+    let mut scenario = Scenario::new(1, 7, 16_000);
+    let fault = Fault::ClockJump { offset_ms };
+    scenario.add_fault(start_ms, 16_000 - start_ms, 0..wrong_count, fault);
+    scenario
+}
+
+#[test]
+fn clocks_that_step_cost_no_slot_while_others_keep_the_agreed_time() {
+    for (wrong_count, offset_ms) in [(3, -3_600_000), (5, 40_000), (6, -3_600_000)] {
+        let report = run_checked(&create_scenario(3_200, wrong_count, offset_ms));
+        assert_reached(&report, "chain.final_blocks", 24);
+        assert_eq!(
+            report.get_count("chain.missed_slots"),
+            0,
+            "{wrong_count} clocks"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: clocks that are wrong from the start stall the chain")]
+fn known_issue_clocks_that_never_agreed_stall_the_chain() {
+    let report = run_checked(&create_scenario(0, 3, -3_600_000));
+    assert!(
+        report.get_count("chain.final_blocks") >= 24,
+        "known issue: clocks that are wrong from the start stall the chain"
+    );
+}
