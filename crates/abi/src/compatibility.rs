@@ -56,6 +56,17 @@ impl Action {
     pub fn is_readable_by(&self, next: &Self) -> bool {
         compare_fields(&"", &self.args, &next.args, &mut |_, _, _| false)
     }
+
+    /// Lists the changes through which a caller of this action could misread what `next` returns.
+    ///
+    /// A first return value or an appended variant is not among them: it fails to decode.
+    pub fn list_return_incompatibilities(&self, next: &Self) -> Vec<Incompatibility> {
+        let path = format!("return value of {}", self.name);
+        match self.returns {
+            Type::Unit => Vec::new(),
+            _ => collect_changes(|visit| compare_types(&path, &self.returns, &next.returns, visit)),
+        }
+    }
 }
 
 impl Event {

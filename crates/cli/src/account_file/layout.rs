@@ -48,6 +48,7 @@ pub struct Layout {
     indexes: BTreeMap<Column, usize>,
     required: Vec<Column>,
     titled_cell_count: usize,
+    header_cell_count: usize,
     /// Those of `,` and `.` that some number has twice, so that they cannot be decimal marks.
     group_marks: Vec<char>,
 }
@@ -58,7 +59,13 @@ impl Layout {
             indexes: BTreeMap::new(),
             required: [&[Column::Name, Column::AllowanceUs], required].concat(),
             titled_cell_count: 0,
+            header_cell_count: header.len(),
             group_marks: Vec::new(),
+        };
+        let has_column = |column| {
+            header
+                .iter()
+                .any(|title| find_column(title) == Some(column))
         };
         for (index, title) in header
             .iter()
@@ -71,16 +78,23 @@ impl Layout {
                     layout.indexes.insert(column, index).is_none(),
                     "the header has the column {column} twice"
                 ),
-                // Ignoring a misspelling of this optional column would reset every account's usage.
+                // Ignoring a misspelling of an optional column would reset every account's value.
                 None if ["used", "usage"]
                     .iter()
                     .any(|word| normalize_title(title).contains(word))
-                    && !header
-                        .iter()
-                        .any(|title| find_column(title) == Some(Column::UsedUs)) =>
+                    && !has_column(Column::UsedUs) =>
                 {
                     bail!(
                         "unknown column {title:?}; rename it to used_us if it holds CPU usage in microseconds, or remove it"
+                    )
+                }
+                None if ["balance", "coin"]
+                    .iter()
+                    .any(|word| normalize_title(title).contains(word))
+                    && !has_column(Column::Balance) =>
+                {
+                    bail!(
+                        "unknown column {title:?}; rename it to balance if it holds coins, or remove it"
                     )
                 }
                 None => tracing::warn!("ignoring the column {title:?}"),
@@ -110,11 +124,13 @@ impl Layout {
     }
 
     pub fn parse_row(&self, line: u64, record: &StringRecord) -> anyhow::Result<AccountRow> {
+        // An unquoted separator adds a cell, which is empty if the row's last column is.
         ensure!(
-            record
-                .iter()
-                .skip(self.titled_cell_count)
-                .all(str::is_empty),
+            record.len() <= self.header_cell_count
+                && record
+                    .iter()
+                    .skip(self.titled_cell_count)
+                    .all(str::is_empty),
             "{} cells, but the header has {}; quote a value that contains the separator",
             record.len(),
             self.titled_cell_count

@@ -71,6 +71,7 @@ fn row_errors_name_the_line_and_the_cause() {
             ("bob,1.5,1", "whole number"),
             ("bob,\"1,500.250\",1", "whole number"),
             ("bob,1,500,1", "4 cells"),
+            ("bob,1,500,", "4 cells"),
             ("bob,,1", "allowance_us is empty"),
             ("bob,1", "balance is empty"),
             ("b ob,1,1", "invalid name"),
@@ -99,6 +100,10 @@ fn header_errors_name_the_column() {
         ("name,balance\nann,1", "no column allowance_us"),
         ("name,allowance_us,Name\nann,1,bob", "name twice"),
         ("name,allowance_us,used_ms\nann,1,1", "used_ms"),
+        (
+            "name,allowance_us,Balance (coins)\nann,1,1",
+            "rename it to balance",
+        ),
         ("name,allowance_us\n", "no account"),
     ] {
         let error = AccountFile::parse(text, &[]).unwrap_err().to_string();

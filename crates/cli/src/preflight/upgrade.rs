@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use meterchain_abi::{Abi, Action, Event, Incompatibility, Table};
+use meterchain_abi::{Abi, Event, Incompatibility, Table};
 use meterchain_client::{Client, ContractInfo};
 use meterchain_types::Name;
 
@@ -63,13 +63,19 @@ pub async fn check_upgrade(network: &Network, contract: Name, code: &[u8]) -> Re
             &next,
             Abi::actions,
             |action| &action.name,
-            Action::list_incompatibilities,
+            |previous, next| {
+                [
+                    previous.list_incompatibilities(next),
+                    previous.list_return_incompatibilities(next),
+                ]
+                .concat()
+            },
         ),
     ];
     let lines = format_lines(changes.iter().flatten());
     ensure!(
         lines.is_empty(),
-        "the upgrade of {contract} would reinterpret stored rows, past events or pending arguments:{lines}\ngive each changed table, event or action a new name, or use --force if the bytes keep their meaning"
+        "the upgrade of {contract} would reinterpret stored rows, past events, pending arguments or return values:{lines}\ngive each changed table, event or action a new name, or use --force if the bytes keep their meaning"
     );
     let lines = format_lines(list_removed_topics(client, contract, &history, &next).await?);
     ensure!(

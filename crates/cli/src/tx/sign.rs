@@ -16,10 +16,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::json_lines::{LineReader, LineWriter};
-use crate::contract::check_overflow_protection;
 use crate::options::{KeyOptions, Network, NetworkOptions};
 use crate::output::Output;
-use crate::preflight::check_new_points;
+use crate::preflight::{check_call, check_new_points};
 use crate::submit::Call;
 
 const BATCH_LINE_COUNT: usize = 4_096;
@@ -123,6 +122,7 @@ impl RequestEncoder {
             expiry_slot,
             sponsor,
         } = request?;
+        let is_checked = args_hex.is_none();
         let (args, abi_fingerprint) = match (args, args_hex) {
             (Some(_), Some(_)) => bail!("expected either args or args_hex"),
             (None, Some(text)) => (hex::decode(text).context("invalid args_hex")?, None),
@@ -145,6 +145,14 @@ impl RequestEncoder {
                 abi_fingerprint,
             },
         };
+        if is_checked
+            && matches!(
+                call.decode_system_action(),
+                Some(SystemAction::Deploy { .. })
+            )
+        {
+            check_call(&self.network, &call, false).await?;
+        }
         Ok(call.to_transaction(max_cpu_us.0, expiry_slot))
     }
 
@@ -157,9 +165,6 @@ impl RequestEncoder {
         if contract == Name::SYSTEM {
             let request = SystemRequest::from_json(action.as_str(), args)?;
             check_new_points(&request.action)?;
-            if let SystemAction::Deploy { code } = &request.action {
-                check_overflow_protection(code)?;
-            }
             return Ok((request.encode_args(), None));
         }
         (self.abis).retain(|_, (_, loaded_at)| loaded_at.elapsed() < ABI_LIFETIME);

@@ -180,3 +180,29 @@ fn known_issue_list_with_repeated_keys_becomes_a_map() {
         "known issue: a list with repeated keys becomes a map"
     );
 }
+
+#[test]
+fn changed_return_value_is_refused_by_each_command_that_deploys() {
+    let devnet = start_contract_devnet("");
+    let declare_action = |fields| {
+        format!(
+            "#[derive(Data)] pub struct Offer {{ {fields} }}
+         #[action] pub fn get_offer() -> Offer {{ Offer {{ price: 5, stock: 9000 }} }}"
+        )
+    };
+    let change = "return value of get_offer: {price:u64,stock:u64} became {stock:u64,price:u64}";
+    deploy_source(&devnet, &declare_action("price: u64, stock: u64"), "").expect_success();
+    let upgrade = deploy_source(
+        &devnet,
+        &declare_action("stock: u64, price: u64"),
+        "--prepare upgrade.json",
+    );
+    let code = hex::encode(std::fs::read(devnet.get_path("quest/quest.wasm")).unwrap());
+    let request = serde_json::json!({
+        "sender": "quest", "contract": "system", "action": "deploy", "args": { "code": code }, "max_cpu_us": 50_000,
+    });
+    let signing = devnet.run_with_input("tx sign --devnet net", &request.to_string());
+    assert_eq!([upgrade.exit_code, signing.exit_code], [Some(1); 2]);
+    upgrade.expect_failure(change);
+    signing.expect_failure(change);
+}
