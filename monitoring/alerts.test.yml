@@ -255,6 +255,19 @@ tests:
               summary: The archive is unreachable, full or damaged. The node's log has the cause.
   - interval: 30s
     input_series:
+      - series: meterchain_archive_errors{job="meterchain",instance="healthy"}
+        values: 0 1 2x38
+      - series: meterchain_archive_errors{job="meterchain",instance="faulty"}
+        values: 0 1x10 2x10 3x10 4x10
+    alert_rule_test:
+      - eval_time: 17m
+        alertname: MeterchainArchiveFailing
+        exp_alerts:
+          - exp_labels: { severity: warning, job: meterchain, instance: faulty }
+            exp_annotations:
+              summary: The archive is unreachable, full or damaged. The node's log has the cause.
+  - interval: 30s
+    input_series:
       - series: meterchain_unarchived_blocks{job="meterchain",instance="healthy"}
         values: 130x20
       - series: meterchain_unarchived_blocks{job="meterchain",instance="faulty"}

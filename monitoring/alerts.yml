@@ -97,7 +97,10 @@ groups:
         annotations:
           summary: The disk will be full within a day.
       - alert: MeterchainArchiveFailing
-        expr: changes(meterchain_archive_errors[5m]) > 0
+        # The second term is for snapshots, which are attempted too rarely for the first.
+        expr: >-
+          changes(meterchain_archive_errors[5m]) > 0
+          or (changes(meterchain_archive_errors[8m]) > 0 and changes(meterchain_archive_errors[1h] offset 8m) > 0)
         for: 7m
         labels: { severity: warning }
         annotations:

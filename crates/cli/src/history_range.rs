@@ -111,7 +111,7 @@ pub async fn download_block(network: &Network, height: u64, detail: &str) -> any
     let path = format!("/v1/blocks/{height}?receipts={detail}");
     (network
         .client
-        .request_with_retries(|node| node.get_json(&path))
+        .request_with_retries(|node| node.download_json(&path))
         .await)
         .with_context(|| format!("no node provides block {height}; the same command resumes"))
 }

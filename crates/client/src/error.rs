@@ -1,5 +1,7 @@
 //! Failures of a request.
 
+use std::time::Duration;
+
 use meterchain_types::Hash;
 
 use crate::ApiError;
@@ -17,6 +19,8 @@ pub enum ClientError {
     NoNodes,
     #[error("no response from {url}{}", suggest_remedy(source))]
     Transport { url: String, source: reqwest::Error },
+    #[error("no response from {url}: timed out after {timeout:?} without data")]
+    Timeout { url: String, timeout: Duration },
     #[error("{error}")]
     Api { status: u16, error: ApiError },
     #[error("unexpected response from {url}: {reason}")]
@@ -61,6 +65,7 @@ impl ClientError {
         matches!(
             self,
             Self::Transport { .. }
+                | Self::Timeout { .. }
                 | Self::Stale { .. }
                 | Self::UnconfirmedBranch { .. }
                 | Self::Api {
@@ -92,7 +97,7 @@ impl ClientError {
             Self::Transport { source, .. } => source.is_connect(),
             // A node checks the minimum height before it reads the request's body.
             Self::Api { status, error } => *status < 500 || error.details["min_height"].is_u64(),
-            Self::InvalidResponse { .. } => false,
+            Self::InvalidResponse { .. } | Self::Timeout { .. } => false,
             _ => true,
         }
     }

@@ -16,6 +16,7 @@ use reqwest::RequestBuilder;
 use reqwest::header::CONTENT_TYPE;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 
 use crate::consistency::{ChainView, Consistency};
 use crate::node_url::{NodeUrl, RequestUrl};
@@ -105,15 +106,36 @@ impl NodeClient {
         &self.url
     }
 
-    /// Returns the response body of `GET path`.
+    /// Returns the response body of `GET path`. The timeout applies to the headers and to each part of
+    /// the body, so a download succeeds on any link that makes progress.
     pub async fn get_bytes(&self, path: &str) -> Result<Bytes, ClientError> {
-        self.send_request(self.http.get(self.request_url.join_path(path)))
+        let report_timeout = |_| ClientError::Timeout {
+            url: self.url.clone(),
+            timeout: self.timeout,
+        };
+        let request = self.open_response(self.http.get(self.request_url.join_path(path)));
+        let mut response = timeout(self.timeout, request)
             .await
+            .map_err(report_timeout)??;
+        let mut body = Vec::new();
+        while let Some(chunk) = (timeout(self.timeout, response.chunk()).await)
+            .map_err(report_timeout)?
+            .map_err(|error| self.create_transport_error(error))?
+        {
+            body.extend_from_slice(&chunk);
+        }
+        Ok(body.into())
+    }
+
+    /// Like [`Self::get_json`], with the timeout of [`Self::get_bytes`], for a large response.
+    pub async fn download_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        self.parse_json(&self.get_bytes(path).await?)
     }
 
     /// Returns the parsed response of `GET path`.
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
-        self.parse_json(&self.get_bytes(path).await?)
+        let request = self.http.get(self.request_url.join_path(path));
+        self.parse_json(&self.send_request(request).await?)
     }
 
     /// Sends the JSON text `body` and returns the parsed response.

@@ -69,6 +69,11 @@ pub trait Host: Clone + Send + Sync + 'static {
         async { None }
     }
 
+    /// Returns whether a snapshot at about `height` may replace the node's history.
+    fn accepts_snapshot(&self, _height: u64) -> impl Future<Output = bool> + Send {
+        async { true }
+    }
+
     /// Verifies a manifest and starts an import, discarding any unfinished one.
     fn begin_snapshot(
         &self,

@@ -49,7 +49,7 @@ mod voting_authorization;
 pub mod wire;
 mod wiring;
 
-pub use archive::import_from_archive;
+pub use archive::{ArchiveImport, import_from_archive};
 pub use config::{
     DEVNET_NETWORK_KEY_NAME, NETWORK_KEY_FILE, NodeConfig, ProducerConfig, RelayConfig,
     StorageConfig,

@@ -10,6 +10,7 @@ use meterchain_chain::ChainState;
 use meterchain_consensus::SteadyContext;
 use meterchain_crypto::ProducerKeys;
 use meterchain_platform::{AllowAllPeers, Clocks, PeerFilter, WorkerPool};
+use meterchain_storage::snapshot::TrustAnchor;
 use meterchain_transport::bind_datagram_socket;
 use meterchain_types::{Block, FinalBlock};
 use tokio::net::TcpListener;
@@ -123,6 +124,10 @@ async fn serve_node(
     let (chain_id, genesis) = (summary.chain_id, &summary.genesis);
     let node = Node::open_chain(&context, config.clone(), chain_id, genesis, resources)?;
     let is_devnet = genesis.is_devnet;
+    let anchor = TrustAnchor {
+        chain_id,
+        epoch: genesis.create_epoch_config(),
+    };
     summary.store(&config);
 
     let (metrics, refusal_metrics) = (node.metrics.clone(), node.metrics.clone());
@@ -153,7 +158,7 @@ async fn serve_node(
         is_devnet,
     };
     let api = Api::new(config.api.clone(), services, node.final_state().clone());
-    archive::start_threads(&config, &history, &node.snapshots, &api)?;
+    archive::start_threads(&config, &history, &node.snapshots, &api, anchor)?;
     let api_listener = TcpListener::bind(config.api_address)
         .await
         .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;

@@ -43,6 +43,10 @@ impl Host for RelayHost {
         self.snapshots.read_part(height, index).await.ok()
     }
 
+    async fn accepts_snapshot(&self, height: u64) -> bool {
+        self.importer.prepare_installation(height).await.is_ok()
+    }
+
     async fn begin_snapshot(&self, manifest: Bytes) -> Result<SnapshotInfo, SnapshotRejected> {
         self.importer.begin_import(manifest).await
     }

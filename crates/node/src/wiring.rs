@@ -128,6 +128,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             importer: SnapshotImporter::new(
                 self.context.child("snapshot_import"),
                 trust_anchor,
+                self.resources.history.clone(),
                 self.resources.state_store.clone(),
                 self.mailbox.clone(),
             ),

@@ -9,8 +9,8 @@ mod state_store;
 
 pub use file_system::{DiskFileSystem, FileSystem, MemoryFileSystem};
 pub use history::{
-    ArchivedBranch, HistoryConfig, HistoryCursor, HistoryFilter, HistoryPage, HistoryStore,
-    InvalidCursor, StoredTransaction, TopicSource,
+    ArchivedBranch, FinalityCheck, HistoryConfig, HistoryCursor, HistoryFilter, HistoryPage,
+    HistoryStore, InvalidCursor, StoredTransaction, TopicSource,
 };
 pub use meterchain_state::PastState;
 pub use state_store::{StateConfig, StateImport, StateStatistics, StateStore};

@@ -15,6 +15,7 @@ use meterchain_types::{FinalBlock, decode, encode};
 use serde_json::json;
 
 use super::files::{OutputFile, open_frames};
+use super::source::warn_if_stale;
 use crate::options::NetworkOptions;
 use crate::output::Output;
 use crate::replay::{create_chain, download_blocks};
@@ -69,7 +70,8 @@ impl ExportOptions {
     async fn export_blocks(self, output: Output) -> anyhow::Result<()> {
         let file = OutputFile::create(&self.output)?;
         let network = self.network.open()?;
-        let final_height = network.select_node().await?.final_height;
+        let status = network.select_node().await?;
+        let final_height = status.final_height;
         let (from_height, to_height) = (self.from_height, self.to_height.unwrap_or(final_height));
         ensure!(
             (from_height..=final_height).contains(&to_height),
@@ -100,8 +102,12 @@ impl ExportOptions {
         };
         writer.finish()?;
         file.commit()?;
+        let mut result = json!({ "from_height": from_height, "to_height": to_height });
+        if self.to_height.is_none() && warn_if_stale(&status) {
+            result["stale"] = true.into();
+        }
         output.print_result(
-            &json!({ "from_height": from_height, "to_height": to_height }),
+            &result,
             format!("exported blocks {from_height} to {to_height}"),
         )
     }
@@ -117,8 +123,9 @@ fn import_blocks(config: &NodeConfig, paths: &[PathBuf], output: Output) -> anyh
     let genesis = load_genesis(&config.genesis_file)?;
     let chain = create_chain(genesis.compute_chain_id())?;
     let directory = DataDirectory::open(&config.data_directory, &chain.id())?;
-    let (initial_height, header) = if files.is_empty() {
-        import_from_archive(config, &genesis, &directory, chain)?
+    let (snapshot_height, imported_count, header) = if files.is_empty() {
+        let import = import_from_archive(config, &genesis, &directory, chain)?;
+        (import.snapshot_height, import.block_count, import.header)
     } else {
         let (history, state_store) = directory.open_stores(config)?;
         let mut importer = BlockImporter::new(chain, &genesis, history, state_store)?;
@@ -127,13 +134,16 @@ fn import_blocks(config: &NodeConfig, paths: &[PathBuf], output: Output) -> anyh
             (file.import_blocks(&mut importer))
                 .with_context(|| format!("cannot import {}", file.path.display()))?;
         }
-        (initial_height, importer.finish()?)
+        let header = importer.finish()?;
+        (None, header.height - initial_height, header)
     };
     let (height, state_root) = (header.height, header.state_root);
-    let imported_count = height - initial_height;
+    let snapshot_text = snapshot_height.map_or_else(String::new, |height| {
+        format!("the snapshot at height {height} and ")
+    });
     output.print_result(
-        &json!({ "imported_count": imported_count, "final_height": height, "state_root": state_root }),
-        format!("imported {imported_count} blocks, ending at height {height} with state root {state_root}"),
+        &json!({ "imported_count": imported_count, "snapshot_height": snapshot_height, "final_height": height, "state_root": state_root }),
+        format!("imported {snapshot_text}{imported_count} blocks, ending at height {height} with state root {state_root}"),
     )
 }
 

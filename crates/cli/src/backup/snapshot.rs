@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use meterchain_chain::{ChainState, RecentHistory};
-use meterchain_node::{DataDirectory, NodeConfig, load_genesis};
+use meterchain_node::{DataDirectory, NodeConfig, load_genesis, run_on_worker_stack};
 use meterchain_storage::StateStore;
 use meterchain_storage::frame_file::{FrameFormat, FrameWriter};
 use meterchain_storage::snapshot::{
-    Manifest, SnapshotImport, SnapshotVerifier, StagedSnapshot, TrustAnchor,
+    SnapshotImport, SnapshotVerifier, StagedSnapshot, TrustAnchor, resume_installation,
 };
 use meterchain_types::{Genesis, encode};
 use serde_json::json;
@@ -50,7 +50,7 @@ pub enum SnapshotCommand {
 
 impl SnapshotCommand {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let (verb, manifest) = match self {
+        let (verb, source) = match self {
             Self::Export {
                 network,
                 output,
@@ -65,10 +65,14 @@ impl SnapshotCommand {
                 import_snapshot(&NodeConfig::load(&config)?, &file).await?,
             ),
         };
+        let manifest = &source.manifest;
         let (header, entry_count) = (manifest.header(), manifest.verify_subtrees()?.entry_count);
         let (height, state_root) = (header.height, header.state_root);
-        output.print_result(
-            &json!({ "chain_id": manifest.chain_id, "height": height, "block_id": header.id(), "state_root": state_root, "entry_count": entry_count }),
+        let mut result = json!({ "chain_id": manifest.chain_id, "height": height, "block_id": header.id(), "state_root": state_root, "entry_count": entry_count });
+        if source.is_stale {
+            result["stale"] = true.into();
+        }
+        output.print_result(&result,
             format!("{verb} the snapshot at height {height}: {entry_count} entries, state root {state_root}"),
         )
     }
@@ -78,7 +82,7 @@ async fn export_snapshot(
     network: &NetworkOptions,
     path: &Path,
     allow_state_only: bool,
-) -> anyhow::Result<Manifest> {
+) -> anyhow::Result<SnapshotSource> {
     let file = OutputFile::create(path)?;
     let source = SnapshotSource::request_latest(network).await?;
     ensure!(
@@ -93,7 +97,7 @@ async fn export_snapshot(
     }
     writer.finish()?;
     file.commit()?;
-    Ok(source.manifest)
+    Ok(source)
 }
 
 fn open_snapshot(
@@ -107,30 +111,44 @@ fn open_snapshot(
     Ok((source, verifier))
 }
 
-async fn verify_snapshot(genesis_path: &Path, path: &Path) -> anyhow::Result<Manifest> {
+async fn verify_snapshot(genesis_path: &Path, path: &Path) -> anyhow::Result<SnapshotSource> {
     let (source, mut verifier) = open_snapshot(&load_genesis(genesis_path)?, path)?;
     for index in 0..source.manifest.count_parts() {
         verifier
             .verify_part(&source.read_part(index).await?)
             .with_context(|| format!("invalid snapshot part {index}"))?;
     }
-    Ok(source.manifest)
+    Ok(source)
 }
 
-async fn import_snapshot(config: &NodeConfig, path: &Path) -> anyhow::Result<Manifest> {
+async fn import_snapshot(config: &NodeConfig, path: &Path) -> anyhow::Result<SnapshotSource> {
     let (source, verifier) = open_snapshot(&load_genesis(&config.genesis_file)?, path)?;
     let directory = DataDirectory::open(&config.data_directory, &source.manifest.chain_id)?;
     let (history, state_store) = directory.open_stores(config)?;
     let final_height = history.get_final_height()?.unwrap_or(0);
+    let header = source.manifest.header();
+    if final_height == header.height
+        && history.get_first_height()? == Some(header.height)
+        && (history.read_header(header.height)?).is_some_and(|first| first.id() == header.id())
+    {
+        // An earlier run has replaced the history.
+        resume_installation(&history, &state_store)?;
+        if state_store.load_checkpoint()?.is_some() {
+            return Ok(source);
+        }
+    }
     ensure!(
         final_height == 0,
         "{} holds blocks up to height {final_height}, which a snapshot would replace; move the directory away first",
         config.data_directory.display()
     );
+    run_on_worker_stack(|| Ok(history.prepare_snapshot_installation(header.height)?)).context(
+        "cannot restore a writer of the archive from this snapshot; run `meterchain blocks import --from-archive` instead, or, if no node has the blocks that the archive lacks, set archive.read_only for this import",
+    )?;
     stage_snapshot(&source, verifier, &state_store)
         .await?
         .install(&history, &state_store)?;
-    Ok(source.manifest)
+    Ok(source)
 }
 
 /// Verifies `source` and loads it into the empty scratch `store`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use meterchain_client::NodeClient;
+use meterchain_client::{NodeClient, NodeStatus};
 use meterchain_state::decode_records;
 use meterchain_storage::frame_file::{FrameFormat, FrameReader};
 use meterchain_storage::snapshot::Manifest;
@@ -18,9 +18,20 @@ use crate::options::NetworkOptions;
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(3_600);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Warns and returns true if the final block of `status` may be far behind the chain's.
+pub fn warn_if_stale(status: &NodeStatus) -> bool {
+    if !status.ready {
+        let height = status.final_height;
+        tracing::warn!("no node is ready, so the result is stale, from height {height}");
+    }
+    !status.ready
+}
+
 /// A snapshot whose subtrees match its header. The header itself is not verified.
 pub struct SnapshotSource {
     pub manifest: Manifest,
+    /// Whether it is the latest state of a node that is not ready.
+    pub is_stale: bool,
     location: Location,
 }
 
@@ -64,7 +75,11 @@ impl SnapshotSource {
     pub async fn request_latest(network: &NetworkOptions) -> anyhow::Result<Self> {
         let network = network.open()?;
         let status = network.select_node().await?;
-        Self::request(network.client.get_selected_node(), status.final_height).await
+        let source = Self::request(network.client.get_selected_node(), status.final_height).await?;
+        Ok(Self {
+            is_stale: warn_if_stale(&status),
+            ..source
+        })
     }
 
     /// Opens the latest snapshot up to `max_height` in the archive of `node`.
@@ -80,7 +95,11 @@ impl SnapshotSource {
     fn new(manifest: &[u8], location: Location) -> anyhow::Result<Self> {
         let manifest: Manifest = decode(manifest)?;
         manifest.verify_subtrees()?;
-        Ok(Self { manifest, location })
+        Ok(Self {
+            manifest,
+            is_stale: false,
+            location,
+        })
     }
 
     /// Returns the unverified part at `index`.

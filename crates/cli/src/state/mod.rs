@@ -69,8 +69,13 @@ async fn dump_state(source: &SnapshotSource, Output { is_json }: Output) -> anyh
             .context("cannot write to stdout")
     };
     if is_json {
+        let stale_field = if source.is_stale {
+            r#""stale":true,"#
+        } else {
+            ""
+        };
         write_text(&format!(
-            r#"{{"height":{height},"state_root":"{state_root}","entries":["#
+            r#"{{"height":{height},"state_root":"{state_root}",{stale_field}"entries":["#
         ))?;
     }
     let mut separator = "";

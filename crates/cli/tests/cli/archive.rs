@@ -125,6 +125,11 @@ fn replay_and_sync_from_the_archive(devnet: &TestDevnet, expected: &[Value; 4]) 
     let result = devnet.run_json("blocks import --config net/nodes/f0/config.toml --from-archive");
     assert!(result["imported_count"].as_u64() >= Some(PACKED_HEIGHT));
     devnet.wipe_node("f0");
+    let seeds = ["f0", "f1"].map(|name| {
+        let seeds = devnet.load_config(name).relay.seeds;
+        devnet.edit_config(name, |config| config.relay.seeds.clear());
+        (name, seeds)
+    });
     devnet.run_verb("start f0 f1");
     for name in ["f0", "f1"] {
         wait_until("an empty node has synced without peers", || {
@@ -144,7 +149,11 @@ fn replay_and_sync_from_the_archive(devnet: &TestDevnet, expected: &[Value; 4]) 
             .join("history/0000000000.log")
             .exists()
     );
-    devnet.run_verb("start p0");
+    devnet.run_verb("kill f0 f1");
+    for (name, seeds) in seeds {
+        devnet.edit_config(name, |config| config.relay.seeds = seeds);
+    }
+    devnet.run_verb("start p0 f0 f1");
     for name in ["f0", "f1"] {
         devnet.wait_for_height(name, PACKED_HEIGHT + 1);
         assert_eq!(
@@ -191,8 +200,14 @@ fn import_into_stale_node(devnet: &TestDevnet, is_read_only: bool) -> bool {
     });
     let import = "blocks import --config net/nodes/f1/config.toml";
     devnet.run_json(&format!("{import} first.blocks"));
-    let output = devnet.run_command(&format!("{import} --from-archive"));
-    let stderr = output.expect_success().stderr;
+    let output = devnet.run_command(&format!("{import} --from-archive --json"));
+    let output = output.expect_success();
+    let (result, stderr) = (output.parse_json(), output.stderr);
+    if stderr.contains("installing a snapshot") {
+        let get_number = |name: &str| result[name].as_u64().unwrap();
+        let block_count = get_number("final_height") - get_number("snapshot_height");
+        assert_eq!(get_number("imported_count"), block_count);
+    }
     stderr.contains("installing a snapshot") && !stderr.contains("cannot use")
 }
 
@@ -371,6 +386,10 @@ fn an_empty_node_imports_no_unmarked_branch_that_its_seeds_have_abandoned() {
     // The new branch ends below the archive's last block, and then above it.
     for (name, height) in [("f1", 241), ("f0", 256)] {
         devnet.wait_for_height("p0", height);
+        let import = format!("blocks import --config net/nodes/{name}/config.toml --from-archive");
+        devnet
+            .run_command(&import)
+            .expect_failure("of an abandoned branch");
         devnet.run_verb(&format!("start {name}"));
         devnet.wait_for_height(name, height);
         let log = devnet.read_file(&format!("net/nodes/{name}/node.log"));
@@ -378,4 +397,15 @@ fn an_empty_node_imports_no_unmarked_branch_that_its_seeds_have_abandoned() {
         let [actual, expected] = [name, "p0"].map(|name| devnet.get_json(name, "/v1/blocks/241"));
         assert_eq!(actual, expected);
     }
+}
+
+#[test]
+fn a_large_object_is_uploaded_to_s3_in_parts() {
+    let workspace = Workspace::new();
+    let server = S3Server::start(workspace.get_path("s3"));
+    server.create_bucket(BUCKET);
+    let archive = (server.create_config(BUCKET)).open_archive(meterchain_types::Hash::ZERO);
+    let (archive, content) = (archive.unwrap(), b"1234567".repeat(10 << 20));
+    (archive.write_snapshot_object(1, Some(0), content.clone().into())).unwrap();
+    assert!(archive.read_snapshot_object(1, Some(0)).unwrap() == content);
 }

@@ -72,7 +72,13 @@ fn archived_backups_import() {
                 .unwrap();
             workspace.write_file(
                 "net/nodes/p0/import.toml",
-                config.replace(directory_line, &format!("data_directory = '{index}'")),
+                // A writer refuses the snapshot, which is ahead of its archive.
+                config
+                    .replace(directory_line, &format!("data_directory = '{index}'"))
+                    .replace(
+                        "[archive]",
+                        &format!("[archive]\nread_only = {}", *kind == "snapshot"),
+                    ),
             );
             workspace
                 .run_command(&format!(
@@ -153,7 +159,9 @@ fn check_archived_receipts(format_version: u32, receipt_count: usize) -> TestDev
         });
     });
     devnet.edit_config("p0", |config| config.archive = None);
-    devnet.run_verb("start p0 f0");
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 1);
+    devnet.run_verb("start f0");
     let responses = read_json_lines(&devnet, "receipts.jsonl");
     let results = Vec::from_iter(responses.iter().map(|response| &response["results"][0]));
     assert_eq!(results.len(), receipt_count);

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod archive;
+mod archive_restore;
 mod backup;
 mod bench;
 mod command_answers;

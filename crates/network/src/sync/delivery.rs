@@ -14,6 +14,7 @@ use crate::{Host, SnapshotPolicy};
 const TRANSIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// A node that prefers a snapshot replays blocks after this many failed downloads.
 const MAX_PREFERRED_SNAPSHOT_ATTEMPTS: u32 = 3;
+const DECLINED_SNAPSHOT_DELAY: Duration = Duration::from_secs(2);
 
 /// Delivers relayed blocks as they arrive, and fetches those that the relay has not supplied.
 pub(crate) async fn deliver_blocks<E: Runtime>(context: E, shared: Arc<Shared>, host: impl Host) {
@@ -49,6 +50,11 @@ pub(crate) async fn deliver_blocks<E: Runtime>(context: E, shared: Arc<Shared>, 
             .status
             .send_if_modified(|status| status.sync.take().is_some());
         if outcome == CatchUpOutcome::SnapshotNeeded {
+            if !(host.accepts_snapshot(shared.verifier.get_certified_height())).await {
+                snapshot_attempt_count = MAX_PREFERRED_SNAPSHOT_ATTEMPTS;
+                context.sleep(DECLINED_SNAPSHOT_DELAY).await;
+                continue;
+            }
             snapshot_attempt_count = snapshot_attempt_count.saturating_add(1);
             download_snapshot(&context, &shared, &host, snapshot_attempt_count > 1).await;
         }

@@ -1,34 +1,33 @@
 //! Fills a data directory from the archive, trusting only the genesis file.
 
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use commonware_runtime::{Runner as _, tokio as runtime};
+use anyhow::{Context, bail, ensure};
 use meterchain_chain::Chain;
-use meterchain_network::{SnapshotPolicy, fetch_seed_headers};
-use meterchain_platform::{AllowAllPeers, Clocks, WorkerPool};
+use meterchain_network::SnapshotPolicy;
+use meterchain_platform::{Clocks, WorkerPool};
 use meterchain_storage::archive::Archive;
 use meterchain_storage::snapshot::{
     Manifest, SnapshotImport, SnapshotVerifier, TrustAnchor, resume_installation,
 };
 use meterchain_storage::{HistoryStore, StateStore};
-use meterchain_transport::NetworkKeys;
-use meterchain_types::{Genesis, Hash, SignedHeader, decode, get_slot};
+use meterchain_types::{Genesis, Hash, MAX_LIFETIME_SLOTS, SignedHeader, decode, get_slot};
 use tracing::{info, warn};
 
+use super::branch_check::BranchCheck;
 use crate::files::load_genesis;
 use crate::import::{BlockImporter, run_on_worker_stack};
-use crate::network_keys::read_network_keys;
 use crate::{DataDirectory, NodeConfig};
 
-/// A node that is less than an hour behind starts without asking the archive.
+/// A node that can take a peer's snapshot asks the archive only if it is an hour behind.
 const MIN_LAG_SLOTS: u64 = 7_200;
 /// A chain of this age has a snapshot in its archive, unless its first upload is still running.
 const SNAPSHOT_AGE_SLOTS: u64 = 4 * MIN_LAG_SLOTS;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many snapshots are tried, from the latest on, before replaying from genesis.
 const MAX_SNAPSHOT_ATTEMPTS: usize = 3;
+const NO_ARCHIVE_MESSAGE: &str = "the configuration has no [archive] section";
 
 /// Imports what the archive has beyond an empty or stale history. After a failure the node starts
 /// with what it has, and asks its peers.
@@ -44,18 +43,28 @@ pub(crate) fn catch_up_at_startup(
         let history = directory.open_history(config)?;
         let height = history.get_final_height()?.unwrap_or(0);
         let current_slot = get_slot(Clocks::system().wall.now_us());
+        let policy = config.get_snapshot_policy(height);
+        let min_lag_slots = match policy {
+            // Peers keep at least the blocks of one transaction lifetime.
+            SnapshotPolicy::Never => MAX_LIFETIME_SLOTS,
+            _ => MIN_LAG_SLOTS,
+        };
         let is_recent = (history.read_header(height)?)
-            .is_some_and(|header| height > 0 && current_slot < header.slot + MIN_LAG_SLOTS);
+            .is_some_and(|header| height > 0 && current_slot < header.slot + min_lag_slots);
         drop(history);
         if !is_recent {
             let genesis = &load_genesis(&config.genesis_file)?;
             check_availability(archive_config.open_archive(genesis.compute_chain_id())?)?;
             let chain = Chain::new(genesis.compute_chain_id(), WorkerPool::new(thread_count)?);
             let stores = directory.open_stores(config)?;
-            let max_height = find_confirmed_height(config, genesis, directory, &stores.0)?;
-            install_latest_snapshot(config, genesis, &stores.0, &stores.1, max_height)?;
+            let query_seeds = |height| directory.fetch_seed_headers(config, genesis, height);
+            // The archive is the only source of a follower without seeds.
+            let needs_confirmation = config.producer.is_some() || !config.relay.seeds.is_empty();
+            let check = &mut BranchCheck::new(&stores.0, &query_seeds, needs_confirmation);
+            install_latest_snapshot(config, genesis, &stores.0, &stores.1, check)?;
             if stores.0.get_final_height()?.unwrap_or(0) == 0
-                && config.get_snapshot_policy(0) != SnapshotPolicy::Never
+                && policy != SnapshotPolicy::Never
+                && archive_config.read_only
                 && current_slot > genesis.slot + SNAPSHOT_AGE_SLOTS
             {
                 info!(
@@ -63,7 +72,7 @@ pub(crate) fn catch_up_at_startup(
                 );
                 return Ok(());
             }
-            let header = import_blocks(chain, genesis, stores.0, stores.1, max_height)?;
+            let header = import_blocks(chain, genesis, stores.0, stores.1, check)?;
             info!(height = header.height, "caught up with the archive");
         }
         Ok(())
@@ -82,63 +91,51 @@ fn check_availability(archive: Archive) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the height up to which a seed has the archive's blocks, or `u64::MAX` if one has them all
-/// or none answers. A recovery can have abandoned the later ones without marking them, and a node
-/// that imported them would stop the producers with its conflicting certificates.
-fn find_confirmed_height(
-    config: &NodeConfig,
-    genesis: &Genesis,
-    directory: &DataDirectory,
-    history: &HistoryStore,
-) -> anyhow::Result<u64> {
-    let Some(last_height) = history.find_last_archived_height()? else {
-        return Ok(u64::MAX);
-    };
-    let keys = read_network_keys(&config.relay.network_key_file, genesis.is_devnet)?;
-    let network_config = config.create_network_config(
-        genesis.compute_chain_id(),
-        NetworkKeys::new(&keys),
-        Arc::new(AllowAllPeers),
-        0,
-    );
-    let runtime_config =
-        runtime::Config::new().with_storage_directory(directory.get_consensus_path());
-    let headers = runtime::Runner::new(runtime_config)
-        .start(async |context| fetch_seed_headers(&context, &network_config, last_height).await);
-    let mut confirmed_height = None;
-    for header in headers {
-        // A damaged pack confirms nothing, and the import reports it.
-        let height = match history.find_archived_id(header.height).ok().flatten() {
-            None => continue,
-            Some(id) if id != header.id() => 0,
-            Some(_) if header.height == last_height => return Ok(u64::MAX),
-            Some(_) => header.height,
-        };
-        confirmed_height = confirmed_height.max(Some(height));
-    }
-    if let Some(height) = confirmed_height {
-        warn!(
-            "no seed has the archive's block {last_height}, which can be of an abandoned branch, so the import ends by height {height}; `meterchain blocks import --from-archive` imports all blocks"
-        );
-    }
-    Ok(confirmed_height.unwrap_or(u64::MAX))
+/// The result of [`import_from_archive`].
+pub struct ArchiveImport {
+    /// The height of the snapshot that replaced the node's history.
+    pub snapshot_height: Option<u64>,
+    /// The number of blocks that were replayed.
+    pub block_count: u64,
+    /// The last final block.
+    pub header: SignedHeader,
 }
 
-/// Imports all later blocks of the archive. A node that may replace its history starts from the
-/// latest snapshot above its final height.
-///
-/// Returns the final height before the import, and the last final block after it.
+/// Imports the archive up to its last block, or fails. A node that may replace its history starts from
+/// the latest snapshot above its final height.
 pub fn import_from_archive(
     config: &NodeConfig,
     genesis: &Genesis,
     directory: &DataDirectory,
     chain: Chain,
-) -> anyhow::Result<(u64, SignedHeader)> {
+) -> anyhow::Result<ArchiveImport> {
+    ensure!(config.archive.is_some(), NO_ARCHIVE_MESSAGE);
     let (history, state_store) = directory.open_stores(config)?;
     let initial_height = history.get_final_height()?.unwrap_or(0);
-    install_latest_snapshot(config, genesis, &history, &state_store, u64::MAX)?;
-    let header = import_blocks(chain, genesis, history, state_store, u64::MAX)?;
-    Ok((initial_height, header))
+    let Some(last_height) = history.find_last_archived_height()? else {
+        bail!("the archive has no blocks of chain {}", chain.id());
+    };
+    // A backup must be restorable without the network key.
+    let query_seeds = |height| {
+        let headers = directory.fetch_seed_headers(config, genesis, height);
+        Ok(
+            (headers.inspect_err(|error| warn!("cannot ask the seeds: {error:#}")))
+                .unwrap_or_default(),
+        )
+    };
+    let check = &mut BranchCheck::new(&history, &query_seeds, false);
+    let snapshot_height = install_latest_snapshot(config, genesis, &history, &state_store, check)?;
+    let header = import_blocks(chain, genesis, history, state_store, check)?;
+    ensure!(
+        header.height >= last_height,
+        "the import ended at height {}, because the archive lacks the next block and has no usable snapshot for this node, although it has blocks up to height {last_height}",
+        header.height
+    );
+    Ok(ArchiveImport {
+        snapshot_height,
+        block_count: header.height - snapshot_height.unwrap_or(initial_height),
+        header,
+    })
 }
 
 fn import_blocks(
@@ -146,15 +143,18 @@ fn import_blocks(
     genesis: &Genesis,
     history: HistoryStore,
     state_store: StateStore,
-    max_height: u64,
+    check: &mut BranchCheck,
 ) -> anyhow::Result<SignedHeader> {
     let mut importer = BlockImporter::new(chain, genesis, history.clone(), state_store)?;
     let mut import_branch = || {
         let height = importer.get_height();
         let branch = history.follow_archived_branch(height, read_block_id(&history, height)?)?;
-        history.visit_archived_blocks(height + 1, branch.last_height.min(max_height), |block| {
-            importer.import_block(block)
-        })?;
+        if branch.last_height > height {
+            let last_height = check.find_confirmed_height(branch.last_height)?;
+            history.visit_archived_blocks(height + 1, last_height, |block| {
+                importer.import_block(block)
+            })?;
+        }
         branch
             .damage
             .map_or(anyhow::Ok(()), |fault| Err(fault.into()))
@@ -171,26 +171,27 @@ fn read_block_id(history: &HistoryStore, height: u64) -> anyhow::Result<Hash> {
 }
 
 /// Installs a snapshot if the node may replace its history, and if archived blocks lead to it.
+/// Returns its height.
 fn install_latest_snapshot(
     config: &NodeConfig,
     genesis: &Genesis,
     history: &HistoryStore,
     state_store: &StateStore,
-    max_height: u64,
-) -> anyhow::Result<()> {
-    let archive = (history.get_archive()).context("the configuration has no [archive] section")?;
+    check: &mut BranchCheck,
+) -> anyhow::Result<Option<u64>> {
+    let archive = (history.get_archive()).context(NO_ARCHIVE_MESSAGE)?;
     let final_height = history.get_final_height()?.unwrap_or(0);
     if config.get_snapshot_policy(final_height) == SnapshotPolicy::Never {
-        return Ok(());
+        return Ok(None);
     }
     // A new import discards the staged state, which an interrupted installation still needs.
     resume_installation(history, state_store)?;
     // Every branch descends from genesis.
     let max_height = match final_height {
-        0 => max_height,
+        0 => u64::MAX,
         height => {
             let id = read_block_id(history, height)?;
-            max_height.min(history.follow_archived_branch(height, id)?.last_height)
+            history.follow_archived_branch(height, id)?.last_height
         }
     };
     let mut attempt_count = 0;
@@ -201,16 +202,20 @@ fn install_latest_snapshot(
         let result = match history.find_archived_id(height) {
             // A snapshot ahead of the archived blocks can be of a branch that a recovery abandons.
             Ok(None) => continue,
-            Ok(Some(id)) => install_snapshot(archive, (height, id), genesis, history, state_store),
+            Ok(Some(id)) => {
+                install_snapshot(archive, (height, id), genesis, history, state_store, check)
+            }
             Err(fault) => Err(fault.into()),
         };
         match result {
-            Ok(()) => break,
+            Ok(()) => return Ok(Some(height)),
+            // The history is replaced, and another attempt would discard its staged state.
+            Err(error) if history.get_final_height()? == Some(height) => return Err(error),
             Err(error) => warn!(height, "cannot use the archive's snapshot: {error:#}"),
         }
         attempt_count += 1;
     }
-    Ok(())
+    Ok(None)
 }
 
 fn install_snapshot(
@@ -219,6 +224,7 @@ fn install_snapshot(
     genesis: &Genesis,
     history: &HistoryStore,
     state_store: &StateStore,
+    check: &mut BranchCheck,
 ) -> anyhow::Result<()> {
     let manifest: Manifest = decode(&archive.read_snapshot_object(height, None)?)?;
     ensure!(
@@ -226,7 +232,12 @@ fn install_snapshot(
         "it is of an abandoned branch: its block has id {}, and the archived one {block_id}",
         manifest.header().id()
     );
-    history.follow_archived_branch(height, block_id)?;
+    let branch = history.follow_archived_branch(height, block_id)?;
+    ensure!(
+        check.find_confirmed_height(branch.last_height)? >= height,
+        "the seeds do not confirm its block"
+    );
+    history.prepare_snapshot_installation(height)?;
     info!(height, "installing a snapshot from the archive");
     let part_count = manifest.count_parts() as u32;
     let verifier = SnapshotVerifier::new(manifest, &TrustAnchor::from_genesis(genesis))?;

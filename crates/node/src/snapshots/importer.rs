@@ -5,10 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use commonware_runtime::Spawner;
 use meterchain_network::{SnapshotInfo, SnapshotRejected};
-use meterchain_storage::StateStore;
 use meterchain_storage::snapshot::{
     ImportError, InvalidSnapshot, Manifest, SnapshotImport, SnapshotVerifier, TrustAnchor,
 };
+use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::{LocalFault, decode};
 use tokio::sync::{Mutex, oneshot};
 
@@ -18,6 +18,7 @@ use crate::mailbox::{LedgerMailbox, LedgerMessage};
 #[derive(Clone)]
 pub(crate) struct SnapshotImporter {
     anchor: Arc<TrustAnchor>,
+    history: HistoryStore,
     state_store: StateStore,
     ledger: LedgerMailbox,
     import: Arc<Mutex<Option<SnapshotImport>>>,
@@ -28,16 +29,38 @@ impl SnapshotImporter {
     pub fn new(
         context: impl Spawner,
         anchor: TrustAnchor,
+        history: HistoryStore,
         state_store: StateStore,
         ledger: LedgerMailbox,
     ) -> Self {
         Self {
             anchor: Arc::new(anchor),
+            history,
             state_store,
             ledger,
             import: Arc::default(),
             runner: JobRunner::new(context),
         }
+    }
+
+    /// Fails if a snapshot at `height` would delete or skip blocks that the node's archive lacks.
+    pub async fn prepare_installation(&self, height: u64) -> Result<(), SnapshotRejected> {
+        if self.history.get_archive().is_none() {
+            return Ok(());
+        }
+        let (history, (reply, result)) = (self.history.clone(), oneshot::channel());
+        let prepare = async {
+            // Requests to the archive cannot run on a thread of the runtime.
+            let job = move || drop(reply.send(history.prepare_snapshot_installation(height)));
+            std::thread::Builder::new().spawn(job)?;
+            anyhow::Ok(result.await??)
+        };
+        prepare.await.map_err(|error| {
+            tracing::warn!(
+                "taking no snapshot from a peer: {error:#}; if no peer has the next block, restart this node, which then imports the archive"
+            );
+            SnapshotRejected(error.to_string())
+        })
     }
 
     pub async fn begin_import(&self, manifest: Bytes) -> Result<SnapshotInfo, SnapshotRejected> {
@@ -73,6 +96,8 @@ impl SnapshotImporter {
         let snapshot = self
             .run_step(|import| import.take().ok_or_else(create_sequence_fault)?.finish())
             .await?;
+        // The node can have stored more blocks during the download.
+        (self.prepare_installation(snapshot.block().block.header.height)).await?;
         let (reply, installed) = oneshot::channel();
         self.ledger
             .send(LedgerMessage::SnapshotStaged { snapshot, reply });

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::directory::DirectoryStore;
 use super::s3::S3Store;
-use super::{Archive, ObjectStore};
+use super::timeout::TimeoutStore;
+use super::{Archive, ObjectStore, READ_TIMEOUT};
 
 /// The `[archive]` section: either `directory`, or `endpoint`, `bucket` and `credentials_file`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, documented::DocumentedFields)]
@@ -26,7 +27,7 @@ pub struct ArchiveConfig {
     pub region: Option<String>,
     /// A file with the access key id and the secret key, bare or as `AWS_ACCESS_KEY_ID=` lines.
     pub credentials_file: Option<PathBuf>,
-    /// Reads the archive, and prunes as a node without one does.
+    /// Never writes to the archive, and prunes only the blocks that a writer has put there.
     pub read_only: bool,
     /// The least distance between snapshots. The default is 7,200.
     pub snapshot_interval_blocks: Option<NonZeroU64>,
@@ -47,7 +48,10 @@ impl ArchiveConfig {
             &self.credentials_file,
         );
         let store: Arc<dyn ObjectStore> = match location {
-            (Some(directory), None, None, None) => Arc::new(DirectoryStore(directory.clone())),
+            (Some(directory), None, None, None) => Arc::new(TimeoutStore::new(
+                DirectoryStore(directory.clone()),
+                READ_TIMEOUT,
+            )),
             (None, Some(endpoint), Some(bucket), Some(credentials_file)) => {
                 let region = self.region.as_deref().unwrap_or("us-east-1");
                 Arc::new(S3Store::new(endpoint, bucket, region, credentials_file)?)

@@ -5,23 +5,31 @@ mod config;
 mod credentials;
 mod directory;
 mod object_file;
+mod retry;
 mod s3;
+mod s3_signer;
+mod timeout;
 
 use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use meterchain_types::{Hash, LocalFault};
 
 pub use self::config::ArchiveConfig;
 use self::object_file::{FileReader, ObjectFile};
+use self::retry::{retry_request, retry_request_if};
 use crate::file_system::File;
 
 /// Above the largest snapshot manifest and part.
 const MAX_SNAPSHOT_OBJECT_BYTES: u64 = 256 << 20;
 const MANIFEST_PREFIX: &str = "snapshots/";
+/// The longest wait for a read, or for each part of a response.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 128 << 10;
 
 /// What a write does if its key exists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +49,8 @@ pub(crate) enum ReadPattern {
     Sequential,
 }
 
-/// Immutable objects under keys with slashes.
+/// Immutable objects under keys with slashes. A call that fails with
+/// [`io::ErrorKind::ResourceBusy`] is repeated.
 pub trait ObjectStore: Send + Sync + 'static {
     /// Returns the bytes in `range`, which are fewer if the object ends before it does. Fails with
     /// [`io::ErrorKind::NotFound`] if the object does not exist.
@@ -112,8 +121,8 @@ impl Archive {
         index: Option<u32>,
     ) -> Result<Bytes, LocalFault> {
         let key = get_snapshot_key(height, index);
-        (self.store)
-            .read_range(&self.qualify_key(&key), 0..MAX_SNAPSHOT_OBJECT_BYTES)
+        let full_key = self.qualify_key(&key);
+        retry_request(|| (self.store).read_range(&full_key, 0..MAX_SNAPSHOT_OBJECT_BYTES))
             .map(Bytes::from)
             .map_err(|error| self.report_error("read", &key, error))
     }
@@ -126,14 +135,20 @@ impl Archive {
         content: Bytes,
     ) -> Result<(), LocalFault> {
         let key = get_snapshot_key(height, index);
-        let (reader, length) = (
-            Box::new(io::Cursor::new(content.clone())),
-            content.len() as u64,
-        );
-        (self.store)
-            .write_object(&self.qualify_key(&key), reader, length, WriteMode::Replace)
+        let (full_key, length) = (self.qualify_key(&key), content.len() as u64);
+        let write_object = || {
+            let reader = Box::new(io::Cursor::new(content.clone()));
+            (self.store).write_object(&full_key, reader, length, WriteMode::Replace)
+        };
+        let read_object = || {
+            self.store
+                .read_range(&full_key, 0..MAX_SNAPSHOT_OBJECT_BYTES)
+        };
+        // Even a timeout is retried, because one failed part discards thousands of others.
+        let stored = retry_request_if(|_| true, write_object)
+            .and_then(|()| retry_request_if(|_| true, read_object))
             .map_err(|error| self.report_error("write", &key, error))?;
-        if self.read_snapshot_object(height, index)? != content {
+        if stored != content {
             let error = io::Error::other("it differs from what was written");
             return Err(self.report_error("verify", &key, error));
         }
@@ -155,12 +170,21 @@ impl Archive {
         length: u64,
         mode: WriteMode,
     ) -> io::Result<()> {
-        let content = Box::new(FileReader::new(file, length));
-        (self.store).write_object(&self.qualify_key(key), content, length, mode)
+        retry_request(|| {
+            let content = Box::new(FileReader::new(file.clone(), length));
+            (self.store).write_object(&self.qualify_key(key), content, length, mode)
+        })
+    }
+
+    pub(crate) fn write_empty_object(&self, key: &str) -> io::Result<()> {
+        let key = self.qualify_key(key);
+        retry_request(|| {
+            (self.store).write_object(&key, Box::new(io::empty()), 0, WriteMode::Replace)
+        })
     }
 
     pub(crate) fn list_names(&self, prefix: &str, limit: usize) -> io::Result<Vec<String>> {
-        self.store.list_names(&self.qualify_key(prefix), limit)
+        retry_request(|| self.store.list_names(&self.qualify_key(prefix), limit))
     }
 
     fn qualify_key(&self, key: &str) -> String {
@@ -171,6 +195,11 @@ impl Archive {
         self.record_error();
         LocalFault::Archive(format!("cannot {operation} {key}: {error}"))
     }
+}
+
+/// Returns the time that the transfer of `length` bytes may take.
+fn compute_upload_time(length: u64) -> Duration {
+    Duration::from_secs(length / MIN_UPLOAD_BYTES_PER_SECOND)
 }
 
 fn get_snapshot_key(height: u64, index: Option<u32>) -> String {

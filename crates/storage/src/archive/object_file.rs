@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use super::retry::retry_request;
 use super::{ObjectStore, ReadPattern};
 use crate::file_system::File;
 
@@ -34,6 +35,10 @@ impl ObjectFile {
         }
     }
 
+    fn fetch_bytes(&self, start: u64, length: u64) -> io::Result<Vec<u8>> {
+        retry_request(|| self.store.read_range(&self.key, start..start + length))
+    }
+
     fn load_page(&self, start: u64) -> io::Result<Arc<Vec<u8>>> {
         let cached = self
             .pages
@@ -43,7 +48,7 @@ impl ObjectFile {
             .cloned();
         let content = match cached {
             Some((_, content)) => content,
-            None => Arc::new((self.store).read_range(&self.key, start..start + self.page_bytes)?),
+            None => Arc::new(self.fetch_bytes(start, self.page_bytes)?),
         };
         let mut pages = self.pages.lock();
         pages.retain(|page| page.0 != start);
@@ -55,6 +60,9 @@ impl ObjectFile {
 
 impl File for ObjectFile {
     fn read_at(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        if buffer.len() as u64 > self.page_bytes {
+            return (&self.fetch_bytes(offset, buffer.len() as u64)?[..]).read_exact(buffer);
+        }
         while !buffer.is_empty() {
             let skip_count = offset % self.page_bytes;
             let page = self.load_page(offset - skip_count)?;

@@ -48,6 +48,13 @@ impl DiskFileSystem {
     }
 }
 
+impl Drop for DiskFileSystem {
+    /// Closing does not release the lock while a child process has yet to `exec`.
+    fn drop(&mut self) {
+        self.directory.unlock().ok();
+    }
+}
+
 impl FileSystem for DiskFileSystem {
     fn list_files(&self) -> io::Result<Vec<String>> {
         let mut names = fs::read_dir(&self.path)?
@@ -128,5 +135,20 @@ impl File for fs::File {
             std::thread::sleep(duration);
         }
         self.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_inherited_descriptor_does_not_keep_the_lock() {
+        let root = tempfile::tempdir().unwrap();
+        let file_system = DiskFileSystem::open(&root).unwrap();
+        let _inherited = file_system.directory.try_clone().unwrap();
+        DiskFileSystem::open(&root).unwrap_err();
+        drop(file_system);
+        DiskFileSystem::open(&root).unwrap();
     }
 }

@@ -4,8 +4,9 @@ use bytes::Bytes;
 use meterchain_types::{FinalBlock, Hash, LocalFault, decode};
 
 use super::HistoryStore;
-use super::archive_link::{PACK_PREFIX, get_key};
-use super::error::HistoryError;
+use super::archive_link::{ArchiveLink, PACK_PREFIX, get_key};
+use super::error::{self, HistoryError};
+use super::pack::Pack;
 use crate::archive::ReadPattern;
 use crate::snapshot::Manifest;
 
@@ -65,17 +66,31 @@ impl HistoryStore {
         })
     }
 
-    /// Returns the height at which the archive's last pack ends. That pack may be of any branch.
+    /// Returns the height of the archive's last block that is not marked as abandoned. Its pack may
+    /// be damaged.
     pub fn find_last_archived_height(&self) -> Result<Option<u64>, LocalFault> {
         let Some(link) = &self.0.archive else {
             return Ok(None);
         };
-        let heights = link.list_heights(PACK_PREFIX, usize::MAX);
-        let mut heights = heights
-            .map_err(|error| link.report_error(error))?
-            .into_iter();
-        let height = heights.rfind(|height| self.get_pack_heights(*height).start == *height);
-        Ok(height.map(|height| self.get_pack_heights(height).end - 1))
+        let find_height = || {
+            let abandoned = link.list_abandoned_packs()?;
+            for heights in self.list_archived_packs(link)?.into_iter().rev() {
+                let read_live_heights = || -> error::Result<_> {
+                    let pack = self.open_archived_pack(link, heights.start)?;
+                    let end_height = abandoned.get(&pack.read_last_id()?);
+                    Ok(pack.header.heights.start..*end_height.unwrap_or(&heights.end))
+                };
+                let mut live_heights = match read_live_heights() {
+                    Err(error) if error.is_corruption() => heights,
+                    live_heights => live_heights?,
+                };
+                if let Some(height) = live_heights.next_back() {
+                    return Ok(Some(height));
+                }
+            }
+            Ok(None)
+        };
+        Ok(find_height().map_err(|error| link.report_error(error))?)
     }
 
     /// Returns the id of the archive's block at `height`, unless that is missing or abandoned.
@@ -107,15 +122,27 @@ impl HistoryStore {
         while let Some(link) = self.0.archive.as_ref().filter(|_| height <= last_height) {
             let report_error = |error| LocalFault::from(link.report_error(error));
             let heights = self.get_pack_heights(height);
-            let key = get_key(PACK_PREFIX, heights.start);
-            let pack = link.open_pack(&key, &heights, ReadPattern::Sequential);
-            let pack = pack.map_err(report_error)?;
+            let pack = (self.open_pack_for_scan(link, height)).map_err(report_error)?;
             for height in height..heights.end.min(last_height + 1) {
                 visit(pack.read_block(height).map_err(report_error)?)?;
             }
             height = heights.end;
         }
         Ok(())
+    }
+
+    /// Opens the archive's pack of `height`, which may be of any branch, for reading it in sequence.
+    pub(super) fn open_pack_for_scan(
+        &self,
+        link: &ArchiveLink,
+        height: u64,
+    ) -> error::Result<Pack> {
+        let heights = self.get_pack_heights(height);
+        link.open_pack(
+            &get_key(PACK_PREFIX, heights.start),
+            &heights,
+            ReadPattern::Sequential,
+        )
     }
 
     /// Returns the archive's latest manifest up to `max_height` whose block is in this node's chain,

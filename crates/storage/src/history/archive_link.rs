@@ -1,12 +1,14 @@
 //! Reads of the archive. A pack is used only if a chain of parent ids leads to it from the local history.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use meterchain_types::{Hash, LocalFault, MAX_LIFETIME_SLOTS};
 use parking_lot::Mutex;
 
 use super::HistoryStore;
+use super::archive_gaps::FinalityCheck;
 use super::catalog::HistoryStart;
 use super::error::{HistoryError, Result};
 use super::pack::Pack;
@@ -31,8 +33,18 @@ pub(super) struct ArchiveLink {
     start: Mutex<Option<HistoryStart>>,
     /// The local packs below this height have been found in the archive or written to it.
     pub uploaded_height: AtomicU64,
-    /// [`PackIds`] has the id of each archived pack from the block before this height on.
+    /// A snapshot may replace the local blocks below this height.
+    pub verified_height: AtomicU64,
+    /// The next local pack that [`HistoryStore::scrub_next_pack`] reads.
+    pub scrubbed_height: AtomicU64,
+    /// The first height of each damaged local pack whose repair has failed.
+    pub damaged_heights: Mutex<BTreeSet<u64>>,
+    /// See [`HistoryStore::set_branch_live`].
+    pub is_branch_live: AtomicBool,
+    /// Each archived pack from the block before this height on is in [`PackIds`] or in a gap.
     linked_height: AtomicU64,
+    /// The last pack of each range of missing or damaged ones that linking has skipped.
+    gap_heights: Mutex<BTreeSet<u64>>,
     /// Only linked packs.
     pub packs: PackCache,
 }
@@ -47,7 +59,12 @@ impl ArchiveLink {
             archive,
             start: Mutex::default(),
             uploaded_height: AtomicU64::new(0),
+            verified_height: AtomicU64::new(0),
+            scrubbed_height: AtomicU64::new(0),
+            damaged_heights: Mutex::default(),
+            is_branch_live: AtomicBool::new(false),
             linked_height: AtomicU64::new(u64::MAX),
+            gap_heights: Mutex::default(),
             packs: PackCache::default(),
         }
     }
@@ -67,6 +84,7 @@ impl ArchiveLink {
     /// Forgets what was linked to a history that a snapshot has replaced.
     pub fn reset_links(&self) {
         self.linked_height.store(u64::MAX, Ordering::Relaxed);
+        self.gap_heights.lock().clear();
         self.packs.clear();
     }
 
@@ -90,7 +108,8 @@ impl ArchiveLink {
         ))
     }
 
-    /// Opens the most complete pack of `heights` whose last block has the id `last_id`.
+    /// Opens the most complete pack of `heights` whose last block has the id `last_id`. It verifies
+    /// what is read from it against that id.
     pub fn open_matching_pack(
         &self,
         heights: &Range<u64>,
@@ -98,7 +117,7 @@ impl ArchiveLink {
         pattern: ReadPattern,
     ) -> Result<Pack> {
         let open_key = |key: String| {
-            let pack = self.open_pack(&key, heights, pattern)?;
+            let pack = (self.open_pack(&key, heights, pattern)?).enable_verification()?;
             match pack.read_last_id()? {
                 id if id == last_id => Ok(pack),
                 id => Err(HistoryError::Archive(format!(
@@ -129,21 +148,7 @@ impl ArchiveLink {
     /// Counts `error`. Damage in the archive is no corruption of this node's data.
     pub fn report_error(&self, error: HistoryError) -> HistoryError {
         self.archive.record_error();
-        HistoryError::Archive(match error {
-            HistoryError::Corrupt {
-                file_name,
-                offset,
-                reason,
-            } => format!("{file_name} is damaged at offset {offset}: {reason}"),
-            HistoryError::MissingFile { file_name } => format!("{file_name} is missing"),
-            HistoryError::Io {
-                operation,
-                file_name,
-                source,
-            } => format!("cannot {operation} {file_name}: {source}"),
-            HistoryError::Archive(message) => message,
-            error => error.to_string(),
-        })
+        HistoryError::Archive(error.describe_archive_failure())
     }
 }
 
@@ -199,17 +204,40 @@ impl HistoryStore {
         let Some(heights) = first_height.map(|height| self.get_pack_heights(height)) else {
             return Ok(None);
         };
-        let key = get_key(PACK_PREFIX, heights.start);
-        let mut pack = link.open_pack(&key, &heights, ReadPattern::Sparse)?;
-        if pack.header.heights.start > heights.start {
-            pack = link.open_matching_pack(&heights, pack.read_last_id()?, ReadPattern::Sparse)?;
-        }
-        Ok(Some(HistoryStart::of_pack(&pack)))
+        let open_pack = || {
+            let pack = self.open_archived_pack(link, heights.start)?;
+            match pack.header.heights.start > heights.start {
+                true => {
+                    link.open_matching_pack(&heights, pack.read_last_id()?, ReadPattern::Sparse)
+                }
+                false => Ok(pack),
+            }
+        };
+        Ok(Some(match open_pack() {
+            // With this slot, every search that may need the damaged pack reads it and fails.
+            Err(error) if error.is_corruption() => HistoryStart {
+                height: heights.start,
+                slot: 0,
+            },
+            pack => HistoryStart::of_pack(&pack?),
+        }))
     }
 
-    /// Links the newest archived pack that is not linked yet, and returns whether there was one.
-    /// Call it from one background thread.
-    pub fn link_archived_pack(&self) -> std::result::Result<bool, LocalFault> {
+    /// Returns the heights of each pack that the archive lists, in ascending order.
+    pub(super) fn list_archived_packs(&self, link: &ArchiveLink) -> Result<Vec<Range<u64>>> {
+        let heights = link.list_heights(PACK_PREFIX, usize::MAX)?.into_iter();
+        let get_heights =
+            |height| Some(self.get_pack_heights(height)).filter(|heights| heights.start == height);
+        Ok(heights.filter_map(get_heights).collect())
+    }
+
+    /// Links the newest archived pack that is not linked yet, and returns whether there was one. It
+    /// skips missing and damaged packs, and then fails for as long as one remains. Call it from one
+    /// background thread.
+    pub fn link_archived_pack(
+        &self,
+        is_final: FinalityCheck,
+    ) -> std::result::Result<bool, LocalFault> {
         let Some(link) = &self.0.archive else {
             return Ok(false);
         };
@@ -217,24 +245,46 @@ impl HistoryStore {
             self.get_catalog().get_local_heights(),
             link.linked_height.load(Ordering::Relaxed),
         );
-        let start = *link.start.lock();
-        let Some(height) = (linked_height.min(local_heights.start).checked_sub(1))
-            .filter(|height| start.is_some_and(|start| start.height <= *height))
+        let Some(start) = (*link.start.lock()).filter(|start| start.height < local_heights.start)
         else {
             return Ok(false);
         };
-        let (heights, ids) = (self.get_pack_heights(height), self.open_pack_ids()?);
-        if heights.end > local_heights.end {
+        let ids = self.open_pack_ids()?;
+        let link_pack = |heights: &Range<u64>| {
+            let pack = self.open_linked_pack(link, heights, ReadPattern::Sparse)?;
+            pack.read_header(heights.start.max(start.height)).map(drop)
+        };
+        let find_linked_height = || {
+            let Some(height) = (start.height..linked_height.min(local_heights.start)).next_back()
+            else {
+                let Some(gap_height) = link.gap_heights.lock().last().copied() else {
+                    return Ok(None);
+                };
+                link_pack(&self.get_pack_heights(gap_height))?;
+                link.gap_heights.lock().remove(&gap_height);
+                return Ok(Some(gap_height));
+            };
+            let heights = self.get_pack_heights(height);
+            if heights.end > local_heights.end {
+                return Ok(None);
+            }
+            match (ids.read_id(heights.start)?).map_or_else(|| link_pack(&heights), |_| Ok(())) {
+                Ok(()) => Ok(Some(heights.start)),
+                Err(error @ HistoryError::Io { .. }) => Err(error),
+                Err(error) => {
+                    let end_height = self.link_below_gap(link, &ids, heights.start, is_final)?;
+                    link.gap_heights.lock().insert(heights.start);
+                    end_height.ok_or(error).map(Some)
+                }
+            }
+        };
+        let Some(height) = find_linked_height().map_err(|error| link.report_error(error))? else {
             return Ok(false);
-        }
-        if ids.read_id(heights.start)?.is_none() {
-            let pack = self.open_linked_pack(link, &heights, ReadPattern::Sparse);
-            pack.map_err(|error| link.report_error(error))?;
-        }
+        };
         let ordering = Ordering::Relaxed;
         // This fails if a snapshot has reset the links meanwhile.
         (link.linked_height)
-            .compare_exchange(linked_height, heights.start, ordering, ordering)
+            .compare_exchange(linked_height, height, ordering, ordering)
             .ok();
         Ok(true)
     }
@@ -292,7 +342,7 @@ impl HistoryStore {
     }
 
     /// Returns the id of this chain's block before `height`, if the local disk has it.
-    fn find_id_before(&self, ids: &PackIds, height: u64) -> Result<Option<Hash>> {
+    pub(super) fn find_id_before(&self, ids: &PackIds, height: u64) -> Result<Option<Hash>> {
         let local = self.without_archive();
         if let Some(header) = local.find_header(height - 1)? {
             return Ok(Some(header.id()));
@@ -303,7 +353,7 @@ impl HistoryStore {
         }
     }
 
-    fn open_pack_ids(&self) -> Result<PackIds> {
+    pub(super) fn open_pack_ids(&self) -> Result<PackIds> {
         let (file_system, block_count) = (&*self.0.file_system, self.0.config.pack_block_count);
         PackIds::open(file_system, block_count).or_else(|_| {
             // A snapshot removes the file and replaces the history under this lock.

@@ -30,35 +30,98 @@ enum ArchivedCopy {
 }
 
 impl HistoryStore {
-    /// Does one step of the work with a writable archive, and returns whether there was any: it
-    /// removes the oldest local pack if the history exceeds its budget, or else uploads a pack.
-    /// Call it from one background thread. It holds no lock while it waits for the archive.
+    /// Does one step of the work with an archive, and returns whether there was any: it removes the
+    /// oldest local pack if the history exceeds its budget, or else uploads a pack. A failed removal
+    /// is reported once nothing is left to upload. Call it from one background thread. It holds no
+    /// lock while it waits for the archive.
     pub fn archive_pack(&self) -> std::result::Result<bool, LocalFault> {
-        let Some(link) = self.get_writable_link() else {
+        let Some(link) = &self.0.archive else {
             return Ok(false);
         };
-        let heights = self.get_catalog().packs.heights.clone();
-        let removes_pack = self.should_remove_pack()?;
-        let uploaded_height = link.uploaded_height.load(Ordering::Relaxed);
-        let height = match removes_pack {
-            true => heights.start,
-            false => heights.start.max(uploaded_height),
-        };
-        if height >= heights.end {
-            return Ok(false);
+        let removal = self.remove_archived_pack(link);
+        if removal == Ok(true) || (link.archive.is_writable() && self.upload_next_pack(link)?) {
+            return Ok(true);
         }
-        let local = self.open_local_pack(height)?;
-        // The copy is verified again before the removal, which can be days after the upload.
-        (self.secure_copy(link, &local, removes_pack)).map_err(|error| link.report_error(error))?;
-        link.record_pack(&local);
-        (link.uploaded_height).fetch_max(local.header.heights.end, Ordering::Relaxed);
-        if removes_pack {
+        removal?;
+        let Some(height) = link.damaged_heights.lock().first().copied() else {
+            return Ok(false);
+        };
+        if self.get_catalog().packs.heights.contains(&height) {
+            self.secure_pack(link, height, true)?;
+        }
+        link.damaged_heights.lock().remove(&height);
+        Ok(true)
+    }
+
+    fn remove_archived_pack(&self, link: &ArchiveLink) -> std::result::Result<bool, LocalFault> {
+        let height = self.get_catalog().packs.heights.start;
+        let end_height = self.get_pack_heights(height).end;
+        let remove_pack = || -> Result<bool> {
+            if !self.should_remove_pack()? {
+                return Ok(false);
+            }
+            // The copy is verified again before the removal, which can be days after the upload.
+            self.secure_pack(link, height, true)?;
+            (link.uploaded_height).fetch_max(end_height, Ordering::Relaxed);
             let _maintenance = self.0.maintenance.lock();
             if self.get_catalog().packs.heights.start == height {
                 self.remove_oldest_pack()?;
             }
+            Ok(true)
+        };
+        match remove_pack() {
+            // The removal also reads the start of the next pack.
+            Err(error)
+                if error.is_corruption()
+                    && self.get_catalog().packs.heights.contains(&end_height)
+                    && (self.repair_local_pack(link, end_height))
+                        .map_err(|error| link.report_error(error))? =>
+            {
+                Ok(true)
+            }
+            result => Ok(result?),
         }
+    }
+
+    fn upload_next_pack(&self, link: &ArchiveLink) -> Result<bool> {
+        let heights = self.get_catalog().packs.heights.clone();
+        let height = (heights.start).max(link.uploaded_height.load(Ordering::Relaxed));
+        if height >= heights.end {
+            return Ok(false);
+        }
+        // A damaged pack is retried after the later ones.
+        if let Err(error) = self.secure_pack(link, height, false)
+            && !link.damaged_heights.lock().contains(&height)
+        {
+            return Err(error);
+        }
+        (link.uploaded_height).fetch_max(self.get_pack_heights(height).end, Ordering::Relaxed);
         Ok(true)
+    }
+
+    /// Returns `Ok` once the archive has the blocks of the local pack that starts at `height`. An
+    /// existing copy is read whole only if `is_thorough`.
+    pub(super) fn secure_pack(
+        &self,
+        link: &ArchiveLink,
+        height: u64,
+        is_thorough: bool,
+    ) -> Result<()> {
+        let secure_blocks = || -> Result<()> {
+            let local = self.open_local_pack(height)?;
+            match link.archive.is_writable() {
+                true => self.secure_copy(link, &local, is_thorough)?,
+                false => drop(self.verify_archived_copy(link, height)?),
+            }
+            link.record_pack(&local);
+            Ok(())
+        };
+        let result =
+            secure_blocks().or_else(|error| match self.repair_local_pack(link, height)? {
+                true => secure_blocks(),
+                false => Err(error),
+            });
+        result.map_err(|error| link.report_error(error))
     }
 
     /// Returns the number of final blocks that this node has not yet found in a writable archive.
@@ -76,9 +139,13 @@ impl HistoryStore {
         (self.0.archive.as_ref()).filter(|link| link.archive.is_writable())
     }
 
-    /// Returns `Ok` once the archive has the blocks of `local`. An existing copy is read whole only
-    /// if `is_thorough`.
-    fn secure_copy(&self, link: &ArchiveLink, local: &Pack, is_thorough: bool) -> Result<()> {
+    /// Uploads `local` unless the archive has its blocks.
+    pub(super) fn secure_copy(
+        &self,
+        link: &ArchiveLink,
+        local: &Pack,
+        is_thorough: bool,
+    ) -> Result<()> {
         let heights = self.get_pack_heights(local.header.heights.start);
         let key = get_key(PACK_PREFIX, heights.start);
         let merged = match self.inspect_copy(link, &key, local, is_thorough)? {
@@ -134,7 +201,11 @@ impl HistoryStore {
         };
         let inspect = || {
             let copy = link.open_pack(key, &heights, pattern)?;
-            if let Some(height) = self.find_abandoned_height(&copy)? {
+            if copy.read_last_id()? != local.read_last_id()? {
+                let height = match self.find_abandoned_height(&copy)? {
+                    Some(height) => height,
+                    None => find_fork_height(&copy, local)?,
+                };
                 link.save_abandoned_pack(&copy, height)?;
                 return Ok(ArchivedCopy::Abandoned(Box::new(copy)));
             }
@@ -147,17 +218,20 @@ impl HistoryStore {
             match is_thorough.then(|| copy.find_difference(local)) {
                 None | Some(Ok(None)) => Ok(ArchivedCopy::Sufficient),
                 Some(Err(error)) => Err(error),
-                // The ids are equal, so the block does not match its own header.
-                Some(Ok(Some(height))) => Err(HistoryError::Archive(format!(
-                    "the body or the certificate of block {height} in {key} differs from this node's"
-                ))),
+                // The last ids are equal, so one of the packs does not match its own headers.
+                Some(Ok(Some(height))) => {
+                    local.verify_blocks()?;
+                    let reason = format!("block {height} differs from this node's");
+                    Err(copy.file.report_corruption(0, reason))
+                }
             }
         };
         match inspect() {
             Err(HistoryError::MissingFile { file_name }) if file_name == key => {
                 Ok(ArchivedCopy::Missing)
             }
-            Err(error) if error.is_corruption() => {
+            Err(error) if matches!(&error, HistoryError::Corrupt { file_name, .. } if file_name == key) =>
+            {
                 let error = link.report_error(error);
                 tracing::warn!(%error, "the archive's copy of a pack is unusable");
                 Ok(ArchivedCopy::Insufficient)
@@ -184,4 +258,15 @@ impl HistoryStore {
         write_pack(&file, abandoned.header.heights.start..end, read_block, None)?;
         Pack::open(file).map(Some)
     }
+}
+
+/// Returns the first height from which `copy` can be of another branch than `original`.
+fn find_fork_height(copy: &Pack, original: &Pack) -> Result<u64> {
+    let Range { start, end } = copy.header.heights;
+    for height in (start.max(original.header.heights.start)..end).rev() {
+        if copy.read_header(height)?.0.id() == original.read_header(height)?.0.id() {
+            return Ok(height + 1);
+        }
+    }
+    Ok(start)
 }

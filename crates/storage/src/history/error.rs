@@ -83,6 +83,25 @@ impl HistoryError {
         }
     }
 
+    /// Describes the error without the remedies for this node's own files.
+    pub fn describe_archive_failure(self) -> String {
+        match self {
+            Self::Corrupt {
+                file_name,
+                offset,
+                reason,
+            } => format!("{file_name} is damaged at offset {offset}: {reason}"),
+            Self::MissingFile { file_name } => format!("{file_name} is missing"),
+            Self::Io {
+                operation,
+                file_name,
+                source,
+            } => format!("cannot {operation} {file_name}: {source}"),
+            Self::Archive(message) => message,
+            error => error.to_string(),
+        }
+    }
+
     /// Returns whether stored data is damaged or absent.
     pub fn is_corruption(&self) -> bool {
         matches!(self, Self::Corrupt { .. } | Self::MissingFile { .. })

@@ -5,6 +5,8 @@
 //! order `maintenance`, `writer`, `readers`, `catalog`.
 
 mod abandoned;
+mod archive_checks;
+mod archive_gaps;
 mod archive_import;
 mod archive_link;
 mod archiving;
@@ -17,6 +19,7 @@ mod log;
 mod pack;
 mod pack_ids;
 mod pack_range;
+mod pack_repair;
 mod packing;
 mod read;
 mod record;
@@ -33,6 +36,7 @@ use meterchain_types::{Block, FinalBlock, Hash, LocalFault};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use serde::{Deserialize, Serialize};
 
+pub use self::archive_gaps::FinalityCheck;
 pub use self::archive_import::ArchivedBranch;
 use self::archive_link::ArchiveLink;
 use self::catalog::Catalog;
@@ -127,7 +131,7 @@ impl HistoryStore {
         Self::open_with_archive(file_system, config, None)
     }
 
-    /// Opens a history that removes no block before it has verified it in a writable `archive`.
+    /// Opens a history that removes no block before it has verified it in `archive`.
     /// It does not access the archive, and the handle reads only the local disk.
     pub fn open_with_archive(
         file_system: Arc<dyn FileSystem>,

@@ -25,7 +25,8 @@ impl HistoryStore {
     /// Atomically replaces the history with one that starts at the snapshot block `first_block`.
     ///
     /// `seeds` end with that block's seed, and `seeds_anchor` is the `seeds_hash` before `seeds[0]`.
-    /// `transaction_ids` are the ids that are unexpired at that block.
+    /// `transaction_ids` are the ids that are unexpired at that block. With an archive, it fails
+    /// unless [`Self::prepare_snapshot_installation`] has verified every local block there.
     pub fn install_snapshot(
         &self,
         first_block: &FinalBlock,
@@ -51,6 +52,15 @@ impl HistoryStore {
                 final_height: writer.log.next_height - 1,
             }
             .into());
+        }
+        // The packs directly before a snapshot are kept, so they must be its ancestors.
+        if height == writer.log.next_height {
+            writer.log.check_final(std::slice::from_ref(first_block))?;
+        }
+        if let Some(height) = self.find_unverified_height() {
+            return Err(LocalFault::Archive(format!(
+                "a snapshot would delete block {height}, whose archived copy is not verified"
+            )));
         }
         // The replaced history can be of an abandoned branch.
         self.remove_file(PACK_IDS_FILE_NAME)?;
@@ -87,8 +97,8 @@ impl HistoryStore {
     }
 
     /// Prunes at once if the disk has less than `min_free_bytes` free. A starting node would
-    /// otherwise stop at its next block, before the first call of [`Self::maintain`]. It waits for a
-    /// writable archive.
+    /// otherwise stop at its next block, before the first call of [`Self::maintain`]. It waits for the
+    /// archive.
     pub fn reclaim_disk_space(&self, checkpoint_height: u64) -> Result<(), LocalFault> {
         if self.get_available_bytes()? < self.0.config.min_free_bytes {
             self.maintain(checkpoint_height)?;
@@ -98,14 +108,14 @@ impl HistoryStore {
     }
 
     /// Removes the segments that are packed, and then the oldest blocks until the history fits
-    /// `retention_bytes` and the disk. With a writable archive, [`Self::archive_pack`] does the latter.
+    /// `retention_bytes` and the disk. With an archive, [`Self::archive_pack`] does the latter.
     pub(super) fn prune_history(&self) -> error::Result<()> {
         let catalog = self.get_catalog();
         // The log keeps the checkpoint's block, so that `base` has the seeds that a restart reads.
         let packed_height = (catalog.packs.heights.end).min(self.get_checkpoint_height());
         let is_packed = |next: &Arc<Segment>| next.get_heights().start <= packed_height;
         self.remove_segments(catalog.segments[1..].partition_point(is_packed))?;
-        if self.get_writable_link().is_some() {
+        if self.0.archive.is_some() {
             return Ok(());
         }
         while self.should_remove_pack()? {

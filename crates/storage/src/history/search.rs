@@ -281,8 +281,9 @@ impl Scan<'_> {
         for ordinal in ordinals.into_iter().rev() {
             let (height, slot) = pack.locate_entry(ordinal)?;
             if HistoryCursor::before_block(height) < self.cursor && slot < self.filter.slots.end {
+                let cost = entry_cost + pack.count_unverified_entries(height)?;
                 let (offset, stored) = pack.read_transaction(ordinal)?;
-                if self.visit_entry(offset, stored, entry_cost)?.is_break() {
+                if self.visit_entry(offset, stored, cost)?.is_break() {
                     return Ok(Break(()));
                 }
             }

@@ -4,6 +4,7 @@
 //! index among all entries of the pack. `docs/internals/storage.md` describes the format.
 
 mod chunk;
+mod verification;
 mod writer;
 
 use std::ops::Range;
@@ -16,6 +17,7 @@ use meterchain_types::{
 use parking_lot::Mutex;
 
 use self::chunk::{MaskedEntry, Predictor, decode_chunk};
+use self::verification::VerifiedContent;
 pub(super) use self::writer::{append_tags, write_pack};
 use super::block_index::{Table, compute_key};
 use super::error::{HistoryError, Result};
@@ -82,6 +84,8 @@ pub(super) struct Pack {
     /// The index of tags, and the empty record that ends it. Both follow [`PackHeader::headers`].
     tags: OnceLock<Option<[RecordLocation; 2]>>,
     last_chunk: Mutex<Option<Arc<Chunk>>>,
+    /// See [`Self::enable_verification`].
+    verified: Option<VerifiedContent>,
 }
 
 impl Pack {
@@ -93,6 +97,7 @@ impl Pack {
             keys: OnceLock::new(),
             tags: OnceLock::new(),
             last_chunk: Mutex::default(),
+            verified: None,
         })
     }
 
@@ -119,7 +124,11 @@ impl Pack {
 
     pub fn read_header(&self, height: u64) -> Result<(SignedHeader, Option<Certificate>)> {
         let range = self.locate_block(height)?.header.clone();
-        self.file.read_value(self.header.headers, range)
+        let index = (height - self.header.heights.start) as usize;
+        match (self.verified.as_ref()).and_then(|verified| verified.headers.get(index)) {
+            Some(header) => Ok(header.clone()),
+            None => self.file.read_value(self.header.headers, range),
+        }
     }
 
     pub fn read_seed(&self, height: u64) -> Result<Hash> {
@@ -133,15 +142,22 @@ impl Pack {
         let entries = (block.ordinals.clone())
             .map(|ordinal| Ok(self.read_entry(block, ordinal)?.1))
             .collect::<Result<_>>()?;
-        Ok(FinalBlock {
+        let block = FinalBlock {
             block: Block::new(header, entries),
             certificate,
-        })
+        };
+        self.verify_body(&block)?;
+        Ok(block)
     }
 
     /// Returns the block's slot, and its ids unless all of them expire before `min_expiry_slot`.
     pub fn read_ids(&self, height: u64, min_expiry_slot: u64) -> Result<(u64, Vec<TransactionId>)> {
         let block = self.locate_block(height)?;
+        if self.verified.is_some() {
+            let entries = self.read_block(height)?.block.entries;
+            let ids = entries.iter().map(|entry| entry.transaction.id());
+            return Ok((block.predictor.slot, ids.collect()));
+        }
         let ids = (block.ordinals.clone())
             .take_while(|_| block.max_expiry_slot >= min_expiry_slot)
             .map(|ordinal| {
@@ -201,6 +217,7 @@ impl Pack {
     pub fn read_transaction(&self, ordinal: u32) -> Result<(u32, StoredTransaction)> {
         let (height, slot) = self.locate_entry(ordinal)?;
         let (offset, entry) = self.read_entry(self.locate_block(height)?, ordinal)?;
+        self.verify_entry(height, ordinal, &entry)?;
         Ok((
             offset,
             StoredTransaction {

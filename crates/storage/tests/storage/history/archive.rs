@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use super::fixture::*;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Fault {
+pub enum Fault {
     Down,
     Full,
     /// Acknowledges writes and stores nothing.
@@ -23,7 +23,7 @@ enum Fault {
 #[derive(Default)]
 pub struct MemoryStore {
     pub objects: Mutex<BTreeMap<String, Vec<u8>>>,
-    fault: Mutex<Option<Fault>>,
+    pub fault: Mutex<Option<Fault>>,
     write_count: Mutex<usize>,
     pub read_bytes: Mutex<usize>,
 }
@@ -199,20 +199,19 @@ fn a_node_that_a_full_disk_stopped_prunes_before_its_next_block() {
         file_system.set_available_bytes(Some(MIN_FREE_BYTES - 1));
         let store = open_store().unwrap();
         store.append_final(&chain[60..]).unwrap_err();
-        if is_writable {
-            *objects.fault.lock() = Some(Fault::Down);
-            store.reclaim_disk_space(59).unwrap_err();
-            assert_eq!(store.get_first_height(), Ok(Some(0)));
-            *objects.fault.lock() = None;
+        *objects.fault.lock() = Some(Fault::Down);
+        store.reclaim_disk_space(59).unwrap_err();
+        assert_eq!(store.get_first_height(), Ok(Some(0)));
+        *objects.fault.lock() = None;
+        if !is_writable {
+            archive_history(&create_node(&objects, &chain[..60])).unwrap();
         }
         let stored_bytes = store.get_stored_bytes();
         store.reclaim_disk_space(59).unwrap();
         assert!(store.get_stored_bytes() + MIN_FREE_BYTES < stored_bytes);
         let header = &chain[59].block.header;
         store.read_recent_history(header).unwrap();
-        if is_writable {
-            expect_whole_chain(&store, &chain[..60]);
-        }
+        expect_whole_chain(&store, &chain[..60]);
     }
 }
 

@@ -4,13 +4,18 @@ use std::sync::Arc;
 
 use meterchain_storage::archive::Archive;
 use meterchain_storage::{HistoryStore, MemoryFileSystem};
-use meterchain_types::{Block, FinalBlock, Hash, Signature, SignedHeader};
+use meterchain_types::{Block, BlockHeader, FinalBlock, Hash, Signature, SignedHeader};
 
 use super::archive::*;
 use super::fixture::*;
 
-/// Continues the first `kept_count` blocks of `chain` after all its slots, as a recovery does.
-fn resume_chain(chain: &[FinalBlock], kept_count: usize, block_count: usize) -> Vec<FinalBlock> {
+/// Continues the first `kept_count` blocks of `chain` after all its slots and with other seeds,
+/// as a recovery does.
+pub fn resume_chain(
+    chain: &[FinalBlock],
+    kept_count: usize,
+    block_count: usize,
+) -> Vec<FinalBlock> {
     let mut branch = chain[..kept_count].to_vec();
     while branch.len() < block_count {
         let height = branch.len() as u64;
@@ -19,6 +24,9 @@ fn resume_chain(chain: &[FinalBlock], kept_count: usize, block_count: usize) -> 
         let mut next = create_block(branch.last(), entries.clone());
         let mut header = next.block.header.header().clone();
         header.slot = slot;
+        header.seed_proof.0[8] = 1;
+        let parent = &branch[branch.len() - 1].block.header;
+        header.seeds_hash = BlockHeader::extend_seeds_hash(&parent.seeds_hash, &header.seed());
         next.block = Block::new(SignedHeader::new(header, Signature::ZERO), entries);
         next.certificate.as_mut().unwrap().block_id = next.block.id();
         branch.push(next);
@@ -27,7 +35,11 @@ fn resume_chain(chain: &[FinalBlock], kept_count: usize, block_count: usize) -> 
 }
 
 /// Returns a read-only node that starts from a snapshot of the block at `height`.
-fn create_reader(objects: &Arc<MemoryStore>, chain: &[FinalBlock], height: usize) -> HistoryStore {
+pub fn create_reader(
+    objects: &Arc<MemoryStore>,
+    chain: &[FinalBlock],
+    height: usize,
+) -> HistoryStore {
     let archive = Archive::new(objects.clone(), Hash::ZERO, false);
     let file_system = Arc::new(MemoryFileSystem::default());
     let store = HistoryStore::open_with_archive(file_system, create_config(), Some(archive));
@@ -51,6 +63,10 @@ fn create_late_writer(
 
 fn get_key(name: &str) -> String {
     format!("{}/{name}", Hash::ZERO)
+}
+
+pub fn get_pack_key(height: u64) -> String {
+    get_key(&format!("blocks/{height:012}.pack"))
 }
 
 fn follow_from_genesis(store: &HistoryStore, chain: &[FinalBlock]) -> u64 {
@@ -86,7 +102,7 @@ fn no_block_or_absence_comes_from_a_pack_that_does_not_link() {
             let result = reader.find_transaction(&stored.entry.transaction.id());
             assert!(!matches!(result, Ok(Some(_))));
         }
-        let link_packs = || std::iter::repeat_with(|| reader.link_archived_pack());
+        let link_packs = || std::iter::repeat_with(|| reader.link_archived_pack(&|_, _| true));
         let error = link_packs().find(|result| *result != Ok(true)).unwrap();
         assert!(
             error
@@ -218,6 +234,63 @@ fn links_reach_any_depth_and_survive_a_restart() {
     let result = reader.find_transaction(&recent.entry.transaction.id());
     assert_eq!(result, Ok(Some(recent)));
     reader.refresh_archive_start().unwrap();
-    while reader.link_archived_pack().unwrap() {}
+    while reader.link_archived_pack(&|_, _| true).unwrap() {}
     assert_eq!(open_reader().read_block(1), Ok(Some(chain[1].clone())));
+}
+
+#[test]
+fn a_recovery_can_return_to_an_abandoned_branch() {
+    let (objects, first) = (Arc::<MemoryStore>::default(), create_chain(24));
+    archive_history(&create_node(&objects, &first)).unwrap();
+    let second = resume_chain(&first, 6, 14);
+    let stale_writer = create_node(&objects, &second);
+    // The second recovery returns to the first branch, and the third to the second.
+    for (chain, last_height) in [(&second, 11), (&first, 23), (&second, 11)] {
+        let writer = create_node(&objects, chain);
+        writer.abandon_archived_blocks().unwrap();
+        assert_eq!(follow_from_genesis(&writer, chain), 5);
+        archive_history(&writer).unwrap();
+        writer.check_archive_branch().unwrap();
+        if *chain == first {
+            stale_writer.check_archive_branch().unwrap_err();
+            archive_history(&stale_writer).unwrap_err();
+        }
+        assert_eq!(follow_from_genesis(&writer, chain), last_height);
+        assert_eq!(writer.find_last_archived_height(), Ok(Some(last_height)));
+        assert_eq!(writer.find_archived_id(11), Ok(Some(chain[11].block.id())));
+    }
+}
+
+#[test]
+fn a_live_writer_undoes_a_late_recovery() {
+    let chain = create_chain(40);
+    // The late node has a prefix of the chain, or another branch that replaces a pruned pack.
+    for late_chain in [&chain[..7], &resume_chain(&chain, 6, 8)] {
+        let objects = Arc::<MemoryStore>::default();
+        let writer = create_node(&objects, &chain);
+        archive_history(&writer).unwrap();
+        let late_writer = create_node(&objects, late_chain);
+        late_writer.abandon_archived_blocks().unwrap();
+        archive_history(&late_writer).unwrap();
+        writer.check_archive_branch().unwrap();
+        assert!(follow_from_genesis(&writer, &chain) < 8);
+
+        writer.set_branch_live(true);
+        writer.check_archive_branch().unwrap();
+        assert_eq!(follow_from_genesis(&writer, &chain), 39);
+        expect_whole_chain(&create_reader(&objects, &chain, 34), &chain);
+    }
+}
+
+#[test]
+fn a_damaged_abandoned_pack_stops_neither_a_recovery_nor_archiving() {
+    let (objects, abandoned) = (Arc::<MemoryStore>::default(), create_chain(12));
+    archive_history(&create_node(&objects, &abandoned)).unwrap();
+    objects.objects.lock().get_mut(&get_pack_key(8)).unwrap()[500] ^= 1;
+    let chain = resume_chain(&abandoned, 6, 40);
+    let writer = create_node(&objects, &chain[..6]);
+    assert_eq!(writer.abandon_archived_blocks(), Ok(6));
+    extend_history(&writer, &chain).unwrap();
+    archive_history(&writer).unwrap();
+    expect_whole_chain(&writer, &chain);
 }

@@ -2,6 +2,8 @@
 
 mod archive;
 mod branches;
+mod damage;
+mod deletion;
 mod fixture;
 mod packs;
 mod reads;

@@ -142,14 +142,20 @@ fn power_loss_while_an_index_is_added_changes_no_answer() {
 }
 
 #[test]
-fn a_search_by_topic_reads_little_of_the_traffic_of_others() {
+fn a_search_by_topic_reads_little_of_the_blocks_without_a_match() {
     let measure_read_bytes = |entry_count: u64| {
         let mut chain = create_chain(1);
         for height in 1..24 {
-            let entries = (0..if height < 4 { entry_count } else { 0 }).map(|index| {
+            // A block with a match is read whole, to verify it against its header.
+            let entry_count = match height {
+                1 | 3 => 8,
+                2 => 3 * entry_count,
+                _ => 0,
+            };
+            let entries = (0..entry_count).map(|index| {
                 let mut entry =
                     create_entry(get_sender(0), get_block_slot(height), height << 32 | index);
-                let topic = if index == 7 {
+                let topic = if index == 7 && height != 2 {
                     "guest".to_owned()
                 } else {
                     index.to_string()
@@ -169,7 +175,7 @@ fn a_search_by_topic_reads_little_of_the_traffic_of_others() {
             topic: Some("guest".to_owned()),
             ..HistoryFilter::default()
         };
-        assert_eq!(search_all_pages(&store.with_archive(), &filter).len(), 3);
+        assert_eq!(search_all_pages(&store.with_archive(), &filter).len(), 2);
         *objects.read_bytes.lock()
     };
     let (few_bytes, many_bytes) = (measure_read_bytes(8_000), measure_read_bytes(32_000));

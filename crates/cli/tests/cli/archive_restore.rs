@@ -1,0 +1,140 @@
+//! Restores from an archive, and of its writer.
+
+use std::path::PathBuf;
+
+use meterchain_storage::archive::ArchiveConfig;
+
+use crate::support::{TestDevnet, Workspace, get_json, wait_until};
+
+const WRITER: &str = "--config net/nodes/f0/config.toml";
+const READER: &str = "--config net/nodes/f1/config.toml";
+/// The last block in the archive of [`create_devnet`].
+const ARCHIVED_HEIGHT: u64 = 383;
+
+/// Starts a producer at height 500, and fills the archive through the writer `f0`, which is then
+/// emptied. `f1` only reads the archive. `10.blocks` ends about 15 minutes ago.
+fn create_devnet() -> TestDevnet {
+    let workspace = Workspace::new();
+    workspace.run_json(
+        "devnet backfill --dir net --producers 1 --followers 2 --accounts 20 --worker-threads 2 \
+         --blocks 500 --slots-per-block 4 --transactions-per-block 1",
+    );
+    let devnet = TestDevnet::from_workspace(workspace);
+    std::fs::create_dir(devnet.get_path("archive")).unwrap();
+    for name in ["f0", "f1"] {
+        devnet.edit_config(name, |config| {
+            config.storage.snapshot_sync_min_height = Some(100);
+            config.archive = Some(ArchiveConfig {
+                directory: Some(devnet.get_path("archive")),
+                read_only: name == "f1",
+                ..ArchiveConfig::default()
+            });
+        });
+    }
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 501);
+    for height in [10, 400] {
+        devnet.run_json(&format!(
+            "blocks export --devnet net --to-height {height} --output {height}.blocks"
+        ));
+    }
+    devnet.run_json(&format!("blocks import {WRITER} 400.blocks"));
+    devnet.wipe_node("f0");
+    devnet
+}
+
+fn get_pack_path(devnet: &TestDevnet, height: u64) -> PathBuf {
+    let mut entries = std::fs::read_dir(devnet.get_path("archive")).unwrap();
+    (entries.next().unwrap().unwrap().path()).join(format!("blocks/{height:012}.pack"))
+}
+
+/// Starts a node, and returns its height once its API answers.
+fn start_node(devnet: &TestDevnet, name: &str) -> u64 {
+    devnet.run_verb(&format!("start {name}"));
+    wait_until("the node's API answers", || {
+        get_json(&devnet.get_url(name), "/v1/status").is_ok()
+    });
+    devnet.get_height(name)
+}
+
+#[test]
+fn a_restored_writer_leaves_no_gap_in_the_archive() {
+    let devnet = create_devnet();
+    devnet.run_json("snapshot export --devnet net --output latest.snapshot");
+    (devnet.run_command(&format!("snapshot import {WRITER} latest.snapshot")))
+        .expect_failure("would leave a gap");
+
+    let [present, absent] = ["archive", "unmounted"].map(|name| devnet.get_path(name));
+    std::fs::rename(&present, &absent).unwrap();
+    devnet.run_verb("start f0");
+    devnet.wait_for_height("f0", 501);
+    std::fs::rename(&absent, &present).unwrap();
+    wait_until("the next pack is archived", || {
+        get_pack_path(&devnet, ARCHIVED_HEIGHT + 1).exists()
+    });
+    let result = devnet.run_json(&format!("blocks import {READER} --from-archive"));
+    assert!(result["imported_count"].as_u64() >= Some(511), "{result}");
+}
+
+#[test]
+fn an_import_that_ends_before_the_archive_does_fails() {
+    let devnet = create_devnet();
+    let import = format!("blocks import {READER} --from-archive");
+    for (height, expected_cause) in [
+        (128, "the import ended at height 127"),
+        (0, "the import ended at height 0"),
+        (256, "the archive has no blocks"),
+    ] {
+        std::fs::remove_file(get_pack_path(&devnet, height)).unwrap();
+        devnet.run_command(&import).expect_failure(expected_cause);
+        devnet.wipe_node("f1");
+    }
+}
+
+#[test]
+fn a_node_whose_seeds_do_not_answer_imports_nothing() {
+    let devnet = create_devnet();
+    devnet.run_verb("kill p0");
+    assert_eq!(start_node(&devnet, "f1"), 0);
+}
+
+#[test]
+fn a_restarted_writer_imports_the_blocks_that_its_peers_can_have_pruned() {
+    let devnet = create_devnet();
+    devnet.run_json(&format!("blocks import {WRITER} 10.blocks"));
+    assert!(start_node(&devnet, "f0") >= ARCHIVED_HEIGHT);
+    let log = devnet.read_file("net/nodes/f0/node.log");
+    assert!(log.contains("caught up with the archive"), "{log}");
+}
+
+#[test]
+fn a_snapshot_import_can_be_repeated_after_its_commit_point() {
+    let devnet = create_devnet();
+    let expected = devnet.run_json("snapshot export --devnet net --output latest.snapshot");
+    for _ in 0..2 {
+        let result = devnet.run_json(&format!("snapshot import {READER} latest.snapshot"));
+        assert_eq!(result, expected);
+    }
+    assert!(Some(start_node(&devnet, "f1")) >= expected["height"].as_u64());
+}
+
+#[test]
+fn a_backup_of_a_node_that_is_not_ready_is_marked_as_stale() {
+    let devnet = create_devnet();
+    devnet.run_verb("kill p0");
+    devnet.run_json(&format!("blocks import {READER} 400.blocks"));
+    start_node(&devnet, "f1");
+    for command in [
+        "snapshot export --output stale.snapshot",
+        "blocks export --output stale.blocks",
+        "state dump",
+    ] {
+        let output = devnet.run_command(&format!("{command} --devnet net --json"));
+        assert!(
+            output.stderr.contains("the result is stale"),
+            "{}",
+            output.stderr
+        );
+        assert_eq!(output.expect_success().parse_json()["stale"], true);
+    }
+}

@@ -1,0 +1,76 @@
+//! What a node verifies in its archive before it deletes blocks that it does not upload.
+
+use std::sync::atomic::Ordering;
+
+use meterchain_types::LocalFault;
+
+use super::HistoryStore;
+use super::archive_link::ArchiveLink;
+use super::error::{HistoryError, Result};
+use crate::archive::ReadPattern;
+
+impl HistoryStore {
+    /// Fails if a snapshot at `height` would delete blocks that the archive lacks, or make its writer
+    /// skip some. It reads the archived copy of every local block, which [`Self::install_snapshot`]
+    /// requires.
+    pub fn prepare_snapshot_installation(
+        &self,
+        height: u64,
+    ) -> std::result::Result<(), LocalFault> {
+        let Some(link) = &self.0.archive else {
+            return Ok(());
+        };
+        if link.archive.is_writable()
+            && let Some(last_height) = self.find_last_archived_height()?
+            && last_height + 1 < height
+        {
+            return Err(LocalFault::Archive(format!(
+                "it ends at block {last_height}, so a writer that starts from a snapshot at height {height} would leave a gap"
+            )));
+        }
+        while let Some(height) = self.find_unverified_height() {
+            let end_height = self.verify_archived_copy(link, height);
+            let end_height = end_height.map_err(|error| link.report_error(error))?;
+            link.verified_height.store(end_height, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Returns the first local block after genesis that [`Self::prepare_snapshot_installation`] has
+    /// yet to find in the archive.
+    pub(super) fn find_unverified_height(&self) -> Option<u64> {
+        let (link, heights) = (
+            self.0.archive.as_ref()?,
+            self.get_catalog().get_local_heights(),
+        );
+        let verified_height = link.verified_height.load(Ordering::Relaxed);
+        (heights.start.max(verified_height).max(1)..heights.end).next()
+    }
+
+    /// Compares the local blocks from `height` to the end of their pack with the archive's, and
+    /// returns the height after them.
+    pub(super) fn verify_archived_copy(&self, link: &ArchiveLink, height: u64) -> Result<u64> {
+        let (catalog, heights) = (self.get_catalog(), self.get_pack_heights(height));
+        let report_difference =
+            |height| HistoryError::Archive(format!("it has no copy of this node's block {height}"));
+        if catalog.packs.heights.contains(&height) {
+            let local = self.open_local_pack(height)?;
+            let copy =
+                link.open_matching_pack(&heights, local.read_last_id()?, ReadPattern::Sequential)?;
+            let difference = match copy.header.heights.start > height {
+                true => Some(height),
+                false => copy.find_difference(&local)?,
+            };
+            return difference.map_or(Ok(heights.end), |height| Err(report_difference(height)));
+        }
+        let copy = self.open_pack_for_scan(link, height)?;
+        let end_height = heights.end.min(catalog.get_heights().end);
+        for height in height..end_height {
+            let local = self.read_logged_block(height)?.map(|local| local.block);
+            if local != Some(copy.read_block(height)?.block) {
+                return Err(report_difference(height));
+            }
+        }
+        Ok(end_height)
+    }
+}

@@ -1,0 +1,99 @@
+//! Checks the content of a pack against the id of its last block. Checksums alone do not reveal a
+//! change by someone who can write to the archive.
+
+use meterchain_types::{BlockEntry, Certificate, FinalBlock, SignedHeader};
+use parking_lot::Mutex;
+
+use super::Pack;
+use super::chunk::Predictor;
+use crate::history::error::Result;
+
+/// What a pack has verified. It stays in memory, because the file can change afterwards.
+pub(super) struct VerifiedContent {
+    pub headers: Vec<(SignedHeader, Option<Certificate>)>,
+    last_block: Mutex<Option<FinalBlock>>,
+}
+
+impl Pack {
+    /// Checks that parent ids link all headers, and makes each later read check the entries that it
+    /// returns against their header.
+    pub fn enable_verification(mut self) -> Result<Self> {
+        self.verified = Some(VerifiedContent {
+            headers: self.read_linked_headers()?,
+            last_block: Mutex::default(),
+        });
+        Ok(self)
+    }
+
+    /// Reads every record, and checks every block against the id of the last one.
+    pub fn verify_blocks(&self) -> Result<()> {
+        let pack = Self::open(self.file.clone())?.enable_verification()?;
+        pack.verify_checksums()?;
+        (pack.header.heights.clone()).try_for_each(|height| pack.read_block(height).map(drop))
+    }
+
+    /// Returns how many entries are verified before one of the block at `height` is returned.
+    pub fn count_unverified_entries(&self, height: u64) -> Result<usize> {
+        match self.verified.is_some() && self.get_cached_block(height).is_none() {
+            true => Ok(self.locate_block(height)?.ordinals.len()),
+            false => Ok(0),
+        }
+    }
+
+    /// With verification enabled, fails unless the entries of `block` match its header.
+    pub(super) fn verify_body(&self, block: &FinalBlock) -> Result<()> {
+        if let Some(verified) = &self.verified {
+            if !block.block.has_matching_body() {
+                let height = block.block.header.height;
+                let reason = format!("the entries of block {height} do not match its header");
+                return Err(self.report_corruption(reason));
+            }
+            *verified.last_block.lock() = Some(block.clone());
+        }
+        Ok(())
+    }
+
+    /// With verification enabled, fails unless the block at `height` has `entry` at `ordinal`.
+    pub(super) fn verify_entry(&self, height: u64, ordinal: u32, entry: &BlockEntry) -> Result<()> {
+        if self.verified.is_none() {
+            return Ok(());
+        }
+        let block = (self.get_cached_block(height)).map_or_else(|| self.read_block(height), Ok)?;
+        let index = ordinal.wrapping_sub(self.locate_block(height)?.ordinals.start);
+        match block.block.entries.get(index as usize) == Some(entry) {
+            true => Ok(()),
+            false => Err(self.report_corruption(format!("block {height} lacks entry {ordinal}"))),
+        }
+    }
+
+    fn get_cached_block(&self, height: u64) -> Option<FinalBlock> {
+        let block = self.verified.as_ref()?.last_block.lock().clone();
+        block.filter(|block| block.block.header.height == height)
+    }
+
+    fn read_linked_headers(&self) -> Result<Vec<(SignedHeader, Option<Certificate>)>> {
+        let (heights, location) = (&self.header.heights, self.header.headers);
+        let payload = self.file.read_payload(location)?;
+        let mut headers: Vec<(SignedHeader, Option<Certificate>)> = Vec::new();
+        for height in heights.clone() {
+            let block = self.locate_block(height)?;
+            let bytes = payload.get(block.header.start as usize..block.header.end as usize);
+            let (header, certificate): (SignedHeader, Option<Certificate>) =
+                (self.file).decode_value(location.offset, bytes.unwrap_or_default())?;
+            let (slot, seed) = (header.slot, header.seed());
+            if header.height != height
+                || block.predictor != (Predictor { slot, seed })
+                || (height == heights.start && slot != self.header.first_slot)
+                || (height + 1 == heights.end && slot != self.header.last_slot)
+                || (headers.last()).is_some_and(|(parent, _)| parent.id() != header.parent_id)
+                || (certificate.as_ref()).is_some_and(|other| other.block_id != header.id())
+            {
+                let reason =
+                    format!("header {height} does not match its parent or the pack's tables");
+                return Err(self.file.report_corruption(location.offset, reason));
+            }
+            headers.push((header, certificate));
+        }
+        Ok(headers)
+    }
+}
