@@ -17,12 +17,22 @@ pub struct ParameterOptions {
 impl ParameterOptions {
     pub fn apply_changes(&self, mut parameters: Parameters) -> anyhow::Result<Parameters> {
         if let Some(sized) = self.capacity.map(Parameters::for_capacity) {
+            // The largest transaction must fit in one slot's budget.
+            let [old_bound_us, new_bound_us] = [parameters.fuel_per_slot, sized.fuel_per_slot]
+                .map(|fuel| fuel / parameters.min_fuel_per_us.max(1));
+            let old_limit_us = parameters.max_transaction_cpu_us;
+            let new_limit_us = new_bound_us.min(match old_limit_us == old_bound_us {
+                true => old_limit_us.max(sized.max_transaction_cpu_us),
+                false => old_limit_us,
+            });
+            if new_limit_us != old_limit_us {
+                tracing::warn!(
+                    "--capacity changes max_transaction_cpu_us from {old_limit_us} to {new_limit_us}"
+                );
+            }
+            parameters.max_transaction_cpu_us = new_limit_us;
             (parameters.fuel_per_slot, parameters.max_block_bytes) =
                 (sized.fuel_per_slot, sized.max_block_bytes);
-            // The largest transaction must fit in one slot's budget.
-            parameters.max_transaction_cpu_us = parameters
-                .max_transaction_cpu_us
-                .min(sized.fuel_per_slot / parameters.min_fuel_per_us.max(1));
         }
         let mut values = json!(parameters);
         for (name, value) in &self.assignments {
@@ -63,7 +73,7 @@ pub fn check_usability(parameters: &Parameters, previous: &Parameters) -> anyhow
     Ok(())
 }
 
-fn list_problems(parameters: &Parameters) -> [(bool, String); 5] {
+fn list_problems(parameters: &Parameters) -> [(bool, String); 6] {
     let Parameters {
         min_fuel_per_us,
         min_transaction_cpu_us,
@@ -91,6 +101,12 @@ fn list_problems(parameters: &Parameters) -> [(bool, String); 5] {
             ),
         ),
         (
+            max_transaction_cpu_us < ORDINARY_MAX_CPU_US,
+            format!(
+                "max_transaction_cpu_us {max_transaction_cpu_us} would refuse ordinary transactions"
+            ),
+        ),
+        (
             min_fuel_per_us < ORDINARY_ACTION_FUEL / ORDINARY_MAX_CPU_US,
             format!(
                 "min_fuel_per_us {min_fuel_per_us} would make light actions exceed a max_cpu_us of {ORDINARY_MAX_CPU_US}"
@@ -106,6 +122,26 @@ fn list_problems(parameters: &Parameters) -> [(bool, String); 5] {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn larger_capacity_restores_the_cpu_limit_unless_the_operator_set_it() {
+        let apply_capacity = |capacity, parameters| {
+            let options = ParameterOptions {
+                capacity: Some(capacity),
+                assignments: Vec::new(),
+            };
+            options.apply_changes(parameters).unwrap()
+        };
+        let large = Parameters::for_capacity(150_000);
+        for max_transaction_cpu_us in [large.max_transaction_cpu_us, 20_000] {
+            let expected = Parameters {
+                max_transaction_cpu_us,
+                ..large
+            };
+            let small = apply_capacity(2_000, expected.clone());
+            assert_eq!(apply_capacity(150_000, small), expected);
+        }
+    }
 
     #[test]
     fn only_new_usability_problems_are_refused() {
@@ -128,6 +164,11 @@ mod tests {
             },
             Parameters {
                 min_transaction_cpu_us: 100_000,
+                ..defaults
+            },
+            Parameters {
+                min_fuel_per_us: 1_000_000,
+                max_transaction_cpu_us: 10,
                 ..defaults
             },
             Parameters::for_capacity(12_000_000),

@@ -71,6 +71,8 @@ pub enum Body {
         /// The time since its turn began.
         elapsed_ms: u32,
     },
+    /// Accompanies each heartbeat while the sender polls, catches up or has stopped applying blocks.
+    NotVoting,
 }
 
 /// What a producer knows about the epoch. Only the certificates can be verified.
@@ -147,6 +149,9 @@ impl<A: Application> ControlActor<A> {
                     let wall_time_us = self.clocks.wall.now_us();
                     self.sender.send(&Recipients::All, Body::Heartbeat { wall_time_us });
                     self.sender.send(&Recipients::All, Body::ClockRequest { request_time_us: read_clock_us() });
+                    if !self.status.can_vote() {
+                        self.sender.send(&Recipients::All, Body::NotVoting);
+                    }
                     for key in self.status.advance_tick() {
                         self.oracle.block(key);
                     }
@@ -183,6 +188,8 @@ impl<A: Application> ControlActor<A> {
             Body::Heartbeat { .. } => {
                 if epoch > self.sender.epoch {
                     self.application.report(Event::PeerAhead { epoch });
+                } else if epoch < self.sender.epoch {
+                    self.status.record_abstention(&key);
                 }
             }
             Body::ClockRequest { request_time_us } => {
@@ -207,6 +214,7 @@ impl<A: Application> ControlActor<A> {
                         .update(|monitor, now| monitor.record_reply(peer, request_time, now));
                 }
             }
+            Body::NotVoting => self.status.record_abstention(&key),
             _ if epoch != self.sender.epoch => {}
             Body::Beacon { view, elapsed_ms } => {
                 if let Some(sender) = self.participants.position(&key) {

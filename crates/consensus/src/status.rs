@@ -21,6 +21,8 @@ pub(crate) const HEARTBEAT_MS: u64 = 500;
 /// The silent ticks after which a connection is closed and dialled again. After an outage, TCP's
 /// retransmission backoff would otherwise delay recovery by up to the length of the outage.
 const RECONNECT_TICKS: u64 = 6;
+/// The ticks for which a peer counts as not voting after it has shown that.
+const ABSTENTION_TICKS: u64 = 2;
 
 /// How far the rejoin gate has progressed in the current epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,6 +44,8 @@ struct Peer {
     received_tick: Option<u64>,
     /// The tick of the last message that passed the peer filter.
     accepted_tick: Option<u64>,
+    /// The tick at which the peer last showed that it does not vote.
+    abstention_tick: Option<u64>,
     clock: PeerClock,
     clock_reply_tick: u64,
 }
@@ -53,6 +57,7 @@ struct State {
     clock_skew_us: Option<i64>,
     agreed_time: AgreedTime,
     gate: GateState,
+    is_behind: bool,
     turns: Option<(Arc<EpochConfig>, Turns)>,
 }
 
@@ -108,8 +113,31 @@ impl ConsensusStatus {
 
     /// Returns how many more producers can fail before finality stops. Negative without a quorum.
     pub fn get_quorum_margin(&self) -> i64 {
-        let quorum = get_quorum(self.state.lock().peers.len() + 1);
-        self.get_active_peer_count() as i64 + 1 - quorum as i64
+        let own_count = usize::from(self.can_vote());
+        let state = self.state.lock();
+        let voters = state.peers.values().filter(|peer| {
+            self.is_recent(peer, state.tick)
+                && (peer.abstention_tick).is_none_or(|tick| state.tick - tick > ABSTENTION_TICKS)
+        });
+        (voters.count() + own_count) as i64 - get_quorum(state.peers.len() + 1) as i64
+    }
+
+    /// Records whether the node has caught up and applies blocks, without which it cannot vote for any.
+    pub fn set_caught_up(&self, has_caught_up: bool) {
+        self.state.lock().is_behind = !has_caught_up;
+    }
+
+    pub(crate) fn record_abstention(&self, key: &PublicKey) {
+        let mut state = self.state.lock();
+        let tick = Some(state.tick);
+        if let Some(peer) = state.peers.get_mut(key) {
+            peer.abstention_tick = tick;
+        }
+    }
+
+    pub(crate) fn can_vote(&self) -> bool {
+        let state = self.state.lock();
+        !state.is_behind && matches!(state.gate, GateState::Observing | GateState::Voting)
     }
 
     /// Returns the state of the rejoin gate.
@@ -226,6 +254,7 @@ impl ConsensusStatus {
                 name,
                 received_tick: None,
                 accepted_tick: None,
+                abstention_tick: None,
                 clock: PeerClock::default(),
                 clock_reply_tick: 0,
             };

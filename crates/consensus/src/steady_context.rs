@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use commonware_runtime::{Blob, BlobVersion, Clock, Error, Network, SinkOf, Storage, StreamOf};
 use futures::future::{BoxFuture, FutureExt};
@@ -12,6 +12,9 @@ use meterchain_transport::{Limited, SocketListener, bind_listener, dial_socket, 
 
 use crate::layered_context::{ContextLayer, LayeredContext};
 use crate::limited_blob::LimitedBlob;
+
+const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_BIND_ATTEMPTS: u32 = 8;
 
 /// Gives a production context a monotonic clock and sockets with a bounded segment size, and
 /// applies a devnet's limits to the sockets and the journal.
@@ -94,13 +97,24 @@ pub(crate) fn list_numbered_blobs(directory: &Path) -> std::io::Result<Vec<Vec<u
     Ok(names)
 }
 
-impl<E: Send + Sync + 'static> Network for SteadyContext<E> {
+impl<E: Clock> Network for SteadyContext<E> {
     type Listener = Limited<SocketListener>;
 
+    /// The mesh panics on a failure, and a child process or an outbound connection can hold the port
+    /// for a moment.
     async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
-        bind_listener(socket)
-            .map(Limited)
-            .map_err(|_| Error::BindFailed)
+        for _ in 0..MAX_BIND_ATTEMPTS {
+            let error = match bind_listener(socket) {
+                Ok(listener) => return Ok(Limited(listener)),
+                Err(error) => error,
+            };
+            tracing::warn!("cannot listen on {socket}: {error}");
+            if error.kind() != std::io::ErrorKind::AddrInUse {
+                break;
+            }
+            self.sleep(BIND_RETRY_INTERVAL).await;
+        }
+        Err(Error::BindFailed)
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {

@@ -76,6 +76,32 @@ fn producer_with_an_empty_disk_restores_a_lost_quorum() {
 }
 
 #[test]
+fn quorum_margin_leaves_out_a_connected_producer_that_cannot_vote() {
+    let mut cluster = Cluster::start(&[&[0, 1, 2, 3]]);
+    let statuses = [0, 3].map(|index| cluster.get_consensus(index).status.clone());
+    for (has_caught_up, expected) in [(true, 1), (false, 0), (true, 1)] {
+        statuses[1].set_caught_up(has_caught_up);
+        wait_until("the margin counts only voters", || {
+            statuses
+                .iter()
+                .all(|status| status.get_quorum_margin() == expected)
+        });
+    }
+}
+
+#[test]
+fn mesh_waits_for_a_port_that_is_briefly_in_use() {
+    let mut cluster = Cluster::start(&[&[0, 1]]);
+    cluster.wait_for_views(3);
+    cluster.processes.remove(&0);
+    let listener = std::net::TcpListener::bind(cluster.addresses[0]).unwrap();
+    cluster.start_producer(0);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    drop(listener);
+    cluster.wait_for_views(3);
+}
+
+#[test]
 fn epochs_replace_producers() {
     let mut cluster = Cluster::start(&[&[0, 1, 2, 3], &[1, 2, 3, 4], &[4]]);
     wait_until("epoch 2 finalizes", || cluster.get_final_round(4) >= (2, 5));

@@ -167,6 +167,8 @@ struct GateModel {
     last_view: u64,
     restarts_all: bool,
     max_disk_losses: u32,
+    /// Whether a released nullify vote may conflict with a lost vote.
+    excuses_releases: bool,
     derive_limits: fn(&PollResult) -> VoteLimits,
     may_release: fn(u64, &PollResult, usize) -> bool,
     property_names: &'static [&'static str],
@@ -184,7 +186,8 @@ impl GateModel {
             Action::Vote(kind, view) => {
                 let is_released =
                     kind == VoteKind::Nullify && view == producer.limits.released_view;
-                state.has_double_vote |= producer.signed.conflicts_with(kind, view) && !is_released;
+                state.has_double_vote |= producer.signed.conflicts_with(kind, view)
+                    && !(is_released && self.excuses_releases);
                 producer.signed.insert(kind, view);
                 producer.journal.insert(kind, view);
                 if kind == VoteKind::Notarize {

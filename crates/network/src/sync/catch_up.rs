@@ -192,7 +192,7 @@ impl<E: Runtime> CatchUp<E> {
             if self.sources.get_pruned_round_count() >= MAX_PRUNED_ROUNDS {
                 tracing::warn!(
                     next_height,
-                    "every reachable peer has pruned the next block"
+                    "every reachable peer has pruned the next block; a node that keeps all blocks needs a peer or a backup that has it, or `meterchain snapshot import`"
                 );
             }
         }

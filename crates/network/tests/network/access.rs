@@ -4,7 +4,9 @@ use commonware_runtime::{Network, Sink, Stream};
 use meterchain_network::message::Message;
 
 use crate::cluster::{Cluster, NETWORK_KEY, get_address, run_simulation};
-use crate::scripted_peer::{create_hello, read_message};
+use crate::scripted_peer::{
+    Fault, IS_LARGE_FRAME_ACCEPTED, create_hello, read_message, start_scripted_peer,
+};
 
 const NEW_KEY: [u8; 32] = [8; 32];
 
@@ -91,4 +93,19 @@ fn readers_that_stall_cannot_keep_a_follower_from_catching_up() {
         // All connections of the simulation come from one host, so the readers must stall first.
         cluster.run_until(16, Cluster::is_converged).await;
     });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a node buffers a large unverified response")]
+fn known_issue_faulty_peer_fills_a_large_buffer() {
+    run_simulation(async |mut cluster| {
+        cluster.extend_chain(10);
+        cluster.seed_addresses = vec![start_scripted_peer(&cluster, Fault::LargeFrame).await];
+        cluster.add_followers(1).await;
+        cluster.run_slots(20).await;
+    });
+    assert!(
+        !IS_LARGE_FRAME_ACCEPTED.load(std::sync::atomic::Ordering::Relaxed),
+        "known issue: a node buffers a large unverified response"
+    );
 }

@@ -1,6 +1,7 @@
 //! A peer that speaks the wire protocol itself and has one fault.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -18,6 +19,7 @@ use crate::cluster::{Cluster, NETWORK_KEY, PeerSink, PeerStream, SLOT, get_addre
 use crate::host::create_snapshot_part;
 
 pub const SCRIPTED_NAME: &str = "scripted";
+pub static IS_LARGE_FRAME_ACCEPTED: AtomicBool = AtomicBool::new(false);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -44,6 +46,8 @@ pub enum Fault {
     /// Reports a path that contains the child.
     CyclicPath,
     OversizedFrame,
+    /// Sends more bytes of one frame than a block can have, and sets [`IS_LARGE_FRAME_ACCEPTED`].
+    LargeFrame,
     MalformedFrame,
     InvalidStream,
     /// Claims to have pruned its history, and serves a corrupt snapshot part.
@@ -204,7 +208,7 @@ impl ScriptedConnection {
             };
             tip.header = Arc::new(SignedHeader::new(header, *tip.header.signature()));
         }
-        let is_pruned = !BLOCK_FAULTS.contains(&self.fault);
+        let is_pruned = !BLOCK_FAULTS.contains(&self.fault) && self.fault != Fault::LargeFrame;
         PeerStatus {
             certified,
             first_height: if is_pruned { chain.get_height() } else { 0 },
@@ -256,6 +260,16 @@ impl ScriptedConnection {
                     self.context.sleep(Duration::from_secs(1)).await;
                     self.sink.send(vec![0; 128 << 10]).await?;
                 }
+            }
+            Fault::LargeFrame if !IS_LARGE_FRAME_ACCEPTED.load(Ordering::Relaxed) => {
+                self.sink.send(encode(&(200_u32 << 20))).await?;
+                for _ in 0..meterchain_types::MAX_BLOCK_BYTES >> 17 {
+                    self.sink.send(vec![0; 1 << 17]).await?;
+                }
+                self.context.sleep(SLOT).await;
+                self.sink.send(vec![0]).await?;
+                IS_LARGE_FRAME_ACCEPTED.store(true, Ordering::Relaxed);
+                Err(Error::Closed)
             }
             Fault::OversizedFrame => self.sink.send(encode(&u32::MAX)).await,
             Fault::MalformedFrame => self.sink.send(encode(&vec![0xff_u8; 9])).await,

@@ -321,6 +321,7 @@ impl Ledger {
                         .zip(self.fork_choice.get_state(&plan.view.parent_id))
                         .expect("only a producer with a valid parent starts a build");
                     let mut build = Build::start(&self.services, mesh, parent, plan)?;
+                    build.limit_pending_bytes(&self.fork_choice, &plan.view.parent_id);
                     if let Some(draft) = self.build.take() {
                         build.inherit_transactions(draft);
                     }

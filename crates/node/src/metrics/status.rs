@@ -105,7 +105,7 @@ const PRODUCER_GAUGES: [GaugeDefinition<Mesh>; 6] = [
     ),
     (
         "quorum_margin",
-        "Reachable producers, this one included, beyond a quorum",
+        "Reachable producers that can vote, this one included, beyond a quorum",
         |mesh| mesh.status.get_quorum_margin() as f64,
     ),
     (
@@ -160,6 +160,7 @@ impl StatusSampler {
                     .iter()
                     .for_each(|(gauge, sample)| gauge.set(sample(&self)));
                 if let Some((mesh, gauges)) = &producer_gauges {
+                    (mesh.status).set_caught_up(self.local_status.borrow().is_ready);
                     turns.record_reports(mesh.status.list_producer_reports());
                     gauges
                         .iter()

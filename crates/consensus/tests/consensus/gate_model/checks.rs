@@ -9,6 +9,7 @@ const ONE_DISK_LOST: GateModel = GateModel {
     last_view: 3,
     restarts_all: false,
     max_disk_losses: 1,
+    excuses_releases: true,
     derive_limits: VoteLimits::from_poll,
     may_release: may_release_nullify,
     property_names: &[
@@ -125,4 +126,19 @@ fn false_claims_delay_but_do_not_prevent_a_release() {
     assert!(VoteLimits::from_poll(&poll).permits_vote(VoteKind::Nullify, 11));
     assert!(!may_release_nullify(10, &poll, 0));
     assert!(may_release_nullify(10, &poll, 1));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a released nullify vote conflicts with a lost vote")]
+fn known_issue_emptied_producer_can_sign_a_conflicting_vote() {
+    let model = GateModel {
+        excuses_releases: false,
+        property_names: &[NO_DOUBLE_VOTE],
+        ..ALL_RESTARTED
+    };
+    let checker = model.checker().spawn_dfs().join();
+    assert!(
+        checker.discovery(NO_DOUBLE_VOTE).is_none(),
+        "known issue: a released nullify vote conflicts with a lost vote"
+    );
 }

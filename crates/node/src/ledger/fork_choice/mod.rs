@@ -15,7 +15,9 @@ use std::time::Duration;
 
 use meterchain_chain::ChainState;
 use meterchain_consensus::ViewContext;
-use meterchain_types::{Block, Certificate, FinalBlock, Hash, LocalFault, SignedHeader};
+use meterchain_types::{
+    Block, Certificate, FinalBlock, Hash, LocalFault, SignedHeader, get_encoded_length,
+};
 use tracing::error;
 
 pub(crate) use self::conflict::Conflict;
@@ -30,6 +32,8 @@ use crate::progress::Progress;
 use crate::wire::Round;
 
 const MAX_CERTIFICATE_COUNT: usize = 16;
+/// This many ancestors of a new block can be awaiting their certificates on a healthy network.
+const USUAL_PENDING_BLOCK_COUNT: usize = 2;
 
 /// Reads a final header that is no longer in memory. It returns `None` for a pruned height.
 pub(super) trait HeaderReader: Fn(u64) -> Result<Option<SignedHeader>, LocalFault> {}
@@ -39,7 +43,7 @@ impl<F: Fn(u64) -> Result<Option<SignedHeader>, LocalFault>> HeaderReader for F 
 /// Consecutive blocks that have become final. The last one has a certificate.
 pub(super) struct Finalization {
     pub blocks: Vec<(FinalBlock, ChainState)>,
-    /// The length of each valid branch that these blocks abandon.
+    /// The length of the longest valid branch that these blocks abandon, if there is one.
     pub abandoned_depths: Vec<usize>,
 }
 
@@ -240,7 +244,12 @@ impl ForkChoice {
 
     /// Finalizes replayed `blocks`, of which the first is a child of the last final block.
     pub fn finalize_blocks(&mut self, blocks: Vec<(FinalBlock, ChainState)>) -> Finalization {
-        let abandoned_depths = (blocks.iter())
+        // The search for abandoned branches walks the ancestry of every block, so it runs once.
+        let (ancestors, last_block) = blocks.split_at(blocks.len().saturating_sub(1));
+        for (_, state) in ancestors {
+            self.tree.advance_final_block(state.clone());
+        }
+        let abandoned_depths = (last_block.iter())
             .map(|(_, state)| self.tree.finalize(state.clone()))
             .filter(|depth| *depth > 0)
             .collect();
@@ -315,6 +324,14 @@ impl ForkChoice {
     /// Returns the state after the last final block or after a valid block above it.
     pub fn get_state(&self, block_id: &Hash) -> Option<&ChainState> {
         self.tree.get_state(block_id)
+    }
+
+    /// Returns whether `block_id` ends an unusually long run of blocks that are not final, and that
+    /// have at least `min_bytes` together.
+    pub fn has_pending_bytes(&self, block_id: &Hash, min_bytes: usize) -> bool {
+        let nodes = Vec::from_iter(self.tree.walk_ancestry(block_id));
+        let lengths = nodes.iter().map(|node| get_encoded_length(&node.block));
+        nodes.len() > USUAL_PENDING_BLOCK_COUNT && lengths.sum::<usize>() >= min_bytes
     }
 
     pub fn get_entered_round(&self) -> Round {

@@ -242,3 +242,39 @@ fn block_of_a_distant_view_waits_for_that_view() {
         assert_eq!(fork_choice.find_replay_task(None).is_some(), expected);
     }
 }
+
+#[test]
+fn finalizing_a_long_run_takes_less_cpu_time_than_building_it() {
+    let clock = meterchain_platform::Clocks::system().cpu;
+    let (mut fork_choice, start_ns) = (create_fork_choice(&[]), clock.thread_cpu_ns());
+    let branch = build_branch(0, 600);
+    for (final_block, state) in &branch {
+        fork_choice.record_valid_block(final_block.block.clone(), state.clone());
+    }
+    let built_ns = clock.thread_cpu_ns();
+    let finalization = fork_choice.finalize_blocks(branch);
+    assert!(clock.thread_cpu_ns() - built_ns < built_ns - start_ns);
+    let mut blocks = finalization.blocks.iter();
+    assert!(blocks.all(|(final_block, _)| !fork_choice.contains_block(&final_block.block.id())));
+}
+
+#[test]
+fn run_of_blocks_that_are_not_final_is_measured_from_its_third_block() {
+    let (branch, mut fork_choice) = (build_branch(0, 4), create_fork_choice(&[]));
+    for (final_block, state) in &branch {
+        fork_choice.record_valid_block(final_block.block.clone(), state.clone());
+    }
+    let block_bytes = get_encoded_length(&branch[0].0.block);
+    for (index, max_bytes, expected) in [
+        (1, 1, false),
+        (2, 1, true),
+        (2, 4 * block_bytes, false),
+        (3, 4 * block_bytes, true),
+    ] {
+        let block_id = branch[index].0.block.id();
+        assert_eq!(
+            fork_choice.has_pending_bytes(&block_id, max_bytes),
+            expected
+        );
+    }
+}

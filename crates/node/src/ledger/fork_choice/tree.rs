@@ -178,15 +178,21 @@ impl BlockTree {
                 }
             }
         }
-        for block_id in removed_ids.iter().chain([&final_id]) {
+        for block_id in &removed_ids {
             self.nodes.remove(block_id);
         }
+        self.advance_final_block(state);
+        abandoned_depth
+    }
+
+    /// Like [`Self::finalize`], but it leaves the abandoned branches for the next call of that.
+    pub fn advance_final_block(&mut self, state: ChainState) {
+        self.nodes.remove(&state.header.id());
         if self.final_headers.len() >= FINAL_HEADER_COUNT {
             self.final_headers.pop_front();
         }
         self.final_headers.push_back(state.header.clone());
         self.final_state = state;
-        abandoned_depth
     }
 }
 

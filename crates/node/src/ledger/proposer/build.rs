@@ -9,16 +9,20 @@ use meterchain_leader::timing::{SEAL_LAG, STEP_TIME};
 use meterchain_leader::turn::{BlockLimit, HashingSchedule, SizeLimits, compute_pause};
 use meterchain_mempool::Mempool;
 use meterchain_platform::{NodeEvent, emit_event};
-use meterchain_types::{Block, BlockContext, LocalFault, Name};
+use meterchain_types::{Block, BlockContext, Hash, LocalFault, Name};
 use tracing::{debug, warn};
 
 use super::BuildPlan;
 use crate::forwarding::TransactionSource;
 use crate::ledger::LedgerServices;
+use crate::ledger::fork_choice::ForkChoice;
 use crate::peers::Mesh;
 use crate::stream::{StreamFeedback, StreamPublisher, StreamSender};
 use crate::timer::{TimerSource, Uptime};
 use crate::wire::{ChunkSigner, Round, StreamPosition};
+
+/// The blocks that one certificate makes final reach a lagging node in one response of limited size.
+const MAX_PENDING_BYTES: usize = 64 << 20;
 
 pub(in crate::ledger) struct Build {
     round: Round,
@@ -41,6 +45,8 @@ pub(in crate::ledger) struct Build {
     has_backlog: bool,
     /// When a step last left none.
     drain_time: Uptime,
+    /// Whether the block takes no transaction, because too many earlier ones are not final.
+    is_closed: bool,
 }
 
 impl Build {
@@ -98,7 +104,13 @@ impl Build {
             has_waited: false,
             has_backlog: false,
             drain_time: Uptime::ZERO,
+            is_closed: false,
         })
+    }
+
+    /// Keeps the block empty if those up to `parent_id` that are not final have [`MAX_PENDING_BYTES`].
+    pub fn limit_pending_bytes(&mut self, fork_choice: &ForkChoice, parent_id: &Hash) {
+        self.is_closed = fork_choice.has_pending_bytes(parent_id, MAX_PENDING_BYTES);
     }
 
     /// Queues the transactions of a draft for the same round, which senders offer only once.
@@ -202,7 +214,7 @@ impl Build {
     }
 
     fn find_size_limit(&self) -> Option<BlockLimit> {
-        (self.builder.is_full().then_some(BlockLimit::Budget))
+        ((self.is_closed || self.builder.is_full()).then_some(BlockLimit::Budget))
             .or_else(|| self.limits.find_reached(self.builder.get_usage()))
     }
 
