@@ -265,15 +265,33 @@ impl Abi {
     }
 
     /// Returns the name of the event and of the field for each topic of `other` that this ABI lacks
-    /// although it has the event. A search by that topic misses this deployment's events.
+    /// although it has that field, possibly under another name.
+    /// A search by that topic misses this deployment's events.
     pub fn iter_missing_topics<'a>(
         &'a self,
         other: &'a Self,
     ) -> impl Iterator<Item = (&'a str, &'a str)> {
         let iter_fields = |abi: &'a Self| abi.1.iter().flat_map(Topics::iter_fields);
-        iter_fields(other).filter(move |topic| {
-            self.events().iter().any(|event| event.name == topic.0)
-                && iter_fields(self).all(|own| own != *topic)
+        let find_fields = |abi: &'a Self, name: &str| {
+            Some(&abi.events().iter().find(|event| event.name == name)?.fields)
+        };
+        let find_own_field = move |event_name: &str, field_name: &str| {
+            let (fields, other_fields) = (
+                find_fields(self, event_name)?,
+                find_fields(other, event_name)?,
+            );
+            let has_same_types = (fields.iter().map(|field| &field.value_type))
+                .eq(other_fields.iter().map(|field| &field.value_type));
+            let index = other_fields
+                .iter()
+                .position(|field| field.name == field_name)?;
+            (fields.iter().find(|field| field.name == field_name))
+                .or(fields.get(index).filter(|_| has_same_types))
+        };
+        iter_fields(other).filter(move |(event_name, field_name)| {
+            find_own_field(event_name, field_name).is_some_and(|field| {
+                iter_fields(self).all(|own| own != (*event_name, field.name.as_str()))
+            })
         })
     }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use meterchain_chain::ChainState;
 use meterchain_storage::TopicSource;
@@ -45,7 +46,23 @@ impl Api {
 
     /// Sets whether the node has caught up and may answer from its state.
     pub fn set_ready(&self, is_ready: bool) {
-        self.0.update_head(|head| head.has_caught_up = is_ready);
+        self.0.update_head(|head| {
+            if is_ready && !head.has_caught_up {
+                head.due_time = (self.0.arrivals.lock()).assume_max_delay(Instant::now());
+            }
+            head.has_caught_up = is_ready;
+        });
+    }
+
+    /// Sets the longest time that blocks take from the producers into this node's state, by its
+    /// round trips and its lag. `None` means that it is unknown.
+    pub fn set_max_delay(&self, max_delay: Option<Duration>) {
+        self.0.arrivals.lock().max_delay = max_delay;
+    }
+
+    /// Sets whether the node is a producer without connections to a quorum, which makes it stale.
+    pub fn set_isolated(&self, is_isolated: bool) {
+        self.0.update_head(|head| head.is_isolated = is_isolated);
     }
 
     /// Sets whether peers are several final blocks ahead, which makes the node stale.

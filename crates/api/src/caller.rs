@@ -51,7 +51,9 @@ impl Caller {
         if self.connection.is_draining() {
             return Err(ApiError::draining());
         }
-        match self.allows_stale {
+        let keeps_socket =
+            self.connection.is_socket() && !self.context.delivery.dismisses_sockets();
+        match self.allows_stale || keeps_socket {
             true => Ok(()),
             false => self.context.get_head().check_fresh(),
         }

@@ -11,7 +11,7 @@ use crate::trusted_proxies::TrustedProxy;
 /// The largest number of transactions in one request.
 pub(crate) const MAX_BATCH_SIZE: usize = 1_000;
 
-/// The `[api]` section of a node's configuration. A client is one IP address.
+/// The `[api]` section of a node's configuration. A client is one IPv4 address or IPv6 /64.
 #[derive(Clone, Debug, Serialize, Deserialize, documented::DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct ApiConfig {

@@ -24,6 +24,7 @@ use crate::io_threads::WakeModerator;
 use crate::limits::{ClientRateLimiter, ConnectionTable, FairPool, RefusalBudget};
 use crate::postings::PostingsCache;
 use crate::services::Services;
+use crate::topic_coverage::TopicCoverageCache;
 
 /// About 130,000 transactions, which covers resends after 3 s at 40,000 a second. Without subscribers
 /// they take half of this.
@@ -41,7 +42,7 @@ pub(crate) struct Context {
     pub services: Services,
     pub chain_id_text: HeaderValue,
     head: watch::Sender<Arc<FinalHead>>,
-    arrivals: Mutex<ArrivalEstimator>,
+    pub arrivals: Mutex<ArrivalEstimator>,
     /// The latest final blocks, including certified ones that are not applied yet.
     pub recent_blocks: BlockCache,
     /// Blocks that were read from the history.
@@ -49,6 +50,7 @@ pub(crate) struct Context {
     pub block_loader: BlockLoader,
     pub postings: PostingsCache,
     pub abis: AbiCache,
+    pub topic_coverage: TopicCoverageCache,
     pub delivery: Delivery,
     pub wake_moderator: WakeModerator,
     bulk_permits: Semaphore,
@@ -76,16 +78,18 @@ impl Context {
                 chain_state,
                 has_caught_up: false,
                 is_lagging: false,
+                is_isolated: false,
                 generation: 0,
                 due_time: Instant::now(),
                 max_age: Duration::from_millis(config.max_age_ms),
             })),
-            arrivals: Mutex::new(ArrivalEstimator::new(Instant::now())),
+            arrivals: Mutex::default(),
             recent_blocks: BlockCache::new(MAX_RECENT_BLOCK_BYTES),
             stored_blocks: BlockCache::new(MAX_STORED_BLOCK_BYTES),
             block_loader: BlockLoader::default(),
             postings: PostingsCache::default(),
             abis: AbiCache::default(),
+            topic_coverage: TopicCoverageCache::default(),
             bulk_permits: Semaphore::new(MAX_BULK_TASK_COUNT),
             is_draining: watch::Sender::new(false),
             reload_signal: Notify::new(),
@@ -121,10 +125,7 @@ impl Context {
         self.recent_blocks.insert_block(&block.block);
         self.update_head(|head| {
             let (slot, now) = (chain_state.header.slot, Instant::now());
-            head.due_time = self
-                .arrivals
-                .lock()
-                .estimate_due_time(slot, head.is_lagging, now);
+            head.due_time = self.arrivals.lock().estimate_due_time(slot, now);
             head.generation += u64::from(!is_child);
             head.chain_state = chain_state.clone();
         });

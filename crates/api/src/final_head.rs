@@ -17,6 +17,8 @@ pub struct FinalHead {
     pub has_caught_up: bool,
     /// Whether peers are several final blocks ahead.
     pub is_lagging: bool,
+    /// Whether the node is a producer that cannot send transactions to a quorum.
+    pub is_isolated: bool,
     /// How often the head has moved to a block that is not its child. After each such snapshot
     /// installation, earlier heights can have other blocks.
     pub generation: u64,
@@ -31,7 +33,7 @@ impl FinalHead {
         let age = self.due_time.elapsed();
         Freshness {
             height: self.chain_state.header.height,
-            stale: !self.has_caught_up || self.is_lagging || age > self.max_age,
+            stale: !self.has_caught_up || self.is_lagging || self.is_isolated || age > self.max_age,
             age_ms: age.as_millis() as u64,
         }
     }

@@ -14,7 +14,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use crate::abi_cache::AbiCache;
 
 /// An ABI can turn one byte into 128 bytes of JSON. Beyond this much, a response has hex instead.
-const MAX_DECODED_BYTES: usize = 32 << 20;
+pub const MAX_DECODED_BYTES: usize = 32 << 20;
 
 pub fn describe_block(block: &Block, transactions: Option<Vec<SelectedReceipt>>) -> models::Block {
     models::Block {

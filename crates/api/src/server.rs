@@ -32,7 +32,7 @@ use crate::io_threads::IoThreads;
 use crate::limits::{Connection, Peer, Resource};
 use crate::routes::{create_cors_layer, create_router};
 use crate::tls::TlsIdentity;
-use crate::trusted_proxies::is_trusted;
+use crate::trusted_proxies::{is_trusted, mask_interface_id};
 
 /// A connection is closed after this long without a request, or without reading its response.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -165,7 +165,7 @@ impl Server {
             let peer = match is_trusted(&self.context.config.trusted_proxies, address) {
                 _ if is_admin => Peer::Admin,
                 true => Peer::Proxy(address),
-                false => Peer::Client(address),
+                false => Peer::Client(mask_interface_id(address)),
             };
             match connections.admit_connection(peer) {
                 Ok(connection) => {
@@ -212,6 +212,11 @@ impl Server {
         socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         dispatcher: Arc<Dispatcher>,
     ) {
+        // No page on another origin may read the admin address.
+        let cors = self
+            .cors
+            .as_ref()
+            .filter(|_| !dispatcher.connection.is_admin);
         let service = service_fn(|request| {
             let dispatcher = dispatcher.clone();
             let dispatch = tower::service_fn(move |request| {
@@ -222,7 +227,7 @@ impl Server {
                         .map(Ok::<_, Infallible>),
                 )
             });
-            match &self.cors {
+            match cors {
                 Some(cors) => Box::pin(cors.layer(dispatch).oneshot(request)).left_future(),
                 None => tower::Service::call(&mut { dispatch }, request).right_future(),
             }

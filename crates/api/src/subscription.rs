@@ -20,7 +20,7 @@ use crate::indexed_block::{IndexedBlock, is_large_receipt};
 use crate::limits::{Lease, Resource};
 use crate::postings::FilterKey;
 use crate::receipts::ReceiptDecoder;
-use crate::subscription_wait::{SubscriptionWait, WaitCause};
+use crate::subscription_wait::{SubscriptionWait, TopicRange, WaitCause};
 use crate::transaction_filter::TransactionFilter;
 
 /// A chunk ends with the receipt that takes it beyond this size.
@@ -142,6 +142,19 @@ impl Subscription {
                 .collect(),
             _ => [Interest::EveryBlock].into_iter().collect(),
         };
+        let last_height = request.to_height.unwrap_or(u64::MAX);
+        // A feed that resumes with `after` gets what it would have got without the interruption.
+        let is_replay =
+            (request.from_height).is_some_and(|height| height <= head.chain_state.header.height);
+        let wait = (is_replay && filter.topic.is_some()).then(|| {
+            let range = TopicRange {
+                first_height: next_height,
+                last_height,
+                contract: filter.contract,
+                event: filter.event,
+            };
+            SubscriptionWait::start(caller.clone(), inbox.clone(), WaitCause::TopicCheck(range))
+        });
         let subscriber = Arc::new(Subscriber {
             inbox,
             marked_heights: None.into(),
@@ -161,9 +174,9 @@ impl Subscription {
                 after: request.after,
             },
             checked_generation: is_checked.then_some(head.generation),
-            last_height: request.to_height.unwrap_or(u64::MAX),
+            last_height,
             next_index: None,
-            wait: None,
+            wait,
             large_receipt: None,
             burst_bytes: 0,
         })

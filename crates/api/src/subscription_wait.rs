@@ -8,12 +8,14 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use futures::future::{MaybeDone, maybe_done};
 use meterchain_models::{BlockReference, ReceiptDetail};
+use meterchain_types::Name;
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
 
 use crate::block_loader::load_delivered_block;
 use crate::branch_check::{check_cached_block, check_stored_block};
 use crate::caller::Caller;
+use crate::context::Context;
 use crate::delivery::Inbox;
 use crate::error::{ApiError, ApiResult};
 use crate::final_head::FinalHead;
@@ -21,6 +23,7 @@ use crate::indexed_block::IndexedBlock;
 use crate::limits::{Lease, Resource};
 use crate::postings::FilterField;
 use crate::receipts::ReceiptDecoder;
+use crate::topic_coverage::TopicCoverage;
 
 /// How long a loaded block is kept for a subscription that does not take it.
 const BLOCK_RETENTION: Duration = Duration::from_millis(100);
@@ -31,6 +34,7 @@ pub enum WaitCause {
     Memory,
     /// The check that a block is on this node's branch.
     BranchCheck(BlockReference),
+    TopicCheck(TopicRange),
     StoredBlock {
         height: u64,
         field: Option<FilterField>,
@@ -40,6 +44,15 @@ pub enum WaitCause {
         index: usize,
         detail: ReceiptDetail,
     },
+}
+
+/// The stored blocks that a subscription searches by topic, and the events that it selects.
+#[derive(Clone, Copy)]
+pub struct TopicRange {
+    pub first_height: u64,
+    pub last_height: u64,
+    pub contract: Option<Name>,
+    pub event: Option<Name>,
 }
 
 #[derive(Default)]
@@ -107,6 +120,12 @@ async fn resolve_cause(
         WaitCause::BranchCheck(block) => {
             output.checked_generation = Some(check_branch(caller, block).await?);
         }
+        WaitCause::TopicCheck(range) => {
+            let check = move |caller: &Caller| check_topics(&caller.context, range);
+            caller
+                .run_subscription_read(range.first_height, check)
+                .await?;
+        }
         WaitCause::StoredBlock { height, field } => {
             // A certified block that has left the cache is readable again once it is applied.
             context.wait_for_height(height).await;
@@ -146,6 +165,22 @@ async fn check_branch(caller: &Caller, block: BlockReference) -> ApiResult<u64> 
         Ok(head.generation)
     };
     caller.run_subscription_read(block.height, check).await
+}
+
+/// Fails if a deployment in `range` lacks a topic that its contract has now.
+fn check_topics(context: &Context, range: TopicRange) -> ApiResult<()> {
+    let state = &context.get_head().chain_state;
+    let coverage = TopicCoverage::load(context, state, range.contract, range.event)?;
+    if coverage.find_gap_in_active_topics(&(0..u64::MAX)).is_none() {
+        return Ok(());
+    }
+    let read_slot = |height| {
+        let header = context.services.history.read_header(height);
+        header.map(|header| header.map_or(u64::MAX, |header| header.slot))
+    };
+    let last_slot = read_slot(range.last_height.min(state.header.height))?;
+    let slots = read_slot(range.first_height)?..last_slot.saturating_add(1);
+    (coverage.find_gap_in_active_topics(&slots)).map_or(Ok(()), |gap| Err(gap.into()))
 }
 
 fn encode_large_receipt(

@@ -1,6 +1,6 @@
 //! Finds a player's address behind reverse proxies.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
 use axum::http::{HeaderMap, HeaderName};
@@ -46,6 +46,7 @@ pub(crate) fn is_trusted(proxies: &[TrustedProxy], address: IpAddr) -> bool {
 
 /// Returns the address from which the request entered the chain of trusted `proxies` that ends at
 /// `peer`. The earlier entries of `X-Forwarded-For` are the client's own text, and are not read.
+/// An IPv6 client is its /64 network.
 pub fn find_client_address(proxies: &[TrustedProxy], peer: IpAddr, headers: &HeaderMap) -> IpAddr {
     let mut entries = (headers.get_all(X_FORWARDED_FOR).into_iter().rev())
         .flat_map(|value| value.as_bytes().rsplit(|byte| *byte == b','));
@@ -55,7 +56,18 @@ pub fn find_client_address(proxies: &[TrustedProxy], peer: IpAddr, headers: &Hea
     {
         address = forwarded_address.to_canonical();
     }
-    address
+    mask_interface_id(address)
+}
+
+/// Shortens an IPv6 address to its /64 network, all of which one host can use. An address in the
+/// NAT64 prefix `64:ff9b::/32` stands for one IPv4 client, and stays whole.
+pub(crate) fn mask_interface_id(address: IpAddr) -> IpAddr {
+    match address {
+        IpAddr::V6(address) if address.segments()[..2] != [0x64, 0xff9b] => {
+            Ipv6Addr::from_bits(address.to_bits() & !u128::from(u64::MAX)).into()
+        }
+        _ => address,
+    }
 }
 
 fn parse_address(entry: &[u8]) -> Option<IpAddr> {
@@ -73,7 +85,7 @@ mod tests {
     #[test]
     fn only_entries_that_trusted_proxies_wrote_are_read() {
         let proxies = ["10.0.0.0/24", "::1"].map(|text| text.parse().unwrap());
-        let cases: [(&str, &[&[u8]], &str); 9] = [
+        let cases: [(&str, &[&[u8]], &str); 10] = [
             ("192.0.2.9", &[b"192.0.2.1"], "192.0.2.9"),
             ("10.0.0.1", &[], "10.0.0.1"),
             ("10.0.0.1", &[b"192.0.2.1"], "192.0.2.1"),
@@ -81,7 +93,8 @@ mod tests {
             ("10.0.0.1", &[b"10.0.0.7, 192.0.2.1"], "192.0.2.1"),
             ("10.0.0.1", &[b"\xff, 192.0.2.1"], "192.0.2.1"),
             ("10.0.0.1", &[b"192.0.2.2", b"192.0.2.1"], "192.0.2.1"),
-            ("::1", &[b"192.0.2.2, 2001:db8::1,10.0.0.2"], "2001:db8::1"),
+            ("::1", &[b"192.0.2.2, 2001:db8::1,10.0.0.2"], "2001:db8::"),
+            ("64:ff9b::c000:201", &[], "64:ff9b::c000:201"),
             ("10.0.0.1", &[b"192.0.2.2, unknown"], "10.0.0.1"),
         ];
         for (peer, values, expected) in cases {

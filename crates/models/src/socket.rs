@@ -137,7 +137,8 @@ pub struct SocketStatus {
     pub slot: u64,
     /// The age of that block, by the node's monotonic clock.
     pub age_ms: u64,
-    /// Whether the node is stale or lags. It can be true only with `allow_stale=true`.
+    /// Whether the node is stale or lags. Without `allow_stale=true`, the socket then stays open
+    /// only while its receipts and feeds are current.
     pub stale: bool,
     /// The position of each open subscription.
     pub subscriptions: Vec<SubscriptionPosition>,

@@ -39,6 +39,7 @@ pub fn check_config(config: &NodeConfig, genesis: &Genesis) -> anyhow::Result<Op
     check_addresses(config)?;
     config.timeouts.validate()?;
     meterchain_api::check_tls_files(&config.api)?;
+    meterchain_api::check_cors_origins(&config.api.cors_origins)?;
     ensure!(
         !(config.storage.archive && config.storage.retention_bytes.is_some()),
         "storage.archive keeps every block, so it excludes storage.retention_bytes"
@@ -116,6 +117,7 @@ fn check_addresses(config: &NodeConfig) -> anyhow::Result<()> {
             .iter()
             .map(|producer| ("producer.listen_address", producer.listen_address)),
     );
+    listeners.extend((config.api.admin_address).map(|address| ("api.admin_address", address)));
     while let Some((setting, address)) = listeners.pop() {
         for (other_setting, other) in &listeners {
             let shares_interface = address.ip() == other.ip()

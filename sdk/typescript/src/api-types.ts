@@ -883,7 +883,10 @@ export interface components {
            * @description The slot of that block.
            */
           slot: number;
-          /** @description Whether the node is stale or lags. It can be true only with `allow_stale=true`. */
+          /**
+           * @description Whether the node is stale or lags. Without `allow_stale=true`, the socket then stays open
+           *     only while its receipts and feeds are current.
+           */
           stale: boolean;
           /** @description The position of each open subscription. */
           subscriptions: components["schemas"]["SubscriptionPosition"][];
@@ -1021,7 +1024,10 @@ export interface components {
        * @description The slot of that block.
        */
       slot: number;
-      /** @description Whether the node is stale or lags. It can be true only with `allow_stale=true`. */
+      /**
+       * @description Whether the node is stale or lags. Without `allow_stale=true`, the socket then stays open
+       *     only while its receipts and feeds are current.
+       */
       stale: boolean;
       /** @description The position of each open subscription. */
       subscriptions: components["schemas"]["SubscriptionPosition"][];

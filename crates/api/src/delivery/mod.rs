@@ -4,6 +4,7 @@
 //! A notice is only a hint: its receiver reads the block itself, and so holds none while it is slow.
 
 mod registry;
+mod socket_retention;
 mod task;
 mod wake_queue;
 
@@ -22,8 +23,10 @@ pub use self::task::deliver_blocks;
 use crate::limits::Lease;
 use crate::postings::{FilterField, FilterKey};
 
-/// The most certified blocks that are delivered or queued beyond the applied height.
+/// The most certified blocks that are delivered beyond the applied height.
 const MAX_UNAPPLIED_BLOCK_COUNT: u64 = 16;
+/// The most that are queued beyond it.
+const MAX_QUEUED_BLOCK_COUNT: u64 = 2 * MAX_UNAPPLIED_BLOCK_COUNT;
 
 /// Where one socket, stream or request gets its notices.
 #[derive(Default)]
@@ -78,6 +81,7 @@ pub struct Delivery {
     height: AtomicU64,
     system_call_height: AtomicU64,
     watcher_count: AtomicUsize,
+    dismisses_sockets: AtomicBool,
     certified_blocks: Mutex<BTreeMap<u64, Block>>,
     signal: Notify,
 }
@@ -89,6 +93,7 @@ impl Delivery {
             height: height.into(),
             system_call_height: 0.into(),
             watcher_count: 0.into(),
+            dismisses_sockets: false.into(),
             certified_blocks: Mutex::default(),
             signal: Notify::new(),
         }
@@ -111,10 +116,15 @@ impl Delivery {
         self.watcher_count.load(Ordering::Relaxed)
     }
 
+    /// Returns whether the delivered blocks are too old for the open sockets to stay.
+    pub fn dismisses_sockets(&self) -> bool {
+        self.dismisses_sockets.load(Ordering::Acquire)
+    }
+
     /// Takes a certified block. One that is too far ahead is delivered once it has been applied.
     pub fn queue_certified_block(&self, block: &Block, applied_height: u64) {
         let height = block.header.height;
-        if height > self.get_height() && height <= applied_height + MAX_UNAPPLIED_BLOCK_COUNT {
+        if height > self.get_height() && height <= applied_height + MAX_QUEUED_BLOCK_COUNT {
             self.certified_blocks.lock().insert(height, block.clone());
             self.signal.notify_one();
         }

@@ -8,8 +8,9 @@ use meterchain_types::{Block, Name, TransactionId};
 use tokio::task::yield_now;
 use tokio::time::timeout;
 
+use super::socket_retention::SocketRetention;
 use super::wake_queue::WakeQueue;
-use super::{Inbox, Interest, Registries, Subscriber};
+use super::{Inbox, Interest, MAX_UNAPPLIED_BLOCK_COUNT, Registries, Subscriber};
 use crate::context::Context;
 use crate::indexed_block::IndexedBlock;
 use crate::postings::FilterField;
@@ -20,6 +21,7 @@ pub async fn deliver_blocks(context: Arc<Context>) {
     let (mut applied_height, mut status) = (delivery.get_height(), None);
     // No inbox is woken before it has all of a block's notices, so each socket writes once.
     let mut wakeups = WakeQueue::default();
+    let mut retention = SocketRetention::default();
     loop {
         let head = context.get_head();
         let header = &head.chain_state.header;
@@ -28,14 +30,26 @@ pub async fn deliver_blocks(context: Arc<Context>) {
             deliver_applied_blocks(&context, heights, header.slot, &mut wakeups);
             applied_height = header.height;
         }
-        while let Some(block) = take_certified_block(&context) {
+        while delivery.get_height() < applied_height + MAX_UNAPPLIED_BLOCK_COUNT
+            && let Some(block) = take_certified_block(&context)
+        {
             deliver_block(&context, &block, false, &mut wakeups);
         }
-        let new_status = (head.is_stale(), head.chain_state.epoch.protocol_version);
+        let retention_time = retention.compute_remaining_time(&context, &head);
+        let (is_stale, dismisses_sockets) = (head.is_stale(), retention_time.is_zero());
+        (delivery.dismisses_sockets).store(dismisses_sockets, Ordering::Release);
+        let new_status = (
+            is_stale,
+            dismisses_sockets,
+            head.chain_state.epoch.protocol_version,
+        );
         if status.replace(new_status) != Some(new_status) {
             context.connections.notify_status_change();
         }
-        let staleness_time = (!new_status.0).then(|| head.get_time_until_stale());
+        let staleness_time = match is_stale {
+            false => Some(head.get_time_until_stale()),
+            true => (!dismisses_sockets).then_some(retention_time),
+        };
         drop(head);
         match staleness_time {
             _ if wakeups.wake_batch() => yield_now().await,

@@ -102,6 +102,25 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: light connections exhaust the reserve")]
+    fn known_issue_flood_over_many_connections_spares_a_player_at_its_address() {
+        let limiter = ClientRateLimiter::new(4);
+        let is_admitted = || {
+            limiter
+                .charge_requests(CLIENT, &RequestWindow::default(), 1)
+                .is_ok()
+        };
+        let is_player_served = (0..100).all(|_| {
+            while is_admitted() {}
+            is_admitted()
+        });
+        assert!(
+            is_player_served,
+            "known issue: light connections exhaust the reserve"
+        );
+    }
+
+    #[test]
     fn window_counts_one_second() {
         let (window, start_time) = (RequestWindow::default(), Instant::now());
         let totals = [0, 999, 1_000].map(|elapsed_ms| {

@@ -9,7 +9,7 @@ use meterchain_models::{
     AccountHistory, AccountTotals, ActionTotal, HistoryEntry, TopicHistory, schema,
 };
 use meterchain_state::StateReader;
-use meterchain_storage::{HistoryCursor, HistoryFilter, HistoryPage};
+use meterchain_storage::{HistoryCursor, HistoryFilter, HistoryPage, HistoryStore};
 use meterchain_types::state_key::{SPONSORED_USAGE_PREFIX, with_name_key};
 use meterchain_types::{Name, Outcome, PRECISION, SLOT_DURATION_US, get_block_time_us};
 use serde::{Deserialize, Serialize};
@@ -22,12 +22,15 @@ use super::history_cursor::PageCursor;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{PageLimit, Path, Query};
 use crate::payload::Payload;
-use crate::receipts::ReceiptDecoder;
+use crate::receipts::{MAX_DECODED_BYTES, ReceiptDecoder};
 use crate::request_scope::RequestScope;
+use crate::topic_coverage::TopicCoverage;
 use crate::topic_source::HeadTopics;
 
 /// How long a request continues a search that has found nothing, before it returns a cursor.
 const EMPTY_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// A range may start this long after the final block, which covers an inexact "now".
+const MAX_START_LEAD_SLOTS: u64 = 120;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -60,6 +63,13 @@ pub struct HistoryOptions {
 impl HistoryOptions {
     fn create_filter(&self, sender: Option<Name>) -> ApiResult<HistoryFilter> {
         let get_first_slot = |time_us: u64| time_us.div_ceil(SLOT_DURATION_US);
+        if let Some((from_time_us, to_time_us)) = self.from_time_us.zip(self.to_time_us)
+            && from_time_us > to_time_us
+        {
+            return Err(ApiError::malformed(format!(
+                "from_time_us {from_time_us} exceeds to_time_us {to_time_us}"
+            )));
+        }
         match &self.topic {
             None if sender.is_none() || self.event.is_some() => {
                 Err(ApiError::malformed("expected the parameter `topic`"))
@@ -87,6 +97,15 @@ struct PageBounds {
     height: u64,
     first_height: u64,
     next_cursor: Option<String>,
+}
+
+/// Why a page has no JSON.
+enum PageError {
+    Failed(ApiError),
+    /// Only this many of its transactions are decoded within [`MAX_DECODED_BYTES`].
+    TooLarge {
+        max_count: usize,
+    },
 }
 
 /// The transactions that an account sent or sponsored, newest first, with the usage after each charge
@@ -166,7 +185,7 @@ pub async fn get_totals(
         return Err(error.with_details(details).into_retryable());
     }
     let describe = move |_: &RequestScope, _: &HistoryFilter, page, bounds| {
-        describe_totals(name, page, bounds)
+        describe_totals(name, page, bounds).map_err(PageError::Failed)
     };
     answer_with_page(scope, Some(name), options, usize::MAX, describe).await
 }
@@ -178,13 +197,13 @@ async fn answer_with_page<T: Serialize>(
     account: Option<Name>,
     options: HistoryOptions,
     default_limit: usize,
-    describe: impl Fn(&RequestScope, &HistoryFilter, HistoryPage, PageBounds) -> ApiResult<T>
+    describe: impl Fn(&RequestScope, &HistoryFilter, HistoryPage, PageBounds) -> Result<T, PageError>
     + Copy
     + Send
     + 'static,
 ) -> ApiResult<Response> {
     let cursor: Option<PageCursor> = options.cursor.as_deref().map(str::parse).transpose()?;
-    let filter = options.create_filter(account)?;
+    let mut filter = options.create_filter(account)?;
     let (origin, scope) = match cursor {
         Some(cursor) => (cursor.origin, cursor.wait_for_origin(scope).await?),
         None => (
@@ -193,7 +212,10 @@ async fn answer_with_page<T: Serialize>(
         ),
     };
     let mut cursor = cursor.map(|cursor| cursor.position);
-    let mut checks_topics = filter.topic.is_some() && options.from_time_us.is_some();
+    check_range_start(&scope, &filter)?;
+    let topic_start_slot =
+        find_topic_start_slot(&scope, &filter, options.from_time_us.is_some()).await?;
+    filter.slots.start = topic_start_slot.unwrap_or(filter.slots.start);
     let limit = options.limit.map_or(default_limit, |limit| limit.0);
     let deadline = Instant::now() + EMPTY_SEARCH_TIMEOUT;
     loop {
@@ -201,35 +223,94 @@ async fn answer_with_page<T: Serialize>(
         let reads_archive = next_height.is_some_and(|height| scope.context.is_archived(height));
         let mut filter = filter.clone();
         let search = move |scope: &RequestScope| {
-            if checks_topics {
-                get_topics(scope).check_declarations(&filter)?;
-            }
             if let Some(name) = account {
                 filter.sponsor = has_been_sponsor(scope, name)?.then_some(name);
             }
             let history = scope.context.select_history(reads_archive);
-            let page = history.search_transactions(&filter, &get_topics(scope), cursor, limit)?;
-            Ok(match page.next_cursor {
-                Some(cursor) if page.transactions.is_empty() && Instant::now() < deadline => {
-                    Err(cursor)
+            let mut limit = limit;
+            loop {
+                let page =
+                    history.search_transactions(&filter, &get_topics(scope), cursor, limit)?;
+                let first_height = match (page.next_cursor, topic_start_slot) {
+                    (Some(cursor), _)
+                        if page.transactions.is_empty() && Instant::now() < deadline =>
+                    {
+                        return Ok(Err(cursor));
+                    }
+                    (None, Some(slot)) => find_first_height(&history, slot, scope.get_height())?,
+                    _ => scope.context.get_first_height()?,
+                };
+                let bounds = PageBounds {
+                    height: origin.map_or(scope.get_height(), |block| block.height),
+                    first_height,
+                    next_cursor: (page.next_cursor)
+                        .map(|position| PageCursor { position, origin }.to_string()),
+                };
+                match describe(scope, &filter, page, bounds) {
+                    Ok(page) => {
+                        return Ok(Ok(
+                            Payload::from_json(&page).into_response(&scope.connection)
+                        ));
+                    }
+                    Err(PageError::Failed(error)) => return Err(error),
+                    Err(PageError::TooLarge { max_count }) => limit = max_count,
                 }
-                _ => {
-                    let bounds = PageBounds {
-                        height: origin.map_or(scope.get_height(), |block| block.height),
-                        first_height: scope.context.get_first_height()?,
-                        next_cursor: (page.next_cursor)
-                            .map(|position| PageCursor { position, origin }.to_string()),
-                    };
-                    let payload = Payload::from_json(&describe(scope, &filter, page, bounds)?);
-                    Ok(payload.into_response(&scope.connection))
-                }
-            })
+            }
         };
         match scope.clone().run_read(reads_archive, search).await? {
             Ok(response) => return Ok(response),
-            Err(next_cursor) => (cursor, checks_topics) = (Some(next_cursor), false),
+            Err(next_cursor) => cursor = Some(next_cursor),
         }
     }
+}
+
+fn check_range_start(scope: &RequestScope, filter: &HistoryFilter) -> ApiResult<()> {
+    let header = &scope.head.chain_state.header;
+    if filter.slots.start <= header.slot + MAX_START_LEAD_SLOTS {
+        return Ok(());
+    }
+    let error = ApiError::not_found(format!(
+        "from_time_us is in the future: the final block has the time {}",
+        get_block_time_us(header.slot).unwrap_or(u64::MAX)
+    ));
+    Err(error
+        .with_details(json!({ "final_height": header.height }))
+        .into_retryable())
+}
+
+/// Returns the slot from which a search by topic is complete, if it misses earlier events. A search
+/// with a start of its own fails instead.
+async fn find_topic_start_slot(
+    scope: &RequestScope,
+    filter: &HistoryFilter,
+    has_start: bool,
+) -> ApiResult<Option<u64>> {
+    if filter.topic.is_none() {
+        return Ok(None);
+    }
+    let (contract, event, slots) = (filter.contract, filter.event, filter.slots.clone());
+    let find_slot = move |scope: &RequestScope| {
+        let coverage =
+            TopicCoverage::load(&scope.context, &scope.head.chain_state, contract, event)?;
+        match has_start {
+            true => coverage.check_range(&slots).map(|()| None),
+            false => Ok((coverage.find_gap_in_active_topics(&slots)).map(|gap| gap.slots.end)),
+        }
+    };
+    scope.clone().run_read(false, find_slot).await
+}
+
+/// Returns the lowest height in `history` whose slot is at least `slot`, as that of `last_height` is.
+fn find_first_height(history: &HistoryStore, slot: u64, last_height: u64) -> ApiResult<u64> {
+    let (mut low_height, mut high_height) = (history.get_first_height()?.unwrap_or(0), last_height);
+    while low_height < high_height {
+        let height = low_height.midpoint(high_height);
+        match history.read_header(height)? {
+            Some(header) if header.slot >= slot => high_height = height,
+            _ => low_height = height + 1,
+        }
+    }
+    Ok(high_height)
 }
 
 fn get_topics(scope: &RequestScope) -> HeadTopics {
@@ -254,21 +335,26 @@ fn describe_entries(
     scope: &RequestScope,
     filter: &HistoryFilter,
     page: &HistoryPage,
-) -> ApiResult<Vec<HistoryEntry>> {
+) -> Result<Vec<HistoryEntry>, PageError> {
     let mut decoder = ReceiptDecoder::new(&scope.context.abis, &scope.head.chain_state);
     let topics = get_topics(scope);
-    let entries = page.transactions.iter().map(|stored| {
+    let entries = page.transactions.iter().enumerate().map(|(index, stored)| {
         let receipt = &stored.entry.receipt;
         // A rejection stores no decay, so its `scaled_usage` belongs to an earlier slot.
         let is_charged = receipt.outcome() != Outcome::Rejected
             && Some(stored.entry.transaction.get_payer()) == filter.sender;
+        let decoded_receipt = decoder.decode_receipt(stored.into());
+        if index > 0 && decoder.decoded_bytes >= MAX_DECODED_BYTES {
+            return Err(PageError::TooLarge { max_count: index });
+        }
         Ok(HistoryEntry {
-            receipt: decoder.decode_receipt(stored.into()),
+            receipt: decoded_receipt,
             time_us: get_block_time_us(stored.slot).unwrap_or(u64::MAX),
             scaled_usage_after: receipt.scaled_usage,
             used_us_after: is_charged
                 .then(|| receipt.scaled_usage.div_ceil(PRECISION.into()).to_string()),
-            matching_event_indexes: filter.find_events(stored, &topics)?,
+            matching_event_indexes: (filter.find_events(stored, &topics))
+                .map_err(|fault| PageError::Failed(fault.into()))?,
         })
     });
     entries.collect()

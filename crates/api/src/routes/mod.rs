@@ -106,6 +106,11 @@ pub fn create_router() -> Router {
         })
 }
 
+/// Fails if an entry of `api.cors_origins` is invalid.
+pub fn check_cors_origins(origins: &[String]) -> io::Result<()> {
+    create_cors_layer(origins).map(drop)
+}
+
 pub fn create_cors_layer(origins: &[String]) -> io::Result<Option<CorsLayer>> {
     if origins.is_empty() {
         return Ok(None);
@@ -149,13 +154,17 @@ fn is_origin_allowed(origins: &[String], origin: &HeaderValue) -> bool {
         .any(|text| text == "*" || parse_origin(text).is_ok_and(|value| value == origin))
 }
 
-/// Converts `origin` to the form that browsers send: lowercase, without a trailing slash.
+/// Converts `origin` to the form that browsers send: lowercase, without a default port or a
+/// trailing slash.
 fn parse_origin(origin: &str) -> io::Result<HeaderValue> {
     let normalize = |uri: Uri| {
-        format!("{}://{}", uri.scheme()?, uri.authority()?)
-            .to_lowercase()
-            .parse()
-            .ok()
+        let text = format!("{}://{}", uri.scheme()?, uri.authority()?).to_lowercase();
+        let without_port = match text.split_once(':')?.0 {
+            "https" => text.strip_suffix(":443"),
+            "http" => text.strip_suffix(":80"),
+            _ => None,
+        };
+        without_port.unwrap_or(&text).parse().ok()
     };
     origin
         .parse()

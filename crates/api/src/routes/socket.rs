@@ -11,6 +11,7 @@ use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body
 use utoipa::IntoParams;
 
 use super::is_origin_allowed;
+use crate::caller::Caller;
 use crate::consistency::{check_chain_id, wait_for_head};
 use crate::error::{ApiError, ApiResult};
 use crate::extract::Query;
@@ -52,7 +53,7 @@ pub async fn open_socket(
     let response = create_response_with_body(&request, Body::empty)
         .map_err(|error| ApiError::malformed(format!("expected a WebSocket handshake: {error}")))?;
     let context = &caller.context;
-    check_origin(&context.config.cors_origins, request.headers())?;
+    check_origin(&caller, request.headers())?;
     check_chain_id(context, options.chain_id)?;
     context.check_not_draining()?;
     context.get_head().check_caught_up()?;
@@ -69,20 +70,28 @@ pub async fn open_socket(
 }
 
 /// A browser lets any page open a WebSocket, so the node itself applies `cors_origins`.
-fn check_origin(allowed_origins: &[String], headers: &HeaderMap) -> ApiResult<()> {
+fn check_origin(caller: &Caller, headers: &HeaderMap) -> ApiResult<()> {
     let Some(origin) = headers.get(header::ORIGIN) else {
         return Ok(());
     };
-    let authority = (origin.to_str().ok()).and_then(|text| Some(text.split_once("://")?.1));
+    let config = &caller.context.config;
+    // A page cannot set this header, so it needs no trusted proxy.
+    let has_tls = match headers.get("x-forwarded-proto") {
+        Some(scheme) => scheme == "https" || scheme == "wss",
+        None => config.tls_certificate_file.is_some() && !caller.connection.is_admin,
+    };
+    let authority = (origin.to_str().ok().and_then(|text| text.split_once("://")))
+        .filter(|(scheme, _)| !has_tls || *scheme == "https")
+        .map(|(_, authority)| authority);
     let host = (headers.get(header::HOST)).and_then(|value| value.to_str().ok());
     let is_same_origin =
         (authority.zip(host)).is_some_and(|(authority, host)| authority.eq_ignore_ascii_case(host));
-    if is_same_origin || is_origin_allowed(allowed_origins, origin) {
+    if is_same_origin || is_origin_allowed(&config.cors_origins, origin) {
         return Ok(());
     }
     Err(ApiError::new(
         StatusCode::FORBIDDEN,
         "origin_not_allowed",
-        format!("origin {origin:?} is neither the request's host nor in api.cors_origins"),
+        format!("origin {origin:?} is neither the request's own nor in api.cors_origins"),
     ))
 }

@@ -402,7 +402,7 @@ impl Session {
         let context = &self.caller.context;
         let (max_height, head) = (context.delivery.get_height(), context.get_head());
         let (freshness, now) = (head.get_freshness(), Instant::now());
-        if !self.caller.allows_stale {
+        if !self.caller.allows_stale && context.delivery.dismisses_sockets() {
             head.check_fresh()?;
         }
         let positions = self.subscriptions.iter_mut().map(|entry| {
@@ -419,7 +419,8 @@ impl Session {
             stale: freshness.stale,
             subscriptions: positions.collect(),
         };
-        self.reported_status = Some((status.protocol_version, status.stale));
+        let is_stale = self.caller.allows_stale && status.stale;
+        self.reported_status = Some((status.protocol_version, is_stale));
         self.sent_height = self.sent_height.max(status.height);
         self.channel.queue_message(&ServerMessage::Status(status))
     }

@@ -112,6 +112,9 @@ fn limits_use_the_forwarded_address_only_from_a_trusted_proxy() {
                 ("192.0.2.1", 200),
                 ("192.0.2.3, 192.0.2.1", 429),
                 ("192.0.2.2", if is_trusted { 200 } else { 429 }),
+                ("2001:db8::1", if is_trusted { 200 } else { 429 }),
+                ("2001:db8::2:1", 429),
+                ("2001:db8:0:1::1", if is_trusted { 200 } else { 429 }),
             ] {
                 let request = server.build_post("/v1/transactions", create_batch(900));
                 let request = request.header("X-Forwarded-For", forwarded);
@@ -149,6 +152,8 @@ fn only_configured_origins_are_allowed() {
         (vec![], false),
         (vec!["https://other.example".into()], false),
         (vec!["https://Game.example/".into()], true),
+        (vec!["https://game.example:443".into()], true),
+        (vec!["https://game.example:80".into()], false),
         (vec!["*".into()], true),
     ] {
         run_with_config(

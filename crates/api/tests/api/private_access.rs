@@ -17,6 +17,7 @@ fn metrics_and_snapshots_are_served_only_on_the_admin_address() {
         .unwrap();
     let config = ApiConfig {
         admin_address: Some(admin_address),
+        cors_origins: vec!["*".into()],
         public_admin_routes: Some(false),
         ..create_config()
     };
@@ -28,7 +29,17 @@ fn metrics_and_snapshots_are_served_only_on_the_admin_address() {
         ] {
             assert_eq!(get_error(server.build_get(path)).await, "403 admin_only");
             let request = server.client.get(format!("http://{admin_address}{path}"));
-            assert_eq!(request.send().await.unwrap().status(), admin_status);
+            let response = request
+                .header("Origin", "https://other.example")
+                .send()
+                .await
+                .unwrap();
+            assert_eq!(response.status(), admin_status);
+            assert!(
+                !response
+                    .headers()
+                    .contains_key("access-control-allow-origin")
+            );
         }
         let request = server
             .client

@@ -262,6 +262,18 @@ fn handshake_checks_the_chain_the_height_and_the_origin() {
 }
 
 #[test]
+fn page_without_tls_is_not_the_origin_of_a_socket_with_tls() {
+    run_test(async |server| {
+        for (scheme, expected) in [("https", None), ("http", Some("403 origin_not_allowed"))] {
+            let origin = server.url.replace("http", scheme);
+            let headers = [("origin", origin.as_str()), ("x-forwarded-proto", "https")];
+            let socket = server.try_open_socket("", &headers).await;
+            assert_eq!(socket.err().as_deref(), expected);
+        }
+    });
+}
+
+#[test]
 fn invalid_message_closes_the_socket() {
     run_test(async |server| {
         let ids = vec![server.chain.sign_roll("player0").id(); 1_001];
@@ -356,6 +368,32 @@ fn lagging_node_sends_its_players_elsewhere() {
             false
         );
         server.open_socket("").await;
+    });
+}
+
+#[test]
+fn lagging_node_keeps_the_sockets_that_it_serves_from_certified_blocks() {
+    run_test(async |mut server| {
+        let mut socket = server.open_socket("").await;
+        socket.start_subscription(1, json!({})).await;
+        let blocks = Vec::from_iter((0..18).map(|_| server.certify_block(&[])));
+        for height in 1..=16 {
+            assert_eq!(
+                socket.receive_message("block").await["block"]["height"],
+                height
+            );
+        }
+        server.api.set_lagging(true);
+        assert_eq!(socket.get_status().await["stale"], true);
+        for (block, height) in blocks.iter().zip(17..=18) {
+            server.apply_block(block);
+            assert_eq!(
+                socket.receive_message("block").await["block"]["height"],
+                height
+            );
+        }
+        server.api.set_ready(false);
+        assert_eq!(socket.receive_close().await, "1013 not_ready");
     });
 }
 

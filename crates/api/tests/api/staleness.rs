@@ -188,3 +188,20 @@ fn lagging_node_refuses_requests_from_a_proxy_and_ends_their_waits() {
         assert_eq!(describe_response(tolerant_read).await, "200 0 true");
     });
 }
+
+#[test]
+fn node_that_catches_up_over_a_delayed_path_is_stale() {
+    let config = ApiConfig {
+        max_age_ms: 5_000,
+        ..create_config()
+    };
+    run_with_config(config, async |mut server| {
+        server.api.set_ready(false);
+        server.finalize_block(&[]);
+        server.api.set_max_delay(Some(Duration::from_secs(8)));
+        server.api.set_ready(true);
+        let status = server.get_json("/v1/status").await;
+        assert_eq!(status["stale"], true);
+        assert!(status["age_ms"].as_u64().unwrap() >= 8_000);
+    });
+}

@@ -231,6 +231,18 @@ fn unsafe_installations_are_refused() {
         (
             "node.toml",
             &config,
+            config.replace("\n[api]\n", "\n[api]\nadmin_address = '0.0.0.0:8480'\n"),
+            "api.admin_address both use port 8480",
+        ),
+        (
+            "node.toml",
+            &config,
+            config.replace("\n[api]\n", "\n[api]\ncors_origins = ['game.example']\n"),
+            "api.cors_origins: expected",
+        ),
+        (
+            "node.toml",
+            &config,
             config.replace("seeds = []", "seeds = ['localhost']"),
             "expected host:port",
         ),
