@@ -51,6 +51,11 @@ impl<E: Runtime> Peer<E> {
         let peer: Self = connection
             .await
             .inspect_err(|error| shared.record_failure(address, error))?;
+        shared.status.send_if_modified(|status| {
+            status.parent_name.is_none()
+                && !peer.status.path.is_empty()
+                && status.set_path_delay(peer.get_route().delay)
+        });
         shared.record_handshake(&peer.status);
         let mut addresses = shared.addresses.lock();
         addresses.record_delay(address, peer.get_route().delay);

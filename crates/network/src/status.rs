@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// Smaller changes of the path's delay do not wake the status's subscribers.
+const PATH_DELAY_STEP: Duration = Duration::from_millis(250);
+
 /// The node's position in the relay tree and its catch-up progress.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct NetworkStatus {
@@ -13,6 +16,9 @@ pub struct NetworkStatus {
     pub parent_name: Option<String>,
     /// The number of hops to a producer, or `None` while there is no path to one.
     pub depth: Option<usize>,
+    /// The sum of the round-trip times to a producer, through the parent or, without one, through
+    /// the latest peer. It is rounded down to a quarter of a second.
+    pub path_delay: Duration,
     /// The number of children.
     pub child_count: usize,
     /// The highest certified height of a ready peer, learned since this node started.
@@ -23,6 +29,14 @@ pub struct NetworkStatus {
     pub sync: Option<SyncProgress>,
     /// Present while a snapshot is downloaded.
     pub snapshot: Option<SnapshotProgress>,
+}
+
+impl NetworkStatus {
+    /// Returns whether the status has changed.
+    pub(crate) fn set_path_delay(&mut self, delay: Duration) -> bool {
+        let delay = PATH_DELAY_STEP.saturating_mul(delay.div_duration_f64(PATH_DELAY_STEP) as u32);
+        std::mem::replace(&mut self.path_delay, delay) != delay
+    }
 }
 
 /// The progress of a catch-up.

@@ -149,7 +149,7 @@ impl Node {
         let inbox = wiring.start_forwarder(&connections, forward_messages);
         let (stream_events, ranges) =
             wiring.start_signature_stage(inbox.clone(), events, relay_inputs.ranges);
-        wiring.start_status_publisher(&connections.network);
+        wiring.start_status_publisher(&connections);
         wiring.start_maintenance();
         let committer = wiring.start_committer();
         let inputs = LedgerInputs {

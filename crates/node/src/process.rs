@@ -49,6 +49,14 @@ impl NodeListener for Api {
     fn set_lagging(&self, is_lagging: bool) {
         Api::set_lagging(self, is_lagging);
     }
+
+    fn set_isolated(&self, is_isolated: bool) {
+        Api::set_isolated(self, is_isolated);
+    }
+
+    fn set_max_delay(&self, max_delay: Option<Duration>) {
+        Api::set_max_delay(self, max_delay);
+    }
 }
 
 /// Runs a node until SIGTERM, SIGINT or a local fault. Its data needs no shutdown sequence.

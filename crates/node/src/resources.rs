@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use meterchain_chain::ChainState;
 use meterchain_crypto::ProducerKeys;
@@ -23,6 +24,12 @@ pub trait NodeListener: Send + Sync {
 
     /// Takes `true` when the node falls several final blocks behind, and `false` when it recovers.
     fn set_lagging(&self, _is_lagging: bool) {}
+
+    /// Takes `true` when a producer is cut off from the quorum that makes the blocks.
+    fn set_isolated(&self, _is_isolated: bool) {}
+
+    /// Takes the longest time that blocks need from the producers into the node's state, if known.
+    fn set_max_delay(&self, _max_delay: Option<Duration>) {}
 }
 
 /// What a node gets from its machine. A simulation supplies its own of each.

@@ -283,7 +283,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
         (events, ranges)
     }
 
-    pub fn start_status_publisher(&mut self, network: &Network) {
+    pub fn start_status_publisher(&mut self, connections: &Connections) {
         let mut publisher = StatusPublisher {
             producer_key: self.resources.get_producer_key(),
             history: self.resources.history.clone(),
@@ -291,7 +291,8 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             final_state: self.status.final_state.subscribe(),
             progress: self.status.progress.subscribe(),
             network_round: self.status.network_round.subscribe(),
-            network_status: network.subscribe(),
+            network_status: connections.network.subscribe(),
+            mesh: connections.mesh.clone(),
             has_diverged: self.status.has_diverged.subscribe(),
             local_status: self.status.local_status.clone(),
             epochs: self.status.epochs.clone(),

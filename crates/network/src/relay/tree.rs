@@ -123,6 +123,9 @@ impl Tree {
         self.tick = self.tick.saturating_add(1);
         self.damper.advance_tick();
         self.recent_stream.remove_old_messages(self.tick);
+        if let Some(route) = self.get_route() {
+            (self.status).send_if_modified(|status| status.set_path_delay(route.delay));
+        }
         self.send_parent_heartbeat();
         if self.tick.is_multiple_of(CHILD_HEARTBEAT_TICKS) {
             self.send_child_heartbeat();

@@ -1,6 +1,7 @@
 //! How a node reaches the end of the chain, and when it counts as being there.
 
 mod applier;
+mod health;
 mod status;
 
 pub use self::applier::FinalBlockApplier;

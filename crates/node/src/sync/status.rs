@@ -1,15 +1,19 @@
 //! Decides when a node has caught up, and tells the relay and the consensus engine what is final.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use meterchain_chain::ChainState;
 use meterchain_consensus::EpochStart;
+use meterchain_crypto::get_quorum;
 use meterchain_network::{LocalStatus, NetworkStatus, SyncStatus};
 use meterchain_storage::HistoryStore;
-use meterchain_types::{LocalFault, PublicKey};
+use meterchain_types::{LocalFault, PublicKey, SLOT_DURATION_US};
 use tokio::sync::watch;
-use tracing::info;
+use tracing::{info, warn};
 
+use super::health::{IsolationTracker, LagTracker};
+use crate::peers::Mesh;
 use crate::progress::Progress;
 use crate::resources::NodeListener;
 use crate::wire::Round;
@@ -25,6 +29,7 @@ pub(crate) struct StatusPublisher {
     pub progress: watch::Receiver<Progress>,
     pub network_round: watch::Receiver<Option<Round>>,
     pub network_status: watch::Receiver<NetworkStatus>,
+    pub mesh: Option<Mesh>,
     pub has_diverged: watch::Receiver<bool>,
     pub local_status: watch::Sender<LocalStatus>,
     pub epochs: watch::Sender<EpochStart>,
@@ -33,6 +38,8 @@ pub(crate) struct StatusPublisher {
 impl StatusPublisher {
     pub async fn run(&mut self) -> Result<(), LocalFault> {
         let (mut is_ready, mut is_serving, mut is_lagging) = (false, false, false);
+        let mut lag = LagTracker::default();
+        let (mut isolation, mut is_isolated) = (IsolationTracker::default(), false);
         let start_height = self.history.get_final_height()?.unwrap_or_default();
         loop {
             tokio::select! {
@@ -50,15 +57,40 @@ impl StatusPublisher {
             }
             let state = self.final_state.borrow_and_update().clone();
             let mut status = create_local_status(&state, self.producer_key);
-            if !is_ready && self.has_caught_up(&status, start_height) {
+            let peer_height = self
+                .network_status
+                .borrow()
+                .ready_height
+                .unwrap_or_default();
+            let lag_block_count = peer_height.saturating_sub(status.header.height);
+            let sync_status = match self.progress.borrow().is_far_behind {
+                true => SyncStatus::Behind,
+                false => SyncStatus::from_lag(lag_block_count),
+            };
+            let keeps_up = lag.record_status(sync_status, peer_height);
+            let round_trip = self.find_quorum_round_trip(&status);
+            let max_delay = (round_trip.filter(|_| sync_status < SyncStatus::Behind))
+                .map(|delay| delay + Duration::from_micros(lag_block_count * SLOT_DURATION_US));
+            self.listener.set_max_delay(max_delay);
+            let lacks_quorum = round_trip.is_none();
+            if is_isolated != isolation.record_status(lacks_quorum, status.header.height) {
+                is_isolated = !is_isolated;
+                self.listener.set_isolated(is_isolated);
+                if is_isolated && is_serving {
+                    warn!(
+                        "this producer has no consensus connections to a quorum, so it reports itself stale; check producer.peers and producer.listen_address"
+                    );
+                }
+            }
+            if !is_ready && self.has_caught_up(&status, start_height, keeps_up) {
                 is_ready = true;
             }
-            if is_ready && !is_serving && self.is_block_new(&status) {
+            if is_ready && !is_serving && keeps_up && self.is_block_new(&status) {
                 is_serving = true;
                 info!(height = state.header.height, "the node is ready");
                 self.listener.set_ready(true);
             }
-            if is_lagging != self.is_lagging(&status, is_lagging) {
+            if is_lagging != lag.is_lagging {
                 is_lagging = !is_lagging;
                 self.listener.set_lagging(is_lagging);
                 self.history.set_packing_deferred(is_lagging);
@@ -77,35 +109,35 @@ impl StatusPublisher {
         }
     }
 
-    /// A node sends its players away once it is behind, and takes new ones only when it has every
-    /// block, so that they do not return to a node that is still catching up.
-    fn is_lagging(&self, status: &LocalStatus, was_lagging: bool) -> bool {
-        let peer_height = self
-            .network_status
-            .borrow()
-            .ready_height
-            .unwrap_or_default();
-        let threshold = match was_lagging {
-            true => SyncStatus::Lagging,
-            false => SyncStatus::Behind,
+    /// Returns the round-trip time to the source of final blocks: for a follower its path to a
+    /// producer, and for a producer the nearest quorum. `None` means that no quorum answers.
+    fn find_quorum_round_trip(&self, status: &LocalStatus) -> Option<Duration> {
+        let Some(mesh) = self.mesh.as_ref().filter(|_| status.is_producer) else {
+            return Some(self.network_status.borrow().path_delay);
         };
-        self.progress.borrow().is_far_behind
-            || SyncStatus::from_heights(status.header.height, peer_height) >= threshold
+        let mut round_trips = vec![Duration::ZERO];
+        let peers = mesh.list_peers(&status.epoch);
+        round_trips.extend(
+            peers
+                .iter()
+                .filter_map(|peer| mesh.status.get_round_trip(peer)),
+        );
+        round_trips.sort_unstable();
+        (round_trips.get(get_quorum(status.epoch.producers.len()) - 1)).copied()
     }
 
     /// Returns whether the final block has only just been made. The API measures the age of later
     /// blocks from the first such one, so it must not answer earlier.
     fn is_block_new(&self, status: &LocalStatus) -> bool {
         let header = &status.header;
-        let is_after_start = !status.is_producer
+        !status.is_producer
             || (self.network_round.borrow()).is_some_and(|round| {
                 Round::of_header(header) > round.add_views(PROPOSED_VIEW_COUNT)
-            });
-        is_after_start && !self.is_lagging(status, true)
+            })
     }
 
     /// Compares the final block with what peers reported after this node started. No clock is read.
-    fn has_caught_up(&self, status: &LocalStatus, start_height: u64) -> bool {
+    fn has_caught_up(&self, status: &LocalStatus, start_height: u64, keeps_up: bool) -> bool {
         let header = &status.header;
         header.height > 0
             && if status.is_producer {
@@ -116,9 +148,8 @@ impl StatusPublisher {
                 // Peers without a path to a quorum report a stale height, but supply no later block.
                 let network = self.network_status.borrow();
                 header.height > network.handshake_height.max(start_height)
-                    && network
-                        .ready_height
-                        .is_some_and(|height| header.height >= height)
+                    && network.ready_height.is_some()
+                    && keeps_up
             }
     }
 }
