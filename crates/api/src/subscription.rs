@@ -20,7 +20,7 @@ use crate::indexed_block::{IndexedBlock, is_large_receipt};
 use crate::limits::{Lease, Resource};
 use crate::postings::FilterKey;
 use crate::receipts::ReceiptDecoder;
-use crate::subscription_wait::{SubscriptionWait, TopicRange, WaitCause};
+use crate::subscription_wait::{LeasedJson, SubscriptionWait, TopicRange, WaitCause};
 use crate::transaction_filter::TransactionFilter;
 
 /// A chunk ends with the receipt that takes it beyond this size.
@@ -50,7 +50,7 @@ pub struct Subscription {
     next_index: Option<usize>,
     wait: Option<SubscriptionWait>,
     /// The JSON of the next receipt, if a read thread has encoded it.
-    large_receipt: Option<(Vec<u8>, Lease)>,
+    large_receipt: Option<LeasedJson>,
     burst_bytes: usize,
     _lease: Lease,
 }

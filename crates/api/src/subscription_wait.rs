@@ -28,6 +28,8 @@ use crate::topic_coverage::TopicCoverage;
 /// How long a loaded block is kept for a subscription that does not take it.
 const BLOCK_RETENTION: Duration = Duration::from_millis(100);
 
+pub type LeasedJson = (Vec<u8>, Lease);
+
 #[derive(Clone, Copy)]
 pub enum WaitCause {
     BulkTurn,
@@ -60,7 +62,7 @@ pub struct WaitOutput {
     /// The generation of the head against which a branch check has passed.
     pub checked_generation: Option<u64>,
     pub block: Weak<IndexedBlock>,
-    pub large_receipt: Option<(Vec<u8>, Lease)>,
+    pub large_receipt: Option<LeasedJson>,
 }
 
 /// Dropping it cancels the wait and releases the block.
@@ -192,7 +194,7 @@ fn encode_large_receipt(
     height: u64,
     index: usize,
     detail: ReceiptDetail,
-) -> ApiResult<(Arc<IndexedBlock>, (Vec<u8>, Lease))> {
+) -> ApiResult<(Arc<IndexedBlock>, LeasedJson)> {
     connection.block_for_room()?;
     let block = load_delivered_block(context, height)?;
     let (head, mut text) = (context.get_head(), Vec::new());

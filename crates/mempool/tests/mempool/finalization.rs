@@ -124,7 +124,7 @@ fn final_transaction_is_never_both_a_charge_and_a_pending_bill() {
     let node = TestNode::new(MempoolConfig::default(), 6_000);
     // A backlog prolongs finalization.
     node.submit_batch(&node.sign_calls((0..20_000).map(|index| index % 10), "play"));
-    let calls = node.sign_calls([LIMITED_PLAYER; 4].into_iter(), "play");
+    let calls = node.sign_calls([LIMITED_PLAYER; 4], "play");
     assert_eq!(node.submit_batch(&calls[..3]), ["pending"; 3]);
     let (block, state) = node.build_block(&node.final_state, 1, &calls[..3]);
     let mempool = node.mempool.clone();
