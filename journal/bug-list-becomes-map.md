@@ -1,15 +1,15 @@
-# `contract deploy` accepts a change from a list of pairs to a map
-
-Status: open.
+# `contract deploy` accepted a change from a list with repeated keys to a map
 
 **Found by** a review of the SDK; a tester of histories and exports reproduced it.
 
-**Symptom.** After `Vec<(K, V)>` becomes `BTreeMap<K, V>`, a row with a repeated key fails as `invalid_row`. Its
-bytes are intact.
+**Symptom.** After `Vec<(K, V)>` became `BTreeMap<K, V>`, a row with a repeated key failed as `invalid_row`.
 
-**Cause.** Both types have the same ABI, so the command cannot tell them apart.
+**Cause.** Both types have the same ABI.
 
-**Attempts.** Not fixed yet. Refusing each upgrade of a table whose rows repeat a key would refuse correct lists.
-The SDK would have to mark maps in a section of the module, or export a check of each table's rows.
+**Fix.** The SDK marks maps in the section `meterchain.maps`, and the command checks the stored rows of each table
+whose marks change. A new ABI type would have needed a protocol version. Rows written between the check and the
+activation are not covered.
 
-**Test.** `upgrade_checks::known_issue_list_with_repeated_keys_becomes_a_map` is expected to fail.
+**Cost.** A scan of each such table, also at the first upgrade with this SDK.
+
+**Test.** `list_becomes_a_map_only_without_repeated_keys`.

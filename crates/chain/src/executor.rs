@@ -94,7 +94,7 @@ impl<B: Batch> Executor<B> {
         };
         if matches!(attempt.result, Err(AbandonReason::PageMiss)) {
             let dry_run = DryRun::new(block, batch);
-            let cost = dry_run.run_transaction(index, MAX_STARTED_READ_COUNT, is_cancelled);
+            let cost = dry_run.run_transaction(index, MAX_STARTED_READ_COUNT, &|_| is_cancelled());
             attempt.cost.started_read_count = cost.started_read_count.max(1);
             attempt.cost.elapsed_ns = attempt.cost.elapsed_ns.saturating_add(cost.elapsed_ns);
         }

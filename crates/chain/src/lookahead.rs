@@ -23,6 +23,8 @@ const FUEL_PER_READ: u64 = 6_000_000;
 /// They may take this long for each awaited read, and for each run that starts any. Only a run's
 /// first read is one that the real run needs too.
 const NS_PER_READ: u64 = 500_000;
+/// The time to start one read, which counts against neither limit. It is the price of a cold key.
+const NS_PER_STARTED_READ: u64 = 20_000;
 /// One of them takes at most this long.
 pub(crate) const MAX_DRY_RUN_NS: u64 = 8_000_000;
 /// What a run counts in addition to its fuel.
@@ -54,12 +56,13 @@ impl<'a, B: Batch> DryRun<'a, B> {
         }
     }
 
-    /// Runs transaction `index` until it has started about `max_read_count` reads.
+    /// Runs transaction `index` until it has started about `max_read_count` reads. `is_cancelled`
+    /// gets their number so far.
     pub fn run_transaction(
         &self,
         index: usize,
         max_read_count: u64,
-        is_cancelled: &dyn Fn() -> bool,
+        is_cancelled: &dyn Fn(u64) -> bool,
     ) -> RunCost {
         let view = BlockState {
             parent: &self.parent,
@@ -70,7 +73,7 @@ impl<'a, B: Batch> DryRun<'a, B> {
             read_count.update(|count| count.saturating_add(self.parent.take_miss_count()));
             read_count.get()
         };
-        let should_stop = || count_reads() >= max_read_count || is_cancelled();
+        let should_stop = || count_reads() >= max_read_count || is_cancelled(read_count.get());
         let mut state = TransactionState::new(view, None);
         let attempt = (self.batch).check_and_run(index, self.block, &mut state, &should_stop);
         RunCost {
@@ -152,13 +155,16 @@ impl Lookahead {
                 break;
             }
             let get_elapsed_ns = block.chain.start_stopwatch();
-            let should_stop = || get_elapsed_ns() >= limit_ns || is_cancelled();
+            let get_used_ns = |read_count: u64| {
+                get_elapsed_ns().saturating_sub(read_count.saturating_mul(NS_PER_STARTED_READ))
+            };
+            let should_stop = |read_count| get_used_ns(read_count) >= limit_ns || is_cancelled();
             let RunCost {
                 fuel,
                 started_read_count: miss_count,
                 ..
             } = dry_run.run_transaction(index, batch.get_read_limit(index), &should_stop);
-            self.used_ns = self.used_ns.saturating_add(get_elapsed_ns());
+            self.used_ns = self.used_ns.saturating_add(get_used_ns(miss_count));
             self.allow_reads(miss_count.min(1));
             self.missed_indexes
                 .extend((miss_count > 0).then_some(index));

@@ -9,10 +9,10 @@ use libtest_mimic::{Arguments, Trial};
 use meterchain_chain::RunStatus;
 use meterchain_metering::{AbandonReason, FuelBand, TrialLimit};
 use meterchain_platform::CpuClock;
-use meterchain_testkit::{Step, TestChain, compile_probe, create_steady_clocks, parse_name};
-use meterchain_types::{
-    GenesisAccount, GenesisContract, Hash, Rules, SignedTransaction, SystemAction, Transaction,
+use meterchain_testkit::{
+    Step, TestChain, add_empty_contracts, compile_probe, create_steady_clocks,
 };
+use meterchain_types::{Hash, Rules, SignedTransaction, SystemAction, Transaction};
 use meterchain_vm::{Compilation, CompilerProcess, DEFAULT_CACHE_BYTES, Engine};
 
 /// Its fuel alone makes the probe hot.
@@ -72,16 +72,11 @@ impl Node {
     }
 
     fn wait_for_native_code(&self) {
-        assert!(self.finish_compilation());
-    }
-
-    /// Waits until the compiler is idle, and returns whether the probe has native code.
-    fn finish_compilation(&self) -> bool {
         while self.engine.is_compiling() {
             std::thread::sleep(Duration::from_millis(5));
         }
         let code_hash = Hash::of_bytes(&compile_probe());
-        self.engine.is_compiled(self.rules, &code_hash)
+        assert!(self.engine.is_compiled(self.rules, &code_hash));
     }
 
     /// Runs `transaction` in a discarded draft. The interpreter pauses the meter, so only native
@@ -205,26 +200,16 @@ fn long_draw_waits_for_native_code(rules: &'static Rules) {
     assert_eq!(node.chain.append_block(&second).entries.len(), 1);
 }
 
-/// Starts a node on a chain with `count` contracts before the probe, and returns whether it compiles the probe.
-fn is_probe_compiled_at_start(rules: &'static Rules, count: usize) -> bool {
+fn start_compiles_every_contract(rules: &'static Rules) {
     let mut node = Node::new(rules);
     node.chain = TestChain::with_genesis(|genesis| {
         genesis.protocol_version = rules.version;
         genesis.contracts.remove(0);
-        for name in (0..count).map(|index| parse_name(&index.to_string())) {
-            let owner = genesis.accounts.last().unwrap().clone();
-            genesis.accounts.push(GenesisAccount { name, ..owner });
-            let (code, rows) = (wat::parse_str("(memory 1)").unwrap(), Vec::new());
-            genesis.contracts.push(GenesisContract { name, code, rows });
-        }
+        add_empty_contracts(genesis, 100);
     });
     let chain = node.chain.chain.clone().with_engine(node.engine.clone());
     chain.prepare_contracts(&node.chain.head).unwrap();
-    node.finish_compilation()
-}
-
-fn start_compiles_every_contract(rules: &'static Rules) {
-    assert!(is_probe_compiled_at_start(rules, 100));
+    node.wait_for_native_code();
 }
 
 fn deployment_before_the_start_is_compiled(rules: &'static Rules) {

@@ -82,6 +82,8 @@ pub struct Recorder<'a> {
     previous_sample_ns: Option<u64>,
     /// The CPU time at the first unprotected checkpoint after a draw.
     unprotected_draw_start_us: Option<u64>,
+    /// See [`InputSource::renew_reservation`].
+    renewed_fuel: Option<u64>,
     checkpoint_count: u32,
     shared_prefix: Option<&'a SharedDrawPrefix>,
     /// That of an earlier run, until this one draws or reads another kind of input.
@@ -101,6 +103,7 @@ impl<'a> Recorder<'a> {
             measured_ns: 0,
             previous_sample_ns: None,
             unprotected_draw_start_us: None,
+            renewed_fuel: None,
             checkpoint_count: 0,
             shared_prefix: None,
             earlier_prefix: None,
@@ -186,11 +189,14 @@ impl InputSource for Recorder<'_> {
         }
         let has_passed_before = (self.earlier_prefix.as_ref())
             .is_some_and(|prefix| checkpoint.index < prefix.checkpoint_count);
-        if has_passed_before {
+        let is_renewed = self.renewed_fuel >= Some(fuel);
+        if has_passed_before || is_renewed {
             measured_us = measured_us.min(self.max_cpu_us);
         }
         let meter_us = measured_us.clamp(floor_us, ceiling_us);
-        if meter_us > self.max_cpu_us || (can_exceed && fuel > self.config.fuel_limit) {
+        if meter_us > self.max_cpu_us
+            || (can_exceed && !is_renewed && fuel > self.config.fuel_limit)
+        {
             return Ok(MeterValue::Exceeded);
         }
         if can_time_out && !has_passed_before && self.is_too_slow(checkpoint) {
@@ -200,6 +206,10 @@ impl InputSource for Recorder<'_> {
             self.inputs.push(Input::Cpu(meter_us));
         }
         Ok(MeterValue::Within(meter_us))
+    }
+
+    fn renew_reservation(&mut self, total_fuel: u64) {
+        self.renewed_fuel = Some(total_fuel);
     }
 
     fn read_time_us(&mut self) -> Result<u64, Infallible> {

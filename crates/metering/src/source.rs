@@ -104,6 +104,9 @@ pub trait InputSource {
         false
     }
 
+    /// Learns that up to `total_fuel`, the run may end as `cpu_exceeded` only if the rules demand it.
+    fn renew_reservation(&mut self, _total_fuel: u64) {}
+
     /// Precedes a first draw for which other contracts have left little of a limit that it shares.
     fn check_depleted_limit(&mut self) -> Result<(), Self::Error> {
         Ok(())

@@ -425,6 +425,12 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
         self.watchdog.requires_shared_code
     }
 
+    fn renew_reservation(&mut self, total_fuel: u64) {
+        let cost = &mut self.watchdog.cost;
+        cost.reserved_fuel = cost.reserved_fuel.max(total_fuel);
+        self.source.renew_reservation(total_fuel);
+    }
+
     fn check_depleted_limit(&mut self) -> Result<(), Self::Error> {
         match self.watchdog.kind {
             Some(_) => Err(Interruption::Abandoned(AbandonReason::DepletedLimit)),

@@ -131,3 +131,21 @@ fn out_of_range_windows_give_an_error() {
         assert_eq!(add_charge(&window, 1, 1), Err(WindowOverflow));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the window is no sliding sum")]
+fn known_issue_first_day_admits_more_than_one_allowance() {
+    let idle = UsageWindow {
+        allowance_us: 1_000,
+        ..UsageWindow::default()
+    };
+    let usage = compute_usage(
+        &add_charge(&idle, 0, 1_000).unwrap(),
+        meterchain_types::WINDOW_SLOTS - 1,
+    )
+    .unwrap();
+    assert_eq!(
+        usage.available_us, 0,
+        "known issue: the window is no sliding sum"
+    );
+}

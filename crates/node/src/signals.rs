@@ -12,6 +12,8 @@ pub fn catch_hangups() -> io::Result<()> {
         .enable_io()
         .build()?;
     let _guard = runtime.enter();
+    // A launcher can leave SIGCHLD ignored, which discards the exit status of the compiler.
+    drop(signal(SignalKind::child())?);
     signal(SignalKind::hangup()).map(drop)
 }
 
@@ -37,4 +39,26 @@ pub async fn handle_signals(api: &Api) -> io::Result<()> {
         _ = interrupt.recv() => {}
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    const CHILD_VARIABLE: &str = "METERCHAIN_TEST_IGNORES_SIGCHLD";
+
+    #[test]
+    fn child_has_an_exit_status_although_the_launcher_ignores_sigchld() {
+        if std::env::var_os(CHILD_VARIABLE).is_some() {
+            super::catch_hangups().unwrap();
+            return assert!(Command::new("true").status().unwrap().success());
+        }
+        let output = Command::new("bash")
+            .args(["-c", r#"trap '' CHLD; exec "$0" launcher_ignores_sigchld"#])
+            .arg(std::env::current_exe().unwrap())
+            .env(CHILD_VARIABLE, "1")
+            .output();
+        let stdout = String::from_utf8(output.unwrap().stdout).unwrap();
+        assert!(stdout.contains("1 passed"), "{stdout}");
+    }
 }

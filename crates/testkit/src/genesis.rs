@@ -92,6 +92,21 @@ pub fn create_genesis(producer_count: usize, player_count: usize) -> Genesis {
     }
 }
 
+/// Adds `count` contracts without actions, whose names precede all others in the state.
+pub fn add_empty_contracts(genesis: &mut Genesis, count: usize) {
+    for name in (0..count).map(|index| index.to_string()) {
+        genesis.accounts.push(GenesisAccount {
+            storage_quota_bytes: 1_000,
+            ..create_account(&name)
+        });
+        genesis.contracts.push(GenesisContract {
+            name: parse_name(&name),
+            code: wat::parse_str("(memory 1)").unwrap(),
+            rows: Vec::new(),
+        });
+    }
+}
+
 fn create_account(name: &str) -> GenesisAccount {
     GenesisAccount {
         name: parse_name(name),

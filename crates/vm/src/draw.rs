@@ -43,6 +43,10 @@ impl Session<'_> {
             return Ok(());
         }
         if !self.call.rules.has_isolated_draws {
+            if self.has_shared_reservation {
+                let total_fuel = self.get_fuel().saturating_add(self.requested_fuel);
+                self.host.renew_reservation(total_fuel)?;
+            }
             return match self.has_depleted_limit() {
                 true => self.host.check_depleted_limit(),
                 false => Ok(()),

@@ -166,6 +166,12 @@ pub trait Host {
     /// Adds `fuel` to the reservation, for the first page that the action adds after a draw.
     fn extend_reservation(&mut self, fuel: u64);
 
+    /// Precedes a first draw whose reservation a callee has used, under rules that do not renew it.
+    /// The rest of the action can need up to `total_fuel`.
+    fn renew_reservation(&mut self, _total_fuel: u64) -> Result<(), Halt> {
+        Ok(())
+    }
+
     /// Precedes a first draw for which other contracts have left little of a limit that it shares.
     /// No rule of validity forbids that draw, so an error must abandon the run.
     fn check_depleted_limit(&mut self) -> Result<(), Halt> {

@@ -33,6 +33,8 @@ pub(crate) struct Session<'a> {
     pub reserved_fuel: Option<u64>,
     /// The largest argument of the top-level contract's `reserve_fuel` calls.
     pub requested_fuel: u64,
+    /// Whether a callee has run since the top-level contract first reserved.
+    pub has_shared_reservation: bool,
     /// The part of `reserved_fuel` that pays for a page of memory after the draw.
     pub extension_fuel: u64,
     /// The pages that the top-level contract has added to its memory.
@@ -72,6 +74,7 @@ impl<'a> Session<'a> {
             expected_loads: BTreeSet::new(),
             reserved_fuel: None,
             requested_fuel: 0,
+            has_shared_reservation: false,
             extension_fuel: 0,
             grown_page_count: 0,
             has_used_half_of_memory: false,
@@ -227,6 +230,7 @@ impl<'a> Session<'a> {
         let page_count = to_usize(page_count);
         let mut fuel = self.prices.instantiate.compute_fuel(page_count);
         if !self.callers.is_empty() {
+            self.has_shared_reservation = self.reserved_fuel.is_some();
             self.recent_callees.retain(|callee| callee != contract);
             if self.recent_callees.len() >= WARM_CONTRACT_COUNT {
                 self.recent_callees.remove(0);

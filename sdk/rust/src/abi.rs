@@ -1,6 +1,6 @@
 //! Type descriptions, and their conversion to the ABI's JSON at compile time.
 //!
-//! Each declaration puts one JSON document in the `meterchain.abi` or `meterchain.topics` section,
+//! Each declaration puts one JSON document in the `meterchain.abi`, `.topics` or `.maps` section,
 //! and the linker concatenates them. None of this code is part of a built contract.
 
 use crate::Name;
@@ -14,6 +14,8 @@ pub enum Type {
     Option(&'static Type),
     /// `Vec<T>`.
     List(&'static Type),
+    /// `BTreeMap<K, V>`, with the type of a pair. The ABI describes it as a list.
+    Map(&'static Type),
     /// `[T; N]`.
     Array(&'static Type, usize),
     /// A struct's name and fields.
@@ -36,6 +38,8 @@ pub enum Declaration {
     Action(&'static str, Fields, Type, bool),
     /// The name, the key's parts in two slices, and the type of the value.
     Table(&'static str, [&'static [Type]; 2], Type),
+    /// A table's name and type of value with its maps marked. It is empty if there is no map.
+    Maps(&'static str, Type),
     Event(Type),
     /// The names of an event's struct and of one of its fields.
     Topic(&'static str, &'static str),
@@ -43,8 +47,20 @@ pub enum Declaration {
 }
 
 impl Declaration {
+    pub const fn describe_maps(self) -> Self {
+        match self {
+            Self::Table(name, _, value_type) => Self::Maps(name, value_type),
+            _ => panic!("only a table declares its maps"),
+        }
+    }
+
     pub const fn get_json_length(self) -> usize {
-        self.write_json::<0>().length
+        match self.write_json::<0>() {
+            JsonWriter {
+                map_count: Some(0), ..
+            } => 0,
+            writer => writer.length,
+        }
     }
 
     pub const fn to_json<const LENGTH: usize>(self) -> [u8; LENGTH] {
@@ -55,8 +71,9 @@ impl Declaration {
         let mut writer = JsonWriter {
             bytes: [0; CAPACITY],
             length: 0,
+            map_count: None,
         };
-        if !matches!(self, Self::Topic(..)) {
+        if !matches!(self, Self::Topic(..) | Self::Maps(..)) {
             writer.write_text(r#"{"version":1,"#);
         }
         match self {
@@ -64,6 +81,15 @@ impl Declaration {
                 writer.write_text("{").write_snake_case_string(event);
                 writer.write_text(":[").write_identifier(field);
                 writer.write_text("]}");
+                return writer;
+            }
+            Self::Maps(name, value_type) => {
+                writer.map_count = Some(0);
+                writer.write_text("[").write_identifier(name);
+                writer
+                    .write_text(",")
+                    .write_type(value_type)
+                    .write_text("]");
                 return writer;
             }
             Self::Action(name, arguments, return_type, is_view) => {
@@ -115,6 +141,7 @@ pub const fn get_event_name(struct_name: &str) -> Name {
     let mut writer = JsonWriter {
         bytes: [0; Name::MAX_LENGTH],
         length: 0,
+        map_count: None,
     };
     writer.write_snake_case(struct_name);
     let (text, _) = writer
@@ -128,6 +155,8 @@ pub const fn get_event_name(struct_name: &str) -> Name {
 struct JsonWriter<const CAPACITY: usize> {
     bytes: [u8; CAPACITY],
     length: usize,
+    /// The maps written so far, or `None` if they are written as lists.
+    map_count: Option<usize>,
 }
 
 impl<const CAPACITY: usize> JsonWriter<CAPACITY> {
@@ -218,7 +247,13 @@ impl<const CAPACITY: usize> JsonWriter<CAPACITY> {
                 .write_text(r#"{"option":"#)
                 .write_type(*inner)
                 .write_text("}"),
-            Type::List(element) => self
+            Type::Map(pair) if self.map_count.is_some() => {
+                self.map_count = Some(self.map_count.unwrap() + 1);
+                self.write_text(r#"{"map":"#)
+                    .write_type(*pair)
+                    .write_text("}")
+            }
+            Type::List(element) | Type::Map(element) => self
                 .write_text(r#"{"list":"#)
                 .write_type(*element)
                 .write_text("}"),

@@ -171,7 +171,7 @@ implement_tuple!(A 0, B 1, C 2, D 3, E 4, F 5);
 
 /// A list of pairs. Decoding accepts any order and refuses a repeated key.
 impl<K: Data + Ord, V: Data> Data for BTreeMap<K, V> {
-    const TYPE: Type = <Vec<(K, V)>>::TYPE;
+    const TYPE: Type = Type::Map(&<(K, V)>::TYPE);
 
     fn encode(&self, output: &mut Vec<u8>) {
         encode_length(self.len(), output);

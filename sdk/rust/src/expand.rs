@@ -91,6 +91,7 @@ macro_rules! __expand_function {
 macro_rules! __expand_table {
     ($(#[$attribute:meta])* $visibility:vis const $name:ident: IndexedTable $($rest:tt)*) => {
         $crate::__declare_in_abi!($name.get_declaration());
+        $crate::__declare_in_abi!("meterchain.maps", $name.get_declaration().describe_maps());
         const _: () = {
             // No transaction can name this export, because it is not a valid action name.
             #[$crate::__export(export_name = concat!("index entries of ", stringify!($name)))]
@@ -102,6 +103,11 @@ macro_rules! __expand_table {
     };
     ($(#[$attribute:meta])* $visibility:vis const $name:ident: $($rest:tt)*) => {
         $crate::__declare_in_abi!($name.get_declaration());
+        $crate::__declare_in_abi!("meterchain.maps", $name.get_declaration().describe_maps());
+        const _: () = assert!(
+            !$name.is_indexed(),
+            "#[table] needs the type `IndexedTable<K, V>` without a path or an alias"
+        );
     };
     ($($item:tt)*) => {
         compile_error!("#[table] needs `const NAME: Table<K, V> = Table::new(\"name\");`");
@@ -257,6 +263,22 @@ macro_rules! __expand_event {
 
         impl $crate::Event for $name {
             const NAME: $crate::Name = $crate::abi::get_event_name(stringify!($name));
+
+            $crate::__keep_in_dependency! {
+                // The module's ABI lacks the event. No module with this import is valid, and only
+                // one that can emit the event has it.
+                #[cfg(target_arch = "wasm32")]
+                fn emit(&self) {
+                    #[link(wasm_import_module = "meterchain")]
+                    unsafe extern "C" {
+                        #[link_name = concat!(
+                            "emit of the event ", stringify!($name), " of another project; declare it in this one"
+                        )]
+                        safe fn emit_undeclared_event();
+                    }
+                    emit_undeclared_event();
+                }
+            }
         }
 
         $crate::__declare_in_abi!($crate::abi::Declaration::Event(

@@ -27,6 +27,11 @@ impl<K: Key, V: Data, I: Key> Index<K, V, I> {
         Declaration::Table(self.name, [I::PART_TYPES, K::PART_TYPES], <()>::TYPE)
     }
 
+    #[doc(hidden)]
+    pub const fn is_indexed(&self) -> bool {
+        false
+    }
+
     fn get_entries(&self) -> Table<EntryKey<I, K>, ()> {
         Table::new(self.name)
     }
@@ -117,6 +122,11 @@ impl<K: Key, V: Data> IndexedTable<K, V> {
     #[doc(hidden)]
     pub const fn get_declaration(&self) -> Declaration {
         self.table.get_declaration()
+    }
+
+    #[doc(hidden)]
+    pub const fn is_indexed(&self) -> bool {
+        true
     }
 
     /// Serves `contract deploy`. The argument is an optional stored row. The result is the table's

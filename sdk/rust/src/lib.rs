@@ -73,7 +73,7 @@ pub use table::{AnyTable, Key, KeyPart, KeyPrefix, Rows, Table};
 #[doc(hidden)]
 pub use call::{ActionOutput, decode_argument, finish_arguments, read_arguments, return_output};
 #[doc(hidden)]
-pub use meterchain_sdk_macros::__export;
+pub use meterchain_sdk_macros::{__export, __keep_in_dependency};
 #[doc(hidden)]
 pub use {debug_log::write_log, view_guard::enter_view};
 

@@ -165,6 +165,11 @@ impl<K: Key, V: Data> Table<K, V> {
         Declaration::Table(self.name, [K::PART_TYPES, &[]], V::TYPE)
     }
 
+    #[doc(hidden)]
+    pub const fn is_indexed(&self) -> bool {
+        false
+    }
+
     /// Returns the value stored at `key`.
     #[inline]
     pub fn get(&self, key: &K) -> Option<V> {

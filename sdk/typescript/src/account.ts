@@ -1,5 +1,7 @@
 /** The stored form of an account, the actions that change its keys, and the decay of its usage. */
 
+import { sha256 } from "@noble/hashes/sha2.js";
+import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 
 import { decodeValue } from "./abi/decode.js";
@@ -53,6 +55,18 @@ const SET_KEYS_TYPE = createStructType("SetKeys", [
   { name: "threshold", type: "u8" },
 ]);
 
+const BASE_DOMAIN = utf8ToBytes("meterchain/account-base/v1");
+
+const AUTHORITY_TYPE = createStructType("Authority", [
+  { name: "threshold", type: "u8" },
+  { name: "keys", type: { list: KEY_TYPE } },
+]);
+
+const BASE_TYPE = createStructType("AccountBase", [
+  { name: "authority", type: { option: AUTHORITY_TYPE } },
+  { name: "replaced", type: { list: KEY_TYPE } },
+]);
+
 export function decodeAccount(bytes: Uint8Array): AccountRecord {
   const { version, allowance_us, scaled_usage, last_charged_slot, keys, ...fields } =
     bytes[0] === EXTENDED_VERSION
@@ -72,7 +86,13 @@ export function decodeAccount(bytes: Uint8Array): AccountRecord {
 /** The sender adds `key` to its own account. Adding a session key again changes its scope. */
 export function createAddKeyAction(key: AccountKey): Action {
   const encodedArgs = encodeValue(KEY_TYPE, convertKey(key), "key");
-  return { contract: "system", action: "add_key", args: { key }, encodedArgs };
+  return {
+    contract: "system",
+    action: "add_key",
+    args: { key },
+    encodedArgs,
+    ...(key.scope === "full" && { keyChange: { keys: [key] } }),
+  };
 }
 
 /** The sender removes a key from its own account. */
@@ -85,7 +105,28 @@ export function createRemoveKeyAction(publicKey: string): Action {
 export function createSetKeysAction(account: string, keys: AccountKey[], threshold: number): Action {
   const args = { account, keys, threshold };
   const encodedArgs = encodeValue(SET_KEYS_TYPE, { ...args, keys: keys.map(convertKey) }, "args");
-  return { contract: "system", action: "set_keys", args, encodedArgs };
+  return { contract: "system", action: "set_keys", args, encodedArgs, keyChange: { account, keys } };
+}
+
+/** Makes `action` fail as `stale_account_change` unless its account still has the keys of `current`. */
+export function attachAccountBase(
+  { keyChange, ...action }: Action,
+  current: Pick<AccountRecord, "keys" | "threshold">,
+): Action {
+  const newKeys = keyChange?.keys.map(({ public_key }) => public_key.toLowerCase());
+  const content = {
+    authority: {
+      threshold: current.threshold,
+      keys: current.keys.filter(({ scope }) => scope === "full").map(convertKey),
+    },
+    replaced: current.keys.filter(({ public_key }) => newKeys?.includes(public_key)).map(convertKey),
+  };
+  const base = sha256(concatBytes(BASE_DOMAIN, encodeValue(BASE_TYPE, content, "account")));
+  return {
+    ...action,
+    args: { ...(action.args as object), account_base: hex.encode(base) },
+    encodedArgs: concatBytes(action.encodedArgs, base),
+  };
 }
 
 function convertKey({ public_key, scope }: AccountKey) {

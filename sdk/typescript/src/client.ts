@@ -2,7 +2,7 @@ import { hex } from "@scure/base";
 
 import { parseValue } from "./abi/parse.js";
 import type { Abi } from "./abi/schema.js";
-import { createAddKeyAction } from "./account.js";
+import { attachAccountBase, createAddKeyAction } from "./account.js";
 import { checkCompatibility, Contract } from "./contract.js";
 import { DeploymentCache, getContractPath } from "./deployments.js";
 import { AbiError, ApiError, ExecutionError, MeterchainError } from "./errors.js";
@@ -57,6 +57,7 @@ import {
   Transport,
 } from "./transport.js";
 
+const FIRST_ACCOUNT_BASE_PROTOCOL_VERSION = 4;
 const DEFAULT_SESSION_SECONDS = 3_600;
 /** A transaction's id, and the index of the call. */
 const CALL_ID_TYPE = { array: { element: "u8", length: 33 } } as const;
@@ -327,6 +328,7 @@ export class Client {
    * From protocol version 2 on, the chain also refuses the result after a later, incompatible upgrade.
    */
   async signAction(signer: Signer, action: Action, options: SendOptions = {}): Promise<SignedTransaction> {
+    if (action.keyChange) action = await this.#bindKeyChange(signer, action);
     const { transaction } = await this.#planner.requestPlan({ ...options, sender: signer.account, action });
     return signTransaction((await this.#planner.getCachedChain()).chain_id, transaction, signer.keys);
   }
@@ -336,6 +338,7 @@ export class Client {
    * `PendingTransactionError` while an identical action, from before a reload or from another tab, is undecided.
    */
   async sendAction(signer: Signer, action: Action, options: SendOptions = {}): Promise<Receipt> {
+    if (action.keyChange) action = await this.#bindKeyChange(signer, action);
     const intent = {
       sender: signer.account,
       contract: action.contract,
@@ -348,6 +351,13 @@ export class Client {
       async () => (await this.#planner.getCachedChain()).chain_id,
       (chainId, submit) => this.#sendCall(chainId, signer, call, submit),
     );
+  }
+
+  /** Keeps a change of keys that stays pending from undoing a later one. */
+  async #bindKeyChange(signer: Signer, action: Action): Promise<Action> {
+    if ((await this.getChain()).protocol_version < FIRST_ACCOUNT_BASE_PROTOCOL_VERSION) return action;
+    const path = getAccountPath(action.keyChange?.account ?? signer.account);
+    return attachAccountBase(action, await this.#transport.requestAnyNode<Json<Account>>({ path }, CURRENT));
   }
 
   async #sendCall(chainId: string, { keys }: Signer, call: Call, submit: Submitter): Promise<Receipt> {

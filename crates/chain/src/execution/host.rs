@@ -265,6 +265,10 @@ impl<S: InputSource> Host for TransactionHost<'_, '_, S> {
         self.meter.extend_reservation(fuel);
     }
 
+    fn renew_reservation(&mut self, total_fuel: u64) -> Result<(), Halt> {
+        Ok(self.meter.renew_reservation(total_fuel)?)
+    }
+
     fn check_depleted_limit(&mut self) -> Result<(), Halt> {
         Ok(self.meter.read_source(S::check_depleted_limit)?)
     }

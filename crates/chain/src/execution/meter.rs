@@ -21,6 +21,8 @@ pub(super) struct Meter<S: InputSource> {
     /// What the sender's earlier bills left unpaid.
     unpaid_us: u64,
     reserved_fuel: u64,
+    /// The total of [`Self::renew_reservation`], on which no verdict depends.
+    pub renewed_fuel: u64,
     /// Whether the fuel was within a reservation at the latest checkpoint.
     is_reserved: bool,
     /// `None` if the run cannot end as `time_exceeded`.
@@ -46,6 +48,7 @@ impl<S: InputSource> Meter<S> {
             resources,
             unpaid_us,
             reserved_fuel: 0,
+            renewed_fuel: 0,
             is_reserved: false,
             stop_guard,
         }
@@ -212,6 +215,17 @@ impl<S: InputSource> Meter<S> {
         self.reserved_fuel = self.reserved_fuel.max(total_fuel);
         self.is_reserved = true;
         self.read_source(|source| source.record_reservation(total_fuel))
+    }
+
+    /// Above the band's floor, `cpu_exceeded` is the producer's choice, so it can honour
+    /// `total_fuel` although the rules do not require that.
+    pub fn renew_reservation(&mut self, total_fuel: u64) -> Result<(), ErrorCode> {
+        self.renewed_fuel = total_fuel;
+        self.source.renew_reservation(total_fuel);
+        match self.band.compute_floor_us(total_fuel) > self.max_cpu_us {
+            true => self.read_source(S::check_depleted_limit),
+            false => Ok(()),
+        }
     }
 
     pub fn extend_reservation(&mut self, fuel: u64) {

@@ -411,7 +411,7 @@ fn run_action<S: InputSource>(
         Err(Halt::Fault(fault)) => return Err(fault.into()),
     }
     let reserved_fuel = execution.reserved_fuel;
-    let draw = describe_draw(&execution);
+    let draw = describe_draw(&execution, host.meter.renewed_fuel);
     let receipt = host
         .meter
         .into_receipt(execution, environment.rules)

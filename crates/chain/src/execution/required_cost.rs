@@ -23,11 +23,11 @@ pub(super) struct FirstDraw {
 }
 
 /// Returns `None` if `execution` has not drawn.
-pub(super) fn describe_draw(execution: &Execution) -> Option<FirstDraw> {
+pub(super) fn describe_draw(execution: &Execution, renewed_fuel: u64) -> Option<FirstDraw> {
     let events = (execution.events.iter()).take(execution.event_count_before_draw);
     execution.has_drawn.then(|| FirstDraw {
         event_bytes: (events.map(get_encoded_length)).fold(0, usize::saturating_add),
-        reserved_fuel: execution.reserved_fuel.unwrap_or(0),
+        reserved_fuel: execution.reserved_fuel.unwrap_or(0).max(renewed_fuel),
         extension_fuel: execution.extension_fuel,
     })
 }

@@ -1,6 +1,6 @@
 //! Counts what one transaction uses besides CPU time: bytes, keys, modules and compilation.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meterchain_metering::FuelBand;
 use meterchain_types::{Hash, LocalFault, Name, ResourceCost, ResourceRules, SignedTransaction};
@@ -15,7 +15,7 @@ const INLINE_KEY_COUNT: usize = 8;
 
 /// The writes of a block share about this many levels of the tree, which are hashed once.
 const SHARED_PATH_NODES: u64 = 20;
-/// Only a deeper path is worth a second walk, which finds the nodes that the previous write shares.
+/// Only a deeper path is worth a second walk, which finds the nodes that earlier writes share.
 const MAX_ORDINARY_DEPTH: u16 = 64;
 /// The time to copy, hash and store one inner node.
 const PATH_NODE_NS: u64 = 500;
@@ -40,6 +40,8 @@ pub(super) struct AccessedKeys {
     overflow: BTreeSet<KeyId>,
     previous: Option<KeyId>,
     previous_written: Option<KeyId>,
+    /// The written keys that are deeper than [`MAX_ORDINARY_DEPTH`].
+    deep_written: BTreeMap<Vec<u8>, KeyId>,
 }
 
 impl AccessedKeys {
@@ -75,13 +77,31 @@ impl AccessedKeys {
         let (previous, map) = (self.previous_written.replace(id), &state.writes.map);
         let node_count = match compare_keys(previous, id, map) {
             KeyAccess::Repeated | KeyAccess::SameLeaf => 0,
+            _ if map.get_parent_path(id).depth > MAX_ORDINARY_DEPTH => {
+                self.record_deep_write(id, state)?
+            }
             KeyAccess::OtherLeaf | KeyAccess::Cold => {
-                let is_deep = map.get_parent_path(id).depth > MAX_ORDINARY_DEPTH;
-                state.count_new_nodes(id, previous.filter(|_| is_deep), SHARED_PATH_NODES)?
+                state.count_new_nodes(id, None, SHARED_PATH_NODES)?
             }
         };
         Ok((to_u64(value_bytes).saturating_mul(WRITTEN_BYTE_NS))
             .saturating_add(PATH_NODE_NS.saturating_mul(node_count)))
+    }
+
+    /// Returns the nodes on the path of `id` that no earlier deep write has. A key shares the most
+    /// with its neighbours in key order.
+    fn record_deep_write(&mut self, id: KeyId, state: BlockState<'_>) -> Result<u64, LocalFault> {
+        let key = state.writes.map.get_key(id).to_vec();
+        let neighbours = [
+            self.deep_written.range::<Vec<u8>, _>(..&key).next_back(),
+            self.deep_written.range::<Vec<u8>, _>(&key..).next(),
+        ];
+        let [lower, upper] = neighbours.map(|entry| entry.map(|(_, id)| *id));
+        if self.deep_written.insert(key, id).is_some() {
+            return Ok(0);
+        }
+        let count_nodes = |neighbour| state.count_new_nodes(id, neighbour, SHARED_PATH_NODES);
+        Ok(count_nodes(lower)?.min(count_nodes(upper)?))
     }
 }
 

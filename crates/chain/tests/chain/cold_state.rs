@@ -5,7 +5,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use meterchain_platform::CpuClock;
 use meterchain_state::get_disk_wait_count;
-use meterchain_testkit::{ColdDisk, Step, TestChain, create_genesis};
+use meterchain_testkit::{
+    ColdDisk, Step, TestChain, add_empty_contracts, compile_probe, create_genesis,
+};
+use meterchain_types::{Hash, Rules};
+use meterchain_vm::Engine;
 
 const PLAYER_COUNT: usize = 10_000;
 const TRANSACTION_COUNT: usize = 100;
@@ -79,5 +83,19 @@ fn slow_dry_runs_delay_a_replay_by_little_more_than_its_disk_reads() {
     assert!(
         delay_ms > 0 && delay_ms <= read_count + 8,
         "{delay_ms} ms for {read_count} reads"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a start compiles only 1,024 contracts")]
+fn known_issue_start_leaves_a_contract_of_a_large_chain_uncompiled() {
+    let chain = TestChain::with_genesis(|genesis| add_empty_contracts(genesis, 1_024));
+    let engine = Engine::default();
+    (chain.chain.with_engine(engine.clone()))
+        .prepare_contracts(&chain.head)
+        .unwrap();
+    assert!(
+        engine.is_compiled(Rules::LATEST, &Hash::of_bytes(&compile_probe())),
+        "known issue: a start compiles only 1,024 contracts"
     );
 }

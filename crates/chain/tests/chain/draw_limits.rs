@@ -144,25 +144,8 @@ fn limits_start_anew_only_at_the_first_draw() {
 #[test]
 fn tightest_limit_covers_the_loss_whatever_precedes_the_draw() {
     let many_keys = Vec::from_iter((0..60).flat_map(|key| [GetRow(key), GetNextKey(key)]));
-    let scripts = [
-        // The callee runs between the reservation and the draw.
-        [
-            &[DRAW[0]][..],
-            &create_call(&[Loop(40_000)]),
-            &[DRAW[1], Loop(30_000)],
-        ]
-        .concat(),
-        // Only the losing path reserves again, and needs none of it.
-        [&DRAW[..], &[Reserve(5_000_000), Loop(30_000)]].concat(),
-    ];
-    for script in scripts {
-        for (rules, expected) in [(Rules::V2, false), (Rules::V3, true)] {
-            let chain = create_chain_at_ceiling(rules);
-            let receipt =
-                run_with_tightest_limit(|limit_us| run_limited(&chain, &script, limit_us));
-            assert_eq!(receipt.error_code.is_none(), expected, "{script:?}");
-        }
-    }
+    // Only the losing path reserves again, and needs none of it.
+    assert_eq!(reserve_again_after_draw(Rules::V3), None);
     let chain = create_chain_at_ceiling(Rules::V3);
     let script = [
         &create_call(&many_keys)[..],
@@ -373,4 +356,82 @@ fn contracts_entered_before_the_draw_make_no_later_call_dearer() {
         run_checked(&chain, transaction).calls.remove(0)
     });
     assert_eq!((many.error_code, many.fuel), (None, few.fuel));
+}
+
+fn reserve_again_after_draw(rules: &'static Rules) -> Option<ErrorCode> {
+    let chain = create_chain_at_ceiling(rules);
+    let script = [&DRAW[..], &[Reserve(5_000_000), Loop(30_000)]].concat();
+    run_with_tightest_limit(|limit_us| run_limited(&chain, &script, limit_us)).error_code
+}
+
+#[test]
+#[should_panic(expected = "known issue: a limit cancels a draw under version 2")]
+fn known_issue_tightest_limit_cancels_a_loss_under_version_2() {
+    let error_code = reserve_again_after_draw(Rules::V2);
+    assert_eq!(
+        error_code, None,
+        "known issue: a limit cancels a draw under version 2"
+    );
+}
+
+#[test]
+fn callee_between_the_reservation_and_the_draw_cancels_no_loss() {
+    for (rules, callee_loop) in Rules::ALL
+        .into_iter()
+        .flat_map(|rules| [(rules, 40_000), (rules, 200_000)])
+    {
+        let mut slow_chain = TestChain::with_rules(rules);
+        slow_chain.clocks = meterchain_testkit::create_steady_clocks(0, 100_000);
+        let callback = create_call(&[Loop(callee_loop)]);
+        let script = [&DRAW[..1], &callback, &[DRAW[1], Loop(30_000)]].concat();
+        for chain in [create_chain_at_ceiling(rules), slow_chain] {
+            let receipt = run_with_tightest_limit(|limit_us| {
+                let block = chain
+                    .clone()
+                    .append_block(&[sign_script(&chain, &script, limit_us)]);
+                // A leader can leave out the run before its draw.
+                (block.entries.first()).map_or_else(Receipt::default, |entry| entry.receipt.clone())
+            });
+            assert!(has_drawn(&receipt));
+            assert_eq!(receipt.error_code, None, "version {}", rules.version);
+        }
+    }
+}
+
+#[test]
+fn deep_paths_of_a_players_keys_cancel_no_loss() {
+    let chain = TestChain::with_genesis(|genesis| {
+        genesis.contracts[1].rows = [1, 2].map(|key| create_deep_rows(key, 200)).concat();
+    });
+    let writes = [SetRow(1), SetRow(2)].repeat(1_500);
+    let script = [&[Reserve(35_000_000), Draw(1)][..], &writes].concat();
+    let trial = TrialLimit {
+        draw_elapsed_us: 110_000,
+        ..TrialLimit::NONE
+    };
+    let (transactions, mut builder) =
+        ([sign_script(&chain, &script, 100_000)], chain.start_block());
+    let report = builder
+        .execute_batch(&transactions, trial, |_| false)
+        .unwrap();
+    assert_eq!(report.entries[0].receipt.error_code, None);
+    assert!(report.runs[0].cost.deferred_ns < 1_000_000);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a producer ends a run after its draw")]
+fn known_issue_producer_ends_a_fast_run_after_its_draw() {
+    let chain = TestChain::default();
+    let script = [&DRAW[..], &[Loop(30_000)]].concat();
+    let block = build_script_block(&chain, &script, 5_000);
+    let verdict = check_rebuilt(&chain, &block, |entry| {
+        entry.receipt.error_code = Some(ErrorCode::TimeExceeded {
+            checkpoint_index: 0,
+        });
+        entry.receipt.cpu_us = 51;
+    });
+    assert!(
+        verdict.is_err(),
+        "known issue: a producer ends a run after its draw"
+    );
 }

@@ -539,3 +539,25 @@ fn formats_of_version_3_are_stable() {
         compute_input(Rules::V2, 43, 12)
     );
 }
+
+#[test]
+fn formats_of_version_4_are_stable() {
+    let (account, key) = (parse_name("alice"), derive_full_key("alice"));
+    let action = SystemAction::SetKeys {
+        account,
+        keys: vec![key],
+        threshold: 1,
+    };
+    let record = Account {
+        threshold: 2,
+        keys: vec![derive_full_key("bob"), key],
+        ..Account::default()
+    };
+    let base = Some(action.compute_account_base(&record));
+    assert_golden("v4_set_keys", SystemRequest { action, base }.encode_args());
+    assert_golden(
+        "v4_owed_bytes_key",
+        state_key::owed_bytes(&parse_name("arcade"), &account),
+    );
+    assert_eq!(encode(&ErrorCode::StaleAccountChange), [36]);
+}

@@ -123,3 +123,21 @@ fn known_issue_module_without_overflow_checks_wraps() {
         "known issue: a WebAssembly addition wraps"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: an action outlasts the overflow of its call")]
+fn known_issue_action_stands_if_its_call_after_a_draw_overflows() {
+    let script = [
+        Step::Reserve(2_000_000),
+        Step::Draw(1),
+        Step::CallNested(1),
+        Step::Overflow,
+    ];
+    let receipt = TestChain::default().run_script(&script);
+    assert_eq!(receipt.calls[0].error_code, Some(ArithmeticOverflow));
+    assert_eq!(
+        receipt.charged_us(),
+        0,
+        "known issue: an action outlasts the overflow of its call"
+    );
+}

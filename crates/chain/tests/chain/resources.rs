@@ -346,17 +346,32 @@ fn module_does_not_end_a_run_within_its_reservation() {
 fn known_issue_long_keys_raise_the_charge_for_their_prefix() {
     let charges_us = [0, 200].map(|row_count| {
         let mut chain = TestChain::with_genesis(|genesis| {
-            let keys = (1..=row_count).map(|length| [vec![1; length], vec![2]].concat());
-            let rows = keys.map(|key| meterchain_types::GenesisRow {
-                key,
-                value: vec![0; 100],
-            });
-            genesis.contracts[1].rows.extend(rows);
+            genesis.contracts[1].rows = create_deep_rows(1, row_count);
         });
         chain.run_script(&[GetRow(1)]).resource_us
     });
     assert_eq!(
         charges_us[0], charges_us[1],
         "known issue: other keys raise a charge"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a leader does not count its voters' disk reads")]
+fn known_issue_light_run_reads_any_number_of_keys_that_its_leader_has_cached() {
+    let chain = create_scatter_chain(Parameters::for_capacity(6_000));
+    let calls = [chain.sign_transaction(create_scatter_call(&chain, (3_000, 0, 0), 100_000))];
+    let trial = meterchain_chain::TrialLimit {
+        elapsed_us: 2_000,
+        ..meterchain_chain::TrialLimit::NONE
+    };
+    let mut builder = chain.start_block();
+    let report = builder.execute_batch(&calls, trial, |_| false).unwrap();
+    assert!(
+        report
+            .entries
+            .iter()
+            .all(|entry| entry.receipt.cold_key_count < 3_000),
+        "known issue: a leader does not count its voters' disk reads"
     );
 }

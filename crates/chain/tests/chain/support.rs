@@ -8,8 +8,8 @@ use meterchain_testkit::{
     Step, TestChain, create_steady_clocks, derive_full_key, parse_name, rebuild_block, sign_block,
 };
 use meterchain_types::{
-    AccountKey, Block, BlockEntry, BlockHeader, Hash, KeyScope, Receipt, SignedTransaction,
-    Transaction, decode, state_key,
+    AccountKey, Block, BlockEntry, BlockHeader, GenesisRow, Hash, KeyScope, Receipt,
+    SignedTransaction, Transaction, decode, state_key,
 };
 use proptest::test_runner::{Config, RngSeed};
 
@@ -161,4 +161,14 @@ pub fn has_row(chain: &TestChain, contract: &str, key: u8) -> bool {
 /// Returns the steps that run `steps` in the contract `callee`.
 pub fn create_call(steps: &[Step]) -> Vec<Step> {
     [&[Step::CallNested(steps.len() as u8)], steps].concat()
+}
+
+/// Returns `row_count` rows, each of which adds a node to the path of the one-byte `key`.
+pub fn create_deep_rows(key: u8, row_count: usize) -> Vec<GenesisRow> {
+    let keys = (1..=row_count).map(|length| [vec![key; length], vec![u8::MAX]].concat());
+    keys.map(|key| GenesisRow {
+        key,
+        value: vec![0; 100],
+    })
+    .collect()
 }

@@ -15,6 +15,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use wasmparser::{Parser, Payload};
 
+use super::maps::{has_repeated_key, read_map_types};
 use super::upgrade::Deployment;
 use crate::contract::Sandbox;
 
@@ -49,13 +50,7 @@ pub(super) async fn list_index_defects(
         .then(|| LocalModule::new(deployed.name, code))
         .transpose()?;
     let (mut index_names, mut defects) = (Vec::new(), Vec::new());
-    let active = history.iter().find(|deployment| !deployment.is_pending);
-    let mut tables = StoredTables {
-        client,
-        deployed,
-        active,
-        height: None,
-    };
+    let mut tables = StoredTables::new(client, deployed, history);
     if let Some(module) = &mut module {
         for export in exports {
             let (table_name, entries) = module.compute_entries(export, None)?;
@@ -95,6 +90,31 @@ pub(super) async fn list_index_defects(
         .into_iter()
         .chain(index_names.iter().map(describe_gap))
         .collect())
+}
+
+/// Describes, for each table, a row with a list that the module `code` cannot read as a map.
+pub(super) async fn list_map_defects(
+    client: &Client,
+    deployed: &ContractInfo,
+    history: &[Deployment],
+    code: &[u8],
+) -> Result<Vec<String>> {
+    let (map_types, mut defects) = (read_map_types(code), Vec::new());
+    let mut tables = StoredTables::new(client, deployed, history);
+    let Some(active) = tables.active.filter(|_| !map_types.is_empty()) else {
+        return Ok(defects);
+    };
+    let active_types = read_map_types(&active.download_code(client, deployed.name).await?);
+    for (name, value_type) in &map_types {
+        if active_types.get(name) != Some(value_type) && tables.find_abi(name).is_some() {
+            let check_row = |row: &Value| {
+                Ok(has_repeated_key(value_type, &row["value"])
+                    .then(|| format!("the row {} of {name}", row["key"])))
+            };
+            defects.extend(tables.scan_rows(name, check_row).await?);
+        }
+    }
+    Ok(defects)
 }
 
 fn list_index_exports(code: &[u8]) -> Vec<&str> {
@@ -181,6 +201,15 @@ struct StoredTables<'a> {
 }
 
 impl<'a> StoredTables<'a> {
+    fn new(client: &'a Client, deployed: &'a ContractInfo, history: &'a [Deployment]) -> Self {
+        Self {
+            client,
+            deployed,
+            active: history.iter().find(|deployment| !deployment.is_pending),
+            height: None,
+        }
+    }
+
     /// Returns the active ABI if it declares `table_name`. The API reads no other table.
     fn find_abi(&self, table_name: &str) -> Option<&'a Abi> {
         (self.active?.abi.as_ref()).filter(|abi| abi.get_table(table_name).is_ok())
@@ -212,7 +241,7 @@ impl<'a> StoredTables<'a> {
             row_count += page.rows.len();
             ensure!(
                 row_count <= MAX_ROW_COUNT,
-                "{table_name} has more than {MAX_ROW_COUNT} rows, too many to check the indexes; use --force if no index is new and no index function has changed"
+                "{table_name} has more than {MAX_ROW_COUNT} rows, too many to check; use --force if no index or map is new and no index function has changed"
             );
             for row in &page.rows {
                 if let Some(defect) = visit(row)? {

@@ -4,6 +4,7 @@
 mod epoch;
 mod indexes;
 mod keys;
+mod maps;
 pub mod replaced_state;
 mod upgrade;
 

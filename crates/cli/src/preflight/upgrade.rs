@@ -8,7 +8,7 @@ use meterchain_abi::{Abi, Event, Incompatibility, Table};
 use meterchain_client::{Client, ContractInfo};
 use meterchain_types::Name;
 
-use super::indexes::list_index_defects;
+use super::indexes::{list_index_defects, list_map_defects};
 use crate::options::Network;
 
 /// One deployment of the contract.
@@ -81,6 +81,11 @@ pub async fn check_upgrade(network: &Network, contract: Name, code: &[u8]) -> Re
     ensure!(
         lines.is_empty(),
         "the upgrade of {contract} would remove topics, so streams and searches by them would miss its events:{lines}\nmark each field with #[topic], or use --force"
+    );
+    let lines = format_lines(list_map_defects(client, &deployed, &history, code).await?);
+    ensure!(
+        lines.is_empty(),
+        "after the upgrade of {contract}, a list with a repeated key would not decode as a map:{lines}\nremove the repeated keys first, or keep the list"
     );
     let lines = format_lines(list_index_defects(client, &deployed, &history, &next, code).await?);
     ensure!(

@@ -309,3 +309,33 @@ fn upgrade_that_breaks_an_index_or_past_events_is_refused() {
     set_score();
     deploy_version(Some(("by_rank", "score.min(100)")), fields, "").expect_success();
 }
+
+#[test]
+fn module_does_not_build_if_its_abi_would_lack_an_event_or_an_index() {
+    let workspace = Workspace::new();
+    for project in ["game", "token"] {
+        workspace.run_json(&format!("contract new {project}"));
+    }
+    let build_game = |source: &str| {
+        write_source(&workspace, "game", source);
+        run_offline(&workspace, "game", "contract build")
+    };
+    build_game(
+        r#"type Scores = IndexedTable<u8, u8>;
+           #[table] const SCORES: Scores = Scores::new("scores", &[]);"#,
+    )
+    .expect_failure("without a path or an alias");
+
+    let token = "#[derive(Event)] pub struct Paid { pub amount: u8 }
+                 #[action] pub fn pay() { Paid { amount: 1 }.emit() }";
+    write_source(&workspace, "token", token);
+    add_dependency(
+        &workspace,
+        "game",
+        "token = { package = 'token', path = '../token' }",
+    );
+    build_game("#[action] pub fn play() { token::pay::call().invoke(&get_sender()) }")
+        .expect_success();
+    build_game("#[action] pub fn play() { token::Paid { amount: 2 }.emit() }")
+        .expect_failure("the event Paid of another project");
+}

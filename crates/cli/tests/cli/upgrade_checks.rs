@@ -158,27 +158,24 @@ fn version_without_a_table_or_event_hides_no_change() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a list with repeated keys becomes a map")]
-fn known_issue_list_with_repeated_keys_becomes_a_map() {
+fn list_becomes_a_map_only_without_repeated_keys() {
     let devnet = start_contract_devnet("");
-    let declare_table = |value_type| {
+    let [list, map] = ["Vec<(u32, u32)>", "alloc::collections::BTreeMap<u32, u32>"].map(|items| {
         format!(
             r#"extern crate alloc;
-           #[table] const BAGS: Table<u32, {value_type}> = Table::new("bags");
-           #[action] pub fn fill(start: u32, end: u32) {{ BAGS.set(&0, &[(1, start), (1, end)].into()) }}"#
+           #[derive(Data)] enum Bag {{ Lost, Full {{ pockets: Vec<Option<[{items}; 1]>> }} }}
+           #[table] const BAGS: Table<u32, (u8, Bag)> = Table::new("bags");
+           #[action] pub fn fill(start: u32, end: u32) {{
+               let pockets = [Some([[(start, 0), (end, 1)].into()])].into();
+               BAGS.set(&7, &(0, Bag::Full {{ pockets }}))
+           }}"#
         )
-    };
-    deploy_source(&devnet, &declare_table("Vec<(u32, u32)>"), "").expect_success();
+    });
+    deploy_source(&devnet, &list, "").expect_success();
+    fill_rows(&devnet, 8, 8);
+    deploy_source(&devnet, &map, "").expect_failure("the row 7 of bags");
     fill_rows(&devnet, 8, 9);
-    let upgrade = deploy_source(
-        &devnet,
-        &declare_table("alloc::collections::BTreeMap<u32, u32>"),
-        "",
-    );
-    assert!(
-        upgrade.exit_code != Some(0),
-        "known issue: a list with repeated keys becomes a map"
-    );
+    deploy_source(&devnet, &map, "").expect_success();
 }
 
 #[test]

@@ -56,13 +56,8 @@ pub fn derive_contract_error(item: TokenStream) -> TokenStream {
 /// one depends on. That one uses its types, and must not export its actions or declare its ABI.
 #[doc(hidden)]
 #[proc_macro_attribute]
-#[allow(
-    clippy::disallowed_methods,
-    reason = "Cargo passes its settings in the environment"
-)]
 pub fn __export(attribute: TokenStream, item: TokenStream) -> TokenStream {
-    let is_project = std::env::var("CARGO_CRATE_NAME").is_ok_and(|name| name == "contract");
-    if is_project && std::env::var_os("CARGO_PRIMARY_PACKAGE").is_none() {
+    if is_dependency_project() {
         return item;
     }
     let attribute = append_group("unsafe", Delimiter::Parenthesis, attribute);
@@ -70,6 +65,22 @@ pub fn __export(attribute: TokenStream, item: TokenStream) -> TokenStream {
     arguments.extend(attribute);
     let condition = append_group("cfg_attr", Delimiter::Parenthesis, arguments);
     TokenStream::from_iter([append_group("#", Delimiter::Bracket, condition), item])
+}
+
+/// Expands to `items` only in a contract project that another one depends on.
+#[doc(hidden)]
+#[proc_macro]
+pub fn __keep_in_dependency(items: TokenStream) -> TokenStream {
+    TokenStream::from_iter(is_dependency_project().then_some(items))
+}
+
+#[allow(
+    clippy::disallowed_methods,
+    reason = "Cargo passes its settings in the environment"
+)]
+fn is_dependency_project() -> bool {
+    std::env::var("CARGO_CRATE_NAME").is_ok_and(|name| name == "contract")
+        && std::env::var_os("CARGO_PRIMARY_PACKAGE").is_none()
 }
 
 fn forward_item(macro_name: &str, item: TokenStream) -> TokenStream {

@@ -1,0 +1,17 @@
+# The SDK took a player's text for an overflow, and missed those of `core`
+
+**Found by** a tester of contract execution.
+
+**Symptom.** `panic!("unknown item {item}")` with the item `overflow` was free, and a `Duration` that overflowed was
+charged.
+
+**Cause.** With `std`, any message with the word counted. Without it, only the compiler's constant messages did.
+
+**Fix.** A formatted message counts only by its first two words in the standard library, or if it comes from a
+registry or Git dependency. There `expect("overflow")` cannot be told from a message that quotes its input, and
+rejecting was preferred. A build for protocol version 1 formats no messages, so it still misses the checks of
+`core::time`.
+
+**Cost.** A little code in each module. Contracts must be rebuilt.
+
+**Test.** `only_an_overflow_check_makes_a_panic_a_rejection`.

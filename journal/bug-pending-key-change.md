@@ -1,0 +1,17 @@
+# A pending change of keys undid a later revocation
+
+**Found by** a review of the code; a tester of accounts and rights reproduced it.
+
+**Symptom.** A `recover` that waited at a partitioned follower executed after a later one, and reinstated the
+revoked key.
+
+**Cause.** Only the command compared the state, up to five minutes before the execution.
+
+**Fix.** Under protocol version 4, a change can carry a digest of what it replaces, and fails as
+`stale_account_change` if that differs. The commands and the TypeScript client attach it. It is an optional trailing
+argument, so actions keep their names and earlier clients keep working. A revision counter in the account would let
+its owner block a ban. An account that changes and changes back passes the check, as it is then what the signer saw.
+
+**Cost.** A protocol version, 32 bytes, and two requests for each change. `tx sign` attaches no digest.
+
+**Test.** `account_bases`, `key-changes.test.ts`.

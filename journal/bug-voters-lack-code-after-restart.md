@@ -1,0 +1,18 @@
+# After a rolling restart, a player cancelled losses by costing leaders their views
+
+**Found by** a tester of contract execution.
+
+**Symptom.** 12 wins, 4 losses and 12 cancelled flips.
+
+**Cause.** A starting node compiled only 16 contracts, and none of the deployments that it caught up on, while
+leaders that had not restarted timed calls on native code.
+
+**Fix.** A start compiles up to 1,024 contracts with 16 MiB of modules, in their active and pending versions, and
+replayed deployments are compiled too. Letting shared code expire was considered: it leaves the same gap for as long
+as the expiry takes, and delays each long call of a rarely used contract by a rotation. [A gap
+remains](bug-leader-only-caches.md).
+
+**Cost.** Background compilation at each start.
+
+**Test.** `start_compiles_every_contract`, `deployment_before_the_start_is_compiled`. The tester's case gave 17
+wins, 16 losses and no cancelled flip.
