@@ -25,6 +25,8 @@ pub enum ClientError {
     Api { status: u16, error: ApiError },
     #[error("unexpected response from {url}: {reason}")]
     InvalidResponse { url: String, reason: String },
+    #[error("the proxy at {url} reaches no node: HTTP status {status}")]
+    Gateway { url: String, status: u16 },
     #[error("{url} runs chain {actual}, expected chain {expected}")]
     WrongChain {
         url: String,
@@ -66,6 +68,7 @@ impl ClientError {
             self,
             Self::Transport { .. }
                 | Self::Timeout { .. }
+                | Self::Gateway { .. }
                 | Self::Stale { .. }
                 | Self::UnconfirmedBranch { .. }
                 | Self::Api {
@@ -97,7 +100,7 @@ impl ClientError {
             Self::Transport { source, .. } => source.is_connect(),
             // A node checks the minimum height before it reads the request's body.
             Self::Api { status, error } => *status < 500 || error.details["min_height"].is_u64(),
-            Self::InvalidResponse { .. } | Self::Timeout { .. } => false,
+            Self::InvalidResponse { .. } | Self::Timeout { .. } | Self::Gateway { .. } => false,
             _ => true,
         }
     }

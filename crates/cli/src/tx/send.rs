@@ -35,7 +35,8 @@ impl ResultCounts {
         );
         ensure!(
             refused_count == 0,
-            "{unexecuted_count} of the transactions did not execute; their results name the cause. If one of the {refused_count} refused ones was sent before, that copy can execute until it expires, so sign no replacement before then"
+            "{refused_count} of the transactions were refused, and {} others did not execute; their results name the cause. If a refused line was sent before, that copy can execute until it expires, so sign no replacement before then",
+ unexecuted_count - refused_count
         );
         ensure!(
             unexecuted_count == 0,

@@ -13,7 +13,7 @@ fn failed_request_does_not_drop_the_fingerprint() {
     let command = "contract call arcade roll --sender player0 --prepare call.json";
     run_intercepted(&devnet, command, |path| {
         match path == "/v1/chain" && !std::mem::replace(&mut has_failed, true) {
-            true => Reply::BadGateway,
+            true => Reply::Status(502),
             false => Reply::Forward(devnet.get_url("p0")),
         }
     })
@@ -129,4 +129,27 @@ fn account_show_lists_the_right_to_recover() {
         output.contains("recover accounts of up to 900 us"),
         "{output}"
     );
+}
+
+#[test]
+fn export_outlasts_a_proxy_without_a_node() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let mut statuses = vec![502, 503, 504];
+    run_intercepted(&devnet, "export receipts --output rows.csv", |path| {
+        match statuses.pop_if(|_| path.starts_with("/v1/blocks/")) {
+            Some(status) => Reply::Status(status),
+            None => Reply::Forward(devnet.get_url("p0")),
+        }
+    })
+    .expect_success();
+    assert!(statuses.is_empty());
+}
+
+#[test]
+fn refused_line_is_not_counted_as_unexecuted() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let signed = devnet.sign_requests(&[create_request("nobody", "roll", json!({}))]);
+    (devnet.run_with_input("tx send --devnet net", &signed[0].to_string()))
+        .expect_failure("1 of the transactions were refused, and 0 others did not execute")
+        .expect_failure("sign no replacement");
 }

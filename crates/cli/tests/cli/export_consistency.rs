@@ -101,7 +101,7 @@ fn table_export_at_mixed_heights_keeps_a_field_that_is_renamed_meanwhile() {
 
 fn interrupt_after_first_page(devnet: &TestDevnet, command: &str) {
     run_intercepted(devnet, command, |path| match path.contains("cursor=") {
-        true => Reply::BadGateway,
+        true => Reply::Status(403),
         false => Reply::Forward(devnet.get_url("p0")),
     })
     .expect_failure("the same command resumes");

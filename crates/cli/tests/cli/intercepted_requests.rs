@@ -15,7 +15,8 @@ pub enum Reply {
     /// The response of the node at this URL.
     Forward(String),
     Json(Value),
-    BadGateway,
+    /// A proxy's response without a body.
+    Status(u16),
 }
 
 /// Runs `arguments` with a `--url` at which `select_reply` gets each request's path and query.
@@ -50,7 +51,7 @@ pub fn run_intercepted(
             drop(reply.send(match select_reply(&parts.uri.to_string()) {
                 Reply::Forward(url) => RUNTIME.block_on(forward_request(&url, parts, body)),
                 Reply::Json(value) => axum::Json(value).into_response(),
-                Reply::BadGateway => StatusCode::BAD_GATEWAY.into_response(),
+                Reply::Status(status) => StatusCode::from_u16(status).unwrap().into_response(),
             }));
         }
         command.join().unwrap()
