@@ -261,11 +261,26 @@ fn render_unit(config_path: &Path, user: Name) -> anyhow::Result<String> {
         // Only command arguments are subject to variable substitution.
         config = quote_unit_path(config_path)?.replace('$', "$$"),
         writable_paths = writable_paths,
+        data_directory = quote_unit_path(&config.data_directory)?,
         upgrade_exit_code = crate::UPGRADE_REQUIRED_EXIT_CODE,
     ))
 }
 
+/// systemd ignores a path with `..` in it.
+fn resolve_parent_components(path: &Path) -> anyhow::Result<PathBuf> {
+    let Some(prefix) = path.ancestors().find(|prefix| prefix.ends_with("..")) else {
+        return Ok(path.components().collect());
+    };
+    let directory =
+        (prefix.canonicalize()).with_context(|| format!("cannot resolve {}", prefix.display()))?;
+    Ok(directory
+        .join(path.strip_prefix(prefix)?)
+        .components()
+        .collect())
+}
+
 fn quote_unit_path(path: &Path) -> anyhow::Result<String> {
+    let path = resolve_parent_components(path)?;
     let text = path
         .to_str()
         .with_context(|| format!("{path:?} is not UTF-8"))?;

@@ -11,7 +11,7 @@ use meterchain_client::{AccountInfo, Client, ClientError, NodeClient, NodeStatus
 use meterchain_crypto::{SecretKey, derive_devnet_key};
 use meterchain_devnet::{ARCADE_CODE, Devnet};
 use meterchain_node::{load_genesis, read_key_file};
-use meterchain_types::{Hash, Name, Rules, SignedTransaction, Transaction};
+use meterchain_types::{AccountKey, Hash, Name, Rules, SignedTransaction, Transaction};
 use serde_json::Value;
 
 /// Selects the chain that a command talks to.
@@ -219,6 +219,22 @@ impl KeyOptions {
 pub struct Keys(Vec<SecretKey>);
 
 impl Keys {
+    /// Keeps as many keys as `sender` requires, because a simulated `max_cpu_us` covers no more signatures.
+    pub async fn remove_surplus(&mut self, network: &Network, sender: Name) -> anyhow::Result<()> {
+        if self.0.len() > 1 {
+            let account = network.get_account(sender).await?;
+            self.0.sort_by_key(|key| {
+                (
+                    !account.keys.contains(&AccountKey::full(key.public_key())),
+                    key.public_key(),
+                )
+            });
+            self.0.dedup_by_key(|key| key.public_key());
+            self.0.truncate(account.threshold.into());
+        }
+        Ok(())
+    }
+
     pub fn sign_transaction(&self, chain_id: &Hash, body: Transaction) -> SignedTransaction {
         let devnet_key = self
             .0

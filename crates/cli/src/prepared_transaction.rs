@@ -234,7 +234,11 @@ impl PreparedTransaction {
         );
         check_call(network, &call, is_forced || self.is_forced).await?;
         check_unchanged(network, &call, &self.replaced_state).await?;
-        self.signatures = signatures;
+        // The simulated `max_cpu_us` covers the bytes of only this many.
+        self.signatures = signatures
+            .into_iter()
+            .take(account.threshold.into())
+            .collect();
         Ok(())
     }
 

@@ -168,7 +168,8 @@ impl SubmitOptions {
         if let Some(expected) = &checks.replaced_state {
             check_unchanged(network, &call, expected).await?;
         }
-        let keys = self.keys.load_keys(network).await?;
+        let mut keys = self.keys.load_keys(network).await?;
+        keys.remove_surplus(network, call.sender).await?;
         let transaction = keys.sign_transaction(
             &chain_id,
             call.to_transaction(

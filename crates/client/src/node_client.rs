@@ -316,7 +316,10 @@ impl NodeClient {
                 status: status.as_u16(),
                 error,
             },
-            Err(_) if (502..=504).contains(&status.as_u16()) => ClientError::Gateway { url: self.url.clone(), status: status.as_u16() },
+            Err(_) if (502..=504).contains(&status.as_u16()) => ClientError::Gateway {
+                url: self.url.clone(),
+                status: status.as_u16(),
+            },
             Err(_) => self.create_response_error(format!("HTTP status {status}")),
         })
     }

@@ -186,9 +186,11 @@ impl ImportOptions {
             .simulate::<meterchain_client::Simulation>(client)
             .await?
             .suggested_max_cpu_us;
+        let mut keys = self.keys.load_keys(network).await?;
+        keys.remove_surplus(network, Name::OPERATOR).await?;
         let sender = BatchSender {
             client,
-            keys: self.keys.load_keys(network).await?,
+            keys,
             chain_id: network.get_chain_id().await?,
             max_cpu_us,
         };

@@ -36,7 +36,7 @@ impl ResultCounts {
         ensure!(
             refused_count == 0,
             "{refused_count} of the transactions were refused, and {} others did not execute; their results name the cause. If a refused line was sent before, that copy can execute until it expires, so sign no replacement before then",
- unexecuted_count - refused_count
+            unexecuted_count - refused_count
         );
         ensure!(
             unexecuted_count == 0,

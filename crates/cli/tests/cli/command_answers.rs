@@ -135,12 +135,14 @@ fn account_show_lists_the_right_to_recover() {
 fn export_outlasts_a_proxy_without_a_node() {
     let devnet = TestDevnet::start("--producers 1 --accounts 1");
     let mut statuses = vec![502, 503, 504];
-    run_intercepted(&devnet, "export receipts --output rows.csv", |path| {
-        match statuses.pop_if(|_| path.starts_with("/v1/blocks/")) {
+    run_intercepted(
+        &devnet,
+        "export receipts --output rows.csv",
+        |path| match statuses.pop_if(|_| path.starts_with("/v1/blocks/")) {
             Some(status) => Reply::Status(status),
             None => Reply::Forward(devnet.get_url("p0")),
-        }
-    })
+        },
+    )
     .expect_success();
     assert!(statuses.is_empty());
 }
@@ -152,4 +154,44 @@ fn refused_line_is_not_counted_as_unexecuted() {
     (devnet.run_with_input("tx send --devnet net", &signed[0].to_string()))
         .expect_failure("1 of the transactions were refused, and 0 others did not execute")
         .expect_failure("sign no replacement");
+}
+
+#[test]
+fn all_key_holders_can_sign_although_fewer_suffice() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let (mut public_keys, mut key_files) = (String::new(), String::new());
+    for index in 0..11 {
+        let key = devnet.run_json(&format!("key generate {index}.key"));
+        public_keys += &format!(" --public-key {}", key["public_key"].as_str().unwrap());
+        key_files += &format!(" --key-file {index}.key");
+    }
+    devnet.run_json(&format!(
+        "account create board --allowance-us 100000 --threshold 2 --devnet net{public_keys}"
+    ));
+    let command = "account sponsor board --contract arcade --player-allowance-us 5 --devnet net";
+    devnet.run_json(&format!("{command} --prepare offer.json"));
+    for index in 0..11 {
+        devnet.run_json(&format!("tx cosign offer.json --key-file {index}.key"));
+    }
+    devnet.run_json("tx submit offer.json --devnet net");
+    devnet.run_json(&format!("{command}{key_files}"));
+}
+
+#[test]
+fn systemd_unit_names_the_data_directory_as_systemd_requires() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.edit_config("p0", |config| {
+        config.data_directory = "../volume/data".into()
+    });
+    let unit = devnet
+        .run_command("config systemd net/nodes/p0/config.toml")
+        .stdout;
+    let path = devnet
+        .get_path("net/nodes")
+        .canonicalize()
+        .unwrap()
+        .join("volume/data");
+    for name in ["ReadWritePaths", "RequiresMountsFor"] {
+        assert!(unit.contains(&format!("{name}={path:?}\n")), "{unit}");
+    }
 }
