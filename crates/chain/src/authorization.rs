@@ -5,6 +5,7 @@ use meterchain_types::{
     PublicKey, Refusal, Rules, SignedTransaction, Transaction, TransactionOptions,
 };
 
+use crate::ChainState;
 use crate::execution::{ResourceCounter, is_interruptible};
 
 /// The maximum number of full and session keys of one account.
@@ -109,7 +110,7 @@ pub(crate) fn check_transaction(
     if sender.is_banned {
         return Err(Refusal::AccountBanned { account });
     }
-    if !is_authorized(transaction, &sender, slot) {
+    if find_last_authorized_slot(transaction, &sender) < Some(slot) {
         return Err(Refusal::Unauthorized {
             account,
             contract: transaction.contract,
@@ -174,7 +175,7 @@ pub(crate) fn check_max_cpu(
 
 /// Accepts one valid session key alone, or at least `threshold` distinct full keys and no other.
 /// A relay therefore cannot raise the fuel of a transaction by appending signatures.
-fn is_authorized(transaction: &SignedTransaction, sender: &Account, slot: u64) -> bool {
+fn find_last_authorized_slot(transaction: &SignedTransaction, sender: &Account) -> Option<u64> {
     let authorizations = transaction.authorizations();
     let signing_keys = sender.keys.iter().filter(|key| {
         authorizations
@@ -187,10 +188,30 @@ fn is_authorized(transaction: &SignedTransaction, sender: &Account, slot: u64) -
             expiry_slot,
         }) = signing_keys.clone().next().map(|key| key.scope)
     {
-        return contract == transaction.contract && slot <= expiry_slot;
+        return (contract == transaction.contract).then_some(expiry_slot);
     }
     let full_key_count = signing_keys
         .filter(|key| key.scope == KeyScope::Full)
         .count();
-    full_key_count == authorizations.len() && full_key_count >= sender.threshold.into()
+    (full_key_count == authorizations.len() && full_key_count >= sender.threshold.into())
+        .then_some(u64::MAX)
+}
+
+impl ChainState {
+    /// Returns the last slot in which `sender` authorizes an admitted `transaction`, or `None` if
+    /// the account or the epoch has changed so that the next block cannot hold it.
+    pub fn find_last_valid_slot(
+        &self,
+        transaction: &SignedTransaction,
+        sender: &Account,
+    ) -> Option<u64> {
+        check_max_cpu(
+            transaction,
+            self.epoch.get_rules().ok()?,
+            &self.epoch.parameters,
+        )
+        .ok()?;
+        find_last_authorized_slot(transaction, sender)
+            .filter(|slot| !sender.is_banned && *slot > self.header.slot)
+    }
 }

@@ -11,8 +11,8 @@ use meterchain_metering::{
 };
 use meterchain_platform::{Clocks, DiskPolicy};
 use meterchain_types::{
-    Account, Block, BlockContext, BlockEntry, LocalFault, Name, Outcome, ResourceCost, SeedProof,
-    SignedTransaction, TransactionId,
+    Account, Block, BlockContext, BlockEntry, ErrorCode, LocalFault, Name, Outcome, ResourceCost,
+    SeedProof, SignedTransaction, TransactionId,
 };
 
 use crate::abi_check::CheckedAbis;
@@ -161,6 +161,8 @@ pub struct RunReport {
     pub status: RunStatus,
     /// The fuel and the real time that it used, possibly on another thread.
     pub cost: RunCost,
+    /// That of its receipt, if it ran to its end.
+    pub error_code: Option<ErrorCode>,
 }
 
 /// The result of [`BlockBuilder::execute_batch`].
@@ -343,11 +345,14 @@ impl BlockBuilder {
                     index,
                     status: RunStatus::RejectionShareExhausted,
                     cost: RunCost::default(),
+                    error_code: None,
                 });
                 continue;
             }
             match executor.execute_transaction(index, &|| false) {
                 Ok(Attempt { result, cost }) => {
+                    let error_code =
+                        (result.as_ref().ok()).and_then(|output| output.receipt.error_code);
                     let status = match result {
                         Ok(output) => self.append_output(transaction, output, cost),
                         Err(reason) => RunStatus::Abandoned(reason),
@@ -360,12 +365,14 @@ impl BlockBuilder {
                         index,
                         status,
                         cost,
+                        error_code,
                     });
                 }
                 Err(BlockError::Invalid(_)) => runs.push(RunReport {
                     index,
                     status: RunStatus::Invalid,
                     cost: RunCost::default(),
+                    error_code: None,
                 }),
                 Err(BlockError::Fault(fault)) => return Err(fault),
             }

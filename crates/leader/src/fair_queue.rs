@@ -69,6 +69,11 @@ impl<T> FairQueue<T> {
         self.items.len()
     }
 
+    /// Returns the items in an unspecified order.
+    pub fn into_values(self) -> impl Iterator<Item = T> {
+        self.items.into_iter().map(|(_, item)| item.value)
+    }
+
     /// Appends `value` to the items of `sender`.
     pub fn push(&mut self, sender: Name, estimate: Estimate, rank: u64, value: T) {
         let Estimate {

@@ -6,6 +6,8 @@ use meterchain_chain::BlockUsage;
 use meterchain_types::get_slot;
 
 use crate::capacity::{Capacity, StorageBudget};
+use crate::cost::{FUEL_PER_NS, MAX_LIGHT_COST_NS};
+use crate::scheduler::Scheduler;
 use crate::timing::{
     BULK_FORWARDING_PAUSE, FORWARDING_LEAD, FORWARDING_PAUSE, MAX_BUILD_TIME, MAX_LATE_BUILD_TIME,
     MAX_PAUSE, MIN_BUILD_TIME, Now, SEAL_LAG, SLOT, STEP_TIME, Uptime, get_time_until_slot,
@@ -18,6 +20,9 @@ const MIN_UNHASHED_WRITE_COUNT: usize = 512;
 
 /// The part of a block's budgets that is not available yet a slot before the seal.
 const MAX_WITHHELD_SHARE: f64 = 0.75;
+/// The fuel that only the step at the seal may use, up to a quarter of the budget. A light run that
+/// overshoots the pace can take half of it, and the rest is for the last arrivals.
+const SEAL_FUEL: u64 = 2 * MAX_LIGHT_COST_NS * FUEL_PER_NS;
 
 /// The slot of a block, and the times of its steps and its seal.
 #[derive(Clone, Copy, Debug)]
@@ -90,6 +95,8 @@ pub struct SizeLimits {
     initial_usage: BlockUsage,
     storage: StorageBudget,
     link_bytes: u64,
+    /// The fuel that must stay in the bucket.
+    reserved_fuel: u64,
 }
 
 impl SizeLimits {
@@ -99,6 +106,7 @@ impl SizeLimits {
             initial_usage,
             storage: StorageBudget::default(),
             link_bytes: u64::MAX,
+            reserved_fuel: 0,
         }
     }
 
@@ -106,6 +114,12 @@ impl SizeLimits {
     pub fn update(&mut self, capacity: &Capacity) {
         (self.storage, self.link_bytes) =
             (capacity.get_storage_budget(), capacity.get_link_bytes());
+    }
+
+    /// Withholds the fuel that `scheduler` saves for a heavy run.
+    pub fn reserve_fuel(&mut self, scheduler: &Scheduler, fuel_per_slot: u64) {
+        self.reserved_fuel =
+            scheduler.get_reserved_fuel(self.initial_usage.remaining_fuel, fuel_per_slot);
     }
 
     /// Returns the limit that a block at `usage` has reached.
@@ -129,7 +143,8 @@ impl SizeLimits {
         let divide = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
         let initial = self.initial_usage;
         let byte_limit = initial.remaining_bytes.min(self.storage.byte_count);
-        (1.0 - divide(usage.remaining_fuel, initial.remaining_fuel))
+        let used_fuel = initial.remaining_fuel - usage.remaining_fuel;
+        divide(used_fuel, initial.remaining_fuel - self.reserved_fuel)
             .max(divide(self.get_used_bytes(usage), byte_limit))
             .max(divide(usage.written_key_count, self.storage.key_count))
             .max(1.0 - divide(usage.remaining_cold_keys, initial.remaining_cold_keys))
@@ -139,7 +154,9 @@ impl SizeLimits {
     /// the seal, because a group can fill one in a fraction of the slot, and lock out later arrivals.
     pub fn is_ahead_of_pace(&self, usage: BlockUsage, time_until_seal: Duration) -> bool {
         let withheld_share = MAX_WITHHELD_SHARE * time_until_seal.div_duration_f64(SLOT).min(1.0);
+        let seal_fuel = SEAL_FUEL.min((self.initial_usage.remaining_fuel - self.reserved_fuel) / 4);
         self.compute_paced_share(usage) > 1.0 - withheld_share
+            || !time_until_seal.is_zero() && usage.remaining_fuel < self.reserved_fuel + seal_fuel
     }
 
     /// Returns the encoded size of the entries of a block at `usage`.

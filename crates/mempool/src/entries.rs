@@ -1,9 +1,9 @@
 //! The pooled transactions, their pending bills and the capacity limits.
 
-use std::collections::{BTreeMap, hash_map};
+use std::collections::{BTreeMap, BTreeSet, hash_map};
 
 use ahash::HashMap;
-use meterchain_types::{Name, Refusal, SignedTransaction, TransactionId};
+use meterchain_types::{Authorization, Name, Refusal, SignedTransaction, TransactionId};
 use serde::{Deserialize, Serialize};
 
 use crate::Lane;
@@ -68,6 +68,8 @@ pub(crate) struct Entry {
     pub byte_count: usize,
     /// The estimate at admission.
     pub light_cost_ns: u64,
+    /// The end of its session, or `u64::MAX` for full keys.
+    pub last_valid_slot: u64,
     pub transaction: SignedTransaction,
 }
 
@@ -82,6 +84,11 @@ pub(crate) struct Entries {
     light_totals: MempoolStatus,
     bills: PendingBills,
     sender_totals: HashMap<Name, MempoolStatus>,
+    /// The authorizations of the latest valid copy of an entry that other keys have signed.
+    spare_authorizations: HashMap<TransactionId, Vec<Authorization>>,
+    /// The unexpired ids whose entries became invalid, in order of expiry. They stay pending, since
+    /// a copy at another node runs if the key is restored or the ban ends.
+    invalidated_ids: BTreeSet<TransactionId>,
 }
 
 /// The entries and bytes of some part of the pool.
@@ -138,6 +145,61 @@ impl Entries {
         self.by_id.contains_key(id)
     }
 
+    /// Returns whether `id` has an entry, or had one that became invalid.
+    pub fn is_pending(&self, id: &TransactionId) -> bool {
+        self.contains(id) || self.invalidated_ids.contains(id)
+    }
+
+    /// Returns whether an entry or its spare copy has the id and the keys of `transaction`.
+    pub fn contains_copy(&self, transaction: &SignedTransaction) -> bool {
+        let has_same_keys = |authorizations: &[Authorization]| {
+            let get_key = |authorization: &Authorization| authorization.public_key;
+            (authorizations.iter().map(get_key))
+                .eq(transaction.authorizations().iter().map(get_key))
+        };
+        self.get(&transaction.id()).is_some_and(|entry| {
+            has_same_keys(entry.authorizations())
+                || (self.spare_authorizations.get(&entry.id()))
+                    .is_some_and(|spare| has_same_keys(spare))
+        })
+    }
+
+    /// Keeps the authorizations of `transaction`, whose id must have an entry.
+    pub fn set_spare_copy(&mut self, transaction: &SignedTransaction) {
+        (self.spare_authorizations).insert(transaction.id(), transaction.authorizations().to_vec());
+    }
+
+    pub fn get_spare_copy(&self, id: &TransactionId) -> Option<SignedTransaction> {
+        let authorizations = self.spare_authorizations.get(id)?.clone();
+        Some(SignedTransaction::new(
+            self.get(id)?.body().clone(),
+            authorizations,
+        ))
+    }
+
+    /// Removes an entry and keeps its `id`. Of more than `max_count` ids, the first to expire is dropped.
+    pub fn invalidate_entry(&mut self, id: &TransactionId, max_count: usize) {
+        self.remove(id);
+        self.invalidated_ids.insert(*id);
+        if self.invalidated_ids.len() > max_count {
+            self.invalidated_ids.pop_first();
+        }
+    }
+
+    pub fn set_last_valid_slot(&mut self, id: &TransactionId, slot: u64) {
+        if let Some((queue_index, sequence)) = self.by_id.get(id)
+            && let Some(entry) = self.queues[*queue_index].get_mut(sequence)
+        {
+            entry.last_valid_slot = slot;
+        }
+    }
+
+    /// Returns all entries with their lanes.
+    pub fn iter(&self) -> impl Iterator<Item = (Lane, &Entry)> {
+        (Lane::ALL.into_iter())
+            .flat_map(|lane| self.get_lane(lane).values().map(move |entry| (lane, entry)))
+    }
+
     pub fn get(&self, id: &TransactionId) -> Option<&SignedTransaction> {
         let (queue_index, sequence) = self.by_id.get(id)?;
         Some(&self.queues[*queue_index].get(sequence)?.transaction)
@@ -184,10 +246,17 @@ impl Entries {
     }
 
     /// Adds `transaction`, which must have passed [`Self::check_limits`], unless its id is present.
-    pub fn insert(&mut self, transaction: SignedTransaction, lane: Lane, light_cost_ns: u64) {
+    pub fn insert(
+        &mut self,
+        transaction: SignedTransaction,
+        lane: Lane,
+        light_cost_ns: u64,
+        last_valid_slot: u64,
+    ) {
         if self.contains(&transaction.id()) {
             return;
         }
+        self.invalidated_ids.remove(&transaction.id());
         self.totals.add_transaction(&transaction);
         self.bills.add_bill(&transaction);
         let sender_totals = self.sender_totals.entry(transaction.sender).or_default();
@@ -197,6 +266,7 @@ impl Entries {
             sender: transaction.sender,
             byte_count: transaction.as_bytes().len(),
             light_cost_ns,
+            last_valid_slot,
             transaction,
         };
         self.link_entry(lane as usize, self.next_sequence, entry);
@@ -206,8 +276,10 @@ impl Entries {
     /// Removes the entry with the id `id`, if there is one, and releases its pending bill.
     pub fn remove(&mut self, id: &TransactionId) {
         let Some((_, _, Entry { transaction, .. })) = self.unlink_entry(id) else {
+            self.invalidated_ids.remove(id);
             return;
         };
+        self.spare_authorizations.remove(id);
         self.totals.subtract_transaction(&transaction);
         self.bills.release_bill(&transaction);
         if let hash_map::Entry::Occupied(mut totals) = self.sender_totals.entry(transaction.sender)
@@ -219,10 +291,9 @@ impl Entries {
         }
     }
 
-    /// Moves an entry of another lane to the uncharged one.
-    pub fn demote_entry(&mut self, id: &TransactionId) {
+    pub fn move_entry(&mut self, id: &TransactionId, lane: Lane) {
         if let Some((_, sequence, entry)) = self.unlink_entry(id) {
-            self.link_entry(Lane::Uncharged as usize, sequence, entry);
+            self.link_entry(lane as usize, sequence, entry);
         }
     }
 
@@ -243,8 +314,11 @@ impl Entries {
         Some((queue_index, sequence, entry))
     }
 
-    /// Returns the ids that match `predicate`, in an unspecified order.
+    /// Returns the pending ids that match `predicate`, in an unspecified order.
     pub fn find_ids(&self, predicate: impl Fn(&TransactionId) -> bool) -> Vec<TransactionId> {
-        self.by_id.keys().copied().filter(predicate).collect()
+        (self.by_id.keys().chain(&self.invalidated_ids))
+            .copied()
+            .filter(predicate)
+            .collect()
     }
 }

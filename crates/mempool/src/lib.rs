@@ -8,6 +8,7 @@ mod cpu_budget;
 mod entries;
 mod mempool;
 mod pending_bills;
+mod revalidation;
 mod selection;
 
 pub use admission::{Admission, AdmissionConfig};

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 
 use crate::entries::Entries;
 use crate::pending_bills::Allowances;
+use crate::revalidation::{list_affected_entries, list_changed_accounts, revalidate_entries};
 use crate::{Cursor, MempoolConfig, MempoolStatus, SelectionLimit};
 
 /// Finalization releases the lock after this many removals, so that a leader can keep selecting.
@@ -27,15 +28,15 @@ pub enum Origin {
     /// A client of this node, while the node's final block is not recent. The allowance is not
     /// checked, and any other refusal that depends on the state becomes [`Refusal::NotReady`].
     StaleClient,
-    /// A follower that has already accepted it. The allowance is not checked again, because the
-    /// follower's client waits for a final answer, which may be a recorded rejection.
+    /// A follower that has already accepted it. It gets no refusal that a block can record as a
+    /// receipt instead, because the follower's client waits for a final answer.
     Relay,
 }
 
 /// The answer to one submitted transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum AdmissionResult {
-    /// A transaction with this id is in the pool.
+    /// A transaction with this id is in the pool, or was until its keys became invalid.
     Pending,
     /// A transaction with this id is in a final block.
     Final,
@@ -63,8 +64,16 @@ struct Pool {
     included_count: u64,
 }
 
-/// The limits on the pending bills if a transaction has passed so far, or its answer.
-type Check = Result<Option<Allowances>, AdmissionResult>;
+/// What the final state permits a transaction.
+#[derive(Clone, Copy, Default)]
+struct StateLimits {
+    /// The limits on the pending bills, if they apply.
+    allowances: Option<Allowances>,
+    last_valid_slot: u64,
+}
+
+/// The limits if a transaction has passed so far, or its answer.
+type Check = Result<StateLimits, AdmissionResult>;
 
 impl Mempool {
     /// Creates an empty pool on top of `final_state`.
@@ -86,7 +95,7 @@ impl Mempool {
         }
     }
 
-    /// Removes what the final `block` includes or has outlived; `state` is the state after it.
+    /// Removes what the final `block` includes, has outlived or has invalidated; `state` is the state after it.
     /// Heights may be skipped, as after a snapshot. A block at or below the last height is ignored.
     pub fn apply_final(&self, block: &Block, state: &ChainState) {
         let finalization = self.finalization.write();
@@ -112,8 +121,10 @@ impl Mempool {
         let ids: Vec<_> = entries.map(|entry| entry.transaction.id()).collect();
         let included_count = self.remove_entries(&ids);
         self.pool.write().included_count += included_count;
+        let is_known_change = height_step == 1 && previous_state.epoch.epoch == state.epoch.epoch;
+        self.remove_invalid_entries(state, is_known_change.then_some(block));
         drop(finalization);
-        self.demote_throttled_entries();
+        self.update_lanes();
         // Freeing a state can take milliseconds, so it is done last and without the lock.
         drop(previous_state);
     }
@@ -129,6 +140,40 @@ impl Mempool {
             RwLockWriteGuard::unlock_fair(pool);
         }
         removed_count
+    }
+
+    /// Replaces each entry that is invalid after `state` with its spare copy, or removes it. Without
+    /// `block`, any account may have changed.
+    fn remove_invalid_entries(&self, state: &ChainState, block: Option<&Block>) {
+        let accounts = block.map(list_changed_accounts);
+        let entries = list_affected_entries(&self.pool.read().entries, state, accounts);
+        let mut replaced_count = 0;
+        for results in revalidate_entries(state, entries).chunks(REMOVALS_PER_LOCK) {
+            let mut pool = self.pool.write();
+            let max_count = pool.config.max_transactions;
+            for (id, valid_copy) in results {
+                match valid_copy {
+                    None => pool.entries.invalidate_entry(id, max_count),
+                    Some((copy, slot)) if pool.entries.get(id) == Some(copy) => {
+                        pool.entries.set_last_valid_slot(id, *slot);
+                    }
+                    Some((copy, slot)) => {
+                        pool.entries.remove(id);
+                        pool.insert_entry(copy, *slot);
+                        replaced_count += 1;
+                    }
+                }
+            }
+            RwLockWriteGuard::unlock_fair(pool);
+        }
+        self.publish_admissions(replaced_count);
+    }
+
+    fn publish_admissions(&self, inserted_count: usize) {
+        if inserted_count > 0 {
+            self.admitted_count
+                .send_modify(|count| *count += inserted_count as u64);
+        }
     }
 
     /// Returns the height of the state that admission checks against.
@@ -155,22 +200,22 @@ impl Mempool {
         ids.find(|id| !skip(id))
     }
 
-    /// Moves the entries that were admitted before their senders were throttled.
-    fn demote_throttled_entries(&self) {
+    /// Moves the entries whose senders' throttling has begun or ended.
+    fn update_lanes(&self) {
         let pool = self.pool.read();
-        if !pool.ledger.read_costs().has_rejections() {
+        if !pool.ledger.read_costs().has_rejections()
+            && pool.entries.get_lane(Lane::Uncharged).is_empty()
+        {
             return;
         }
-        let ids: Vec<_> = [Lane::Light, Lane::Heavy]
-            .into_iter()
-            .flat_map(|lane| pool.entries.get_lane(lane).values())
-            .filter(|entry| pool.select_lane(&entry.transaction) == Lane::Uncharged)
-            .map(|entry| entry.id)
-            .collect();
+        let moves = Vec::from_iter(pool.entries.iter().filter_map(|(previous_lane, entry)| {
+            let lane = pool.select_lane(&entry.transaction);
+            (lane != previous_lane).then_some((entry.id, lane))
+        }));
         drop(pool);
         let mut pool = self.pool.write();
-        for id in &ids {
-            pool.entries.demote_entry(id);
+        for (id, lane) in &moves {
+            pool.entries.move_entry(id, *lane);
         }
     }
 
@@ -181,7 +226,7 @@ impl Mempool {
 
     /// Returns whether a transaction with the id `id` is pending.
     pub fn contains(&self, id: &TransactionId) -> bool {
-        self.pool.read().entries.contains(id)
+        self.pool.read().entries.is_pending(id)
     }
 
     /// Returns whether the same bytes, keys and signatures included, passed admission.
@@ -240,16 +285,18 @@ impl Mempool {
         verify_signatures: impl FnOnce(&[&SignedTransaction]) -> Vec<bool>,
     ) -> (Vec<AdmissionResult>, usize) {
         SignedTransaction::prefetch_all(batch.iter().map(|(transaction, _)| *transaction));
-        let (state, mut checks): (_, Vec<Check>) = {
-            let pool = self.pool.read();
-            (
-                pool.final_state.clone(),
-                batch
-                    .iter()
-                    .map(|(transaction, _)| pool.check_not_pending(transaction).map(|()| None))
-                    .collect(),
-            )
-        };
+        let pool = self.pool.read();
+        let state = pool.final_state.clone();
+        let (mut checks, pending_flags): (Vec<Check>, Vec<bool>) = (batch.iter())
+            .map(|(transaction, _)| {
+                let check = pool.check_not_pending(transaction);
+                (
+                    check.map(|()| StateLimits::default()),
+                    pool.entries.is_pending(&transaction.id()),
+                )
+            })
+            .unzip();
+        drop(pool);
         refine_checks(&mut checks, batch, |transaction, origin, _| {
             check_against_state(&state, transaction, origin)
         });
@@ -257,47 +304,40 @@ impl Mempool {
         {
             let _finalization = self.finalization.read();
             let pool = self.pool.read();
-            refine_checks(&mut checks, batch, |transaction, _, allowances| {
-                pool.check_limits(transaction, allowances)
+            refine_checks(&mut checks, batch, |transaction, _, limits| {
+                pool.check_limits(transaction, limits)
                     .inspect(|_| unverified.push(transaction))
             });
         }
         let mut verdicts = verify_signatures(&unverified).into_iter();
-        refine_checks(&mut checks, batch, |_, _, allowances| {
-            match verdicts.next() {
-                Some(true) => Ok(allowances),
-                _ => Err(AdmissionResult::Refused(Refusal::InvalidSignature {})),
-            }
+        refine_checks(&mut checks, batch, |_, _, limits| match verdicts.next() {
+            Some(true) => Ok(limits),
+            _ => Err(AdmissionResult::Refused(Refusal::InvalidSignature {})),
         });
+        let mut inserted_count = 0;
         if checks.iter().any(Check::is_ok) {
             let _finalization = self.finalization.read();
             let mut pool = self.pool.write();
-            refine_checks(&mut checks, batch, |transaction, origin, mut allowances| {
+            refine_checks(&mut checks, batch, |transaction, origin, mut limits| {
                 pool.check_not_pending(transaction)?;
                 if pool.final_state.header.height != state.header.height {
-                    allowances = check_against_state(&pool.final_state, transaction, origin)?;
+                    limits = check_against_state(&pool.final_state, transaction, origin)?;
                 }
-                pool.check_limits(transaction, allowances)?;
-                let lane = pool.select_lane(transaction);
-                if lane == Lane::Uncharged {
-                    pool.ledger.record_admission(transaction);
+                pool.check_limits(transaction, limits)?;
+                if pool.entries.contains(&transaction.id()) {
+                    pool.entries.set_spare_copy(transaction);
+                } else {
+                    pool.insert_entry(transaction, limits.last_valid_slot);
+                    inserted_count += 1;
                 }
-                let estimate = pool
-                    .ledger
-                    .read_costs()
-                    .estimate_cost(transaction, Lane::Light);
-                (pool.entries).insert(transaction.clone(), lane, estimate.cost_ns);
-                Ok(allowances)
+                Ok(limits)
             });
         }
-        let inserted_count = checks.iter().flatten().count();
-        if inserted_count > 0 {
-            self.admitted_count
-                .send_modify(|count| *count += inserted_count as u64);
-        }
-        let results = checks
-            .into_iter()
-            .map(|check| check.err().unwrap_or(AdmissionResult::Pending));
+        self.publish_admissions(inserted_count);
+        let results = (checks.into_iter().zip(pending_flags)).map(|result| match result {
+            (Ok(_), _) | (Err(AdmissionResult::Refused(_)), true) => AdmissionResult::Pending,
+            (Err(result), _) => result,
+        });
         (results.collect(), inserted_count)
     }
 
@@ -309,7 +349,7 @@ impl Mempool {
     ) -> Vec<AdmissionResult> {
         let pool = self.pool.read();
         let get_result = |id| match (
-            pool.entries.contains(&id),
+            pool.entries.is_pending(&id),
             pool.final_state.history.contains(&id),
         ) {
             (true, _) => AdmissionResult::Pending,
@@ -325,23 +365,35 @@ impl Mempool {
 }
 
 impl Pool {
+    /// The id does not cover the keys, so a copy with other keys passes.
     fn check_not_pending(&self, transaction: &SignedTransaction) -> Result<(), AdmissionResult> {
-        if self.entries.contains(&transaction.id()) {
+        if self.entries.contains_copy(transaction) {
             Err(AdmissionResult::Pending)
         } else {
             Ok(())
         }
     }
 
+    fn insert_entry(&mut self, transaction: &SignedTransaction, last_valid_slot: u64) {
+        let lane = self.select_lane(transaction);
+        if lane == Lane::Uncharged {
+            self.ledger.record_admission(transaction);
+        }
+        let estimate = (self.ledger.read_costs()).estimate_cost(transaction, Lane::Light);
+        (self.entries).insert(transaction.clone(), lane, estimate.cost_ns, last_valid_slot);
+    }
+
     fn select_lane(&self, transaction: &SignedTransaction) -> Lane {
         self.ledger.read_costs().select_lane(transaction)
     }
 
-    fn check_limits(
-        &self,
-        transaction: &SignedTransaction,
-        allowances: Option<Allowances>,
-    ) -> Check {
+    fn check_limits(&self, transaction: &SignedTransaction, limits: StateLimits) -> Check {
+        let id = transaction.id();
+        if self.entries.contains(&id) {
+            return Ok(limits);
+        }
+        // A pending id gets no refusal, so its block decides whether the allowance suffices.
+        let allowances = (limits.allowances).filter(|_| !self.entries.is_pending(&id));
         let lane = self.select_lane(transaction);
         self.ledger
             .read_costs()
@@ -350,7 +402,7 @@ impl Pool {
         self.entries
             .check_limits(&self.config, transaction, lane, allowances)
             .map_err(AdmissionResult::Refused)?;
-        Ok(allowances)
+        Ok(limits)
     }
 }
 
@@ -358,11 +410,11 @@ impl Pool {
 fn refine_checks<'a>(
     checks: &mut [Check],
     batch: &[(&'a SignedTransaction, Origin)],
-    mut next_check: impl FnMut(&'a SignedTransaction, Origin, Option<Allowances>) -> Check,
+    mut next_check: impl FnMut(&'a SignedTransaction, Origin, StateLimits) -> Check,
 ) {
     for (check, (transaction, origin)) in checks.iter_mut().zip(batch) {
-        if let Ok(allowances) = *check {
-            *check = next_check(transaction, *origin, allowances);
+        if let Ok(limits) = *check {
+            *check = next_check(transaction, *origin, limits);
         }
     }
 }
@@ -394,14 +446,27 @@ fn check_against_state(
     if state.history.contains(&transaction.id()) {
         return Err(AdmissionResult::Final);
     }
-    let verdict = read_allowances(state, transaction).unwrap_or_else(|fault| {
+    let read_limits = || {
+        let sender = state.get_account(&transaction.sender)?;
+        let slot = sender.and_then(|sender| state.find_last_valid_slot(transaction, &sender));
+        Ok((read_allowances(state, transaction)?, slot.unwrap_or(0)))
+    };
+    let (verdict, last_valid_slot) = read_limits().unwrap_or_else(|fault: LocalFault| {
         tracing::error!(%fault, "admission cannot read the final state");
-        Err(Refusal::NotReady {})
+        (Err(Refusal::NotReady {}), 0)
     });
-    match (verdict, origin) {
+    let allowances = match (verdict, origin) {
         (Ok(allowances), Origin::Client) => Ok(Some(allowances)),
         (Ok(_), _) => Ok(None),
         (Err(Refusal::AllowanceExceeded { .. }), Origin::Relay | Origin::StaleClient) => Ok(None),
+        (
+            Err(
+                Refusal::ContractPaused { .. }
+                | Refusal::AbiMismatch { .. }
+                | Refusal::NotSponsored { .. },
+            ),
+            Origin::Relay,
+        ) => Ok(None),
         // Later blocks cannot change these two. Any other `Malformed` depends on the protocol version.
         (Err(refusal @ Refusal::Expired { .. }), _) => Err(AdmissionResult::Refused(refusal)),
         (Err(refusal @ Refusal::Malformed { .. }), _) if transaction.check_limits().is_err() => {
@@ -409,5 +474,9 @@ fn check_against_state(
         }
         (Err(_), Origin::StaleClient) => Err(AdmissionResult::Refused(Refusal::NotReady {})),
         (Err(refusal), _) => Err(AdmissionResult::Refused(refusal)),
-    }
+    }?;
+    Ok(StateLimits {
+        allowances,
+        last_valid_slot,
+    })
 }

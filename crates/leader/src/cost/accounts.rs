@@ -7,7 +7,7 @@ use super::lane::{Lane, MAX_LIGHT_COST_NS};
 
 /// Cheaper runs open no sender account, which keeps the table small. Their sum counts only within
 /// the leader's own block.
-pub(crate) const MIN_RECORDED_NS: u64 = 250_000;
+pub const MIN_RECORDED_NS: u64 = 250_000;
 /// A sender with this much in overruns is expected to overrun again.
 const SUSPECT_OVERRUN_NS: u64 = 20_000_000;
 /// A sender with this much lost time gets no heavy run.
@@ -25,6 +25,10 @@ const MIN_TRUSTED_NS: f64 = 4.0 * MAX_CONTRIBUTION_NS as f64;
 /// After a slow run, trust takes this many times the use of its action. Whoever abuses trust must
 /// thus pay that much more for the next late block, or wait for two half-lives.
 const DISTRUST_FACTOR: f64 = 4.0;
+/// Distrust must not make a transaction expire. One with fewer slots left is trusted, once
+/// [`COOLDOWN_DECAY_COUNT`] decays have followed the last slow run, which takes 17 to 24 blocks.
+const URGENT_SLOT_COUNT: u64 = 32;
+const COOLDOWN_DECAY_COUNT: u8 = 3;
 const MAX_ACCOUNT_COUNT: usize = 65_536;
 /// Every this many blocks, all accounts lose an eighth, which halves them in 21 s.
 pub(super) const DECAY_PERIOD: u64 = 8;
@@ -45,6 +49,30 @@ pub(crate) struct Charge {
     pub is_lost: bool,
     /// Whether the run was too slow for any block, which native code can remedy.
     pub is_too_slow: bool,
+    /// Whether the run was abandoned within a limit that kept its block on time.
+    pub is_trial: bool,
+    pub has_drawn: bool,
+    /// Whether it has a bill.
+    pub is_paid: bool,
+}
+
+/// Which runs of a transaction are expected to cost less than [`SLOW_RUN_NS`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Trust {
+    #[default]
+    None,
+    /// Those that reach their draw in time.
+    Draws,
+    All,
+}
+
+/// The effect of recent slow runs.
+#[derive(Default)]
+struct Distrust {
+    /// The use that an action needs to be trusted.
+    required_ns: f64,
+    /// The decays until an urgent transaction is trusted.
+    cooldown_count: u8,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -65,6 +93,7 @@ struct SenderAccount {
 #[derive(Clone, Copy, Default)]
 struct ActionAccount {
     call_count: f64,
+    paid_count: f64,
     used_ns: f64,
     lost_ns: f64,
     /// The senders whose first overrun was a call of this action.
@@ -99,8 +128,8 @@ pub(crate) struct Forecast {
 pub(crate) struct Accounts {
     senders: HashMap<Name, SenderAccount>,
     actions: HashMap<ActionKey, ActionAccount>,
-    /// The use that an action needs to be trusted, because of recent slow runs.
-    distrust_ns: f64,
+    /// That of all slow runs, and that of those which had drawn.
+    distrusts: [Distrust; 2],
 }
 
 /// Returns the account of `key`, unless it is new and the table is full.
@@ -124,6 +153,9 @@ impl Accounts {
             cost_ns,
             is_lost,
             is_too_slow,
+            is_trial,
+            has_drawn,
+            is_paid,
         } = charge;
         let sender = self.get_sender(&transaction.sender);
         let is_overrun = cost_ns >= MAX_LIGHT_COST_NS;
@@ -134,13 +166,17 @@ impl Accounts {
         {
             let contribution_ns = cost_ns.min(MAX_CONTRIBUTION_NS) as f64;
             action.call_count += 1.0;
+            action.paid_count += f64::from(is_paid);
             action.used_ns += contribution_ns;
             action.lost_ns += if is_lost { contribution_ns } else { 0.0 };
             action.offender_count += f64::from(is_overrun && sender.overrun_ns == 0);
         }
-        if cost_ns >= SLOW_RUN_NS {
+        if cost_ns >= SLOW_RUN_NS && !is_trial {
             let used_ns = self.get_action(transaction).used_ns + MIN_TRUSTED_NS;
-            self.distrust_ns = self.distrust_ns.max(DISTRUST_FACTOR * used_ns);
+            for distrust in &mut self.distrusts[..=usize::from(has_drawn)] {
+                distrust.required_ns = distrust.required_ns.max(DISTRUST_FACTOR * used_ns);
+                distrust.cooldown_count = COOLDOWN_DECAY_COUNT;
+            }
         }
         if cost_ns >= MIN_RECORDED_NS
             && let Some(sender) = open_account(&mut self.senders, transaction.sender)
@@ -172,11 +208,32 @@ impl Accounts {
         action.copied().unwrap_or_default()
     }
 
-    /// Returns whether a run of `transaction` is expected to cost less than [`SLOW_RUN_NS`].
-    /// With `trusts_unused_actions`, only recent slow runs count against it.
-    pub fn is_trusted(&self, transaction: &Transaction, trusts_unused_actions: bool) -> bool {
-        let credit_ns = MIN_TRUSTED_NS * f64::from(trusts_unused_actions);
-        self.get_action(transaction).used_ns + credit_ns >= self.distrust_ns.max(MIN_TRUSTED_NS)
+    /// Returns the trust in `transaction`, which expires in `remaining_slots`. With `is_late_turn`,
+    /// only recent slow runs count against it.
+    pub fn get_trust(
+        &self,
+        transaction: &Transaction,
+        is_late_turn: bool,
+        remaining_slots: u64,
+    ) -> Trust {
+        let used_ns =
+            self.get_action(transaction).used_ns + MIN_TRUSTED_NS * f64::from(is_late_turn);
+        let is_urgent = is_late_turn && remaining_slots <= URGENT_SLOT_COUNT;
+        let is_trusted = |distrust: &Distrust| {
+            used_ns >= distrust.required_ns.max(MIN_TRUSTED_NS)
+                || is_urgent && distrust.cooldown_count == 0
+        };
+        match self.distrusts.each_ref().map(is_trusted) {
+            [true, _] => Trust::All,
+            [_, true] => Trust::Draws,
+            _ => Trust::None,
+        }
+    }
+
+    /// Returns whether rejections of `sender_count` senders in one block outweigh the recent paid
+    /// calls of the action of `transaction`.
+    pub fn is_mostly_rejected(&self, transaction: &Transaction, sender_count: usize) -> bool {
+        sender_count as f64 >= MIN_OFFENDER_COUNT + self.get_action(transaction).paid_count
     }
 
     pub fn get_sender_used_ns(&self, sender: &Name) -> u64 {
@@ -199,7 +256,11 @@ impl Accounts {
             is_suspended: sender.lost_ns >= SUSPENSION_NS
                 && !(sender.has_retry && sender.lost_id == Some(transaction.id())),
             sender_used_ns: sender.used_ns / DECAY_DIVISOR,
-            light_cost_ns: mean_ns.min(MAX_LIGHT_COST_NS),
+            // With the prior, this would rank actions of little volume by their number of calls.
+            light_cost_ns: match action.call_count > 0.0 {
+                true => ((action.used_ns / action.call_count) as u64).min(MAX_LIGHT_COST_NS),
+                false => MAX_LIGHT_COST_NS,
+            },
             action_lost_ns: if has_offenders {
                 action.lost_ns as u64
             } else {
@@ -209,7 +270,10 @@ impl Accounts {
     }
 
     pub fn apply_decay(&mut self) {
-        self.distrust_ns -= self.distrust_ns / DECAY_DIVISOR as f64;
+        for distrust in &mut self.distrusts {
+            distrust.required_ns -= distrust.required_ns / DECAY_DIVISOR as f64;
+            distrust.cooldown_count = distrust.cooldown_count.saturating_sub(1);
+        }
         self.senders.retain(|_, sender| {
             for time_ns in [
                 &mut sender.used_ns,
@@ -223,11 +287,12 @@ impl Accounts {
         self.actions.retain(|_, action| {
             let ActionAccount {
                 call_count,
+                paid_count,
                 used_ns,
                 lost_ns,
                 offender_count,
             } = action;
-            for value in [call_count, used_ns, lost_ns, offender_count] {
+            for value in [call_count, paid_count, used_ns, lost_ns, offender_count] {
                 *value -= *value / DECAY_DIVISOR as f64;
             }
             action.call_count >= 0.5
@@ -249,6 +314,7 @@ mod tests {
             cost_ns: 250_000_000,
             is_lost: true,
             is_too_slow: true,
+            ..Charge::default()
         };
         for expected_suspension in [false, true, true] {
             accounts.record_run(&slow, charge, 21);

@@ -9,13 +9,15 @@ use std::sync::Arc;
 
 use meterchain_chain::{ReplayObserver, RunCost};
 use meterchain_types::{
-    Block, BlockEntry, EpochConfig, Name, Refusal, ResourceCost, SignedTransaction,
+    Block, BlockEntry, EpochConfig, ErrorCode, Input, Name, Outcome, Refusal, ResourceCost,
+    SignedTransaction,
 };
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
+pub use self::accounts::MIN_RECORDED_NS;
 use self::accounts::{Accounts, DECAY_PERIOD};
 pub(crate) use self::accounts::{
-    ActionKey, Charge, Forecast, MIN_RECORDED_NS, SLOW_RUN_NS, Standing, get_action_key,
+    ActionKey, Charge, Forecast, SLOW_RUN_NS, Standing, Trust, get_action_key,
 };
 pub use self::lane::Lane;
 pub(crate) use self::lane::{
@@ -78,6 +80,9 @@ impl ReplayObserver for CostLedger {
         for (entry, run_cost) in entries.iter().zip(run_costs) {
             let charge = Charge {
                 cost_ns: compute_cost_ns(*run_cost, ResourceCost::of_entry(entry).bytes),
+                has_drawn: (entry.receipt.inputs.iter())
+                    .any(|input| matches!(input, Input::Random(_))),
+                is_paid: entry.receipt.outcome() != Outcome::Rejected,
                 ..Charge::default()
             };
             costs.record_run(&entry.transaction, charge);
@@ -91,8 +96,21 @@ impl Costs {
     }
 
     /// Counts a rejection of `fuel` that this node ran as leader, and that its block had no room for.
-    pub(crate) fn record_excess_rejection(&mut self, transaction: &SignedTransaction, fuel: u64) {
-        self.throttle.record_rejection(transaction, fuel, self.slot);
+    pub(crate) fn record_excess_rejection(
+        &mut self,
+        transaction: &SignedTransaction,
+        error_code: ErrorCode,
+        fuel: u64,
+    ) {
+        self.throttle
+            .record_rejection(transaction, error_code, fuel, self.slot);
+    }
+
+    /// Returns whether `transaction` may take unlimited time in a turn that has too little.
+    /// `is_late_turn` says that the turn never had enough, so that later ones may not either.
+    pub(crate) fn get_trust(&self, transaction: &SignedTransaction, is_late_turn: bool) -> Trust {
+        let remaining_slots = transaction.expiry_slot.saturating_sub(self.slot);
+        (self.accounts).get_trust(transaction, is_late_turn, remaining_slots)
     }
 
     /// Returns the lane in which `transaction` starts.

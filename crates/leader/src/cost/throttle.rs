@@ -4,14 +4,22 @@
 //! sender name has no effect, and a restarted node learns from the rejections at other nodes.
 
 use ahash::HashMap;
-use meterchain_types::{Block, EpochConfig, Name, Outcome, Refusal, Transaction};
+use meterchain_types::{
+    Block, EpochConfig, ErrorCode, Name, Outcome, Refusal, SignedTransaction, Transaction,
+    TransactionId, TransactionOptions,
+};
+
+use super::{ActionKey, get_action_key};
 
 /// The number of rejections from which a sender is throttled.
-const MIN_REJECTION_COUNT: u64 = 4;
+const MIN_REJECTION_COUNT: usize = 4;
 /// Charged fuel cancels this fraction of rejected fuel, so a busy sender may have rare rejections.
 const REPAYMENT_DIVISOR: u64 = 4;
 /// A record is dropped this long after its last rejection.
 const RECORD_LIFETIME_SLOTS: u64 = 1_200;
+/// The same for rejections that a sponsor or an upgrade has caused. They delay only the calls that
+/// have the same cause, and only while it lasts.
+const EXTERNAL_RECORD_LIFETIME_SLOTS: u64 = 4;
 const MAX_RECORD_COUNT: usize = 100_000;
 /// All producers together admit this fraction of the block budget from throttled senders.
 const ADMISSION_DIVISOR: u64 = 100;
@@ -23,29 +31,76 @@ const BURST_SLOTS: i128 = 30;
 /// A sender with this many distinct rejected actions is throttled in all of its actions.
 const MAX_ACTION_COUNT: usize = 4;
 
-#[derive(Default)]
-struct Record {
-    /// The contracts and actions of the rejected transactions.
-    actions: Vec<(Name, Name)>,
-    rejection_count: u64,
+/// An action, with the sponsor and the ABI fingerprint of its call.
+type ExternalKey = (ActionKey, TransactionOptions);
+
+fn get_external_key(transaction: &Transaction) -> Option<ExternalKey> {
+    (transaction.options != TransactionOptions::default())
+        .then(|| (get_action_key(transaction), transaction.options))
+}
+
+struct Record<K> {
+    /// The keys of the rejected transactions.
+    keys: Vec<K>,
+    /// The first [`MIN_REJECTION_COUNT`] of them. One can be reported by a run and by its receipt.
+    ids: Vec<TransactionId>,
     unpaid_fuel: u64,
     /// The most fuel that one rejection used, which is the estimate for the next transaction.
     max_fuel: u64,
     last_rejection_slot: u64,
 }
 
-impl Record {
-    fn covers_action(&self, transaction: &Transaction) -> bool {
-        self.actions.len() == MAX_ACTION_COUNT
-            || self
-                .actions
-                .contains(&(transaction.contract, transaction.action))
+impl<K: PartialEq> Record<K> {
+    fn covers_key(&self, key: &K) -> bool {
+        self.keys.len() == MAX_ACTION_COUNT || self.keys.contains(key)
+    }
+}
+
+/// The rejections of each sender.
+struct Records<K>(HashMap<Name, Record<K>>);
+
+impl<K: PartialEq> Records<K> {
+    fn add_rejection(&mut self, transaction: &SignedTransaction, key: K, fuel: u64, slot: u64) {
+        if self.0.len() >= MAX_RECORD_COUNT && !self.0.contains_key(&transaction.sender) {
+            return;
+        }
+        let record = self.0.entry(transaction.sender).or_insert(Record {
+            keys: Vec::new(),
+            ids: Vec::new(),
+            unpaid_fuel: 0,
+            max_fuel: 0,
+            last_rejection_slot: slot,
+        });
+        if record.ids.contains(&transaction.id()) {
+            return;
+        }
+        if record.ids.len() < MIN_REJECTION_COUNT {
+            record.ids.push(transaction.id());
+        }
+        if !record.covers_key(&key) {
+            record.keys.push(key);
+        }
+        record.unpaid_fuel = record.unpaid_fuel.saturating_add(fuel);
+        record.max_fuel = record.max_fuel.max(fuel);
+        record.last_rejection_slot = slot;
+    }
+
+    /// Returns the record of `sender` if it throttles the calls with `key`.
+    fn find_throttling(&self, sender: &Name, key: &K) -> Option<&Record<K>> {
+        (self.0.get(sender))
+            .filter(|record| record.ids.len() == MIN_REJECTION_COUNT && record.covers_key(key))
+    }
+
+    fn remove_expired(&mut self, slot: u64, lifetime_slots: u64) {
+        (self.0)
+            .retain(|_, record| slot.saturating_sub(record.last_rejection_slot) < lifetime_slots);
     }
 }
 
 /// One token bucket of fuel, shared by all throttled senders.
 pub(crate) struct Throttle {
-    records: HashMap<Name, Record>,
+    records: Records<ActionKey>,
+    external_records: Records<ExternalKey>,
     refill_fuel: u64,
     /// Negative after a transaction whose estimate exceeded the level.
     available_fuel: i128,
@@ -55,7 +110,8 @@ impl Throttle {
     pub fn new(epoch: &EpochConfig) -> Self {
         let refill_fuel = compute_refill_fuel(epoch);
         Self {
-            records: HashMap::default(),
+            records: Records(HashMap::default()),
+            external_records: Records(HashMap::default()),
             refill_fuel,
             available_fuel: BURST_SLOTS * i128::from(refill_fuel),
         }
@@ -69,55 +125,61 @@ impl Throttle {
         for entry in block.entries.iter() {
             let (sender, fuel) = (entry.transaction.sender, entry.receipt.fuel);
             if entry.receipt.outcome() != Outcome::Rejected {
-                if let Some(record) = self.records.get_mut(&sender) {
+                if let Some(record) = self.records.0.get_mut(&sender) {
                     record.unpaid_fuel =
                         record.unpaid_fuel.saturating_sub(fuel / REPAYMENT_DIVISOR);
                     if record.unpaid_fuel == 0 {
-                        self.records.remove(&sender);
+                        self.records.0.remove(&sender);
                     }
                 }
-            } else {
-                self.record_rejection(&entry.transaction, fuel, slot);
+            } else if let Some(error_code) = entry.receipt.error_code {
+                self.record_rejection(&entry.transaction, error_code, fuel, slot);
             }
         }
-        self.records.retain(|_, record| {
-            slot.saturating_sub(record.last_rejection_slot) < RECORD_LIFETIME_SLOTS
-        });
+        self.records.remove_expired(slot, RECORD_LIFETIME_SLOTS);
+        (self.external_records).remove_expired(slot, EXTERNAL_RECORD_LIFETIME_SLOTS);
     }
 
-    pub fn record_rejection(&mut self, transaction: &Transaction, fuel: u64, slot: u64) {
-        let sender = transaction.sender;
-        if self.records.len() < MAX_RECORD_COUNT || self.records.contains_key(&sender) {
-            let record = self.records.entry(sender).or_default();
-            if !record.covers_action(transaction) {
-                record
-                    .actions
-                    .push((transaction.contract, transaction.action));
+    pub fn record_rejection(
+        &mut self,
+        transaction: &SignedTransaction,
+        error_code: ErrorCode,
+        fuel: u64,
+        slot: u64,
+    ) {
+        let is_external = error_code == ErrorCode::AbiMismatch
+            || error_code == ErrorCode::AllowanceExceeded && transaction.options.sponsor.is_some();
+        match get_external_key(transaction).filter(|_| is_external) {
+            Some(key) => (self.external_records).add_rejection(transaction, key, fuel, slot),
+            None => {
+                (self.records).add_rejection(transaction, get_action_key(transaction), fuel, slot)
             }
-            record.rejection_count += 1;
-            record.unpaid_fuel = record.unpaid_fuel.saturating_add(fuel);
-            record.max_fuel = record.max_fuel.max(fuel);
-            record.last_rejection_slot = slot;
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.records.is_empty()
+        self.records.0.is_empty() && self.external_records.0.is_empty()
     }
 
     pub fn is_throttled(&self, transaction: &Transaction) -> bool {
         self.get_throttled_fuel(transaction).is_some()
+            || get_external_key(transaction).is_some_and(|key| {
+                (self
+                    .external_records
+                    .find_throttling(&transaction.sender, &key))
+                .is_some()
+            })
     }
 
-    /// Returns the fuel estimate for `transaction` if it is throttled.
+    /// Returns the fuel estimate for `transaction` if its sender's own rejections throttle it.
     fn get_throttled_fuel(&self, transaction: &Transaction) -> Option<u64> {
-        let record = self.records.get(&transaction.sender)?;
-        (record.rejection_count >= MIN_REJECTION_COUNT && record.covers_action(transaction))
-            .then_some(record.max_fuel)
+        let record =
+            (self.records).find_throttling(&transaction.sender, &get_action_key(transaction))?;
+        Some(record.max_fuel)
     }
 
     pub fn check_budget(&self, transaction: &Transaction) -> Result<(), Refusal> {
-        if self.available_fuel <= 0 && self.is_throttled(transaction) {
+        if self.available_fuel <= 0 && self.get_throttled_fuel(transaction).is_some() {
             let Transaction {
                 sender: account,
                 contract,

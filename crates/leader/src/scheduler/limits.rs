@@ -7,7 +7,7 @@ use std::time::Duration;
 use meterchain_chain::TrialLimit;
 use meterchain_metering::MAX_DRAW_OVERRUN_US;
 
-use crate::cost::{FUEL_PER_NS, MAX_LIGHT_COST_NS, SLOW_RUN_NS};
+use crate::cost::{FUEL_PER_NS, MAX_LIGHT_COST_NS, SLOW_RUN_NS, Trust};
 use crate::timing::{
     CERTIFICATION_TIMEOUT, LEADER_TIMEOUT, MAX_BUILD_TIME, MAX_LAG, STEP_TIME, STORE_TIME,
 };
@@ -30,8 +30,7 @@ const TRUSTED_TIME_UNTIL_SEAL: Duration =
 pub(super) struct Reputation {
     /// Its sender, or several senders of its action, have overrun. It gets no grace time.
     pub is_suspect: bool,
-    /// It is expected to cost less than [`SLOW_RUN_NS`].
-    pub is_trusted: bool,
+    pub trust: Trust,
 }
 
 const _: () = {
@@ -70,15 +69,18 @@ pub(super) fn compute_heavy_limit(
     remaining_fuel: u64,
     reputation: Reputation,
 ) -> Option<TrialLimit> {
-    if time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL
-        || reputation.is_trusted && time_until_seal >= TRUSTED_TIME_UNTIL_SEAL
-    {
+    let time = compute_heavy_time(time_until_seal);
+    let is_early = time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL;
+    if is_early || reputation.trust != Trust::None && time_until_seal >= TRUSTED_TIME_UNTIL_SEAL {
         return Some(TrialLimit {
             fuel: remaining_fuel,
+            elapsed_us: match is_early || reputation.trust == Trust::All {
+                true => u64::MAX,
+                false => time.as_micros() as u64,
+            },
             ..TrialLimit::NONE
         });
     }
-    let time = compute_heavy_time(time_until_seal);
     let draw_time = match reputation.is_suspect {
         true => time,
         false => time + DRAW_GRACE_TIME,

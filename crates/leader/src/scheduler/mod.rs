@@ -8,7 +8,7 @@ mod parking;
 
 use std::time::Duration;
 
-use ahash::HashMap;
+use ahash::{HashMap, HashSet};
 use meterchain_chain::{AbandonReason, RunStatus};
 use meterchain_types::Name;
 
@@ -114,9 +114,13 @@ pub struct Scheduler {
     /// The part of it that is in the block, in all and by action.
     included_overrun_ns: u64,
     action_overrun_ns: HashMap<ActionKey, u64>,
+    /// The senders whose heavy runs were rejected, by action.
+    rejected_senders: HashMap<ActionKey, HashSet<Name>>,
     /// Set when a heavy run needed more fuel than the block has left. The unused fuel then
     /// accumulates for it in the bucket.
     is_out_of_fuel: bool,
+    /// The fuel of the heavy runs in the block.
+    heavy_fuel: u64,
     is_awaiting_parent: bool,
     /// Whether this block had a final parent while every heavy run could get unlimited time.
     has_started_early: bool,
@@ -165,7 +169,9 @@ impl Scheduler {
             overrun_ns: 0,
             included_overrun_ns: 0,
             action_overrun_ns: HashMap::default(),
+            rejected_senders: HashMap::default(),
             is_out_of_fuel: false,
+            heavy_fuel: 0,
             is_awaiting_parent: false,
             has_started_early: false,
         }
@@ -184,6 +190,16 @@ impl Scheduler {
     pub fn has_delayed_candidates(&self) -> bool {
         self.parking_lot.get_read_count() > 0
             || self.is_awaiting_parent && self.get_queued_count(Lane::Heavy) > 0
+    }
+
+    /// Returns the fuel that a block with a budget of `initial_fuel` must leave in the bucket for a
+    /// heavy run that did not fit: what earlier blocks have left, and the heavy lane's unused share.
+    pub fn get_reserved_fuel(&self, initial_fuel: u64, fuel_per_slot: u64) -> u64 {
+        let light_fuel = fuel_per_slot - fuel_per_slot / MIN_SHARE_DIVISOR;
+        match self.is_out_of_fuel {
+            true => initial_fuel.saturating_sub(light_fuel + self.heavy_fuel),
+            false => 0,
+        }
     }
 
     /// Queues each of `candidates` in its lane.
@@ -344,15 +360,26 @@ impl Scheduler {
                 compute_byte_cost_ns(byte_count) / 1_000 <= limit.elapsed_us
                     && byte_count <= room.remaining_bytes / 3 * 2
             })?;
-            let forecast = costs.accounts.get_forecast(&item.candidate.transaction);
-            if !forecast.is_suspended {
+            let transaction = &item.candidate.transaction;
+            let forecast = costs.accounts.get_forecast(transaction);
+            if queue == Queue::Heavy
+                && let Some(senders) = self.rejected_senders.get(&get_action_key(transaction))
+                && (costs.accounts).is_mostly_rejected(transaction, senders.len())
+            {
+                self.queues.items[queue as usize].correct_cost(
+                    &transaction.sender,
+                    item.estimate_ns,
+                    0,
+                );
+                (self.queues).push_candidate(&costs, Lane::Uncharged, item.candidate);
+            } else if !forecast.is_suspended {
                 return Some(Batch {
                     queue,
                     share,
                     reputation: Reputation {
                         is_suspect: forecast.standing == Standing::Suspect,
-                        is_trusted: (costs.accounts)
-                            .is_trusted(&item.candidate.transaction, !self.has_started_early),
+                        trust: costs
+                            .get_trust(&item.candidate.transaction, !self.has_started_early),
                     },
                     max_read_count: u64::MAX,
                     start_share: room.used_share,
@@ -403,6 +430,13 @@ impl Scheduler {
                 .entry(get_action_key(transaction))
                 .or_default() += cost_ns;
         }
+        if run.is_rejected && batch.queue == Queue::Heavy {
+            let senders = self.rejected_senders.entry(get_action_key(transaction));
+            senders.or_default().insert(transaction.sender);
+        }
+        if batch.share == Share::Heavy && status == RunStatus::Included {
+            self.heavy_fuel += run.report.cost.fuel;
+        }
         // Such a transaction must keep its position until the bucket holds its fuel.
         if status == RunStatus::Abandoned(AbandonReason::TrialFuel) && executed.is_limited_by_budget
         {
@@ -423,6 +457,9 @@ impl Scheduler {
                     cost_ns,
                     is_lost,
                     is_too_slow,
+                    is_paid: status == RunStatus::Included && !run.is_rejected,
+                    is_trial: matches!(status, RunStatus::Abandoned(_)) && !is_stopped,
+                    has_drawn: run.report.cost.has_drawn,
                 },
             );
         }
@@ -443,7 +480,9 @@ impl Scheduler {
                 (self.queues).push_candidate(costs, Lane::Heavy, item.candidate.clone());
             }
             RunStatus::RejectionShareExhausted => {
-                costs.record_excess_rejection(transaction, run.report.cost.fuel);
+                if let Some(error_code) = run.report.error_code {
+                    costs.record_excess_rejection(transaction, error_code, run.report.cost.fuel);
+                }
                 // The sender's other transactions in this block go last.
                 items.correct_cost(&transaction.sender, 0, MAX_RESTRICTED_NS);
             }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use meterchain_chain::{BlockBuilder, Chain, ChainState, RunReport, RunStatus};
 use meterchain_crypto::{ProducerKeys, SecretKey, derive_devnet_key, sign_transaction};
 use meterchain_leader::scheduler::{BlockRoom, Candidate, Scheduler};
+use meterchain_leader::timing::STEP_TIME;
 use meterchain_leader::turn::SizeLimits;
 use meterchain_mempool::{AdmissionResult, Cursor, Lane, Mempool, MempoolConfig, Origin};
 use meterchain_platform::{Clocks, WorkerPool};
@@ -39,6 +40,9 @@ const CONTRACT: &str = r#"(module
     (func (export "heavy") (call $spin (i32.const 4000000)))
     (func (export "huge") (call $spin (i32.const 200000000)))
     (func (export "heavy_overflow") (call $spin (i32.const 4000000)) call $abort_overflow)
+    (func (export "heavy_check")
+        (call $spin (i32.const 4000000))
+        (if (call $read_args (i32.const 0) (i32.const 0)) (then (call $abort_overflow))))
     (func $draw (param $fuel i64) (param $count i32)
         (call $reserve_fuel (local.get $fuel))
         (call $draw_random (i32.const 0) (i32.const 8))
@@ -46,6 +50,8 @@ const CONTRACT: &str = r#"(module
     (func (export "small_draw") (call $draw (i64.const 7000000) (i32.const 900000)))
     (func (export "large_draw") (call $draw (i64.const 63000000) (i32.const 8000000)))
     (func (export "huge_draw") (call $draw (i64.const 200000000) (i32.const 22000000)))
+    (func (export "cheap_huge_draw") (call $draw (i64.const 200000000) (i32.const 1)))
+    (func (export "endless") (loop (br 0)))
     (func (export "endless_draw") (call $draw (i64.const 1000) (i32.const 0)))
     (func (export "battle") (call $spin (i32.mul (i32.const 40000) (call $read_args (i32.const 0) (i32.const 0)))))
     (func (export "follow_rows")
@@ -207,6 +213,23 @@ impl TestNode {
         sign_transaction(&self.chain.id(), body, &[&self.player_keys[player]])
     }
 
+    /// Finalizes a block in which only `action` of `sender` executes.
+    pub fn execute_system_action(&mut self, sender: Name, action: SystemAction) {
+        let call = self.sign_modified(0, |body| {
+            (body.sender, body.contract) = (sender, Name::SYSTEM);
+            (body.action, body.args) = (action.name(), action.encode_args());
+        });
+        let call = self.sign_copy(&call, sender.as_str());
+        let block = self.finalize_block(self.build_block(&self.final_state, 1, &[call]));
+        assert_eq!(block.entries[0].receipt.error_code, None);
+    }
+
+    /// Signs the body of `transaction` with the devnet key `key_name`.
+    pub fn sign_copy(&self, transaction: &SignedTransaction, key_name: &str) -> SignedTransaction {
+        let (body, key) = (transaction.body().clone(), derive_devnet_key(key_name));
+        sign_transaction(&self.chain.id(), body, &[&key])
+    }
+
     pub fn admit_from(
         &self,
         origin: Origin,
@@ -273,7 +296,7 @@ impl TestNode {
     /// [`Self::arrival_ms`]. A run takes its measured time, or 1 ns for 10 fuel if that is longer.
     pub fn produce_block_with(&mut self, late_arrivals: &[SignedTransaction]) -> (Block, Turn) {
         let mut builder = self.start_block(&self.final_state, 1);
-        let limits = SizeLimits::new(builder.get_usage());
+        let mut limits = SizeLimits::new(builder.get_usage());
         let (mut scheduler, mut cursors) = (
             Scheduler::new(self.mempool.get_cost_ledger()),
             Lane::ALL.map(Cursor::new),
@@ -282,7 +305,9 @@ impl TestNode {
         turn.leader_time = self.start_time;
         let start_wait_count = get_disk_wait_count();
         let start_ns = self.final_state.header.height * SLOT_DURATION_US * 1_000;
-        while turn.leader_time < BUILD_TIME || late_arrivals.is_some() {
+        // A leader that is idle at the seal takes one more step.
+        let mut end_time = BUILD_TIME + STEP_TIME / 2;
+        while turn.leader_time < end_time || late_arrivals.is_some() {
             (self.time_ns).store(
                 start_ns + turn.leader_time.as_nanos() as u64,
                 Ordering::Relaxed,
@@ -312,6 +337,9 @@ impl TestNode {
             let is_ahead = |usage| limits.is_ahead_of_pace(usage, time_until_seal);
             let has_room = !builder.is_full() && !is_ahead(usage);
             let Some(batch) = has_room.then(|| scheduler.take_batch(&room)).flatten() else {
+                if time_until_seal.is_zero() {
+                    break;
+                }
                 turn.leader_time += Duration::from_millis(1);
                 continue;
             };
@@ -328,6 +356,10 @@ impl TestNode {
             }
             turn.voter_time = turn.voter_time.max(turn.leader_time) + replay_time;
             scheduler.settle_batch(executed, limits.compute_used_share(builder.get_usage()));
+            limits.reserve_fuel(&scheduler, self.final_state.epoch.parameters.fuel_per_slot);
+            if !time_until_seal.is_zero() && turn.leader_time >= BUILD_TIME {
+                end_time = BUILD_TIME;
+            }
         }
         turn.disk_wait_count = get_disk_wait_count() - start_wait_count;
         (self.finalize_block(builder.seal().unwrap()), turn)
@@ -353,4 +385,11 @@ pub fn corrupt_signature(transaction: &SignedTransaction) -> SignedTransaction {
     let mut authorizations = transaction.authorizations().to_vec();
     authorizations[0].signature.0[32] ^= 1;
     SignedTransaction::new(transaction.body().clone(), authorizations)
+}
+
+pub fn submit_pending(node: &TestNode, transactions: &[SignedTransaction]) {
+    assert_eq!(
+        node.submit_batch(transactions),
+        vec!["pending"; transactions.len()]
+    );
 }

@@ -1,9 +1,12 @@
 //! Tests of the mempool against real blocks.
 
 mod admission;
+mod authorization;
 mod cold_reads;
 mod finalization;
 mod fixture;
 mod overload;
 mod scheduling;
 mod selection;
+mod starvation;
+mod throttle;

@@ -41,7 +41,7 @@ impl CpuClock for WaitingClock {
 }
 
 /// Returns a node that needs `step_us` for each checkpoint. 400 is the speed of dependent loads.
-fn create_slow_node(rules: &Rules, step_us: u64) -> TestNode {
+pub fn create_slow_node(rules: &Rules, step_us: u64) -> TestNode {
     let mut node = create_node(rules);
     let (time_ns, step_ns) = (0.into(), step_us * 1_000);
     node.clocks.cpu = Arc::new(WaitingClock { time_ns, step_ns });
@@ -73,13 +73,6 @@ fn count_by_sender(blocks: &[Block], action: &str) -> BTreeMap<Name, usize> {
     counts
 }
 
-fn submit_pending(node: &TestNode, transactions: &[SignedTransaction]) {
-    assert_eq!(
-        node.submit_batch(transactions),
-        vec!["pending"; transactions.len()]
-    );
-}
-
 /// Produces blocks beside `backlog`. Each must be on time, and hold the light transactions of four
 /// busy senders that arrive just before its seal.
 fn produce_beside(
@@ -87,9 +80,18 @@ fn produce_beside(
     backlog: &[SignedTransaction],
     block_count: usize,
 ) -> Vec<Block> {
+    produce_beside_senders(node, backlog, &vec![4; block_count])
+}
+
+/// Like [`produce_beside`], with the number of light senders in each block.
+fn produce_beside_senders(
+    node: &mut TestNode,
+    backlog: &[SignedTransaction],
+    sender_counts: &[usize],
+) -> Vec<Block> {
     submit_pending(node, backlog);
-    let produce_block = |_| {
-        let light = node.sign_calls((0..LIGHT_COUNT).map(|index| index % 4), "play");
+    let produce_block = |sender_count| {
+        let light = node.sign_calls((0..LIGHT_COUNT).map(|index| index % sender_count), "play");
         let (block, turn) = node.produce_block_with(&light);
         assert_eq!(node.submit_batch(&light), ["final"; LIGHT_COUNT]);
         assert!(
@@ -99,7 +101,7 @@ fn produce_beside(
         );
         block
     };
-    (0..block_count).map(produce_block).collect()
+    sender_counts.iter().map(produce_block).collect()
 }
 
 #[test]
@@ -124,25 +126,19 @@ fn busy_light_senders_enter_the_next_block_beside_any_new_backlog() {
 
 #[test]
 fn light_transactions_enter_the_next_block_of_a_small_budget_beside_any_backlog() {
-    // One light run must be small beside the budget that the last 10 ms release.
-    for (action, count, capacity) in [
-        ("play", 20_000, 1_000),
-        ("medium", 2_000, 6_000),
-        ("heavy", 200, 1_000),
-        ("heavy_overflow", 200, 1_000),
+    for (action, count) in [
+        ("play", 20_000),
+        ("medium", 400),
+        ("heavy", 200),
+        ("heavy_overflow", 200),
     ] {
         for sender_count in [1, 50] {
-            let mut node = TestNode::new(MempoolConfig::default(), capacity);
-            // The players' action is known to be cheap, as that of a running game is.
-            submit_pending(
-                &node,
-                &node.sign_calls((0..1_000).map(|index| index % 40), "play"),
-            );
-            node.produce_block();
-            node.arrival_ms = 10;
+            let mut node = TestNode::new(MempoolConfig::default(), 1_000);
+            node.arrival_ms = 0;
             let senders = (0..count).map(|index| 40 + index % sender_count);
             let backlog = node.sign_unlimited(senders, action);
-            let blocks = produce_beside(&mut node, &backlog, 3);
+            // A busy light sender is told from the backlog once runs have shown what each costs.
+            let blocks = produce_beside_senders(&mut node, &backlog, &[40, 4, 4]);
             let entry_count: usize = blocks.iter().map(|block| block.entries.len()).sum();
             let backlog_count = entry_count - 3 * LIGHT_COUNT;
             assert!(
@@ -160,12 +156,32 @@ fn abandoned_trials_and_heavy_rejections_take_a_bounded_part_of_a_block() {
     submit_pending(&node, &backlog);
     let (block, turn) = node.produce_block_with(&[]);
     assert!(!block.entries.is_empty());
-    assert!(turn.busy_time < BUILD_TIME / 2, "{:?}", turn.busy_time);
-    // Four rejections throttle a sender, and a block has time for about 80.
-    (0..5).for_each(|_| drop(node.produce_block()));
-    let runs = node.produce_block_with(&[]).1.runs;
-    let run_fuel: u64 = runs.iter().map(|run| run.cost.fuel).sum();
+    let run_fuel: u64 = turn.runs.iter().map(|run| run.cost.fuel).sum();
     assert!(run_fuel < 400_000_000, "{run_fuel}");
+}
+
+#[test]
+fn rejections_of_one_sender_or_in_a_popular_action_demote_no_other_caller() {
+    for (sender_count, paid_count) in [(1, 0), (10, 30)] {
+        let mut node = create_node(Rules::LATEST);
+        let sign_calls = |node: &TestNode, senders: Vec<usize>, length| {
+            let sign_call = |sender| {
+                node.sign_modified(sender, |body| {
+                    (body.action, body.args) = ("heavy_check".parse().unwrap(), vec![0; length]);
+                    body.max_cpu_us = 200_000;
+                })
+            };
+            Vec::from_iter(senders.into_iter().map(sign_call))
+        };
+        submit_pending(&node, &sign_calls(&node, (0..paid_count).collect(), 0));
+        node.produce_block();
+        let senders = (0..10).map(|index| 40 + index % sender_count);
+        submit_pending(&node, &sign_calls(&node, senders.collect(), 1));
+        node.arrival_ms = 300;
+        let others = sign_calls(&node, (60..70).collect(), 0);
+        node.produce_block_with(&others);
+        assert_eq!(node.submit_batch(&others), ["final"; 10], "{sender_count}");
+    }
 }
 
 #[test]

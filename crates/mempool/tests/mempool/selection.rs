@@ -71,3 +71,21 @@ fn a_limited_cursor_returns_no_later_admission() {
     );
     assert_eq!(node.mempool.select(&mut cursor, 9, |_| false), []);
 }
+
+#[test]
+fn regular_sender_waits_behind_a_burst_unless_its_usage_is_reset() {
+    for (is_reset, expected_index) in [(false, 99), (true, 1)] {
+        let (node, mut cursor) = (TestNode::with_defaults(), Cursor::default());
+        node.submit_batch(&node.sign_calls([0; 200], "play"));
+        node.mempool.select(&mut cursor, 200, |_| false);
+        node.submit_batch(&node.sign_calls([1; 100], "play"));
+        node.mempool.select(&mut cursor, 1, |_| false);
+        if is_reset {
+            cursor.reset_usage();
+        }
+        node.submit_batch(&node.sign_calls([0], "play"));
+        let selected = node.mempool.select(&mut cursor, 200, |_| false);
+        assert_eq!(selected.len(), 100);
+        assert_eq!(selected[expected_index].sender, get_player_name(0));
+    }
+}

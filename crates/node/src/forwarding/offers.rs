@@ -49,6 +49,11 @@ impl Offers {
         }
     }
 
+    /// See [`Cursor::reset_usage`].
+    pub fn reset_usage(&mut self) {
+        self.cursors.iter_mut().for_each(Cursor::reset_usage);
+    }
+
     /// Returns how many transactions of the light lane have been returned.
     pub fn get_light_count(&self) -> u64 {
         self.light_count

@@ -172,6 +172,7 @@ impl Forwarder {
     fn end_resend_period(&mut self, progress: &Progress, admitted_count: u64) {
         let old_count = std::mem::replace(&mut self.earlier_admitted_count, admitted_count);
         self.resends.get_or_insert_with(|| Offers::new(old_count));
+        self.offers.reset_usage();
         let is_included = |id: &_| progress.head_history.contains(id);
         if self.censorship.record_period(
             self.mempool.find_oldest_light(is_included),

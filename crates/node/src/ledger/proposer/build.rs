@@ -27,6 +27,7 @@ const MAX_PENDING_BYTES: usize = 64 << 20;
 pub(in crate::ledger) struct Build {
     round: Round,
     parent_height: u64,
+    fuel_per_slot: u64,
     builder: BlockBuilder,
     mempool: Mempool,
     stream: StreamPublisher,
@@ -87,6 +88,7 @@ impl Build {
             round,
             limits: SizeLimits::new(builder.get_usage()),
             parent_height: parent.header.height,
+            fuel_per_slot: parent.epoch.parameters.fuel_per_slot,
             builder,
             mempool: services.mempool.clone(),
             stream: services.publisher.clone(),
@@ -248,6 +250,7 @@ impl Build {
         self.execution_time += self.timers.get_uptime() - start_time;
         let used_share = self.limits.compute_used_share(self.builder.get_usage());
         self.source.settle_batch(executed, used_share);
+        (self.limits).reserve_fuel(&self.source.scheduler, self.fuel_per_slot);
         Ok(true)
     }
 

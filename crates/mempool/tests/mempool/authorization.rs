@@ -1,0 +1,115 @@
+//! Pending transactions whose keys stop being valid.
+
+use std::slice::from_ref;
+
+use meterchain_crypto::derive_devnet_key;
+use meterchain_mempool::MempoolStatus;
+use meterchain_types::{AccountKey, KeyScope, Name, SignedTransaction, SystemAction, Version};
+
+use crate::fixture::*;
+
+const SESSION_SLOTS: u64 = 10;
+
+/// Returns a node at which a session key has used all the pending bills of [`LIMITED_PLAYER`], and
+/// the same calls signed with the full key.
+fn create_session_node() -> (TestNode, Vec<SignedTransaction>) {
+    let mut node = TestNode::with_defaults();
+    let key = AccountKey {
+        scheme: Version,
+        public_key: derive_devnet_key("session").public_key(),
+        scope: KeyScope::Session {
+            contract: "probe".parse().unwrap(),
+            expiry_slot: node.final_state.header.slot + SESSION_SLOTS,
+        },
+    };
+    node.execute_system_action(
+        get_player_name(LIMITED_PLAYER),
+        SystemAction::AddKey { key },
+    );
+    let calls = node.sign_calls([LIMITED_PLAYER; 2], "play");
+    let copies = Vec::from_iter(calls.iter().map(|call| node.sign_copy(call, "session")));
+    submit_pending(&node, &copies);
+    (node, calls)
+}
+
+fn remove_session_key(node: &mut TestNode) {
+    let public_key = derive_devnet_key("session").public_key();
+    let action = SystemAction::RemoveKey { public_key };
+    node.execute_system_action(get_player_name(LIMITED_PLAYER), action);
+}
+
+fn set_banned(node: &mut TestNode, is_banned: bool) {
+    let account = get_player_name(LIMITED_PLAYER);
+    node.execute_system_action(
+        Name::OPERATOR,
+        SystemAction::SetBanned { account, is_banned },
+    );
+}
+
+#[test]
+fn end_of_a_session_releases_its_bills() {
+    let (mut node, _) = create_session_node();
+    let next_call = node.sign_calls([LIMITED_PLAYER], "play");
+    node.advance_slots(SESSION_SLOTS - 2);
+    assert_eq!(node.submit_batch(&next_call), ["pending_limit"]);
+    node.advance_slots(1);
+    submit_pending(&node, &next_call);
+    assert_eq!(node.select_all(), next_call);
+}
+
+#[test]
+fn revoked_calls_leave_the_pool_and_stay_pending_until_they_expire() {
+    let replace_keys = |node: &mut TestNode| {
+        let other = node.final_state.get_account(&get_player_name(0));
+        let action = SystemAction::SetKeys {
+            account: get_player_name(LIMITED_PLAYER),
+            keys: other.unwrap().unwrap().keys,
+            threshold: 1,
+        };
+        node.execute_system_action(Name::OPERATOR, action);
+    };
+    let revocations: [fn(&mut TestNode); 3] = [remove_session_key, replace_keys, |node| {
+        set_banned(node, true)
+    }];
+    for revoke_key in revocations {
+        let (mut node, _) = create_session_node();
+        let copies = node.select_all();
+        revoke_key(&mut node);
+        assert_eq!(node.mempool.get_status(), MempoolStatus::default());
+        submit_pending(&node, &copies);
+        assert!(node.mempool.contains(&copies[0].id()));
+        assert_eq!(node.select_all(), []);
+        node.advance_slots(120);
+        assert!(!node.mempool.contains(&copies[0].id()));
+    }
+}
+
+#[test]
+fn revoked_copy_hides_no_valid_copy_that_arrives_before_or_after_the_revocation() {
+    for arrives_before in [false, true] {
+        let (mut node, calls) = create_session_node();
+        if !arrives_before {
+            remove_session_key(&mut node);
+        }
+        submit_pending(&node, &calls[..1]);
+        submit_pending(&node, &[&calls[0], &calls[1]].map(corrupt_signature));
+        if arrives_before {
+            remove_session_key(&mut node);
+        }
+        assert_eq!(node.select_all(), calls[..1]);
+        assert_eq!(node.produce_block().entries[0].receipt.error_code, None);
+        assert!(!node.mempool.contains(&calls[0].id()));
+        assert_eq!(node.mempool.get_status(), MempoolStatus::default());
+    }
+}
+
+#[test]
+fn call_that_is_resent_after_a_ban_has_ended_executes() {
+    let (mut node, _) = create_session_node();
+    let copy = node.select_all().remove(0);
+    set_banned(&mut node, true);
+    set_banned(&mut node, false);
+    submit_pending(&node, from_ref(&copy));
+    node.produce_block();
+    assert_eq!(node.submit_batch(&[copy]), ["final"]);
+}

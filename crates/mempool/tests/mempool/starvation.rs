@@ -1,0 +1,101 @@
+//! Expensive calls run before they expire.
+
+use std::time::Duration;
+
+use meterchain_mempool::{Cursor, MempoolConfig};
+use meterchain_types::{ErrorCode, Rules};
+
+use crate::fixture::*;
+use crate::scheduling::create_slow_node;
+
+/// Returns a node with an empty fuel bucket, and a backlog of a proven action for 20 blocks.
+fn create_overloaded_node() -> TestNode {
+    let mut node = TestNode::new(MempoolConfig::default(), 1_000);
+    for count in [600, 7_000] {
+        let sign_call = |index: usize| {
+            node.sign_modified(index % 80, |body| {
+                (body.action, body.args) = ("battle".parse().unwrap(), vec![0]);
+            })
+        };
+        submit_pending(&node, &Vec::from_iter((0..count).map(sign_call)));
+        node.produce_block();
+    }
+    node
+}
+
+#[test]
+fn endless_loop_is_billed_while_light_calls_exhaust_the_fuel() {
+    let mut node = create_overloaded_node();
+    // Light calls take some fuel before any heavy run starts.
+    node.parent_finality_time = Duration::from_millis(20);
+    let light_count = node.produce_block().entries.len();
+    submit_pending(&node, &node.sign_unlimited([90], "endless"));
+    let is_billed = (0..12).any(|_| {
+        let block = node.produce_block();
+        let mut codes = block.entries.iter().map(|entry| entry.receipt.error_code);
+        let is_billed = codes.any(|code| matches!(code, Some(ErrorCode::CpuExceeded { .. })));
+        assert!(is_billed || block.entries.len() >= light_count * 5 / 6);
+        is_billed
+    });
+    assert!(is_billed && node.mempool.get_status().pending_count > light_count);
+}
+
+#[test]
+fn expensive_calls_are_offered_beside_a_backlog_of_cheap_ones() {
+    let node = create_overloaded_node();
+    let calls = node.sign_unlimited(80..95, "heavy");
+    submit_pending(&node, &calls);
+    let mut cursor = Cursor::default();
+    let offered = node.mempool.select(&mut cursor, 512, |_| false);
+    assert!(calls.iter().all(|call| offered.contains(call)));
+    let remaining = node.mempool.select(&mut cursor, usize::MAX, |_| false);
+    assert_eq!(
+        512 + remaining.len(),
+        node.mempool.get_status().pending_count
+    );
+}
+
+/// Returns a node whose turns start late, after a slow run of `action`.
+fn create_distant_node(action: &str) -> TestNode {
+    let mut node = create_slow_node(Rules::LATEST, 190);
+    node.start_time = Duration::from_millis(200);
+    submit_pending(&node, &node.sign_unlimited([50], action));
+    assert_eq!(node.produce_block().entries.len(), 1);
+    node
+}
+
+#[test]
+fn slow_run_without_a_draw_delays_no_draw_at_a_distant_leader() {
+    let mut node = create_distant_node("endless");
+    submit_pending(&node, &node.sign_unlimited(0..3, "cheap_huge_draw"));
+    assert_eq!(node.produce_block().entries.len(), 3);
+}
+
+#[test]
+fn slow_draw_makes_no_other_call_expire_at_a_distant_leader() {
+    let mut node = create_distant_node("huge_draw");
+    let calls = [(0, "cheap_huge_draw"), (1, "endless")].map(|(player, action)| {
+        node.sign_modified(player, |body| {
+            (body.action, body.max_cpu_us) = (action.parse().unwrap(), 200_000);
+            body.expiry_slot -= 60;
+        })
+    });
+    submit_pending(&node, &calls);
+    (0..59).for_each(|_| drop(node.produce_block()));
+    assert_eq!(node.submit_batch(&calls), ["final"; 2]);
+}
+
+#[test]
+fn group_whose_slow_draws_expire_soon_makes_one_block_of_16_late() {
+    let mut node = create_distant_node("huge_draw");
+    let is_late = |index: &usize| {
+        let call = node.sign_modified(*index, |body| {
+            (body.contract, body.max_cpu_us) = (get_player_name(*index), 200_000);
+            body.action = "huge_draw".parse().unwrap();
+            body.expiry_slot -= 118;
+        });
+        submit_pending(&node, &[call]);
+        node.produce_block_with(&[]).1.voter_time > BUILD_TIME
+    };
+    assert!((0..48).filter(is_late).count() <= 3);
+}
