@@ -114,7 +114,7 @@ fn authorize_producer(
     }
     if abandoned_count > 0 {
         text += &format!(
-            "\nthe archive has {abandoned_count} later final blocks, which are now abandoned; to keep them, start no node, delete the archive's abandoned/ and run `meterchain blocks import --from-archive`"
+            "\nthe archive has {abandoned_count} later final blocks, which are now abandoned; to keep them, start no node, delete the objects that this command added to the archive's abandoned/, run `meterchain blocks import --from-archive`, and repeat this command with the new height"
         );
     }
     output.print_result(

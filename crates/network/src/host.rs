@@ -69,8 +69,9 @@ pub trait Host: Clone + Send + Sync + 'static {
         async { None }
     }
 
-    /// Returns whether a snapshot at about `height` may replace the node's history.
-    fn accepts_snapshot(&self, _height: u64) -> impl Future<Output = bool> + Send {
+    /// Returns whether a snapshot may replace the node's history. `first_height` is the oldest block
+    /// of any reachable peer, or `None` if a peer may have the node's next block.
+    fn accepts_snapshot(&self, _first_height: Option<u64>) -> impl Future<Output = bool> + Send {
         async { true }
     }
 

@@ -1,5 +1,7 @@
 //! Runs a node as an operating-system process, with real sockets, disks and clocks.
 
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +14,7 @@ use meterchain_crypto::ProducerKeys;
 use meterchain_platform::{AllowAllPeers, Clocks, PeerFilter, WorkerPool};
 use meterchain_storage::snapshot::TrustAnchor;
 use meterchain_transport::bind_datagram_socket;
-use meterchain_types::{Block, FinalBlock};
+use meterchain_types::{Block, FinalBlock, LocalFault};
 use tokio::net::TcpListener;
 use tracing::{info, warn};
 
@@ -64,7 +66,19 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     let data_directory = config.data_directory.clone();
     install_panic_hook(&data_directory);
     catch_hangups()?;
-    run_runtime(config).map_err(|error| match diagnose_full_disk(&data_directory) {
+    let result = run_runtime(config);
+    // Only a node that is starting can import from its archive.
+    if let Err(error) = &result
+        && let Some(LocalFault::Archive(_)) = error.downcast_ref()
+        && let Ok(program) = std::env::current_exe()
+    {
+        warn!("restarting: {error:#}");
+        let error = Command::new(program)
+            .args(std::env::args_os().skip(1))
+            .exec();
+        warn!("cannot restart: {error}");
+    }
+    result.map_err(|error| match diagnose_full_disk(&data_directory) {
         Some(message) => error.context(message),
         None => error,
     })

@@ -43,8 +43,8 @@ impl Host for RelayHost {
         self.snapshots.read_part(height, index).await.ok()
     }
 
-    async fn accepts_snapshot(&self, height: u64) -> bool {
-        self.importer.prepare_installation(height).await.is_ok()
+    async fn accepts_snapshot(&self, first_height: Option<u64>) -> bool {
+        self.importer.accepts_snapshot(first_height).await
     }
 
     async fn begin_snapshot(&self, manifest: Bytes) -> Result<SnapshotInfo, SnapshotRejected> {

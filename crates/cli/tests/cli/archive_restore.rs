@@ -76,6 +76,44 @@ fn a_restored_writer_leaves_no_gap_in_the_archive() {
     assert!(result["imported_count"].as_u64() >= Some(511), "{result}");
 }
 
+/// Replaces the producer's history with a snapshot of the block at `height`, and resumes the chain.
+fn restore_producer_from_snapshot(devnet: &TestDevnet, height: u64) {
+    let export = format!("blocks export --devnet net --to-height {height} --output prefix.blocks");
+    let height = devnet.run_json(&export)["to_height"].take();
+    devnet.wipe_node("p0");
+    devnet.run_json(&format!("blocks import {READER} prefix.blocks"));
+    start_node(devnet, "f1");
+    devnet.run_json("snapshot export --devnet net --output prefix.snapshot");
+    devnet.wipe_node("f1");
+    let producer = "--config net/nodes/p0/config.toml";
+    devnet.run_json(&format!("snapshot import {producer} prefix.snapshot"));
+    devnet.run_json(&format!("chain resume {producer} --height {height}"));
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 1);
+}
+
+#[test]
+fn an_empty_writer_imports_the_archive_after_an_outage_at_its_start() {
+    let devnet = create_devnet();
+    restore_producer_from_snapshot(&devnet, ARCHIVED_HEIGHT);
+    let [present, absent] = ["archive", "unmounted"].map(|name| devnet.get_path(name));
+    std::fs::rename(&present, &absent).unwrap();
+    assert_eq!(start_node(&devnet, "f0"), 0);
+    std::fs::rename(&absent, &present).unwrap();
+    devnet.wait_for_height("f0", ARCHIVED_HEIGHT + 1);
+    let log = devnet.read_file("net/nodes/f0/node.log");
+    assert!(log.contains("caught up with the archive"), "{log}");
+}
+
+#[test]
+fn an_empty_writer_takes_a_snapshot_if_no_peer_can_continue_the_archive() {
+    let devnet = create_devnet();
+    restore_producer_from_snapshot(&devnet, 300);
+    std::fs::remove_file(get_pack_path(&devnet, 256)).unwrap();
+    devnet.run_verb("start f0");
+    devnet.wait_for_height("f0", 301);
+}
+
 #[test]
 fn an_import_that_ends_before_the_archive_does_fails() {
     let devnet = create_devnet();

@@ -43,7 +43,10 @@ pub(super) enum CatchUpOutcome {
     /// Every certified block is delivered, or the relay has the next one.
     Complete,
     /// No peer keeps the next block, or the node prefers a snapshot.
-    SnapshotNeeded,
+    SnapshotNeeded {
+        /// The oldest block of any reachable peer, if none keeps the next one.
+        first_height: Option<u64>,
+    },
 }
 
 /// A connection attempt or a range request in flight.
@@ -163,7 +166,8 @@ impl<E: Runtime> CatchUp<E> {
         let is_preferred = self
             .snapshot_height
             .is_some_and(|height| *missing.end() >= height);
-        (is_pruned || is_preferred).then_some(CatchUpOutcome::SnapshotNeeded)
+        let first_height = is_pruned.then(|| self.sources.get_min_first_height());
+        (is_pruned || is_preferred).then_some(CatchUpOutcome::SnapshotNeeded { first_height })
     }
 
     fn advance_tick(&mut self) {
@@ -277,7 +281,7 @@ impl<E: Runtime> CatchUp<E> {
         let (first_height, last_height) = range.into_inner();
         while let Some(peer) = self.idle_peers.pop_front() {
             if peer.status.first_height > first_height {
-                self.sources.record_pruned_peer();
+                self.sources.record_pruned_peer(peer.status.first_height);
             } else if peer.status.stored_height >= first_height {
                 let range = first_height..=last_height.min(peer.status.stored_height);
                 let address = peer.address.clone();

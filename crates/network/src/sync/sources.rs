@@ -15,6 +15,7 @@ pub(super) struct SourceSelector {
     is_round_complete: bool,
     has_seen_pruned_peer: bool,
     pruned_round_count: u32,
+    min_first_height: u64,
 }
 
 impl SourceSelector {
@@ -25,6 +26,7 @@ impl SourceSelector {
             is_round_complete: false,
             has_seen_pruned_peer: false,
             pruned_round_count: 0,
+            min_first_height: u64::MAX,
         }
     }
 
@@ -70,15 +72,22 @@ impl SourceSelector {
         }
     }
 
-    /// Records a peer whose history starts above the next height.
-    pub(super) fn record_pruned_peer(&mut self) {
+    /// Records a peer whose history starts at `first_height`, above the next height.
+    pub(super) fn record_pruned_peer(&mut self, first_height: u64) {
         self.has_seen_pruned_peer = true;
+        self.min_first_height = self.min_first_height.min(first_height);
+    }
+
+    /// Returns the oldest block of the peers that have pruned the next one.
+    pub(super) fn get_min_first_height(&self) -> u64 {
+        self.min_first_height
     }
 
     /// Records that a peer has supplied blocks.
     pub(super) fn record_progress(&mut self) {
         self.has_seen_pruned_peer = false;
         self.pruned_round_count = 0;
+        self.min_first_height = u64::MAX;
     }
 
     /// Returns the number of rounds in which some peer had pruned the next block and none served it.

@@ -12,7 +12,9 @@ use meterchain_storage::snapshot::{
     Manifest, SnapshotImport, SnapshotVerifier, TrustAnchor, resume_installation,
 };
 use meterchain_storage::{HistoryStore, StateStore};
-use meterchain_types::{Genesis, Hash, MAX_LIFETIME_SLOTS, SignedHeader, decode, get_slot};
+use meterchain_types::{
+    Genesis, Hash, LocalFault, MAX_LIFETIME_SLOTS, SignedHeader, decode, get_slot,
+};
 use tracing::{info, warn};
 
 use super::branch_check::BranchCheck;
@@ -80,6 +82,39 @@ pub(crate) fn catch_up_at_startup(
     if let Err(error) = run_on_worker_stack(catch_up) {
         warn!("cannot catch up from the archive: {error:#}");
     }
+}
+
+/// Where a running writer gets the blocks or the state that its peers' history starts after.
+pub(crate) enum CatchUpSource {
+    /// [`catch_up_at_startup`] reaches the peers' blocks.
+    Archive,
+    /// Neither the archive nor a peer has some of the blocks, so a gap is unavoidable.
+    PeerSnapshot,
+}
+
+/// `first_height` is the oldest block of any reachable peer.
+pub(crate) fn select_catch_up_source(
+    history: &HistoryStore,
+    first_height: u64,
+) -> Result<CatchUpSource, LocalFault> {
+    let last_height = history.find_last_archived_height()?.unwrap_or(0);
+    if last_height + 1 < first_height {
+        warn!(
+            "the archive ends at block {last_height}, and no reachable peer has a block before {first_height}"
+        );
+        return Ok(CatchUpSource::PeerSnapshot);
+    }
+    let next_height = history.get_final_height()?.unwrap_or(0) + 1;
+    let archive = history.get_archive().filter(|_| next_height == 1);
+    let snapshots = archive.map_or(Ok(Vec::new()), |archive| {
+        archive.list_snapshots(last_height)
+    })?;
+    if snapshots.is_empty() && history.find_archived_id(next_height)?.is_none() {
+        return Err(LocalFault::Archive(format!(
+            "it has neither block {next_height} nor a snapshot for this node yet"
+        )));
+    }
+    Ok(CatchUpSource::Archive)
 }
 
 /// A network file system can block forever, so the request runs on a thread that may never end.

@@ -1,6 +1,7 @@
 //! Stores the snapshot that the relay network downloads, and hands it to the ledger.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use commonware_runtime::Spawner;
@@ -13,7 +14,11 @@ use meterchain_types::{LocalFault, decode};
 use tokio::sync::{Mutex, oneshot};
 
 use super::JobRunner;
+use crate::archive::{CatchUpSource, select_catch_up_source};
 use crate::mailbox::{LedgerMailbox, LedgerMessage};
+
+/// How many searches for a peer with its next block a writer awaits, in case one is restarting.
+const MAX_PEER_SEARCHES: u32 = 8;
 
 #[derive(Clone)]
 pub(crate) struct SnapshotImporter {
@@ -23,6 +28,7 @@ pub(crate) struct SnapshotImporter {
     ledger: LedgerMailbox,
     import: Arc<Mutex<Option<SnapshotImport>>>,
     runner: JobRunner,
+    failed_search_count: Arc<AtomicU32>,
 }
 
 impl SnapshotImporter {
@@ -40,25 +46,55 @@ impl SnapshotImporter {
             ledger,
             import: Arc::default(),
             runner: JobRunner::new(context),
+            failed_search_count: Arc::default(),
         }
     }
 
-    /// Fails if a snapshot at `height` would delete or skip blocks that the node's archive lacks.
-    pub async fn prepare_installation(&self, height: u64) -> Result<(), SnapshotRejected> {
-        if self.history.get_archive().is_none() {
-            return Ok(());
+    /// See [`meterchain_network::Host::accepts_snapshot`].
+    pub async fn accepts_snapshot(&self, first_height: Option<u64>) -> bool {
+        let Some(archive) = self.history.get_archive() else {
+            return true;
+        };
+        if archive.is_writable() {
+            let Some(first_height) = first_height else {
+                return false;
+            };
+            if self.failed_search_count.fetch_add(1, Ordering::Relaxed) < MAX_PEER_SEARCHES {
+                return false;
+            }
+            match self
+                .query_archive(move |history| select_catch_up_source(history, first_height))
+                .await
+            {
+                Ok(CatchUpSource::PeerSnapshot) => {}
+                Ok(CatchUpSource::Archive) => {
+                    let message = "it has blocks that this node needs and its peers have pruned";
+                    (self.ledger).send(LedgerMessage::ImportFailed(LocalFault::Archive(
+                        message.to_owned(),
+                    )));
+                    return false;
+                }
+                Err(_) => return false,
+            }
         }
+        (self
+            .query_archive(HistoryStore::verify_archived_blocks)
+            .await)
+            .is_ok()
+    }
+
+    async fn query_archive<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&HistoryStore) -> Result<T, LocalFault> + Send + 'static,
+    ) -> Result<T, SnapshotRejected> {
         let (history, (reply, result)) = (self.history.clone(), oneshot::channel());
-        let prepare = async {
+        let run_query = async {
             // Requests to the archive cannot run on a thread of the runtime.
-            let job = move || drop(reply.send(history.prepare_snapshot_installation(height)));
-            std::thread::Builder::new().spawn(job)?;
+            std::thread::Builder::new().spawn(move || drop(reply.send(query(&history))))?;
             anyhow::Ok(result.await??)
         };
-        prepare.await.map_err(|error| {
-            tracing::warn!(
-                "taking no snapshot from a peer: {error:#}; if no peer has the next block, restart this node, which then imports the archive"
-            );
+        run_query.await.map_err(|error| {
+            tracing::warn!("taking no snapshot from a peer: {error:#}");
             SnapshotRejected(error.to_string())
         })
     }
@@ -97,7 +133,10 @@ impl SnapshotImporter {
             .run_step(|import| import.take().ok_or_else(create_sequence_fault)?.finish())
             .await?;
         // The node can have stored more blocks during the download.
-        (self.prepare_installation(snapshot.block().block.header.height)).await?;
+        if self.history.get_archive().is_some() {
+            self.query_archive(HistoryStore::verify_archived_blocks)
+                .await?;
+        }
         let (reply, installed) = oneshot::channel();
         self.ledger
             .send(LedgerMessage::SnapshotStaged { snapshot, reply });

@@ -10,17 +10,13 @@ use super::error::{HistoryError, Result};
 use crate::archive::ReadPattern;
 
 impl HistoryStore {
-    /// Fails if a snapshot at `height` would delete blocks that the archive lacks, or make its writer
-    /// skip some. It reads the archived copy of every local block, which [`Self::install_snapshot`]
-    /// requires.
+    /// Fails if a snapshot at `height` would make the archive's writer skip blocks, or if
+    /// [`Self::verify_archived_blocks`] does.
     pub fn prepare_snapshot_installation(
         &self,
         height: u64,
     ) -> std::result::Result<(), LocalFault> {
-        let Some(link) = &self.0.archive else {
-            return Ok(());
-        };
-        if link.archive.is_writable()
+        if self.get_writable_link().is_some()
             && let Some(last_height) = self.find_last_archived_height()?
             && last_height + 1 < height
         {
@@ -28,6 +24,14 @@ impl HistoryStore {
                 "it ends at block {last_height}, so a writer that starts from a snapshot at height {height} would leave a gap"
             )));
         }
+        self.verify_archived_blocks()
+    }
+
+    /// Reads the archived copy of every local block, which [`Self::install_snapshot`] requires.
+    pub fn verify_archived_blocks(&self) -> std::result::Result<(), LocalFault> {
+        let Some(link) = &self.0.archive else {
+            return Ok(());
+        };
         while let Some(height) = self.find_unverified_height() {
             let end_height = self.verify_archived_copy(link, height);
             let end_height = end_height.map_err(|error| link.report_error(error))?;
@@ -36,7 +40,7 @@ impl HistoryStore {
         Ok(())
     }
 
-    /// Returns the first local block after genesis that [`Self::prepare_snapshot_installation`] has
+    /// Returns the first local block after genesis that [`Self::verify_archived_blocks`] has
     /// yet to find in the archive.
     pub(super) fn find_unverified_height(&self) -> Option<u64> {
         let (link, heights) = (

@@ -26,7 +26,7 @@ impl HistoryStore {
     ///
     /// `seeds` end with that block's seed, and `seeds_anchor` is the `seeds_hash` before `seeds[0]`.
     /// `transaction_ids` are the ids that are unexpired at that block. With an archive, it fails
-    /// unless [`Self::prepare_snapshot_installation`] has verified every local block there.
+    /// unless [`Self::verify_archived_blocks`] has verified every local block there.
     pub fn install_snapshot(
         &self,
         first_block: &FinalBlock,
