@@ -188,8 +188,9 @@ impl<A: Application> ControlActor<A> {
             Body::Heartbeat { .. } => {
                 if epoch > self.sender.epoch {
                     self.application.report(Event::PeerAhead { epoch });
-                } else if epoch < self.sender.epoch {
-                    self.status.record_abstention(&key);
+                }
+                if epoch >= self.sender.epoch {
+                    self.status.record_heartbeat(&key);
                 }
             }
             Body::ClockRequest { request_time_us } => {

@@ -44,6 +44,8 @@ struct Peer {
     received_tick: Option<u64>,
     /// The tick of the last message that passed the peer filter.
     accepted_tick: Option<u64>,
+    /// The tick of the last heartbeat of this epoch or a later one.
+    heartbeat_tick: Option<u64>,
     /// The tick at which the peer last showed that it does not vote.
     abstention_tick: Option<u64>,
     clock: PeerClock,
@@ -116,7 +118,7 @@ impl ConsensusStatus {
         let own_count = usize::from(self.can_vote());
         let state = self.state.lock();
         let voters = state.peers.values().filter(|peer| {
-            self.is_recent(peer, state.tick)
+            (peer.heartbeat_tick).is_some_and(|tick| state.tick - tick <= self.active_ticks)
                 && (peer.abstention_tick).is_none_or(|tick| state.tick - tick > ABSTENTION_TICKS)
         });
         (voters.count() + own_count) as i64 - get_quorum(state.peers.len() + 1) as i64
@@ -127,11 +129,19 @@ impl ConsensusStatus {
         self.state.lock().is_behind = !has_caught_up;
     }
 
+    pub(crate) fn record_heartbeat(&self, key: &PublicKey) {
+        self.record_tick(key, |peer| &mut peer.heartbeat_tick);
+    }
+
     pub(crate) fn record_abstention(&self, key: &PublicKey) {
+        self.record_tick(key, |peer| &mut peer.abstention_tick);
+    }
+
+    fn record_tick(&self, key: &PublicKey, select_field: fn(&mut Peer) -> &mut Option<u64>) {
         let mut state = self.state.lock();
         let tick = Some(state.tick);
         if let Some(peer) = state.peers.get_mut(key) {
-            peer.abstention_tick = tick;
+            *select_field(peer) = tick;
         }
     }
 
@@ -254,6 +264,7 @@ impl ConsensusStatus {
                 name,
                 received_tick: None,
                 accepted_tick: None,
+                heartbeat_tick: None,
                 abstention_tick: None,
                 clock: PeerClock::default(),
                 clock_reply_tick: 0,
@@ -279,11 +290,7 @@ impl ConsensusStatus {
 
     /// Records that the TCP connection to `key` works. Datagrams do not show that.
     pub(crate) fn record_connection_activity(&self, key: &PublicKey) {
-        let mut state = self.state.lock();
-        let tick = Some(state.tick);
-        if let Some(peer) = state.peers.get_mut(key) {
-            peer.received_tick = tick;
-        }
+        self.record_tick(key, |peer| &mut peer.received_tick);
     }
 
     pub(crate) fn get_key_round_trip(&self, key: &PublicKey) -> Option<Duration> {

@@ -42,6 +42,8 @@ impl NetworkConfig {
 pub enum SnapshotPolicy {
     /// Only replay blocks. For nodes that must keep the whole history.
     Never,
+    /// Only at genesis, when no reachable peer has had the first block for about 30 seconds.
+    WhenEmptyAndPruned,
     /// When no reachable peer keeps the next block.
     WhenPruned,
     /// As `WhenPruned`, and also when the node is at genesis and far behind.

@@ -210,6 +210,11 @@ impl NodeConfig {
         peer_filter: Arc<dyn PeerFilter>,
         final_height: u64,
     ) -> NetworkConfig {
+        // After a recovery from a snapshot, no peer can give an empty producer the first blocks.
+        let snapshot_policy = match self.get_snapshot_policy(final_height) {
+            SnapshotPolicy::Never if !self.storage.archive => SnapshotPolicy::WhenEmptyAndPruned,
+            policy => policy,
+        };
         NetworkConfig {
             node_name: self.name.clone(),
             chain_id,
@@ -218,7 +223,7 @@ impl NodeConfig {
             seed_addresses: self.relay.seeds.clone(),
             network_keys,
             peer_filter,
-            snapshot_policy: self.get_snapshot_policy(final_height),
+            snapshot_policy,
             limits: NetworkLimits::default(),
         }
     }

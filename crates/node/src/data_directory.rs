@@ -227,6 +227,10 @@ fn lock_directory(path: &Path, chain_id: &Hash) -> anyhow::Result<File> {
     let mut stored_id = String::new();
     file.read_to_string(&mut stored_id)?;
     if stored_id.is_empty() {
+        ensure!(
+            !path.join("state/checkpoint").try_exists()?,
+            "it holds a state, but its file chain_id is missing or empty; write the id of its chain there, or move the directory away"
+        );
         file.write_all(format!("{chain_id}\n").as_bytes())?;
         file.sync_all()?;
         // A synced block survives a power loss only if the directories above it do.

@@ -12,8 +12,13 @@ from pathlib import Path
 
 from audit.checker.check import check_record
 from audit.checker.formats import FormatError, read_block_file
+from audit.local.archive_outage import (
+    end_archive_outage,
+    fall_behind_without_archive,
+    start_outage_devnet,
+)
 from audit.local.devnet import Devnet, start_devnet
-from audit.local.faults import FAULTS, inject_faults, upgrade_protocol
+from audit.local.faults import ALL_FAULTS, FAULTS, inject_faults, upgrade_protocol
 from audit.local.recovery import inject_archive_faults, resume_below_archive, start_archived_devnet
 from audit.record import ABANDONED_BLOCKS_FILE, BLOCKS_FILE, FAULTS_FILE, REPORT_FILE, load_record
 from audit.recorder.binary import AuditError, run_meterchain
@@ -46,13 +51,18 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--producers", type=int, default=4)
     run.add_argument("--followers", type=int, default=1)
     run.add_argument("--rounds", type=int, default=1, help="how often each fault is injected")
-    run.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    run.add_argument("--faults", nargs="+", choices=ALL_FAULTS, default=list(FAULTS))
     run.set_defaults(record_devnet=record_faults)
 
     recover = commands.add_parser(
         "recover", parents=[local], help="resume a devnet below its archive, record and check"
     )
     recover.set_defaults(record_devnet=record_recovery)
+
+    outage = commands.add_parser(
+        "outage", parents=[local], help="prune during an archive outage, record and check"
+    )
+    outage.set_defaults(record_devnet=record_archive_outage)
 
     record = commands.add_parser(
         "record", parents=[load], help="record a running devnet while you inject faults"
@@ -74,7 +84,7 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.command == "run" and arguments.producers < 4:
         parser.error("--producers must be at least 4")
-    if arguments.command in ("run", "recover") and arguments.accounts < 2 * SENDER_COUNT:
+    if arguments.command in ("run", "recover", "outage") and arguments.accounts < 2 * SENDER_COUNT:
         parser.error(f"--accounts must be at least {2 * SENDER_COUNT}")
     return arguments
 
@@ -117,6 +127,13 @@ def record_recovery(arguments: argparse.Namespace, options: RecordingOptions) ->
     abandoned_path = options.output_directory / ABANDONED_BLOCKS_FILE
     options.earlier_ids = resume_below_archive(devnet, abandoned_path)
     record_session(options, lambda: inject_archive_faults(devnet, options.seed))
+
+
+def record_archive_outage(arguments: argparse.Namespace, options: RecordingOptions) -> None:
+    start_outage_devnet(options.devnet_directory, arguments.accounts)
+    devnet = Devnet(options.devnet_directory, options.output_directory / FAULTS_FILE)
+    fall_behind_without_archive(devnet)
+    record_session(options, lambda: end_archive_outage(devnet, options.seed))
 
 
 def run_local_audit(arguments: argparse.Namespace) -> bool:

@@ -1,7 +1,7 @@
-//! A state that does not match the block log, or is corrupt, is rebuilt or stops the node.
+//! A state that is missing, corrupt or ahead of the block log is restored, or stops the node.
 
 use crate::lost_disks::{restore_uneven_copy, wait_for_log};
-use crate::support::{TestDevnet, get_json, wait_until};
+use crate::support::{TestDevnet, Workspace, get_json, wait_until};
 
 #[test]
 fn copy_whose_state_is_ahead_of_its_blocks_catches_up() {
@@ -40,4 +40,42 @@ fn corrupt_page_that_only_a_request_reads_stops_the_node() {
         devnet.run_verb("status")[1]["state"] == "crashed"
     });
     wait_for_log(&devnet, "f0", "error: corrupt data");
+}
+
+#[test]
+fn empty_producer_takes_a_snapshot_if_no_peer_has_the_first_block() {
+    let workspace = Workspace::new();
+    workspace.run_json("devnet backfill --dir net --producers 1 --standbys 2 --accounts 10 --blocks 1000 --transactions-per-block 1");
+    let devnet = TestDevnet::from_workspace(workspace);
+    devnet.edit_config("p0", |config| {
+        config.storage.retention_bytes = Some(100_000)
+    });
+    devnet.edit_config("s1", |config| config.storage.archive = true);
+    devnet.run_verb("start p0");
+    wait_until("p0 has pruned", || {
+        get_json(&devnet.get_url("p0"), "/v1/status")
+            .is_ok_and(|status| status["first_height"].as_u64() > Some(1))
+    });
+    devnet.run_verb("start s1 s0");
+    devnet.wait_for_height("s0", devnet.get_height("p0"));
+    assert_eq!(devnet.get_height("s1"), 0);
+}
+
+#[test]
+fn unreadable_evidence_or_a_missing_chain_id_stops_the_node() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 10");
+    for (name, expected) in [
+        ("evidence", "Not a directory"),
+        ("chain_id", "chain_id is missing"),
+    ] {
+        devnet.run_verb("kill p0");
+        devnet.write_file(&format!("net/nodes/p0/data/{name}"), "");
+        let node = devnet.spawn_command("node --config net/nodes/p0/config.toml");
+        wait_until("the node fails or becomes ready", || {
+            ["error:", "the node is ready"]
+                .iter()
+                .any(|text| node.read_stderr().contains(text))
+        });
+        assert!(node.read_stderr().contains(expected));
+    }
 }

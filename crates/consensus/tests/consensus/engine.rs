@@ -28,15 +28,10 @@ fn twenty_one_producers_follow_the_schedule_and_skip_six_dead_leaders() {
     cluster.wait_for_views(25);
     cluster.processes.retain(|&index, _| index < 15);
     cluster.wait_for_views(25);
-    wait_until("the quorum margin is 0", || {
-        cluster.get_consensus(0).status.get_quorum_margin() == 0
+    let status = cluster.get_consensus(0).status.clone();
+    wait_until("the quorum margin is 0, without producer 20", || {
+        status.get_quorum_margin() == 0 && !status.is_peer_active(&create_name(20))
     });
-    assert!(
-        !cluster
-            .get_consensus(0)
-            .status
-            .is_peer_active(&create_name(20))
-    );
     let epoch = create_epoch(0, &indexes);
     for (index, record) in cluster.records.iter().enumerate() {
         for &(_, view) in &record.lock().proposals {
@@ -87,6 +82,18 @@ fn quorum_margin_leaves_out_a_connected_producer_that_cannot_vote() {
                 .all(|status| status.get_quorum_margin() == expected)
         });
     }
+
+    // A producer whose epoch has ended sends no heartbeat, but it still requests blocks.
+    cluster.wait_for_views(1);
+    let mut certificate = cluster.records[0].lock().final_certificate.clone().unwrap();
+    certificate.epoch += 1;
+    (cluster.processes[&3].chain_status)
+        .send_modify(|status| status.certificate = Some(certificate));
+    let sender = cluster.get_consensus(3).sender.clone();
+    wait_until("the margin leaves out that producer", || {
+        sender.send(Channel::Blocks, &[create_name(0)], Bytes::from_static(&[1]));
+        statuses[0].get_active_peer_count() == 3 && statuses[0].get_quorum_margin() == 0
+    });
 }
 
 #[test]

@@ -34,6 +34,8 @@ const MAX_HEDGE_TICKS: u64 = 120;
 const REQUESTED_PROBE_COUNT: u32 = 3;
 /// The rounds over all known peers after which the next block counts as pruned everywhere.
 const MAX_PRUNED_ROUNDS: u32 = 2;
+/// How long an empty node that prunes nothing waits for a peer with the whole history.
+const FULL_HISTORY_TIMEOUT_TICKS: u64 = 120;
 /// Verifying a certificate takes about as long as decoding and hashing this many bytes.
 const CERTIFICATE_COST_BYTES: usize = 16 << 10;
 
@@ -156,8 +158,15 @@ impl<E: Runtime> CatchUp<E> {
         {
             return Some(CatchUpOutcome::Complete);
         }
+        let permits_snapshot = match self.shared.config.snapshot_policy {
+            SnapshotPolicy::Never => false,
+            SnapshotPolicy::WhenEmptyAndPruned => {
+                *missing.start() == 1 && self.tick >= FULL_HISTORY_TIMEOUT_TICKS
+            }
+            SnapshotPolicy::WhenPruned | SnapshotPolicy::Preferred { .. } => true,
+        };
         let is_pruned = self.sources.get_pruned_round_count() >= MAX_PRUNED_ROUNDS
-            && self.shared.config.snapshot_policy != SnapshotPolicy::Never
+            && permits_snapshot
             && (self
                 .operations
                 .values()

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from random import Random
 
+from audit.local.consensus_files import CONSENSUS_FILE_FAULTS
 from audit.local.devnet import Devnet
 from audit.recorder.binary import AuditError
 from audit.recorder.collection import wait_until
@@ -342,6 +343,7 @@ FAULTS: dict[str, Callable[[Devnet, Random], None]] = {
         upgrade_protocol,
     )
 }
+ALL_FAULTS = FAULTS | {fault.__name__: fault for fault in CONSENSUS_FILE_FAULTS}
 
 
 def inject_faults(devnet: Devnet, seed: int, fault_names: list[str], round_count: int) -> None:
@@ -356,6 +358,6 @@ def inject_faults(devnet: Devnet, seed: int, fault_names: list[str], round_count
         for name in names:
             logger.info("fault: %s", name)
             time.sleep(random.uniform(0, 0.5))
-            FAULTS[name](devnet, random)
+            ALL_FAULTS[name](devnet, random)
             devnet.wait_for_recovery()
     devnet.check_logs()

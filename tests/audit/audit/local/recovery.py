@@ -19,8 +19,7 @@ BACKUP_HEIGHT = 180
 WRITERS = ("p0", "p1")
 
 
-def start_archived_devnet(directory: Path, account_count: int) -> None:
-    """Starts four producers and two followers, and waits until the archive has their history."""
+def backfill_devnet(directory: Path, account_count: int, block_count: int) -> None:
     run_meterchain(
         "devnet",
         "backfill",
@@ -28,8 +27,13 @@ def start_archived_devnet(directory: Path, account_count: int) -> None:
         "--producers=4",
         "--followers=2",
         f"--accounts={account_count}",
-        f"--blocks={BACKFILLED_BLOCK_COUNT}",
+        f"--blocks={block_count}",
     )
+
+
+def start_archived_devnet(directory: Path, account_count: int) -> None:
+    """Starts four producers and two followers, and waits until the archive has their history."""
+    backfill_devnet(directory, account_count, BACKFILLED_BLOCK_COUNT)
     archive_directory = directory.with_name("archive")
     archive_directory.mkdir()
     for config_path in directory.glob("nodes/*/config.toml"):

@@ -1,0 +1,21 @@
+# `chain create` on emptied producers replaced final blocks
+
+**Found by:** a reviewer; a tester of the operator's tools reproduced it.
+
+**How it showed:** With the only follower paused, four emptied producers ran `chain create` again, made another block 5
+and stayed ready.
+
+**Cause:** The command checked only that the block log was empty.
+
+**Fix:** It appends the chain id to a file beside the producer's key, which outlives the data directory. It refuses if
+that file lists the chain, if the directory holds votes, or if a seed or the archive has a block. It can be repeated
+until the first start. A launch from a genesis that is over 10 s old also waits for the survey of other nodes. A limit
+on the age of the genesis was rejected: it misses a young chain and blocks a late launch. A machine that is rebuilt with
+only its key, and that reaches no node with a block, sees exactly what it saw at the launch, so there the command
+remains the operator's word.
+
+**Cost:** The command must be able to write beside the key. Such a launch takes 4 s longer. Chains that 0.3.0 created
+have no such file, and rely on the other checks.
+
+**Test:** `lost_disks::chain_is_not_created_or_resumed_over_known_final_blocks`. No test covers the check of the archive
+or the survey at a launch.
