@@ -96,9 +96,9 @@ pub struct AccountHistory {
     /// The account's name.
     #[schema(value_type = schema::Name)]
     pub name: Name,
-    /// The height that the answer was read at.
+    /// The final height at the first page.
     pub height: u64,
-    /// The oldest block that the node stores. Another node may have earlier transactions.
+    /// The oldest block that the search covers. Another node may store earlier ones.
     pub first_height: u64,
     /// The `cursor` of the next page. Null on the last page.
     #[schema(required)]
@@ -110,9 +110,9 @@ pub struct AccountHistory {
 /// The response of `GET /v1/history`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TopicHistory {
-    /// The height that the answer was read at.
+    /// The final height at the first page.
     pub height: u64,
-    /// The oldest block that the node stores. Another node may have earlier transactions.
+    /// The oldest block that the search covers. Another node may store earlier ones.
     pub first_height: u64,
     /// The `cursor` of the next page. Null on the last page.
     #[schema(required)]
@@ -127,9 +127,9 @@ pub struct AccountTotals {
     /// The account's name.
     #[schema(value_type = schema::Name)]
     pub name: Name,
-    /// The height that the answer was read at.
+    /// The final height at the first page.
     pub height: u64,
-    /// The oldest block that the node stores. Another node may have earlier transactions.
+    /// The oldest block that the search covers. Another node may store earlier ones.
     pub first_height: u64,
     /// The `cursor` of the page that covers earlier transactions. Null on the last page.
     #[schema(required)]

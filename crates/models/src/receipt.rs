@@ -202,8 +202,9 @@ pub struct Event {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = schema::Hex, required = false)]
     pub data_hex: Option<String>,
-    /// The values of its topic fields, as the filter `topic` takes them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    /// The values of its topic fields, as the filter `topic` takes them. Release 0.3.0 omits an empty
+    /// list, and release 0.2.0 every list.
+    #[serde(default)]
     pub topics: Vec<String>,
 }
 

@@ -5,12 +5,12 @@ export interface components {
     AccountHistory: {
       /**
        * Format: uint64
-       * @description The oldest block that the node stores. Another node may have earlier transactions.
+       * @description The oldest block that the search covers. Another node may store earlier ones.
        */
       first_height: number;
       /**
        * Format: uint64
-       * @description The height that the answer was read at.
+       * @description The final height at the first page.
        */
       height: number;
       /** @description The account's name. */
@@ -72,12 +72,12 @@ export interface components {
     AccountTotals: {
       /**
        * Format: uint64
-       * @description The oldest block that the node stores. Another node may have earlier transactions.
+       * @description The oldest block that the search covers. Another node may store earlier ones.
        */
       first_height: number;
       /**
        * Format: uint64
-       * @description The height that the answer was read at.
+       * @description The final height at the first page.
        */
       height: number;
       /** @description The account's name. */
@@ -479,7 +479,10 @@ export interface components {
       data_hex?: components["schemas"]["Hex"];
       /** @description The event's name. */
       name: components["schemas"]["Name"];
-      /** @description The values of its topic fields, as the filter `topic` takes them. */
+      /**
+       * @description The values of its topic fields, as the filter `topic` takes them. Release 0.3.0 omits an empty
+       *     list, and release 0.2.0 every list.
+       */
       topics?: string[];
     };
     /** @description A call after a draw that failed. It wrote nothing, and from protocol version 3 on it stays owed. */
@@ -1097,12 +1100,12 @@ export interface components {
     TopicHistory: {
       /**
        * Format: uint64
-       * @description The oldest block that the node stores. Another node may have earlier transactions.
+       * @description The oldest block that the search covers. Another node may store earlier ones.
        */
       first_height: number;
       /**
        * Format: uint64
-       * @description The height that the answer was read at.
+       * @description The final height at the first page.
        */
       height: number;
       /** @description The `cursor` of the next page. Null on the last page. */

@@ -98,7 +98,9 @@ fn range_after_the_removal_of_a_topic_is_refused() {
 #[test]
 fn search_and_feed_say_where_an_added_topic_starts() {
     run_test(async |mut server| {
-        deploy_and_pay(&mut server, "to", &[]);
+        let (first_height, _) = deploy_and_pay(&mut server, "to", &[]);
+        let block = server.get_json(&format!("/v1/blocks/{first_height}")).await;
+        assert_eq!(block["transactions"][0]["events"][0]["topics"], json!([]));
         let (height, _) = deploy_and_pay(&mut server, "to", &["to"]);
         check_topics_start_at(&server, height).await;
         let page = server
