@@ -118,7 +118,7 @@ fn snapshot_of_another_branch_ends_feeds_and_empties_the_caches() {
         server.get_json("/v1/blocks/1").await;
 
         live_chain.next_slot = server.chain.next_slot;
-        let blocks = append_rolls(&mut live_chain, 41);
+        let blocks = append_rolls(&mut live_chain, 42);
         server.chain = live_chain;
         server.install_snapshot(&blocks);
         for path in ["/v1/blocks/1", "/v1/blocks/40"] {
@@ -127,14 +127,21 @@ fn snapshot_of_another_branch_ends_feeds_and_empties_the_caches() {
                 "410 history_unavailable"
             );
         }
-        let reply = socket.receive_message("unsubscribed").await;
-        assert_eq!(reply["error"]["code"], "branch_abandoned");
+        // The feed checks its last block before it reads the next one.
+        let error = socket.receive_message("unsubscribed").await["error"].take();
+        assert!(
+            error["message"]
+                .as_str()
+                .unwrap()
+                .contains("does not cover height 40"),
+            "{error}"
+        );
         let path = format!(
-            "/v1/stream?after={}&to_height=41",
-            format_reference(&blocks[39])
+            "/v1/stream?after={}&to_height=42",
+            format_reference(&blocks[40])
         );
         let response = server.build_get(&path).send().await.unwrap();
-        assert_eq!(read_blocks(response).await[0]["height"], 41);
+        assert_eq!(read_blocks(response).await[0]["height"], 42);
     });
 }
 
