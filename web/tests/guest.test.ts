@@ -19,6 +19,7 @@ import {
   signIn,
 } from "./browser.js";
 import { startProgram } from "./process.js";
+import { FaultProxy } from "./proxy.js";
 
 let devnet: Devnet;
 let browser: Browser;
@@ -34,11 +35,14 @@ beforeAll(async () => {
   return () => browser.close();
 });
 
+function startService(): Promise<string> {
+  const args = "account serve-sign-up --devnet devnet --sender player1 --listen 127.0.0.1:0".split(" ");
+  return startProgram(devnet.directory, BINARY, args).waitForOutput(/http\S+(?=\/game)/);
+}
+
 /** Signs up, and opens one pack. */
 async function startGuest() {
-  const args = "account serve-sign-up --devnet devnet --sender player1 --listen 127.0.0.1:0".split(" ");
-  const url = await startProgram(devnet.directory, BINARY, args).waitForOutput(/http\S+\/game/);
-  const page = await openPage(browser, url, PHONE_VIEWPORT);
+  const page = await openPage(browser, `${await startService()}/game`, PHONE_VIEWPORT);
   await clickButton(page, "Create an account and play");
   await clickButton(page, "Open a pack");
   await expectText(getField(page, "Items")).toBe("5");
@@ -147,4 +151,70 @@ test("the staff recover an account whose key is lost, with the command that the 
   await clickButton(lostDevice, "End session");
   await clickButton(lostDevice, `Continue as ${name}`);
   await lostDevice.getByText(`This key no longer belongs to ${name}`).waitFor();
+});
+
+test("a key that is loaded during a slow sign-up keeps its account", async () => {
+  const guest = await startGuest();
+  const proxy = await FaultProxy.start(await startService());
+  const page = await openPage(browser, `${proxy.url}/game`);
+  await getButton(page, "Create an account and play").waitFor();
+  const keyFile = await saveKey(guest.page);
+  proxy.heldRequests = /sign-up/;
+  await clickButton(page, "Create an account and play");
+  await page.getByLabel("Choose your key file").setInputFiles(keyFile);
+  await expectText(getField(page, "Player")).toBe(guest.name);
+  const response = page.waitForResponse(/sign-up/);
+  proxy.heldRequests = undefined;
+  await (await response).finished();
+  await clickButton(page, "End session");
+  await clickButton(page, `Continue as ${guest.name}`);
+  await expectText(getField(page, "Items")).toBe("5");
+});
+
+test("a pasted key leaves its field once it is stored, even if the sign-in fails", async () => {
+  const guest = await startGuest();
+  const page = await openOtherDevice();
+  await page.getByLabel("Saved key").fill((await saveKey(guest.page)).buffer.toString());
+  await devnet.runCommand(`account ban ${guest.name}`);
+  await clickButton(page, "Load the key");
+  await page.getByText("This account is banned").waitFor();
+  expect(await page.getByLabel("Saved key").inputValue()).toBe("");
+});
+
+test("during a recovery, a sign-in by name waits for the staff, and a saved key counts as saved", async () => {
+  const { name } = await startGuest();
+  await devnet.runCommand("account set-role player3 --recover-accounts 5000000 --actions-per-day 5");
+  const page = await openOtherDevice();
+  await page.getByLabel("Guest name").fill(name);
+  await clickButton(page, "I lost my key");
+  const command = await page.locator("pre").innerText();
+  await signIn(page, name);
+  await page.getByText(`The staff have not recovered ${name} yet`).waitFor();
+  await devnet.runCommand(command.replace("meterchain ", "").replace("STAFF", "player3"));
+  await signIn(page, name);
+  const notice = page.getByRole("region", { name: "Account key" });
+  await notice.waitFor();
+  await saveKey(page);
+  await notice.waitFor({ state: "detached" });
+});
+
+test("part of a secret key is not sent as an account's name", async () => {
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  const page = await openPage(browser, `${proxy.url}/game`);
+  await signIn(page, "ab12".repeat(8));
+  await page.getByText("nor a whole key").waitFor();
+  expect(proxy.paths.join()).not.toContain("ab12");
+});
+
+test("the game explains that the browser denies it storage", async () => {
+  const page = await openOtherDevice();
+  await page.addInitScript(() =>
+    Object.defineProperty(window, "localStorage", {
+      get() {
+        throw new DOMException("denied", "SecurityError");
+      },
+    }),
+  );
+  await page.reload();
+  await page.getByText("Allow site data").waitFor();
 });

@@ -7,6 +7,7 @@ import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { type Duplex, pipeline } from "node:stream";
 import { json } from "node:stream/consumers";
+import { setTimeout } from "node:timers/promises";
 
 import { onTestFinished } from "vitest";
 import { WebSocket, WebSocketServer } from "ws";
@@ -32,6 +33,11 @@ export class FaultProxy {
   droppedResponses: RegExp | undefined;
   /** The given fields replace those of each JSON response whose path matches. */
   replacement: { path: RegExp; fields: object } | undefined;
+
+  /** Requests whose path matches wait until it no longer does. */
+  heldRequests: RegExp | undefined;
+  /** A request without this value of `Authorization` gets 401. */
+  authorization: string | undefined;
 
   refusesUpgrades = false;
   /** The path of each request, and of each transaction on a WebSocket after the prefix `socket `. */
@@ -86,6 +92,11 @@ export class FaultProxy {
     const { url: path = "/", method, headers } = request;
     this.paths.push(path.replace(/\?.*/, ""));
     if (this.droppedRequests?.test(path)) throw new Error("request dropped");
+    while (this.heldRequests?.test(path) && !response.destroyed) await setTimeout(20);
+    if (this.authorization !== undefined && headers.authorization !== this.authorization) {
+      response.writeHead(401).end();
+      return;
+    }
     // The scripts come from web/dist, so that a change to the pages can be tested without rebuilding the node.
     const fileName = PAGE_FILES.get(path);
     if (fileName) {

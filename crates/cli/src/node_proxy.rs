@@ -2,23 +2,29 @@
 //! with the API.
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use axum::Json;
+use anyhow::{Context, Result, ensure};
 use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::{ConnectInfo, Request};
+use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, any};
+use axum::serve::Listener;
+use axum::{Json, Router};
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper::upgrade::OnUpgrade;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::client::legacy::{self, Client};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
 use meterchain_api::X_FORWARDED_FOR;
 use meterchain_types::Hash;
 use rustls::crypto::aws_lc_rs::default_provider;
@@ -26,7 +32,7 @@ use rustls::{ClientConfig, RootCertStore};
 use rustls_platform_verifier::ConfigVerifierExt;
 use serde_json::json;
 use tokio::io::copy_bidirectional_with_sizes;
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
 use crate::options::Network;
@@ -34,6 +40,13 @@ use crate::options::Network;
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// For a health check, and for a new connection.
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A request leaves a node after this many unanswered health checks. It has no timeout of its own,
+/// because it can wait for finality.
+const FAILOVER_CHECK_COUNT: u32 = 2;
+/// The same, if no other node answers.
+const LAST_NODE_CHECK_COUNT: u32 = 15;
+/// For a client's headers, including the idle time before them, and for its buffered body.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// A larger request body is not buffered, and so goes to only one node.
 const MAX_REPEATABLE_BYTES: u64 = 64 << 10;
 const SOCKET_BUFFER_BYTES: usize = 2 << 10;
@@ -47,7 +60,30 @@ struct Proxy {
 
 struct Upstream {
     url: String,
+    authorization: Option<HeaderValue>,
     is_ready: AtomicBool,
+    /// How many health checks in a row got no answer.
+    failed_check_count: AtomicU32,
+}
+
+impl Upstream {
+    fn is_answering(&self) -> bool {
+        self.failed_check_count.load(Ordering::Relaxed) == 0
+    }
+
+    async fn wait_for_failed_checks(&self, check_count: u32) {
+        sleep(NODE_TIMEOUT).await;
+        while self.failed_check_count.load(Ordering::Relaxed) < check_count {
+            sleep(HEALTH_CHECK_INTERVAL).await;
+        }
+    }
+
+    fn add_credentials(&self, mut request: Request) -> Request {
+        if let Some(value) = &self.authorization {
+            request.headers_mut().insert(AUTHORIZATION, value.clone());
+        }
+        request
+    }
 }
 
 /// Returns a service that forwards each request to the first ready node of `network`. The server
@@ -55,6 +91,8 @@ struct Upstream {
 pub async fn create_proxy(network: &Network) -> Result<MethodRouter> {
     let nodes = Vec::from_iter(network.client.nodes().iter().map(|node| Upstream {
         url: node.url().to_owned(),
+        authorization: node.get_authorization(),
+        failed_check_count: AtomicU32::new(0),
         is_ready: AtomicBool::new(node.url() == network.client.get_selected_node().url()),
     }));
     let mut connector = HttpConnector::new();
@@ -91,6 +129,29 @@ pub async fn create_proxy(network: &Network) -> Result<MethodRouter> {
     ))
 }
 
+/// Serves `router` with `ConnectInfo<SocketAddr>`. Unlike `axum::serve`, it closes a connection that
+/// sends no complete headers for `header_timeout`.
+pub async fn serve_connections(
+    mut listener: TcpListener,
+    router: Router,
+    header_timeout: Duration,
+) {
+    loop {
+        let (mut stream, peer) = Listener::accept(&mut listener).await;
+        set_nodelay(&mut stream);
+        let router = TowerToHyperService::new(router.clone());
+        let service = service_fn(move |mut request: Request<Incoming>| {
+            request.extensions_mut().insert(ConnectInfo(peer));
+            router.call(request)
+        });
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(header_timeout)
+            .serve_connection(TokioIo::new(stream), service);
+        tokio::spawn(connection.with_upgrades());
+    }
+}
+
 pub fn set_nodelay(stream: &mut TcpStream) {
     if let Err(error) = stream.set_nodelay(true) {
         tracing::debug!("cannot set TCP_NODELAY: {error}");
@@ -103,13 +164,24 @@ async fn check_health(proxy: Weak<Proxy>, index: usize) {
         let check = async {
             let request = Request::get(format!("{}/health/ready", node.url))
                 .header("meterchain-chain-id", proxy.chain_id.to_string());
-            let response = proxy.client.request(request.body(Body::empty())?).await?;
+            let request = node.add_credentials(request.body(Body::empty())?);
+            let response = proxy.client.request(request).await?;
             let status = response.status();
             to_bytes(Body::new(response.into_body()), usize::MAX).await?;
             anyhow::Ok(status == StatusCode::OK)
         };
-        let is_ready = matches!(timeout(NODE_TIMEOUT, check).await, Ok(Ok(true)));
+        let (is_ready, failed_count) = match timeout(NODE_TIMEOUT, check).await {
+            Ok(Ok(is_ready)) => (is_ready, 0),
+            _ => (
+                false,
+                node.failed_check_count
+                    .load(Ordering::Relaxed)
+                    .saturating_add(1),
+            ),
+        };
         node.is_ready.store(is_ready, Ordering::Relaxed);
+        node.failed_check_count
+            .store(failed_count, Ordering::Relaxed);
         sleep(HEALTH_CHECK_INTERVAL).await;
     }
 }
@@ -126,19 +198,34 @@ impl Proxy {
         (parts.headers.entry("meterchain-chain-id")).or_insert(chain_id);
         let bodies: Vec<Body> = match body.size_hint().upper() {
             Some(..=MAX_REPEATABLE_BYTES) => {
-                let bytes = to_bytes(body, usize::MAX).await?;
+                let bytes = timeout(REQUEST_TIMEOUT, to_bytes(body, usize::MAX))
+                    .await
+                    .context("the request body did not arrive in time")??;
                 Vec::from_iter(self.nodes.iter().map(|_| bytes.clone().into()))
             }
             _ => vec![body],
         };
-        let (ready_nodes, other_nodes): (Vec<_>, Vec<_>) =
+        let (ready_nodes, mut other_nodes): (Vec<_>, Vec<_>) =
             (self.nodes.iter()).partition(|node| node.is_ready.load(Ordering::Relaxed));
+        other_nodes.sort_by_cached_key(|node| !node.is_answering());
         let attempts = (ready_nodes.iter().map(|node| (node, false)))
             .chain(other_nodes.iter().map(|node| (node, true)));
         let mut last_response = None;
         for ((node, allows_stale), body) in attempts.zip(bodies) {
             let request = create_request(&parts, &node.url, allows_stale, body)?;
-            match self.client.request(request).await {
+            let is_alternative = |other: &Upstream| other.url != node.url && other.is_answering();
+            let check_count = match self.nodes.iter().any(is_alternative) {
+                true => FAILOVER_CHECK_COUNT,
+                false => LAST_NODE_CHECK_COUNT,
+            };
+            let result = tokio::select! {
+                result = self.client.request(node.add_credentials(request)) => result,
+                () = node.wait_for_failed_checks(check_count) => {
+                    ensure!(!is_submission(&parts), "the node did not answer");
+                    continue;
+                }
+            };
+            match result {
                 Ok(response) if is_node_unusable(response.status()) => {
                     last_response = Some(response.into_response());
                 }
@@ -149,16 +236,21 @@ impl Proxy {
                     }
                     return Ok(response.into_response());
                 }
-                Err(error) if may_have_submitted(&parts, &error) => {
+                Err(error) if is_submission(&parts) && !error.is_connect() => {
                     return Err(error).context("the node did not answer");
                 }
                 Err(error) => tracing::debug!("cannot reach a node: {error}"),
             }
         }
         Ok(last_response.unwrap_or_else(|| {
+            if !parts.uri.path().starts_with("/v1/") {
+                let text = "No node is answering. Try again in a moment.";
+                return (StatusCode::SERVICE_UNAVAILABLE, text).into_response();
+            }
+            let details = json!({ "is_unreachable": true });
             let message = "no node is reachable";
             let error =
-                json!({ "code": "not_ready", "message": message, "retryable": true, "details": {} });
+                json!({ "code": "not_ready", "message": message, "retryable": true, "details": details });
             (StatusCode::SERVICE_UNAVAILABLE, Json(json!({ "error": error }))).into_response()
         }))
     }
@@ -172,9 +264,9 @@ fn is_node_unusable(status: StatusCode) -> bool {
     )
 }
 
-/// Such a request is not repeated: another node's refusal would tell the client that nothing was admitted.
-fn may_have_submitted(parts: &Parts, error: &legacy::Error) -> bool {
-    parts.uri.path() == "/v1/transactions" && !error.is_connect()
+/// One that was sent is not repeated: another node's refusal would tell the client that nothing was admitted.
+fn is_submission(parts: &Parts) -> bool {
+    parts.uri.path() == "/v1/transactions"
 }
 
 fn create_request(
@@ -202,4 +294,34 @@ async fn connect_sockets(client: OnUpgrade, node: OnUpgrade) -> Result<()> {
     let (client, node) = (&mut TokioIo::new(client), &mut TokioIo::new(node));
     copy_bidirectional_with_sizes(client, node, SOCKET_BUFFER_BYTES, SOCKET_BUFFER_BYTES).await?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn connection_without_complete_headers_is_closed() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(serve_connections(
+            listener,
+            Router::new(),
+            Duration::from_millis(100),
+        ));
+        for request in ["", "GET /sign-up HTTP/1.1\r\n"] {
+            let mut stream = TcpStream::connect(address).await.unwrap();
+            let wait_for_close = async {
+                stream.write_all(request.as_bytes()).await?;
+                stream.read_to_end(&mut Vec::new()).await
+            };
+            assert!(
+                timeout(Duration::from_secs(60), wait_for_close)
+                    .await
+                    .is_ok()
+            );
+        }
+    }
 }

@@ -1,6 +1,6 @@
 import { hex } from "@scure/base";
 
-import { parseValue } from "./abi/parse.js";
+import { formatJson, parseValue } from "./abi/parse.js";
 import type { Abi } from "./abi/schema.js";
 import { attachAccountBase, createAddKeyAction } from "./account.js";
 import { checkCompatibility, Contract } from "./contract.js";
@@ -43,6 +43,7 @@ import {
   type SendOptions,
 } from "./planner.js";
 import { type StateRootSource, verifyAccountProof } from "./proof.js";
+import { hasHexField, reloadReceipt } from "./receipts.js";
 import { type ReceiptFilter, streamBlocks, type SubscriptionOptions } from "./subscription.js";
 import { formatTopic, type TopicValue } from "./topics.js";
 import { BYTES_32, signTransaction } from "./transaction.js";
@@ -59,6 +60,8 @@ import {
 
 const FIRST_ACCOUNT_BASE_PROTOCOL_VERSION = 4;
 const DEFAULT_SESSION_SECONDS = 3_600;
+/** A node sends hex after 32 MiB of decoded values in one response. A character has up to 3 bytes. */
+const MIN_TRUNCATED_LENGTH = (32 * 2 ** 20) / 3;
 /** A transaction's id, and the index of the call. */
 const CALL_ID_TYPE = { array: { element: "u8", length: 33 } } as const;
 
@@ -110,7 +113,8 @@ export class Client {
 
   /** Waits up to `retryTimeoutMs` for a block that is not final yet. */
   async getBlock(height: number): Promise<Block> {
-    return this.#readBlock<Block>({ path: getBlockPath(height) });
+    const block = await this.#readBlock<Block>({ path: getBlockPath(height) });
+    return { ...block, transactions: await this.#completeReceipts(block.transactions) };
   }
 
   async getBlockSummary(height: number): Promise<BlockSummary> {
@@ -123,7 +127,7 @@ export class Client {
       { path: `v1/transactions/${id}` },
       { isImmutable: ({ status }) => status === "final" || status === "expired" },
     );
-    if (result.status === "final") this.#transport.requireHeight(result.receipt.height);
+    if (result.status === "final") this.#transport.requireHeight(result.receipt.height, result.receipt.slot);
     return result;
   }
 
@@ -466,7 +470,16 @@ export class Client {
       scaled_usage_after: BigInt(entry.scaled_usage_after),
       used_us_after: entry.used_us_after === null ? null : BigInt(entry.used_us_after),
     }));
-    return { ...page, transactions };
+    return { ...page, transactions: await this.#completeReceipts(transactions) };
+  }
+
+  /** Reads by id the receipts that a node has left in hex because of its response's size. */
+  async #completeReceipts<T extends Receipt>(receipts: T[]): Promise<T[]> {
+    if (!receipts.some(hasHexField) || formatJson(receipts).length < MIN_TRUNCATED_LENGTH) return receipts;
+    const completed: T[] = [];
+    for (const receipt of receipts)
+      completed.push(hasHexField(receipt) ? await reloadReceipt(this, receipt) : receipt);
+    return completed;
   }
 
   #getReadyStatus(signal: AbortSignal | undefined) {
@@ -475,7 +488,7 @@ export class Client {
 
   async #readBlock<B extends BlockSummary>(request: ApiRequest): Promise<B> {
     const block = await this.#transport.requestAnyNode<B>(request, IMMUTABLE);
-    this.#transport.requireHeight(block.height);
+    this.#transport.requireHeight(block.height, block.slot);
     return block;
   }
 

@@ -17,7 +17,7 @@ import {
 } from "./abi/schema.js";
 import type { Client } from "./client.js";
 import type { DeploymentCache } from "./deployments.js";
-import { AbiError, ApiError, ExecutionError, UndecodableResultError } from "./errors.js";
+import { AbiError, ApiError, ExecutionError, MeterchainError, UndecodableResultError } from "./errors.js";
 import type { Signer } from "./keys.js";
 import type { Action, FailedCall, Proof, Receipt } from "./models.js";
 import type { SendOptions } from "./planner.js";
@@ -147,7 +147,7 @@ export class Contract<A extends Abi = Abi> {
     const topicText = formatTopic(topic);
     return receipt.events
       .filter(({ contract, name }) => contract === this.name && name === event)
-      .filter(({ topics }) => topicText === undefined || topics?.includes(topicText))
+      .filter((candidate) => topicText === undefined || hasTopic(candidate, topicText))
       .map(
         ({ data, data_hex }) =>
           parseField(type, data, data_hex, `${event} at height ${receipt.height}`) as EventData<A, Name>,
@@ -162,7 +162,10 @@ export class Contract<A extends Abi = Abi> {
     getDeclaration(this.abi, "events", event);
     for await (const block of this.#client.subscribeBlocks({ ...options, contract: this.name, event })) {
       for (const receipt of block.transactions) {
-        for (const data of this.getEvents(receipt, event, options.topic)) yield { data, receipt };
+        // A node that filters by topic omits only an empty list of topics.
+        const events = receipt.events.map((candidate) => ({ topics: [], ...candidate }));
+        for (const data of this.getEvents({ ...receipt, events }, event, options.topic))
+          yield { data, receipt };
       }
     }
   }
@@ -259,8 +262,23 @@ function parseField(type: AbiType, value: unknown, undecodedHex: string | undefi
   return parseValue(type, value, path);
 }
 
+/** Release 0.2.0 sends no topics, and 0.3.0 no empty list. Then only data without `topic` rules out a match. */
+function hasTopic({ name, data, topics }: Receipt["events"][number], topic: string): boolean {
+  if (topics) return topics.includes(topic);
+  if (
+    !Object.values(data ?? {})
+      .flat(Infinity)
+      .some((value) => String(value) === topic)
+  )
+    return false;
+  throw new MeterchainError(
+    "unsupported_version",
+    `the node has sent no topics for the event ${name}; read the receipt from a node of the current release`,
+  );
+}
+
 function formatKeyParts(table: AbiTable, parts: unknown[]): string {
-  // Only a string can contain a comma.
-  if (table.key.includes("string")) return formatJson(parts);
+  // Only a string can contain a comma, and a path segment cannot be empty.
+  if (table.key.includes("string") || table.key.length === 0) return formatJson(parts);
   return parts.map((part) => (part instanceof Uint8Array ? hex.encode(part) : String(part))).join(",");
 }

@@ -2,7 +2,7 @@
 
 import type { NodeUrl } from "./node-url.js";
 import { NodeSocket, type WebSocketConstructor } from "./socket.js";
-import { raceTimeout } from "./timers.js";
+import { raceTimeout, sleep } from "./timers.js";
 import type { ClientOptions, Transport } from "./transport.js";
 
 /** As a fraction of the response timeout: how long a handshake runs before the next node gets one too. */
@@ -14,6 +14,11 @@ const MAX_IMMEDIATE_FAILURE_COUNT = 2;
 const MAX_TIMEOUT_FACTOR = 4;
 const MIN_RETRY_DELAY_MS = 250;
 const MAX_RETRY_DELAY_MS = 30_000;
+/** A node dismisses all of its players at once. They return over this time, which doubles with each dismissal. */
+const MIN_DISMISSAL_JITTER_MS = 500;
+const MAX_DISMISSAL_JITTER_MS = 8_000;
+/** A dismissal after this long counts as the first. Results in between do not, because an overloaded node sends some. */
+const DISMISSAL_RESET_MS = 60_000;
 /** An open WebSocket keeps a Node.js process from exiting. */
 const DEFAULT_PROCESS_IDLE_TIMEOUT_MS = 2_000;
 
@@ -27,6 +32,7 @@ export class SocketConnector {
   #failureCount = 0;
   #hasRoundFailed = false;
   #retryTime = 0;
+  #latestDismissal = { time: -Infinity, jitterMs: 0, delayMs: 0 };
 
   constructor(transport: Transport, options: ClientOptions) {
     this.#transport = transport;
@@ -62,6 +68,8 @@ export class SocketConnector {
   /** Starts a handshake with one node after another. The first that completes is kept, however late. */
   async #connectAnyNode(WebSocket: WebSocketConstructor): Promise<void> {
     const transport = this.#transport;
+    const remainingMs = this.#latestDismissal.time + this.#latestDismissal.delayMs - performance.now();
+    if (remainingMs > 0) await sleep(remainingMs);
     const nodes = transport.listNodes();
     // The players of a failed node spread over the others. That node is the last in the list.
     if (this.#failureCount > 0)
@@ -99,6 +107,9 @@ export class SocketConnector {
         if (!error) return;
         transport.selectNode(node);
         transport.skipNode(node);
+        // A rolling restart moves an idle player many times, although each node has worked until then.
+        if (socket.remoteCloseReason === "drain") this.#failureCount = 0;
+        if (socket.remoteCloseReason === "dismissal") this.#recordDismissal();
         this.#recordFailure();
       },
     });
@@ -127,6 +138,15 @@ export class SocketConnector {
   /** Grows with each failure, for a slow link, a slow chain, or a node that a failed one's players reconnect to. */
   #getResponseTimeoutMs(): number {
     return this.#transport.responseTimeoutMs * Math.min(MAX_TIMEOUT_FACTOR, this.#failureCount + 1);
+  }
+
+  #recordDismissal(): void {
+    const [previous, time] = [this.#latestDismissal, performance.now()];
+    const jitterMs =
+      time - previous.time > DISMISSAL_RESET_MS
+        ? MIN_DISMISSAL_JITTER_MS
+        : Math.min(MAX_DISMISSAL_JITTER_MS, 2 * previous.jitterMs);
+    this.#latestDismissal = { time, jitterMs, delayMs: Math.random() * jitterMs };
   }
 
   #recordFailure(): void {

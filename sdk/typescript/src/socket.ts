@@ -65,6 +65,8 @@ export class NodeSocket {
   readonly node: NodeUrl;
   /** Resolves to the node's chain id, or to undefined if the handshake fails. */
   readonly opening: Promise<string | undefined>;
+  /** Set if the node has ended the connection. It stays up after a `dismissal`, for staleness or a limit. */
+  remoteCloseReason: "drain" | "dismissal" | "failure" | undefined;
   readonly #socket: WebSocketLike;
   readonly #options: SocketOptions;
   readonly #resultListeners = new Set<{ id: string; notify: (result?: NodeResult) => void }>();
@@ -90,7 +92,10 @@ export class NodeSocket {
     });
     // An error event can name the URL with its credentials, so it is not passed on.
     for (const type of ["close", "error"] as const)
-      socket.addEventListener(type, () => this.#fail("the connection has closed"));
+      socket.addEventListener(type, () => {
+        if (!this.isClosed) this.remoteCloseReason = "failure";
+        this.#fail("the connection has closed");
+      });
   }
 
   get isClosed(): boolean {
@@ -203,6 +208,7 @@ export class NodeSocket {
       if (!message.error) this.#queueItem(message.subscription, { next_height: Number.MAX_SAFE_INTEGER });
       this.#endSubscription(message.subscription, { error: message.error && new ApiError(message.error) });
     } else if (message.type === "closing") {
+      this.remoteCloseReason = message.error.code === "draining" ? "drain" : "dismissal";
       // The node may have admitted a transaction before, so its reason is only the cause.
       this.#fail(message.error.message, new ApiError(message.error));
     }

@@ -80,7 +80,7 @@ export class Submission {
       // The receipt may be of a branch that a recovery has abandoned.
       this.#lastError = freshnessError;
     } else if (body?.status === "final") {
-      transport.requireHeight(body.receipt.height);
+      transport.requireHeight(body.receipt.height, body.receipt.slot);
       this.result = body.receipt;
     } else if (body?.status === "expired") {
       const cause = this.#lastError;

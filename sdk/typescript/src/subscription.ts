@@ -7,6 +7,7 @@ import { ExhaustedNodes } from "./exhausted-nodes.js";
 import type { Block, BlockSummary, ErrorBody } from "./models.js";
 import type { NodeUrl, QueryParameters } from "./node-url.js";
 import type { NodeSocket, SubscriptionItem } from "./socket.js";
+import { sleep } from "./timers.js";
 import type { TopicValue } from "./topics.js";
 import {
   IMMUTABLE,
@@ -96,7 +97,7 @@ export async function* streamBlocks<B extends BlockSummary>(
           if (item.next_height >= nextHeight) [nextHeight, after] = [item.next_height, item.after ?? after];
           continue;
         }
-        transport.requireHeight(item.height);
+        transport.requireHeight(item.height, item.slot);
         nextHeight = item.height + 1;
         after = `${item.height}-${item.slot}-${item.id}`;
         failureCount = 0;
@@ -115,6 +116,9 @@ export async function* streamBlocks<B extends BlockSummary>(
       if (isPermanent(error) || isUnsupported(error)) shouldRetryAtOnce = exhaustedNodes.recordError(node);
       if (exhaustedNodes.includesAll(transport.listNodes())) throw error;
     }
+    // Most players of a dead node are idle. Their handshakes would delay those who wait for a receipt.
+    if (skipsEmpty && socket?.remoteCloseReason === "failure")
+      await sleep(Math.random() * transport.responseTimeoutMs);
     if (socket && !socket.isClosed) refusingSocket = socket;
     transport.skipNode(node);
     if (!shouldRetryAtOnce) await transport.waitBeforeRetry(++failureCount);

@@ -3,7 +3,7 @@
 import { formatJson } from "./abi/parse.js";
 import { ApiError, MeterchainError } from "./errors.js";
 import { ExhaustedNodes } from "./exhausted-nodes.js";
-import type { ErrorBody } from "./models.js";
+import type { ErrorBody, NodeStatus } from "./models.js";
 import { NodeUrl, type QueryParameters } from "./node-url.js";
 import type { WebSocketConstructor } from "./socket.js";
 import { SocketConnector } from "./socket-connector.js";
@@ -11,6 +11,10 @@ import { sleep } from "./timers.js";
 
 const MIN_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 2_000;
+/** How often a read is repeated because the client has returned something newer meanwhile. A feed overtakes every slow read. */
+const MAX_OVERTAKEN_COUNT = 2;
+/** A recovery that loses blocks waits this long, so a current node below a height of this age is on a new branch. */
+const RECOVERY_DELAY_MS = 300_000;
 const NODE_SPECIFIC_CODES = [
   "unreachable",
   "wrong_chain",
@@ -22,7 +26,7 @@ const NODE_SPECIFIC_CODES = [
 
 export const IMMUTABLE = { isImmutable: () => true };
 /** What a transaction is built from must be current, even if the client allows stale reads. */
-export const CURRENT = { allowStale: false };
+export const CURRENT = { allowStale: false, maxOvertakenCount: 0 };
 
 export interface ClientOptions {
   /** Nodes of any other chain are skipped. The default is the chain of the first node that answers. */
@@ -79,6 +83,7 @@ export interface ReadOptions<T> {
   needsNewNode?: boolean;
   /** Overrides the client's `allowStaleReads`. */
   allowStale?: boolean;
+  maxOvertakenCount?: number;
 }
 
 export class Transport {
@@ -91,6 +96,9 @@ export class Transport {
   readonly #nodes: NodeUrl[];
   #chainId: string | undefined;
   #minimumHeight = 0;
+  #minimumHeightTime = 0;
+  /** The highest block whose slot is known. */
+  #knownBlock = { height: -1, slot: Infinity };
   #latestFreshness: Freshness | undefined;
 
   constructor(urls: readonly (string | URL)[], options: ClientOptions) {
@@ -141,13 +149,25 @@ export class Transport {
   }
 
   /** Makes later reads of the state reflect at least the block at `height`. */
-  requireHeight(height: number): void {
-    this.#minimumHeight = Math.max(this.#minimumHeight, height);
+  requireHeight(height: number, slot?: number): void {
+    if (height > this.#minimumHeight)
+      [this.#minimumHeight, this.#minimumHeightTime] = [height, performance.now()];
+    if (slot !== undefined && height > this.#knownBlock.height) this.#knownBlock = { height, slot };
   }
 
   /** Forgets the heights of a branch that a recovery has abandoned. */
   resetHeight(): void {
     this.#minimumHeight = 0;
+    this.#knownBlock = { height: -1, slot: Infinity };
+  }
+
+  /** Returns whether `node` has a later slot at a lower height than the client has seen, which only a recovery causes. */
+  async #isOnNewBranch(node: NodeUrl): Promise<boolean> {
+    type Status = Pick<NodeStatus, "ready" | "final_height" | "final_slot">;
+    // After a failure, the caller's next attempt asks again.
+    const body = (await this.requestJson<Status>(node, { path: "v1/status" }).catch(() => undefined))?.body;
+    if (!body || body instanceof ApiError || !body.ready) return false;
+    return body.final_height <= this.#knownBlock.height && body.final_slot > this.#knownBlock.slot;
   }
 
   /** Waits, longer each time, whenever `failureCount` completes a round of all nodes. */
@@ -168,6 +188,9 @@ export class Transport {
     let reportedError: MeterchainError | undefined;
     /** Set once a current node lacks the block, so that a stale node's is of an abandoned branch. */
     let isBeyondHead = false;
+    /** A node that is current, and yet below the client's height. */
+    let lowerNode: NodeUrl | undefined;
+    let remainingRepeatCount = options.maxOvertakenCount ?? MAX_OVERTAKEN_COUNT;
     let node = this.getCurrentNode();
     for (let failureCount = 0; ;) {
       // Later rounds allow for a slow node or link.
@@ -181,6 +204,9 @@ export class Transport {
         if (isNodeSpecific(body) || (needsNewNode && isUnsupported(body))) throw body;
         const isFinal = !(body instanceof ApiError) && isImmutable?.(body) === true;
         if (isFinal && !isStale) return body;
+        if (freshnessError && !isStale) lowerNode = node;
+        const isOvertaken = !freshnessError && (freshness?.height ?? Infinity) < this.#minimumHeight;
+        if (isOvertaken && remainingRepeatCount-- > 0) continue;
         if (freshnessError && !(allowStale && (isFinal || freshnessError.code === "node_stale")))
           throw freshnessError;
         const firstHeight = body instanceof ApiError ? 0 : (getFirstHeight?.(body) ?? 0);
@@ -197,20 +223,27 @@ export class Transport {
       if (++failureCount % this.#nodes.length === 0) {
         const [best] = candidates.sort(
           (left, right) =>
+            Number(left.freshnessError !== undefined) - Number(right.freshnessError !== undefined) ||
             left.firstHeight - right.firstHeight ||
             (right.freshness?.height ?? 0) - (left.freshness?.height ?? 0),
         );
         if (best) return best.isFinal ? getBody(best) : this.#acceptResponse(best);
+        if (lowerNode && (await this.#isOnNewBranch(lowerNode))) this.resetHeight();
       }
       const hasEnded = exhaustedNodes.includesAll(this.#nodes) || performance.now() >= deadline;
+      const isHeightOld = performance.now() - this.#minimumHeightTime > RECOVERY_DELAY_MS;
+      if (hasEnded && lowerNode && isHeightOld) this.resetHeight();
       if (reportedError && hasEnded && candidates.length === 0) throw reportedError;
       if (!shouldRetryAtOnce) await this.waitBeforeRetry(failureCount);
     }
   }
 
   #acceptResponse<T>(response: ApiResponse<T>): T {
-    if (response.freshness) this.#latestFreshness = response.freshness;
-    this.requireHeight(response.freshness?.height ?? 0);
+    const { freshness, body } = response;
+    if (freshness) this.#latestFreshness = freshness;
+    const fields = (body ?? {}) as Partial<Record<"height" | "slot" | "final_height" | "final_slot", number>>;
+    const namesHead = (fields.final_height ?? fields.height) === freshness?.height;
+    this.requireHeight(freshness?.height ?? 0, namesHead ? (fields.final_slot ?? fields.slot) : undefined);
     return getBody(response);
   }
 
@@ -281,7 +314,13 @@ export class Transport {
     signal?.addEventListener("abort", abortRequest);
     try {
       const response = await applyTimeout(
-        this.#fetch(url, { ...init, headers: node.getHeaders(), signal: controller.signal }),
+        // After the Back button, a browser would answer from its cache, whatever the age.
+        this.#fetch(url, {
+          ...init,
+          cache: "no-store",
+          headers: node.getHeaders(),
+          signal: controller.signal,
+        }),
       );
       this.#checkChain(node, response.headers.get("meterchain-chain-id"));
       onHeaders?.(response.headers);

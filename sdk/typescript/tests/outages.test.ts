@@ -102,6 +102,35 @@ describe("after a recovery", () => {
     },
   );
 
+  test("a current node's history is preferred to a stale node's longer one", async () => {
+    const nodes = [new ScriptedNode({ firstHeight: 40 }), new ScriptedNode({ height: 600, isStale: true })];
+    const client = createClient(nodes, { allowStaleReads: true });
+    expect(await getOutcome(client.getAccountHistory("alice"))).toMatchObject({ height: 100 });
+  });
+
+  test("an open client reads the new branch, whose slot is later and whose height is lower", async () => {
+    const node = new ScriptedNode({ height: 600 });
+    const client = createClient([node]);
+    await client.getAccount("alice");
+    node.height = 200;
+    node.overrideBody = ({ pathname }) =>
+      pathname === "/v1/status" ? { ready: true, final_height: 200, final_slot: 601 } : undefined;
+    expect(await getOutcome(client.getAccount("alice"))).toMatchObject({ height: 200 });
+  });
+
+  test("a client without a slot to compare fails once, and then forgets a height that is five minutes old", async () => {
+    const node = new ScriptedNode({ height: 600 });
+    const client = createClient([node]);
+    await client.getAccount("alice");
+    node.height = 200;
+    const readAccount = () => getOutcome(client.getAccount("alice"));
+    for (const delayMs of [0, 0, 300_000]) {
+      await vi.advanceTimersByTimeAsync(delayMs);
+      expect(await readAccount()).toMatchObject({ code: "node_behind" });
+    }
+    expect(await readAccount()).toMatchObject({ height: 200 });
+  });
+
   test("a stale node's receipt does not decide a transaction", async () => {
     const { client, heal } = await connectPlayer([
       new ScriptedNode(),

@@ -23,6 +23,8 @@ function createError(code: string, retryable = true) {
 /** Makes a block in each slot. Every third block has a receipt for subscribers. */
 class ScriptedNetwork {
   height = 10;
+  /** How many of the next slots get no block. */
+  missedSlotCount = 0;
   readonly nodes: ScriptedNode[];
   readonly ids = new Map<string, string>();
   readonly receiptHeights = new Map<string, number>();
@@ -30,6 +32,7 @@ class ScriptedNetwork {
   constructor(nodeCount: number) {
     this.nodes = Array.from({ length: nodeCount }, () => new ScriptedNode(this));
     setInterval(() => {
+      if (this.missedSlotCount-- > 0) return;
       this.height++;
       for (const node of this.nodes) node.applyBlock();
     }, SLOT_MS);
@@ -360,6 +363,52 @@ test("the connection to a frozen node ends without a wait for its close frame", 
   network.getNode(0).injectFault("frozen");
   await playMove(network, client);
   expect(socket?.isTerminated).toBe(true);
+});
+
+test("the idle feeds of a dead node reconnect over a second", async () => {
+  const network = new ScriptedNetwork(2);
+  for (let index = 0; index < 100; index++)
+    collectHeights(network.createClient().subscribeBlocks({ fromHeight: 10, topic: "ann" }));
+  await vi.advanceTimersByTimeAsync(10);
+  network.getNode(0).injectFault("killed");
+  await vi.advanceTimersByTimeAsync(100);
+  expect(network.getNode(1).sockets.size).toBeLessThan(50);
+  await vi.advanceTimersByTimeAsync(910);
+  expect(network.getNode(1).sockets.size).toBe(100);
+});
+
+test("players whom a node keeps dismissing return over a longer time after each dismissal", async () => {
+  const network = new ScriptedNetwork(1);
+  const { sockets } = network.getNode(0);
+  for (let index = 0; index < 100; index++)
+    collectHeights(network.createClient().subscribeBlocks({ fromHeight: 10 }));
+  for (const jitterMs of [500, 1_000, 2_000, 4_000]) {
+    await vi.advanceTimersByTimeAsync(5_000);
+    expect(sockets.size).toBe(100);
+    for (const socket of sockets) socket.sendToClient({ type: "closing", error: createError("not_ready") });
+    await vi.advanceTimersByTimeAsync(jitterMs / 4);
+    expect(sockets.size).toBeLessThan(70);
+  }
+});
+
+test("an idle feed follows a rolling restart without a backoff", async () => {
+  const network = new ScriptedNetwork(6);
+  collectHeights(network.createClient().subscribeBlocks({ fromHeight: 1_000, topic: "ann" }));
+  const findHost = () => network.nodes.find((node) => !node.fault && node.sockets.size > 0);
+  for (let index = 0; index < 6; index++) {
+    await vi.advanceTimersByTimeAsync(50);
+    expect(findHost()).toBeDefined();
+    findHost()?.injectFault("draining");
+  }
+});
+
+test.fails("known issue: one missed slot makes a waiting client reconnect", async () => {
+  const network = new ScriptedNetwork(2);
+  collectHeights(network.createClient().subscribeBlocks({ fromHeight: 10 }));
+  await vi.advanceTimersByTimeAsync(SLOT_MS + 10);
+  network.missedSlotCount = 1;
+  await vi.advanceTimersByTimeAsync(4 * SLOT_MS);
+  expect(network.nodes.flatMap((node) => node.urls)).toHaveLength(1);
 });
 
 test("outside a page, an unused connection closes", async () => {

@@ -1,4 +1,4 @@
-import { MeterchainError } from "@meterchain/client";
+import { ApiError, MeterchainError } from "@meterchain/client";
 
 const INTEGER_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 
@@ -51,6 +51,9 @@ const CONNECTION_MESSAGES = new Map([
 
 /** Describes `error` if it is about the node and passes by itself. */
 export function describeConnectionError(error: unknown): string | undefined {
+  // The sign-up service answers `not_ready` for nodes that are down.
+  if (error instanceof ApiError && error.details.is_unreachable)
+    return CONNECTION_MESSAGES.get("unreachable");
   return error instanceof MeterchainError ? CONNECTION_MESSAGES.get(error.code) : undefined;
 }
 

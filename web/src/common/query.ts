@@ -6,6 +6,13 @@ const RELOAD_EVENT = "queryreload";
 export interface Query<T> {
   data?: T;
   error?: unknown;
+  /** Whether `data` answers an earlier `load`. */
+  isOutdated?: boolean;
+}
+
+/** For data that would be false under a changed question. */
+export function omitOutdated<T>(query: Query<T>): Query<T> {
+  return query.isOutdated ? { error: query.error } : query;
 }
 
 /** Runs every query of the page again, including those that do not refresh by themselves. */
@@ -22,7 +29,7 @@ export function useQuery<T>(
   load: (signal: AbortSignal) => Promise<T>,
   refreshMs?: number | ((data: T) => number),
 ): Query<T> {
-  const [query, setQuery] = useState<Query<T>>({});
+  const [query, setQuery] = useState<Query<T> & { dataSource?: unknown; errorSource?: unknown }>({});
   useEffect(() => {
     let controller = new AbortController();
     let timer: number | undefined;
@@ -40,7 +47,8 @@ export function useQuery<T>(
       const { signal } = controller;
       function finishQuery(result: Query<T>, delayMs: number | undefined) {
         if (signal.aborted) return;
-        setQuery(({ data }) => ({ data, ...result }));
+        const source = "data" in result ? { dataSource: load } : { errorSource: load };
+        setQuery(({ data, dataSource }) => ({ data, dataSource, ...result, ...source }));
         if (delayMs) timer = window.setTimeout(repeatQuery, delayMs);
       }
       load(signal).then(
@@ -57,5 +65,6 @@ export function useQuery<T>(
       stopQuery();
     };
   }, [load, refreshMs]);
-  return query;
+  const error = query.errorSource === load ? query.error : undefined;
+  return { data: query.data, error, isOutdated: query.dataSource !== load };
 }

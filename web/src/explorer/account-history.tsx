@@ -1,10 +1,10 @@
-import { type ActionTotal, type HistoryEntry, type HistoryFilter, MeterchainError } from "@meterchain/client";
+import type { ActionTotal, HistoryEntry, HistoryFilter } from "@meterchain/client";
 import { useCallback, useMemo } from "preact/hooks";
 
 import { client } from "../common/client.js";
 import { Panel, QueryResult } from "../common/components.js";
 import { formatInteger, formatMicroseconds, formatTime } from "../common/format.js";
-import { useQuery } from "../common/query.js";
+import { omitOutdated, useQuery } from "../common/query.js";
 import {
   type Column,
   FilterInput,
@@ -14,6 +14,7 @@ import {
   REFRESH_INTERVAL_MS,
   Table,
 } from "./components.js";
+import { findContract } from "./find-contract.js";
 import { updateParameters, useRoute } from "./route.js";
 
 const HISTORY_COLUMNS: Column<HistoryEntry>[] = [
@@ -52,32 +53,29 @@ function parseTime(label: string, text: string): Date | undefined {
   const match =
     /^(\d{4}-\d\d-\d\d)(?:[ t](\d\d:\d\d(?::\d\d(?:\.\d+)?)?))? *(?:z|utc|([+-]\d\d:\d\d))?$/.exec(text);
   const time = new Date(match ? `${match[1] ?? ""}T${match[2] ?? "00:00"}${match[3] ?? "Z"}` : NaN);
-  if (!(time.getTime() >= 0))
+  // `Date` turns February 30 into a day of March.
+  if (!(time.getTime() >= 0) || !text.startsWith(new Date(text.slice(0, 10)).toISOString().slice(0, 10)))
     throw new Error(`${label}: expected a UTC time such as 2027-03-01 09:00, got "${text}"`);
   return time;
-}
-
-async function isContract(name: string): Promise<boolean> {
-  try {
-    return Boolean(await client.getContractInfo(name));
-  } catch (error) {
-    if (error instanceof MeterchainError && ["unknown_contract", "abi_mismatch"].includes(error.code))
-      return false;
-    throw error;
-  }
 }
 
 /** Either field also takes `contract.action`, as the column shows it. Only a contract's name can have a dot. */
 async function parseFilter(texts: string[]): Promise<HistoryFilter> {
   const [contract = "", action = "", from = "", to = ""] = texts.map((text) => text.trim().toLowerCase());
-  const isQualified = action.includes(".") || (contract.includes(".") && !(await isContract(contract)));
+  const isQualified = action.includes(".") || (contract.includes(".") && !(await findContract(contract)));
   const qualifiedName = isQualified ? /^(.*)\.(.*)$/.exec(action.includes(".") ? action : contract) : null;
   const [contractName, actionName] = qualifiedName?.slice(1) ?? [contract, action];
+  const isConsistent = (text: string, name = "") => ["", name, qualifiedName?.[0]].includes(text);
+  if (!isConsistent(contract, contractName) || !isConsistent(action, actionName))
+    throw new Error(`Contract "${contract}" and Action "${action}" contradict each other`);
+  const [fromTime, toTime] = [parseTime("From", from), parseTime("Before", to)];
+  if (fromTime && toTime && fromTime >= toTime)
+    throw new Error(`From: expected a time before ${to}, got "${from}"`);
   return {
     contract: contractName === "" ? undefined : contractName,
     action: actionName === "" ? undefined : actionName,
-    from: parseTime("From", from),
-    to: parseTime("Before", to),
+    from: fromTime,
+    to: toTime,
   };
 }
 
@@ -90,12 +88,15 @@ async function searchHistory(
   signal: AbortSignal,
 ) {
   const rows: HistoryEntry[] = [];
+  let height: number | undefined;
   for (let cursor = firstCursor; ;) {
     signal.throwIfAborted();
     const page = await client.getAccountHistory(name, { ...filter, limit: limit - rows.length, cursor });
+    height ??= page.height;
     rows.push(...page.transactions);
     cursor = page.next_cursor ?? undefined;
-    if (cursor === undefined || rows.length >= limit) return { rows, cursor, firstHeight: page.first_height };
+    if (cursor === undefined || rows.length >= limit)
+      return { rows, cursor, height, firstHeight: page.first_height };
   }
 }
 
@@ -121,8 +122,17 @@ export function AccountHistory({ name }: { name: string }) {
       // Next is offered only if it leads to a transaction.
       const rest =
         page.cursor === undefined ? undefined : await searchHistory(name, filter, 1, page.cursor, signal);
-      if (rest?.rows.length) return { rows: page.rows, nextCursor: page.cursor };
-      return { rows: page.rows, nextCursor: undefined, note: renderHistoryStart((rest ?? page).firstHeight) };
+      const heightNote = texts.some((text) => text !== "") && (
+        <p class="note">
+          Searched up to height {formatInteger(page.height)}. Reload the page for later transactions.
+        </p>
+      );
+      if (rest?.rows.length) return { rows: page.rows, nextCursor: page.cursor, note: heightNote };
+      return {
+        rows: page.rows,
+        nextCursor: undefined,
+        note: [heightNote, renderHistoryStart((rest ?? page).firstHeight)],
+      };
     },
     [name, texts],
   );
@@ -160,7 +170,7 @@ function Totals({ name, texts }: { name: string; texts: string[] }) {
     return client.getAccountTotals(name, to && to.getTime() * 1_000 <= time_us ? { ...filter, to } : filter);
   }, [name, texts]);
   return (
-    <QueryResult query={useQuery(loadTotals)}>
+    <QueryResult query={omitOutdated(useQuery(loadTotals))}>
       {({ totals, height, first_height }) => (
         <>
           <Table columns={TOTAL_COLUMNS} rows={totals} />

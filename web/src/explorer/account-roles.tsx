@@ -6,8 +6,9 @@ import { useCallback } from "preact/hooks";
 import { client } from "../common/client.js";
 import { Panel, QueryResult } from "../common/components.js";
 import { formatInteger, formatMicroseconds } from "../common/format.js";
-import { useQuery } from "../common/query.js";
+import { omitOutdated, useQuery } from "../common/query.js";
 import { type Column, Details, FilterInput, Link, REFRESH_INTERVAL_MS, Table } from "./components.js";
+import { findContract } from "./find-contract.js";
 import { useRoute } from "./route.js";
 
 /** The sponsors of this many latest transactions are listed. */
@@ -86,6 +87,14 @@ interface SponsoredWindowsProps {
   describeAvailability: (account: Account, windows: Account["cpu"][]) => string;
 }
 
+/** Says why `sponsor` pays for nothing, whatever its allowance. */
+async function describeRestriction({ is_banned, sponsorship }: Account): Promise<string | undefined> {
+  if (!sponsorship) return undefined;
+  if (is_banned) return "cannot be used while the sponsor is banned.";
+  const contract = await findContract(sponsorship.contract);
+  return contract?.is_paused ? "cannot be used while the contract is paused." : undefined;
+}
+
 export function SponsoredWindows({ name, requiredUs, describeAvailability }: SponsoredWindowsProps) {
   const typedSponsor = (useRoute().parameters.get("sponsor") ?? "").trim().toLowerCase();
   const loadWindows = useCallback(async () => {
@@ -98,13 +107,18 @@ export function SponsoredWindows({ name, requiredUs, describeAvailability }: Spo
           client.getAccount(sponsorName, { requiredUs }),
         ]);
         const window = account.sponsored_cpu ?? account.cpu;
-        return { sponsor, window, availability: describeAvailability(account, [window, sponsor.cpu]) };
+        return {
+          sponsor,
+          window,
+          availability:
+            (await describeRestriction(sponsor)) ?? describeAvailability(account, [window, sponsor.cpu]),
+        };
       }),
     );
   }, [name, typedSponsor, requiredUs, describeAvailability]);
   return (
     <Panel title="Sponsored usage">
-      <QueryResult query={useQuery(loadWindows, REFRESH_INTERVAL_MS)}>
+      <QueryResult query={omitOutdated(useQuery(loadWindows, REFRESH_INTERVAL_MS))}>
         {(windows) =>
           windows.length > 0 ? (
             <Table columns={WINDOW_COLUMNS} rows={windows} />

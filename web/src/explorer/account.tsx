@@ -16,6 +16,7 @@ export function AccountPage({ id, chain: { parameters } }: { id: string; chain: 
   const digits = limitText.trim().replace(/[, ](?=\d{3})/g, "");
   const requiredUs = /^\d{1,19}$/.test(digits) ? BigInt(digits) : undefined;
   const loadAccount = useCallback(() => client.getAccount(id, { requiredUs }), [id, requiredUs]);
+  const query = useQuery(loadAccount, REFRESH_INTERVAL_MS);
   const { slot_duration_us } = parameters;
   const describeAvailability = useCallback(
     ({ is_banned, slot }: Account, windows: Account["cpu"][]) => {
@@ -40,7 +41,7 @@ export function AccountPage({ id, chain: { parameters } }: { id: string; chain: 
     },
   ];
   return (
-    <QueryResult query={useQuery(loadAccount, REFRESH_INTERVAL_MS)}>
+    <QueryResult query={query}>
       {(account) => (
         <>
           <h1>Account {account.name}</h1>
@@ -74,7 +75,10 @@ export function AccountPage({ id, chain: { parameters } }: { id: string; chain: 
                 value={limitText}
                 onInput={(event) => setLimitText(event.currentTarget.value)}
               />
-              <output>µs without a sponsor {describeAvailability(account, [account.cpu])}</output>
+              <output>
+                µs without a sponsor{" "}
+                {query.isOutdated ? "is being checked…" : describeAvailability(account, [account.cpu])}
+              </output>
             </label>
           </Panel>
           <SponsoredWindows name={id} requiredUs={requiredUs} describeAvailability={describeAvailability} />

@@ -60,7 +60,9 @@ export function BlockPage({ id }: { id: string }) {
 function matchesFilter(receipt: Receipt, filter: string): boolean {
   const { sender, contract, action, outcome, sponsor = "" } = receipt;
   const text = `${sender} ${contract}.${action} ${outcome}: ${describeCause(receipt) ?? ""} ${sponsor} ${receipt.failed_calls ? "failed calls:" : ""}`;
-  return filter.split(/\s+/).every((word) => text.includes(word) || matchesShortId(receipt, word));
+  return filter
+    .split(/\s+/)
+    .every((word) => text.includes(word) || matchesShortId(receipt, word.replace(/^0x/, "")));
 }
 
 function ReceiptList({ receipts }: { receipts: Receipt[] }) {

@@ -4,7 +4,7 @@ import { useCallback, useState } from "preact/hooks";
 
 import { QueryResult } from "../common/components.js";
 import { formatMicroseconds } from "../common/format.js";
-import { type Query, useQuery } from "../common/query.js";
+import { omitOutdated, type Query, useQuery } from "../common/query.js";
 import { updateParameters, useRoute } from "./route.js";
 import { formatShortId } from "./short-id.js";
 
@@ -92,10 +92,11 @@ export function PagedTable<Row>({ columns, loadPage, refreshMs }: PagedTableProp
   const load = useCallback(
     async (signal: AbortSignal) => {
       const [pageNumber, ...cursors] = JSON.parse(position) as [number, ...string[]];
-      return { ...(await loadPage(cursors.at(-1), signal)), pageNumber, cursors };
+      return { ...(await loadPage(cursors.at(-1), signal)), pageNumber, cursors, loadPage };
     },
     [loadPage, position],
   );
+  const query = useQuery(load, refreshMs);
   function showPage(pageNumber: number, cursors: string[]) {
     updateParameters(
       cursors.length > 0
@@ -104,7 +105,8 @@ export function PagedTable<Row>({ columns, loadPage, refreshMs }: PagedTableProp
     );
   }
   return (
-    <QueryResult query={useQuery(load, refreshMs)}>
+    // Another page of the same search stays, so that its buttons keep the focus.
+    <QueryResult query={query.data?.loadPage === loadPage ? query : omitOutdated(query)}>
       {({ rows, pageNumber, cursors, nextCursor, note }) => (
         <>
           <Table key={cursors.at(-1)} columns={columns} rows={rows} />

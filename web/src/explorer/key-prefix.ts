@@ -8,7 +8,10 @@ const WORD_PATTERN = /^"?([^\s,"]*)"?\s*,?\s*/;
 /** Reads whole leading parts of a key with `types`, as typed or as copied from the Key column. */
 export function parseKeyPrefix(types: readonly AbiType[], text: string): unknown[] {
   const parts: unknown[] = [];
-  let remainder = text.trim().replace(/^\[\s*(.*?)\s*\]?$/s, "$1");
+  let remainder = text.trim();
+  // The Key column quotes a string, so a bracket before an unquoted one belongs to it.
+  if (types[0] !== "string" || /^\[\s*"/.test(remainder))
+    remainder = remainder.replace(/^\[\s*(.*?)\s*\]?$/s, "$1");
   while (remainder !== "") {
     const type = types[parts.length];
     const [match = "", first, second] =

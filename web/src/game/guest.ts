@@ -10,6 +10,7 @@ import { storeText, useStoredText } from "./storage.js";
 const SIGN_UP_URL = new URL("sign-up", BASE_URL);
 const SIGN_UP_TIMEOUT_MS = 30_000;
 const UNAVAILABLE_MESSAGE = "The sign-up service is not answering. Try again in a moment.";
+const REPLACED_KEY_MESSAGE = "The key on this device was changed in the meantime.";
 /** The service names an account with this prefix and this many digits of its first key. */
 const NAME_PREFIX = "guest-";
 const NAME_DIGIT_COUNT = 12;
@@ -19,8 +20,12 @@ export interface Guest {
   keys: [SecretKey];
 }
 
-/** Whether the player has a copy of the key, or the key was made for the staff to put on the account. */
-type GuestState = "saved" | "recovering";
+/** Whether the player has a copy of the key, and whether the key was made for the staff to put on the account. */
+type GuestState = "saved" | "recovering" | "recovering-saved";
+
+export function isRecovering(state: string | null): boolean {
+  return state === "recovering" || state === "recovering-saved";
+}
 
 function getStorageKey(chain: ChainInfo, field: "key" | "account" | "state"): string {
   return `meterchain/${chain.chain_id}/guest/${field}`;
@@ -77,7 +82,7 @@ export function downloadGuestKey(chain: ChainInfo): void {
   link.href = `data:application/octet-stream,${guest.keys[0].toHex()}`;
   link.click();
   const stateKey = getStorageKey(chain, "state");
-  if (localStorage.getItem(stateKey) !== "recovering") storeText(stateKey, "saved");
+  storeText(stateKey, isRecovering(localStorage.getItem(stateKey)) ? "recovering-saved" : "saved");
 }
 
 /** Stores the key in `text` as in {@link replaceGuest}. A recovered account is not named after its key, so `names` are tried too. */
@@ -102,15 +107,18 @@ export async function createGuestSession(chain: ChainInfo): Promise<Session> {
   const getGuest = () =>
     readGuest(chain) ?? Promise.reject(new Error("The account's key was removed from this device."));
   const guest = await getGuest();
+  const stateKey = getStorageKey(chain, "state");
   if (!isAccountKey(await client.getAccount(guest.account), guest.keys[0]))
     throw new Error(
-      `This key no longer belongs to ${guest.account}. Load the current key, or choose “I lost my key”.`,
+      isRecovering(localStorage.getItem(stateKey))
+        ? `The staff have not recovered ${guest.account} yet. Show them the command above.`
+        : `This key no longer belongs to ${guest.account}. Load the current key, or choose “I lost my key”.`,
     );
   const session = await client.createSession(guest, CONTRACT_NAME);
-  // Any tab may have removed the key during the approval.
-  await getGuest();
-  const stateKey = getStorageKey(chain, "state");
-  if (localStorage.getItem(stateKey) === "recovering") storeText(stateKey, undefined);
+  // Any tab may have removed or replaced the key during the approval.
+  if ((await getGuest()).keys[0].publicKey !== guest.keys[0].publicKey) throw new Error(REPLACED_KEY_MESSAGE);
+  const state = localStorage.getItem(stateKey);
+  if (isRecovering(state)) storeText(stateKey, state === "recovering" ? undefined : "saved");
   return session;
 }
 
@@ -126,8 +134,8 @@ export async function getFullSigner(chain: ChainInfo, account: string): Promise<
 
 /** Returns whether the page's origin has a sign-up service. A node by itself answers 404. */
 export async function detectSignUpService(): Promise<boolean> {
-  const { ok, status } = await fetch(SIGN_UP_URL);
-  if (status >= 500) throw new Error(UNAVAILABLE_MESSAGE);
+  const { ok, status } = await fetch(SIGN_UP_URL, { signal: AbortSignal.timeout(SIGN_UP_TIMEOUT_MS) });
+  if (status >= 500 || status === 429) throw new Error(UNAVAILABLE_MESSAGE);
   return ok;
 }
 
@@ -149,6 +157,9 @@ export async function createGuest(chain: ChainInfo): Promise<void> {
     response.headers.get("content-type")?.startsWith("text/plain") && response.status !== 502;
   if (!response.ok) throw new Error(isPlainText ? await response.text() : UNAVAILABLE_MESSAGE);
   const { account, height } = (await response.json()) as { account: string; height: number };
+  // A key that was loaded during the request keeps its own name. The new account is still empty.
+  if (localStorage.getItem(getStorageKey(chain, "key")) !== key.toHex())
+    throw new Error(REPLACED_KEY_MESSAGE);
   storeText(getStorageKey(chain, "account"), account);
   // The service may use a node that is ahead of the page's.
   await client.getBlockSummary(height);

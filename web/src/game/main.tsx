@@ -12,6 +12,7 @@ import { ReturningGuestPanel } from "./returning-guest.js";
 import { CONTRACT_NAME, type GameContext, type Session, useSession } from "./session.js";
 import { SignInForm } from "./sign-in.js";
 import { SaveKeyNotice, SignUpPanel } from "./sign-up.js";
+import { isStorageAvailable } from "./storage.js";
 import { useTask } from "./task.js";
 
 const loadGame = () => Promise.all([client.getChain(), client.loadContract(CONTRACT_NAME, abi)]);
@@ -71,7 +72,13 @@ function GamePage() {
       <Header page="game" />
       <main>
         <QueryResult query={useQuery(loadGame)}>
-          {([chain, arcade]) => <Game chain={chain} arcade={arcade} />}
+          {([chain, arcade]) =>
+            isStorageAvailable() ? (
+              <Game chain={chain} arcade={arcade} />
+            ) : (
+              <ErrorAlert error="The game keeps your keys in this browser, which blocks its storage. Allow site data, and reload the page." />
+            )
+          }
         </QueryResult>
       </main>
     </>

@@ -32,7 +32,10 @@ const MESSAGES = new Map([
   ["invalid_signature", "Your session is no longer valid. End it and start a new one."],
   ["abi_mismatch", "The game has been updated. Reload the page."],
   ["expired", "It did not reach the chain in time, and nothing was charged. You can try again."],
-  ["transaction_pending", "Your previous request is still pending, so this one was not sent."],
+  [
+    "transaction_pending",
+    "This was not sent, because your previous request may have gone through. Check your coins and items.",
+  ],
   [
     "unknown_outcome",
     "The node cannot tell whether it went through. Check your coins and items before you try again.",
@@ -43,15 +46,28 @@ const MESSAGES = new Map([
 
 /** Returns whether `error` is a ban or a pause, which the page shows for as long as it lasts. */
 export function isRestrictionError(error: unknown): boolean {
-  return error instanceof MeterchainError && ["account_banned", "contract_paused"].includes(error.code);
+  return (
+    error instanceof MeterchainError && ["account_banned", "contract_paused"].includes(findCause(error).code)
+  );
+}
+
+/** A refusal that is repeated until the expiry is the cause of that expiry. */
+function findCause(error: MeterchainError): MeterchainError {
+  return error.code === "expired" && error.cause instanceof ApiError ? error.cause : error;
+}
+
+/** Describes the failure to start or renew a session, which costs no coins and is safe to repeat. */
+export function describeSignInError(error: unknown, chain: ChainInfo): string | undefined {
+  return error instanceof MeterchainError && error.code === "unknown_outcome"
+    ? "The node has not confirmed your session. Try again in a moment."
+    : describeError(error, chain);
 }
 
 /** `slot` is the chain's current one, so that a wait does not depend on the device's clock. */
 export function describeError(error: unknown, chain: ChainInfo, slot?: number): string | undefined {
   if (!error) return undefined;
   if (!(error instanceof MeterchainError)) return formatError(error);
-  // A refusal that is repeated until the expiry is the cause of that expiry.
-  const cause = error.code === "expired" && error.cause instanceof ApiError ? error.cause : error;
+  const cause = findCause(error);
   if (cause instanceof ApiError && cause.code === "allowance_exceeded")
     return describeAllowance(cause.details.retry_slot, chain, slot);
   if (cause.code === "allowance_exceeded")

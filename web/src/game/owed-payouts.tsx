@@ -3,6 +3,7 @@ import { useCallback } from "preact/hooks";
 
 import { client } from "../common/client.js";
 import { ErrorAlert, Panel } from "../common/components.js";
+import { describeConnectionError } from "../common/format.js";
 import { loadOwedCalls } from "../common/owed-calls.js";
 import { reloadQueries, useQuery } from "../common/query.js";
 import { getFullSigner, hasFullKey } from "./guest.js";
@@ -15,13 +16,19 @@ const OWED_REFRESH_INTERVAL_MS = 4_000;
 /** A player without owed payouts gets a new one only from a purchase. */
 const getRefreshIntervalMs = (calls: OwedCall[]) => (calls.length > 0 ? OWED_REFRESH_INTERVAL_MS : 0);
 
+function describeFailure(error: unknown): string {
+  return error instanceof MeterchainError && ["unknown_outcome", "transaction_pending"].includes(error.code)
+    ? "The node has not confirmed the payout yet. It leaves this list once it is paid."
+    : "It cannot be paid yet, and stays owed. Try again later, or tell the arcade's staff.";
+}
+
 /** Lists what the game owes the player. Its parent renders a new one after a purchase with a failed call. */
 export function OwedPayouts({ chain, session: { account } }: Omit<GameContext, "arcade">) {
   const loadCalls = useCallback(
     () => loadOwedCalls({ debtor: CONTRACT_NAME, sender: account }, MAX_LISTED_COUNT),
     [account],
   );
-  const { data: calls = [] } = useQuery(loadCalls, getRefreshIntervalMs);
+  const { data: calls = [], error: loadError } = useQuery(loadCalls, getRefreshIntervalMs);
   const { isRunning, error, runTask } = useTask();
   async function collectPayout(id: string) {
     try {
@@ -31,7 +38,8 @@ export function OwedPayouts({ chain, session: { account } }: Omit<GameContext, "
     }
     reloadQueries();
   }
-  if (calls.length === 0) return null;
+  // The page reports an unavailable node by itself.
+  if (calls.length === 0) return describeConnectionError(loadError) ? null : <ErrorAlert error={loadError} />;
   return (
     <Panel title="Owed to you">
       <p class="note">These payouts failed. They stay owed until you or the arcade's staff collect them.</p>
@@ -45,9 +53,7 @@ export function OwedPayouts({ chain, session: { account } }: Omit<GameContext, "
           )}
         </div>
       ))}
-      <ErrorAlert
-        error={error && "It cannot be paid yet, and stays owed. Try again later, or tell the arcade's staff."}
-      />
+      <ErrorAlert error={error && describeFailure(error)} />
     </Panel>
   );
 }

@@ -71,7 +71,7 @@ function getRefreshIntervalMs({
 
 export function PlayerView({ arcade, chain, session, isLive }: GameContext & { isLive: boolean }) {
   const purchases = usePurchases({ arcade, chain, session });
-  const { latestPurchase } = purchases;
+  const { latestPurchase, failure, clearFailure } = purchases;
   const [inventoryEnd, setInventoryEnd] = useState<bigint>();
   // A purchase is shown together with the state that it led to.
   const load = useCallback(
@@ -82,6 +82,11 @@ export function PlayerView({ arcade, chain, session, isLive }: GameContext & { i
     [arcade, chain, session, inventoryEnd, latestPurchase],
   );
   const query = useQuery(load, getRefreshIntervalMs);
+  const needsApproval = query.data !== undefined && query.data.keyStatus !== "approved";
+  // The approval request explains such a failure, which would be false after the renewal.
+  useEffect(() => {
+    if (needsApproval && failure) clearFailure();
+  }, [needsApproval, failure, clearFailure]);
   return (
     <QueryResult query={query}>
       {({ account, restriction, coinCount, chest, inventory, keyStatus, purchase }) => {

@@ -1,7 +1,7 @@
 /** The player's transactions: those that are undecided, in any tab, and the latest outcome. */
 
 import { ExecutionError, MeterchainError, type Receipt, UnknownOutcomeError } from "@meterchain/client";
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useCallback, useEffect, useRef, useState } from "preact/hooks";
 
 import { client } from "../common/client.js";
 import { reloadQueries } from "../common/query.js";
@@ -78,6 +78,7 @@ export function usePurchases({ chain, arcade, session }: GameContext) {
     });
   }
 
+  const clearFailure = useCallback(() => setFailure(undefined), []);
   const isBusy = isRunning || isDebouncing || pendingActions?.length !== 0;
-  return { pendingActions: pendingActions ?? [], latestPurchase, failure, isBusy, handleClick };
+  return { pendingActions: pendingActions ?? [], latestPurchase, failure, isBusy, handleClick, clearFailure };
 }

@@ -4,7 +4,7 @@ import { useState } from "preact/hooks";
 import { ErrorAlert } from "../common/components.js";
 import { findAccount } from "./accounts.js";
 import { createGuestSession, importGuestKey, isGuestName, replaceGuest } from "./guest.js";
-import { describeError } from "./messages.js";
+import { describeSignInError } from "./messages.js";
 import type { Session } from "./session.js";
 import { useTask } from "./task.js";
 
@@ -22,7 +22,10 @@ export function ReturningGuestPanel({ chain, onSignIn }: ReturningGuestProps) {
   const { isRunning, error, runTask } = useTask();
   async function loadKey(text: string, fileName = "") {
     const names = [accountText.trim().toLowerCase(), ...(/guest-[0-9a-f]+/.exec(fileName) ?? [])];
-    if (await importGuestKey(chain, text, names)) onSignIn(await createGuestSession(chain));
+    if (!(await importGuestKey(chain, text, names))) return;
+    // Otherwise the field would keep a copy that “Remove the key” does not remove.
+    setKeyText("");
+    onSignIn(await createGuestSession(chain));
   }
   function loadFile(input: HTMLInputElement) {
     const file = input.files?.[0];
@@ -73,7 +76,7 @@ export function ReturningGuestPanel({ chain, onSignIn }: ReturningGuestProps) {
           I lost my key
         </button>
       </div>
-      <ErrorAlert error={describeError(error, chain)} />
+      <ErrorAlert error={describeSignInError(error, chain)} />
     </form>
   );
 }

@@ -16,7 +16,7 @@ import {
   readGuest,
   useGuest,
 } from "./guest.js";
-import { BANNED_MESSAGE, describeError } from "./messages.js";
+import { BANNED_MESSAGE, describeSignInError } from "./messages.js";
 import { CONTRACT_NAME, type KeyStatus, type Session } from "./session.js";
 import { useTask } from "./task.js";
 
@@ -41,6 +41,10 @@ export function SignInForm({ chain, onSignIn }: { chain: ChainInfo; onSignIn: (s
         throw new Error(
           `This device does not have the key of ${name}. Load it below, or choose “I lost my key”.`,
         );
+      if (readGuest(chain)?.account === name) {
+        onSignIn(await createGuestSession(chain));
+        return;
+      }
       const session: Session = { account: name, keys: [SecretKey.generate()] };
       if (hasFullKey(chain, session.account)) await approveSession(chain, session);
       onSignIn(session);
@@ -69,7 +73,7 @@ export function SignInForm({ chain, onSignIn }: { chain: ChainInfo; onSignIn: (s
           Start session
         </button>
       </div>
-      <ErrorAlert error={describeError(error, chain)} />
+      <ErrorAlert error={describeSignInError(error, chain)} />
     </form>
   );
 }
@@ -118,7 +122,7 @@ export function ApprovalRequest({ chain, session, keyStatus }: ApprovalProps) {
           {isGuest ? "Renew the session" : "Approve with the devnet key"}
         </button>
       )}
-      <ErrorAlert error={describeError(error, chain)} />
+      <ErrorAlert error={describeSignInError(error, chain)} />
     </section>
   );
 }

@@ -10,11 +10,12 @@ import {
   detectSignUpService,
   downloadGuestKey,
   isAccountKey,
+  isRecovering,
   readGuest,
   removeGuest,
   useGuest,
 } from "./guest.js";
-import { describeError } from "./messages.js";
+import { describeSignInError } from "./messages.js";
 import type { Session } from "./session.js";
 import { useTask } from "./task.js";
 
@@ -31,7 +32,7 @@ export function SignUpPanel({ chain, onSignIn }: SignUpProps) {
   const { account, state } = useGuest(chain);
   const { isRunning, error, runTask } = useTask();
   const loadRecovery = useCallback(async () => {
-    const guest = account && state === "recovering" && readGuest(chain);
+    const guest = account && isRecovering(state) && readGuest(chain);
     return guest && !isAccountKey(await client.getAccount(account), guest.keys[0]) && guest.keys[0].publicKey;
   }, [chain, account, state]);
   const recoveryKey = useQuery(loadRecovery, RECOVERY_REFRESH_INTERVAL_MS).data;
@@ -40,8 +41,9 @@ export function SignUpPanel({ chain, onSignIn }: SignUpProps) {
     onSignIn(await createGuestSession(chain));
   }
   function removeAccount(name: string) {
-    if (confirm(`Without a saved key, you lose ${name} and its items. Remove its key from this device?`))
-      removeGuest(chain);
+    const question = `Without a saved key, you lose ${name} and its items. Remove its key from this device?`;
+    // Another tab may have stored another account's key.
+    if (confirm(question) && (readGuest(chain)?.account ?? name) === name) removeGuest(chain);
   }
   if (!account && !hasService) return null;
   return (
@@ -67,7 +69,7 @@ export function SignUpPanel({ chain, onSignIn }: SignUpProps) {
           <button onClick={() => removeAccount(account)}>Remove the key</button>
         </div>
       )}
-      <ErrorAlert error={describeError(error, chain)} />
+      <ErrorAlert error={describeSignInError(error, chain)} />
     </section>
   );
 }

@@ -4,6 +4,15 @@ import { useEffect, useState } from "preact/hooks";
 
 const LOCAL_CHANGE_EVENT = "localstoragechange";
 
+export function isStorageAvailable(): boolean {
+  try {
+    return localStorage.length >= 0;
+  } catch {
+    // The browser denies this site its storage.
+    return false;
+  }
+}
+
 /** Sets the entry `key`, or removes it if `text` is undefined. */
 export function storeText(key: string, text: string | undefined): void {
   if (text === undefined) localStorage.removeItem(key);

@@ -1,26 +1,28 @@
 //! `account serve-sign-up`: creates an account for any player who sends a public key.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use axum::extract::{ConnectInfo, DefaultBodyLimit, State};
-use axum::http::{HeaderMap, StatusCode};
+use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Request, State};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use meterchain_api::{TrustedProxy, find_client_address};
-use meterchain_client::{AccountInfo, DEFAULT_LIFETIME_SLOTS, Simulation, TransactionResult};
+use meterchain_client::{
+    AccountInfo, DEFAULT_LIFETIME_SLOTS, Simulation, TransactionResult, TransactionStatus,
+};
 use meterchain_types::{AccountKey, Hash, Name, PublicKey, SystemAction};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::time::timeout;
 
-use crate::node_proxy::{create_proxy, set_nodelay};
+use crate::node_proxy::{REQUEST_TIMEOUT, create_proxy, serve_connections};
 use crate::options::{KeyOptions, Keys, Network, NetworkOptions};
 use crate::output::Output;
 use crate::public_key::check_point;
@@ -33,6 +35,10 @@ const NAME_KEY_BYTES: usize = 6;
 const LIMIT_PERIOD: Duration = Duration::from_secs(3600);
 /// By default an address may create this many accounts in a period, however few the role has left.
 const MIN_ADDRESS_LIMIT: u64 = 10;
+/// The game's page waits for 30 s.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(28);
+/// After this long without an answer, the service looks for another node.
+const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct SignUpOptions {
@@ -70,6 +76,7 @@ impl SignUpOptions {
             accounts_per_hour: self.accounts_per_hour,
             trusted_proxies: self.trusted_proxies,
             limit: Mutex::new(AddressLimit::new(Instant::now())),
+            name_locks: Mutex::default(),
             network,
         };
         service.check_keys(&sender)?;
@@ -83,14 +90,14 @@ impl SignUpOptions {
         let router = Router::new()
             .route("/sign-up", route)
             .fallback_service(proxy)
-            .with_state(Arc::new(service))
-            .into_make_service_with_connect_info::<SocketAddr>();
+            .with_state(Arc::new(service));
         let serve_requests = async {
             output.print_result(
                 &json!({ "url": url }),
                 format!("players sign up at {url}/game until Ctrl-C"),
             )?;
-            Ok(axum::serve(listener.tap_io(set_nodelay), router).await?)
+            serve_connections(listener, router, REQUEST_TIMEOUT).await;
+            Ok(())
         };
         run_until_interrupted(serve_requests).await.map(drop)
     }
@@ -120,26 +127,63 @@ fn choose_allowance(sender: &AccountInfo, requested_us: Option<u64>) -> Result<u
 /// Keeps one address from using the role's whole daily limit.
 struct AddressLimit {
     period_start: Instant,
-    account_counts: HashMap<IpAddr, u64>,
+    addresses: HashMap<IpAddr, AddressUsage>,
+}
+
+struct AddressUsage {
+    /// The accounts that were created, or may still be.
+    names: HashSet<Name>,
+    max_account_count: u64,
+}
+
+/// How many accounts an address may create in a period.
+#[derive(Clone, Copy)]
+enum Quota {
+    Fixed(u64),
+    /// A whole site can share one address, so the default follows what the role has left.
+    Shared {
+        available_count: u64,
+    },
 }
 
 impl AddressLimit {
     fn new(period_start: Instant) -> Self {
         Self {
             period_start,
-            account_counts: HashMap::new(),
+            addresses: HashMap::new(),
         }
     }
 
-    /// Counts one account for `address`, unless it has reached `max_account_count`.
-    fn try_acquire(&mut self, address: IpAddr, max_account_count: u64, now: Instant) -> bool {
+    /// Counts the account `name` for `address` once, unless the address has used up its `quota`.
+    fn try_acquire(&mut self, address: IpAddr, name: Name, quota: Quota, now: Instant) -> bool {
         if now.duration_since(self.period_start) >= LIMIT_PERIOD {
             *self = Self::new(now);
         }
-        let account_count = self.account_counts.entry(address).or_default();
-        let is_allowed = *account_count < max_account_count;
-        *account_count += u64::from(is_allowed);
-        is_allowed
+        // `available_count` includes the creations that are not final yet, so the half is fixed at an
+        // address's first request. An address also stops at as many accounts as are left for everyone.
+        let [initial_limit, current_limit] = match quota {
+            Quota::Fixed(count) => [count; 2],
+            Quota::Shared { available_count } => {
+                [available_count / 2, available_count].map(|count| count.max(MIN_ADDRESS_LIMIT))
+            }
+        };
+        let usage = self
+            .addresses
+            .entry(address)
+            .or_insert_with(|| AddressUsage {
+                names: HashSet::new(),
+                max_account_count: initial_limit,
+            });
+        if (usage.names.len() as u64) < usage.max_account_count.min(current_limit) {
+            usage.names.insert(name);
+        }
+        usage.names.contains(&name)
+    }
+
+    fn release_name(&mut self, address: IpAddr, name: Name) {
+        if let Some(usage) = self.addresses.get_mut(&address) {
+            usage.names.remove(&name);
+        }
     }
 }
 
@@ -207,6 +251,7 @@ struct Service {
     accounts_per_hour: Option<u64>,
     trusted_proxies: Vec<TrustedProxy>,
     limit: Mutex<AddressLimit>,
+    name_locks: Mutex<HashMap<Name, Weak<Mutex<()>>>>,
 }
 
 impl Service {
@@ -256,25 +301,61 @@ impl Service {
         }
     }
 
-    /// A whole site can share one address, so the default follows the role's limit: an address stops
-    /// once it has created as many accounts in the period as the role has left for everyone.
-    async fn compute_address_limit(&self) -> Result<u64> {
+    async fn load_quota(&self) -> Result<Quota> {
         if let Some(account_count) = self.accounts_per_hour {
-            return Ok(account_count);
+            return Ok(Quota::Fixed(account_count));
         }
         let role = self.network.get_account(self.sender).await?.role;
-        Ok((role.map_or(0, |role| role.available_action_count)).max(MIN_ADDRESS_LIMIT))
+        let available_count = role.map_or(0, |role| role.available_action_count);
+        Ok(Quota::Shared { available_count })
     }
 
-    /// Succeeds also if a concurrent request has created the account.
-    async fn submit_creation(&self, call: Call, address: IpAddr) -> Result<(), SignUpError> {
+    /// Makes concurrent requests for `name` wait for one creation.
+    async fn lock_name(&self, name: Name) -> OwnedMutexGuard<()> {
+        let mut locks = self.name_locks.lock().await;
+        locks.retain(|_, lock| lock.strong_count() > 0);
+        let lock = locks.get(&name).and_then(Weak::upgrade).unwrap_or_default();
+        locks.insert(name, Arc::downgrade(&lock));
+        drop(locks);
+        lock.lock_owned().await
+    }
+
+    async fn ensure_account(
+        &self,
+        name: Name,
+        key: AccountKey,
+        address: IpAddr,
+    ) -> Result<SignUpResponse, SignUpError> {
+        let existing = match timeout(NODE_TIMEOUT, self.find_account(name, key)).await {
+            Ok(existing) => existing?,
+            Err(_) => {
+                self.network.client.select_node().await?;
+                self.find_account(name, key).await?
+            }
+        };
+        if let Some(response) = existing {
+            return Ok(response);
+        }
+        self.submit_creation(name, key, address).await?;
+        let response = self.find_account(name, key).await?;
+        Ok(response.with_context(|| format!("no node has the new account {name} yet"))?)
+    }
+
+    /// Succeeds also if an earlier transaction has created the account. No second one can create it again.
+    async fn submit_creation(
+        &self,
+        name: Name,
+        key: AccountKey,
+        address: IpAddr,
+    ) -> Result<(), SignUpError> {
+        let call = self.create_call(name, vec![key]);
         let client = &self.network.client;
         let simulation: Value = call.simulate(client).await?;
         if check_receipt(&simulation)? == Creation::Duplicate {
             return Ok(());
         }
-        let max_account_count = self.compute_address_limit().await?;
-        if !(self.limit.lock().await).try_acquire(address, max_account_count, Instant::now()) {
+        let quota = self.load_quota().await?;
+        if !(self.limit.lock().await).try_acquire(address, name, quota, Instant::now()) {
             return Err(SignUpError::AddressLimit);
         }
         let max_cpu_us = Simulation::deserialize(&simulation)?.suggested_max_cpu_us;
@@ -282,10 +363,17 @@ impl Service {
         let body = call.to_transaction(max_cpu_us, slot + DEFAULT_LIFETIME_SLOTS);
         let transaction = self.keys.sign_transaction(&self.chain_id, body);
         let result: TransactionResult = client.submit_until_final(&[transaction]).await?.remove(0);
-        match &result.receipt {
+        let outcome = match &result.receipt {
             Some(receipt) => check_receipt(receipt).map(drop),
             None => Err(anyhow!("the transaction is {}: {:?}", result.status, result.error).into()),
+        };
+        // After any other failure, a copy of the transaction may still create the account.
+        if outcome.is_err()
+            && (result.receipt.is_some() || result.status == TransactionStatus::Expired)
+        {
+            self.limit.lock().await.release_name(address, name);
         }
+        outcome
     }
 }
 
@@ -311,36 +399,46 @@ async fn get_offer(State(service): State<Arc<Service>>) -> Json<Value> {
 async fn create_account(
     State(service): State<Arc<Service>>,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
-    headers: HeaderMap,
-    Json(SignUpRequest { public_key }): Json<SignUpRequest>,
+    request: Request,
 ) -> Result<Json<SignUpResponse>, SignUpError> {
-    check_point(&public_key).map_err(SignUpError::InvalidKey)?;
-    let name: Name = format!("guest-{}", hex::encode(&public_key.0[..NAME_KEY_BYTES])).parse()?;
-    let key = AccountKey::full(public_key);
-    if let Some(response) = service.find_account(name, key).await? {
-        return Ok(Json(response));
-    }
-    let call = service.create_call(name, vec![key]);
-    let address = find_client_address(&service.trusted_proxies, peer.ip(), &headers);
-    service.submit_creation(call, address).await?;
-    let response = service.find_account(name, key).await?;
-    Ok(Json(response.with_context(|| {
-        format!("no node has the new account {name} yet")
-    })?))
+    let address = find_client_address(&service.trusted_proxies, peer.ip(), request.headers());
+    let creation = async {
+        let Json(SignUpRequest { public_key }) = (Json::from_request(request, &()).await)
+            .map_err(|rejection| SignUpError::InvalidKey(anyhow!(rejection.body_text())))?;
+        check_point(&public_key).map_err(SignUpError::InvalidKey)?;
+        let name: Name =
+            format!("guest-{}", hex::encode(&public_key.0[..NAME_KEY_BYTES])).parse()?;
+        let name_guard = service.lock_name(name).await;
+        // The task outlives a request that is abandoned, as its transaction does.
+        let task = tokio::spawn(async move {
+            let _name_guard = name_guard;
+            (service.ensure_account(name, AccountKey::full(public_key), address)).await
+        });
+        task.await?
+    };
+    timeout(RESPONSE_TIMEOUT, creation).await?.map(Json)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn create_name(index: usize) -> Name {
+        format!("guest-{index}").parse().unwrap()
+    }
+
     #[test]
     fn limit_applies_to_each_address_and_period() {
         let start = Instant::now();
         let mut limit = AddressLimit::new(start);
+        let mut try_acquire = |address, index, now| {
+            limit.try_acquire(address, create_name(index), Quota::Fixed(1), now)
+        };
         let (first, second) = (IpAddr::from([192, 0, 2, 1]), IpAddr::from([192, 0, 2, 2]));
-        assert!(limit.try_acquire(first, 1, start));
-        assert!(!limit.try_acquire(first, 1, start + LIMIT_PERIOD / 2));
-        assert!(limit.try_acquire(second, 1, start + LIMIT_PERIOD / 2));
-        assert!(limit.try_acquire(first, 1, start + LIMIT_PERIOD));
+        assert!(try_acquire(first, 0, start));
+        assert!(!try_acquire(first, 1, start + LIMIT_PERIOD / 2));
+        assert!(try_acquire(first, 0, start + LIMIT_PERIOD / 2));
+        assert!(try_acquire(second, 2, start + LIMIT_PERIOD / 2));
+        assert!(try_acquire(first, 3, start + LIMIT_PERIOD));
     }
 }

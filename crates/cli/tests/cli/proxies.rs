@@ -168,7 +168,10 @@ impl Proxy {
                 .header("origin", &self.url)
                 .header("sec-websocket-version", "13")
                 .header("sec-websocket-key", "AAAAAAAAAAAAAAAAAAAAAA==");
-            let response = request.send().await.unwrap().error_for_status().ok()?;
+            let response = tokio::time::timeout(Duration::from_secs(20), request.send())
+                .await
+                .ok()?;
+            let response = response.unwrap().error_for_status().ok()?;
             let stream = response.upgrade().await.unwrap();
             let mut socket = Socket::from_raw_socket(stream, Role::Client, None).await;
             let status = receive_json(&mut socket).await;
@@ -273,21 +276,11 @@ fn every_proxy_avoids_stale_draining_and_dead_followers() {
 
 /// Starts a server that is ready, and closes the connection of each submission without an answer.
 fn start_failing_node(submission_count: Arc<AtomicUsize>) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    std::thread::spawn(move || {
-        for mut stream in listener.incoming().flatten() {
-            let mut request = [0; 4_096];
-            let _ = stream.read(&mut request);
-            if request.starts_with(b"POST /v1/transactions") {
-                submission_count.fetch_add(1, Ordering::Relaxed);
-            } else {
-                let response = b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
-                let _ = std::io::Write::write_all(&mut stream, response);
-            }
-        }
-    });
-    url
+    start_mock_node(move |request| {
+        let is_submission = request.starts_with(b"POST /v1/transactions");
+        submission_count.fetch_add(is_submission.into(), Ordering::Relaxed);
+        (!is_submission).then_some(200)
+    })
 }
 
 #[test]
@@ -308,7 +301,78 @@ fn frozen_follower_without_players_does_not_get_every_request() {
     };
     wait_until("a request reaches f0", || !is_answered());
     wait_until("a later request reaches another follower", is_answered);
+    // In turn, two of six would go to f0.
+    wait_until("handshakes avoid f0", || {
+        (0..6).all(|_| proxy.open_socket("").is_some())
+    });
     devnet.run_verb("resume f0");
+}
+
+/// Starts a server that answers each request with the status from `get_status`, or else closes the connection.
+fn start_mock_node(get_status: impl Fn(&[u8]) -> Option<u16> + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let mut request = [0; 4_096];
+            let _ = stream.read(&mut request);
+            if let Some(status) = get_status(&request) {
+                let response = format!(
+                    "HTTP/1.1 {status} Status\r\nconnection: close\r\ncontent-length: 0\r\n\r\n"
+                );
+                let _ = std::io::Write::write_all(&mut stream, response.as_bytes());
+            }
+        }
+    });
+    url
+}
+
+#[test]
+fn nginx_skips_a_restarted_follower_while_all_are_stale() {
+    let urls = [false, true, true].map(|has_caught_up| {
+        start_mock_node(move |request| {
+            let allows_stale =
+                String::from_utf8_lossy(request).contains("Meterchain-Allow-Stale: true");
+            Some(if has_caught_up && allows_stale {
+                200
+            } else {
+                503
+            })
+        })
+    });
+    let workspace = Workspace::new();
+    let proxy = Proxy::start(ProxyKind::Nginx, &workspace, &urls);
+    for _ in 0..6 {
+        assert_eq!(proxy.read_account().0, 200);
+    }
+    for _ in 0..6 {
+        assert_eq!(
+            proxy.submit_signed(&json!({ "transaction": "" }), "").0,
+            200
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: nginx holds")]
+fn known_issue_nginx_holds_http_requests_at_a_frozen_follower() {
+    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+    let frozen_url = format!("http://{}", frozen.local_addr().unwrap());
+    let urls = [
+        frozen_url,
+        start_mock_node(|_| Some(200)),
+        start_mock_node(|_| Some(200)),
+    ];
+    let workspace = Workspace::new();
+    let proxy = Proxy::start(ProxyKind::Nginx, &workspace, &urls);
+    let is_answered = |_| {
+        let request = proxy.client.get(format!("{}/v1/status", proxy.url));
+        RUNTIME.block_on(async { request.timeout(Duration::from_secs(5)).send().await.is_ok() })
+    };
+    assert!(
+        (0..6).all(is_answered),
+        "known issue: nginx holds a request at a frozen follower"
+    );
 }
 
 #[test]
