@@ -52,7 +52,7 @@ test("a changed limit or filter is not shown with the previous answer", async ()
   const { proxy, page, history } = await openExplorer("accounts/player0");
   await expectText(history).toContain("arcade.roll");
   proxy.heldRequests = /v1\/accounts/;
-  await page.getByLabel("A limit of").fill("999999999999");
+  await page.getByLabel("A limit of").fill("9".repeat(19));
   await page.getByLabel("Action", { exact: true }).fill("transfer");
   await expectText(page.locator("main")).not.toMatch(/is available now|arcade\.roll/);
   proxy.heldRequests = undefined;

@@ -3,7 +3,7 @@
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 
-import { Client } from "@meterchain/client";
+import { Client, createAddKeyAction } from "@meterchain/client";
 import type { Browser, Page } from "playwright-core";
 import { beforeAll, describe, expect, onTestFinished, test } from "vitest";
 
@@ -304,6 +304,24 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
     proxy.replacement = { path, fields: { slot: slot + 7_200 } };
     await changeVisibility(page);
     await page.getByText("Your session has expired").waitFor();
+  });
+
+  test("the refusal of an expired session is not shown after its renewal", async () => {
+    const { account, page } = await startGame();
+    const owner = await client.getDevnetSigner(account);
+    const { keys, slot } = await client.getAccount(account);
+    const session = { contract: "arcade", expiry_slot: slot + 30 };
+    await client.sendAction(
+      owner,
+      createAddKeyAction({ public_key: keys[1]?.public_key ?? "", scope: { session } }),
+    );
+    await expect
+      .poll(async () => (await client.getAccount(account)).slot)
+      .toBeGreaterThan(session.expiry_slot);
+    // The click is refused, unless the page has already noticed the expiry.
+    await getButton(page, "Open a pack").evaluateAll((buttons: HTMLElement[]) => buttons[0]?.click());
+    await clickButton(page, "Approve with the devnet key");
+    await expectText(page.getByRole("region", { name: "Pack" })).not.toContain("no longer valid");
   });
 
   test("at phone width, a pack's items are on screen and every item can be reached", async () => {

@@ -42,7 +42,10 @@ async function startService(sender: string, actionsPerDay: number, ...options: s
   await devnet.runCommand(
     `account set-role ${sender} --create-accounts 5000000 --actions-per-day ${actionsPerDay}`,
   );
-  const args = `account serve-sign-up --devnet devnet --sender ${sender} --listen 127.0.0.1:0`.split(" ");
+  const args =
+    `account serve-sign-up${options.includes("--url") ? "" : " --devnet devnet"} --sender ${sender} --listen 127.0.0.1:0`.split(
+      " ",
+    );
   return startProgram(devnet.directory, BINARY, [...args, ...options]).waitForOutput(
     /http:[/\d.]+:\d+(?=\/game)/,
   );
@@ -127,6 +130,53 @@ test("the limit of an address, the limit of the role and a revocation refuse new
   expect((await requestAccount(otherUrl)).text).toContain("The daily limit of new accounts");
   await devnet.runCommand("account revoke-role player4");
   expect((await requestAccount(otherUrl)).status).toBe(503);
+});
+
+test("one address gets half of the role's accounts, however many it requests at once", async () => {
+  const url = await startService("player8", 30);
+  const responses = await Promise.all(Array.from({ length: 30 }, () => requestAccount(url)));
+  expect(responses.filter(({ status }) => status === 200)).toHaveLength(15);
+});
+
+test("concurrent requests for one key create and count one account", async () => {
+  const url = await startService("player9", 30, "--accounts-per-hour", "2");
+  const { publicKey } = SecretKey.generate();
+  const responses = await Promise.all(Array.from({ length: 6 }, () => requestAccount(url, publicKey)));
+  for (const { status } of [...responses, await requestAccount(url)]) expect(status).toBe(200);
+  expect((await client.getAccountHistory("player9")).transactions).toHaveLength(2);
+});
+
+test("every invalid request gets 400", async () => {
+  const url = await startService("player10", 30);
+  for (const key of ["ab", "x".repeat(64), "ab".repeat(1_000)])
+    expect((await requestAccount(url, key)).status).toBe(400);
+});
+
+test.fails("known issue: a new process of the service forgets each address's count", async () => {
+  const requestFromNewService = async () =>
+    requestAccount(await startService("player11", 30, "--accounts-per-hour", "1"));
+  await requestFromNewService();
+  expect((await requestFromNewService()).status).toBe(429);
+});
+
+test("the service forwards requests with the credentials of its --url", async () => {
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  proxy.authorization = `Basic ${btoa("signup:p/ss")}`;
+  const url = await startService("player12", 30, "--url", proxy.url.replace("//", "//signup:p%2Fss@"));
+  expect((await fetch(`${url}/v1/status`)).status).toBe(200);
+});
+
+test("the service leaves a frozen node, and explains an outage of all nodes in plain text", async () => {
+  const nodes = [await FaultProxy.start(devnet.getUrl()), await FaultProxy.start(devnet.getUrl())] as const;
+  // The service selects the first node.
+  nodes[1].droppedRequests = /status/;
+  const url = await startService("player13", 30, "--url", nodes.map((node) => node.url).join());
+  nodes[1].droppedRequests = undefined;
+  nodes[0].heldRequests = /./;
+  const responses = await Promise.all([fetch(`${url}/game`), requestAccount(url)]);
+  expect(responses.map(({ status }) => status)).toEqual([200, 200]);
+  for (const node of nodes) node.droppedRequests = /./;
+  expect(await (await fetch(`${url}/game`)).text()).toMatch(/^No node is answering/);
 });
 
 test("the service does not start with other rights, too high an allowance or a wrong key", async () => {

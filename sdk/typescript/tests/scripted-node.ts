@@ -93,7 +93,7 @@ export class ScriptedNode {
     }
     if (pathname.startsWith("/v1/transactions/"))
       return this.result === REFUSED ? { status: "unknown" } : this.result;
-    if (pathname.startsWith("/v1/blocks/")) return { height: ++this.height };
+    if (pathname.startsWith("/v1/blocks/")) return { height: ++this.height, transactions: [] };
     if (pathname.endsWith("/abi"))
       return versions.findLast((version) => version.activation_slot <= height)?.abi ?? {};
     if (pathname === "/v1/history" && !this.hasTopics) return createError("not_found");
