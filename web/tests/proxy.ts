@@ -39,6 +39,9 @@ export class FaultProxy {
   /** A request without this value of `Authorization` gets 401. */
   authorization: string | undefined;
 
+  /** These replace the headers of each response that has no `replacement`. */
+  responseHeaders: Record<string, string> = {};
+
   refusesUpgrades = false;
   /** The path of each request, and of each transaction on a WebSocket after the prefix `socket `. */
   readonly paths: string[] = [];
@@ -115,7 +118,11 @@ export class FaultProxy {
         .writeHead(answer.statusCode ?? 502, { ...answer.headers, "content-length": Buffer.byteLength(body) })
         .end(body);
     } else {
-      pipeline(answer, response.writeHead(answer.statusCode ?? 502, answer.headers), () => undefined);
+      pipeline(
+        answer,
+        response.writeHead(answer.statusCode ?? 502, { ...answer.headers, ...this.responseHeaders }),
+        () => undefined,
+      );
     }
   }
 }

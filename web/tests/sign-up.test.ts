@@ -179,6 +179,17 @@ test("the service leaves a frozen node, and explains an outage of all nodes in p
   expect(await (await fetch(`${url}/game`)).text()).toMatch(/^No node is answering/);
 });
 
+test("the service works on after a recovery has lowered the chain's height", async () => {
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  const url = await startService("player14", 30, "--url", proxy.url);
+  const { publicKey } = SecretKey.generate();
+  await requestAccount(url, publicKey);
+  proxy.responseHeaders = { "meterchain-height": "1000000" };
+  await requestAccount(url, publicKey);
+  proxy.responseHeaders = {};
+  expect((await requestAccount(url)).status).toBe(200);
+});
+
 test("the service does not start with other rights, too high an allowance or a wrong key", async () => {
   await devnet.runCommand("account set-role player5 --create-accounts 1000 --ban --actions-per-day 5");
   await devnet.runCommand("account set-role player6 --create-accounts 1000 --actions-per-day 5");

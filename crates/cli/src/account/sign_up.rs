@@ -77,7 +77,8 @@ impl SignUpOptions {
             trusted_proxies: self.trusted_proxies,
             limit: Mutex::new(AddressLimit::new(Instant::now())),
             name_locks: Mutex::default(),
-            network,
+            network: Mutex::new(Arc::new(network)),
+            network_options: self.network,
         };
         service.check_keys(&sender)?;
         let listener = TcpListener::bind(self.listen)
@@ -243,7 +244,8 @@ impl IntoResponse for SignUpError {
 }
 
 struct Service {
-    network: Network,
+    network: Mutex<Arc<Network>>,
+    network_options: NetworkOptions,
     chain_id: Hash,
     sender: Name,
     keys: Keys,
@@ -282,17 +284,26 @@ impl Service {
         Ok(())
     }
 
+    /// Replaces the client, whose node may be frozen, or whose minimum height a recovery may have
+    /// abandoned. An older state is harmless, because no name is created twice.
+    async fn reconnect_network(&self) -> Result<Arc<Network>> {
+        let network = Arc::new(self.network_options.connect().await?);
+        let chain_id = network.get_chain_id().await?;
+        ensure!(
+            chain_id == self.chain_id,
+            "expected chain {}, got {chain_id}",
+            self.chain_id
+        );
+        *self.network.lock().await = network.clone();
+        Ok(network)
+    }
+
     async fn find_account(
-        &self,
+        network: &Network,
         name: Name,
         key: AccountKey,
     ) -> Result<Option<SignUpResponse>, SignUpError> {
-        match self
-            .network
-            .client
-            .find_account::<AccountInfo>(name)
-            .await?
-        {
+        match network.client.find_account::<AccountInfo>(name).await? {
             Some(account) if !account.keys.contains(&key) => Err(SignUpError::NameInUse(name)),
             account => Ok(account.map(|account| SignUpResponse {
                 account: name,
@@ -301,11 +312,11 @@ impl Service {
         }
     }
 
-    async fn load_quota(&self) -> Result<Quota> {
+    async fn load_quota(&self, network: &Network) -> Result<Quota> {
         if let Some(account_count) = self.accounts_per_hour {
             return Ok(Quota::Fixed(account_count));
         }
-        let role = self.network.get_account(self.sender).await?.role;
+        let role = network.get_account(self.sender).await?.role;
         let available_count = role.map_or(0, |role| role.available_action_count);
         Ok(Quota::Shared { available_count })
     }
@@ -326,35 +337,37 @@ impl Service {
         key: AccountKey,
         address: IpAddr,
     ) -> Result<SignUpResponse, SignUpError> {
-        let existing = match timeout(NODE_TIMEOUT, self.find_account(name, key)).await {
-            Ok(existing) => existing?,
-            Err(_) => {
-                self.network.client.select_node().await?;
-                self.find_account(name, key).await?
+        let mut network = self.network.lock().await.clone();
+        let existing = match timeout(NODE_TIMEOUT, Self::find_account(&network, name, key)).await {
+            Err(_) | Ok(Err(SignUpError::Unavailable(_))) => {
+                network = self.reconnect_network().await?;
+                Self::find_account(&network, name, key).await?
             }
+            Ok(existing) => existing?,
         };
         if let Some(response) = existing {
             return Ok(response);
         }
-        self.submit_creation(name, key, address).await?;
-        let response = self.find_account(name, key).await?;
+        self.submit_creation(&network, name, key, address).await?;
+        let response = Self::find_account(&network, name, key).await?;
         Ok(response.with_context(|| format!("no node has the new account {name} yet"))?)
     }
 
     /// Succeeds also if an earlier transaction has created the account. No second one can create it again.
     async fn submit_creation(
         &self,
+        network: &Network,
         name: Name,
         key: AccountKey,
         address: IpAddr,
     ) -> Result<(), SignUpError> {
         let call = self.create_call(name, vec![key]);
-        let client = &self.network.client;
+        let client = &network.client;
         let simulation: Value = call.simulate(client).await?;
         if check_receipt(&simulation)? == Creation::Duplicate {
             return Ok(());
         }
-        let quota = self.load_quota().await?;
+        let quota = self.load_quota(network).await?;
         if !(self.limit.lock().await).try_acquire(address, name, quota, Instant::now()) {
             return Err(SignUpError::AddressLimit);
         }
