@@ -91,7 +91,7 @@ impl Upstream {
 pub async fn create_proxy(network: &Network) -> Result<MethodRouter> {
     let nodes = Vec::from_iter(network.client.nodes().iter().map(|node| Upstream {
         url: node.url().to_owned(),
-        authorization: None,
+        authorization: node.get_authorization(),
         failed_check_count: AtomicU32::new(0),
         is_ready: AtomicBool::new(node.url() == network.client.get_selected_node().url()),
     }));

@@ -106,6 +106,19 @@ impl NodeClient {
         &self.url
     }
 
+    /// Returns the `Authorization` header for the credentials in the node's URL, if it has any.
+    pub fn get_authorization(&self) -> Option<reqwest::header::HeaderValue> {
+        let request = self
+            .http
+            .get(self.request_url.join_path("/"))
+            .build()
+            .ok()?;
+        request
+            .headers()
+            .get(reqwest::header::AUTHORIZATION)
+            .cloned()
+    }
+
     /// Returns the response body of `GET path`. The timeout applies to the headers and to each part of
     /// the body, so a download succeeds on any link that makes progress.
     pub async fn get_bytes(&self, path: &str) -> Result<Bytes, ClientError> {
