@@ -10,8 +10,8 @@ const DATABASE_NAME = "meterchain-claims";
 const STORE_NAME = "claims";
 /** By then every tab finds the transaction in `localStorage`. */
 const CLAIM_LIFETIME_MS = 10_000;
-/** A frozen tab can block the database. Its write to `localStorage` arrives within this time. */
-const DATABASE_TIMEOUT_MS = 2_000;
+/** Ends the wait for a blocked database. Up to as much again is added at random, so that tabs do not resume together. */
+const DATABASE_TIMEOUT_MS = 5_000;
 
 interface Claim extends SignedTransaction {
   intentHash: string;
@@ -56,7 +56,7 @@ export class TabClaims {
     // The next update opens the database again, for example after the player has cleared the site's data.
     await raceTimeout(
       commitUpdate().catch(() => (this.#database = undefined)),
-      DATABASE_TIMEOUT_MS,
+      DATABASE_TIMEOUT_MS * (1 + Math.random()),
     );
   }
 }
