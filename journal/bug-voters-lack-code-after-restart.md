@@ -12,7 +12,13 @@ replayed deployments are compiled too. Letting shared code expire was considered
 as the expiry takes, and delays each long call of a rarely used contract by a rotation. [A gap
 remains](bug-leader-only-caches.md).
 
+A node that installs a snapshot does the same, which has no test of its own.
+
 **Cost.** Background compilation at each start.
 
 **Test.** `start_compiles_every_contract`, `deployment_before_the_start_is_compiled`. The tester's case gave 17
 wins, 16 losses and no cancelled flip.
+
+After a rolling upgrade of four producers from 0.3.0 and a switch to version 4, `scripts/check-draws` counted 2,648
+wins, 2,552 losses and no cancelled draw. Its best strategy of 1,000 flips won 522. Three views were lost, on a
+machine with other load.

@@ -304,14 +304,9 @@ fn operator_can_correct_parameters_whatever_its_action_costs() {
 
 #[test]
 fn deployment_that_cannot_pay_for_its_compilation_does_not_owe_it() {
-    let code = wat::parse_str(format!("(memory 1) {}", "(func)".repeat(2_000))).unwrap();
-    let action = SystemAction::Deploy { code };
     for (rules, expected_debt) in [(Rules::V3, true), (Rules::V4, false)] {
         let mut chain = TestChain::with_rules(rules);
-        let receipt = chain.run_transaction(Transaction {
-            max_cpu_us: 20_000,
-            ..chain.create_system_transaction("probe", &action)
-        });
+        let receipt = chain.run_transaction(create_underpaid_deployment(&chain));
         assert_eq!(receipt.error_code, Some(ErrorCode::ResourcesExceeded));
         assert_eq!(chain.get_account("probe").unpaid_us > 0, expected_debt);
     }
@@ -374,4 +369,24 @@ fn known_issue_light_run_reads_any_number_of_keys_that_its_leader_has_cached() {
             .all(|entry| entry.receipt.cold_key_count < 3_000),
         "known issue: a leader does not count its voters' disk reads"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a deployment that must fail is admitted")]
+fn known_issue_deployment_whose_limit_omits_its_compilation_is_admitted() {
+    let chain = TestChain::default();
+    let transaction = chain.sign_transaction(create_underpaid_deployment(&chain));
+    assert!(
+        chain.head.check_admission(&transaction).unwrap().is_err(),
+        "known issue: a deployment that must fail is admitted"
+    );
+}
+
+/// Returns a deployment whose `max_cpu_us` covers its bytes, but not its compilation.
+fn create_underpaid_deployment(chain: &TestChain) -> Transaction {
+    let code = wat::parse_str(format!("(memory 1) {}", "(func)".repeat(2_000))).unwrap();
+    Transaction {
+        max_cpu_us: 20_000,
+        ..chain.create_system_transaction("probe", &SystemAction::Deploy { code })
+    }
 }

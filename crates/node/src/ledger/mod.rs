@@ -522,6 +522,10 @@ impl Ledger {
             let (reply, installed) = oneshot::channel();
             self.send_commit(Commit::Snapshot { snapshot, reply }).await;
             if let Ok(state) = installed.await {
+                // The first call of an unreadable module meets the fault again, and stops the node.
+                if let Err(fault) = self.services.chain.prepare_contracts(&state) {
+                    warn!(%fault, "cannot compile the contracts of the snapshot");
+                }
                 self.fork_choice.reset_final_state(state);
             }
         }
