@@ -9,8 +9,8 @@ removed in between left no trace.
 leaves it for the identical calls of other clients, which then throw `PendingTransactionError`. A lease was rejected
 because a frozen tab outlives it, and a record of all recent transactions because it stays on a shared device.
 
-**Cost.** Two more storage writes for each call. A tab that is closed during a call leaves a hash, which a call removes
-a day later.
+**Cost.** Two more storage writes for each call. A tab that is closed during a call which never executes leaves a hash,
+which a call removes a day later.
 
 **Test.** `sdk/typescript/tests/double-payments.test.ts`, "does not repeat a call that executed while its own was being
 signed".

@@ -49,7 +49,9 @@ test("docs/guide/tutorial.md works command for command, outside the repository",
     .poll(async () => {
       // The contract accepts one guess a second.
       if (await getButton(dicePage, "2").isEnabled()) await clickButton(dicePage, "2");
-      return dicePage.evaluate(() => localStorage.length);
+      return dicePage.evaluate(
+        () => Object.keys(localStorage).filter((key) => key.includes("/pending/")).length,
+      );
     })
     .toBe(1);
   await dicePage.reload();

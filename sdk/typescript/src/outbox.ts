@@ -78,7 +78,7 @@ export class Outbox {
           this.#listDuplicates(chainId, intentHash)[0] ??
           this.#store.findFinishedDuplicate(chainId, callId) ??
           claimed;
-        if (!duplicate) return this.#storeAndSubmit(chainId, transaction, options);
+        if (!duplicate) return this.#storeAndSubmit(chainId, callId, transaction, options);
         void this.#claims?.releaseClaim(transaction.id);
         throw new PendingTransactionError(this.#scheduleResend(duplicate));
       });
@@ -98,9 +98,13 @@ export class Outbox {
     }
   }
 
-  async #storeAndSubmit(chainId: string, ...[transaction, options]: Parameters<Submitter>): Promise<Outcome> {
+  async #storeAndSubmit(
+    chainId: string,
+    callId: string,
+    ...[transaction, options]: Parameters<Submitter>
+  ): Promise<Outcome> {
     const submission = new Submission(transaction, { ...options, exclusiveMs: EXCLUSIVE_MS });
-    this.#store.addTransaction(chainId, transaction);
+    this.#store.addTransaction(chainId, callId, transaction);
     this.#awaitedIds.add(transaction.id);
     this.#notifyListeners();
     try {

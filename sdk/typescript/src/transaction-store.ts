@@ -7,9 +7,9 @@ import { hex } from "@scure/base";
 import type { SignedTransaction } from "./models.js";
 import { decodeTransaction, type Transaction } from "./transaction.js";
 
-/** `ID` holds `CHAIN_ID TRANSACTION CLIENT_ID`, and then `pruned` if no node knows its outcome. */
+/** `ID` holds `CHAIN_ID TRANSACTION CALL_ID`, and then `pruned` if no node knows its outcome. */
 const PENDING_PREFIX = "meterchain/pending/";
-/** `INTENT_HASH/CLIENT_ID/NUMBER` holds the `Date.now()` at which that call began. */
+/** A call id, `INTENT_HASH/CLIENT_ID/NUMBER`, holds the `Date.now()` at which that call began. */
 const CALL_PREFIX = "meterchain/call/";
 /** The same key holds `CHAIN_ID ID TRANSACTION` of another client's identical transaction that ended during the call. */
 const DUPLICATE_PREFIX = "meterchain/duplicate/";
@@ -58,8 +58,8 @@ export class TransactionStore {
     return storedChainId === chainId && id && transaction ? { id, transaction } : undefined;
   }
 
-  addTransaction(chainId: string, { id, transaction }: SignedTransaction): void {
-    this.#storage[PENDING_PREFIX + id] = `${chainId} ${transaction} ${this.clientId}`;
+  addTransaction(chainId: string, callId: string, { id, transaction }: SignedTransaction): void {
+    this.#storage[PENDING_PREFIX + id] = `${chainId} ${transaction} ${callId}`;
   }
 
   hasTransaction(id: string): boolean {
@@ -75,14 +75,16 @@ export class TransactionStore {
   }
 
   markAsPruned(id: string): void {
-    const { chainId, transaction, clientId } = this.#readEntry(id);
-    if (transaction) this.#storage[PENDING_PREFIX + id] = `${chainId} ${transaction} ${clientId} pruned`;
+    const { chainId, transaction, callId } = this.#readEntry(id);
+    if (transaction) this.#storage[PENDING_PREFIX + id] = `${chainId} ${transaction} ${callId} pruned`;
   }
 
   /** With `mayHaveExecuted`, the identical calls that other clients are still preparing learn of the transaction. */
   removeTransaction(id: string, mayHaveExecuted: boolean): void {
-    const { chainId, transaction, clientId } = this.#readEntry(id);
+    const { chainId, transaction, callId: ownerId, clientId } = this.#readEntry(id);
     if (transaction && mayHaveExecuted && this.#isShared) {
+      // Its own call ends with it, also if that tab was closed.
+      this.removeCall(ownerId);
       const intentHash = hashIntent(decodeTransaction({ transaction }));
       for (const callId of this.#listIds(CALL_PREFIX))
         if (callId.startsWith(intentHash) && !callId.startsWith(`${intentHash}/${clientId}/`))
@@ -103,8 +105,14 @@ export class TransactionStore {
 
   /** An entry of release 0.3.0 or earlier has only the first two fields. */
   #readEntry(id: string) {
-    const [chainId = "", transaction = "", clientId = "", state] = this.#readFields(PENDING_PREFIX + id);
-    return { chainId, transaction, clientId, isPruned: state === "pruned" };
+    const [chainId = "", transaction = "", callId = "", state] = this.#readFields(PENDING_PREFIX + id);
+    return {
+      chainId,
+      transaction,
+      callId,
+      clientId: callId.split("/")[1] ?? "",
+      isPruned: state === "pruned",
+    };
   }
 
   #readFields(key: string): string[] {

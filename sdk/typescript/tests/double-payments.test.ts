@@ -70,6 +70,15 @@ describe("a refusal over HTTP", () => {
 });
 
 describe("a second tab", () => {
+  test("leaves nothing of a closed tab's call once that has executed", async () => {
+    const storage = {};
+    void (await connectTab(new ScriptedNode(), { storage })).play();
+    await vi.advanceTimersByTimeAsync(100);
+    const tab = watchTransactions(createClient([new ScriptedNode({ result: EXECUTED })], { storage }));
+    await vi.advanceTimersByTimeAsync(5_000);
+    expect([tab.outcomes, storage]).toEqual([[EXECUTED.receipt], {}]);
+  });
+
   test("does not repeat a call that executed while its own was being signed", async () => {
     const [node, storage] = [new ScriptedNode({ result: EXECUTED }), {}];
     const [firstTab, secondTab] = [await connectTab(node, { storage }), await connectTab(node, { storage })];
