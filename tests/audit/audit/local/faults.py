@@ -351,13 +351,15 @@ def inject_faults(devnet: Devnet, seed: int, fault_names: list[str], round_count
     random = Random(seed)
     for _ in range(round_count):
         names = random.sample(fault_names, len(fault_names))
-        if upgrade_protocol.__name__ in names:  # Most faults should hit the newest version.
-            names.remove(upgrade_protocol.__name__)
-            for index in (len(names) // 2, len(names) // 3, len(names) // 6):
-                names.insert(index, upgrade_protocol.__name__)
-        for name in names:
+        steps = [(name, random) for name in names if name != upgrade_protocol.__name__]
+        if upgrade_protocol.__name__ in names:  # Most faults should hit the newest versions.
+            step_count = len(steps)
+            # The last switch has its own generator, so that it changes no other fault of a seed.
+            for divisor, generator in ((2, Random(seed)), (3, random), (6, random)):
+                steps.insert(step_count // divisor, (upgrade_protocol.__name__, generator))
+        for name, generator in steps:
             logger.info("fault: %s", name)
-            time.sleep(random.uniform(0, 0.5))
-            ALL_FAULTS[name](devnet, random)
+            time.sleep(generator.uniform(0, 0.5))
+            ALL_FAULTS[name](devnet, generator)
             devnet.wait_for_recovery()
     devnet.check_logs()
