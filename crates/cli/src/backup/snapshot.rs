@@ -87,7 +87,7 @@ async fn export_snapshot(
     let source = SnapshotSource::request_latest(network).await?;
     ensure!(
         allow_state_only || source.manifest.history.is_some(),
-        "the node cannot prove the recent history of block {}, as in the 5 minutes after installing a snapshot; retry later or use another node",
+        "the node cannot prove the recent history of block {}; retry later or use another node",
         source.manifest.header().height
     );
     let mut writer = FrameWriter::new(file.open_handle()?, FrameFormat::Snapshot)?;

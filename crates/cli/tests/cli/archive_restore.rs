@@ -176,3 +176,15 @@ fn a_backup_of_a_node_that_is_not_ready_is_marked_as_stale() {
         assert_eq!(output.expect_success().parse_json()["stale"], true);
     }
 }
+
+#[test]
+fn a_node_passes_on_a_snapshot_while_the_chain_is_halted() {
+    let devnet = create_devnet();
+    devnet.run_json("snapshot export --devnet net --output original.snapshot");
+    devnet.run_verb("kill p0");
+    devnet.run_json(&format!("snapshot import {READER} original.snapshot"));
+    start_node(&devnet, "f1");
+    devnet.run_json("snapshot export --devnet net --output copy.snapshot");
+    let read_file = |name| std::fs::read(devnet.get_path(name)).unwrap();
+    assert!(read_file("copy.snapshot") == read_file("original.snapshot"));
+}

@@ -39,8 +39,8 @@ type ImportFailure = (Option<String>, PeerError);
 
 /// Installs a snapshot above the node's height, or returns after a failed attempt.
 ///
-/// With `is_retry`, half of the sources are producers, because followers that have just installed a
-/// snapshot decline.
+/// With `is_retry`, half of the sources are producers, because followers of release 0.3.0 that have just
+/// installed a snapshot decline.
 pub(super) async fn download_snapshot<E: Runtime>(
     context: &E,
     shared: &Arc<Shared>,

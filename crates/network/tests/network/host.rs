@@ -145,7 +145,7 @@ impl Host for TestHost {
     }
 
     async fn get_snapshot_manifest(&self) -> Option<(u64, Bytes)> {
-        // A node that has just installed a snapshot lacks the recent history for one.
+        // A node of release 0.3.0 that has just installed a snapshot lacks the recent history for one.
         let can_serve = self.state.lock().installed_snapshot_height.is_none();
         can_serve.then(|| (self.get_height(), encode(&self.get_height()).into()))
     }

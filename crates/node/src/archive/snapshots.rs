@@ -15,7 +15,7 @@ const DEFAULT_INTERVAL_BLOCKS: u64 = 7_200;
 /// About the size of a packed block at 4,000 transactions a second. Snapshots of a large state are
 /// spaced out so that they take no more of the archive than such blocks.
 const STATE_BYTES_PER_BLOCK: u64 = 256 << 10;
-/// The wait after a failed attempt. A node can take a complete snapshot this long after installing one.
+/// The wait after a failed attempt. A node that lacks the recent history has it after this many blocks.
 const RETRY_BLOCKS: u64 = 600;
 
 pub(super) struct SnapshotArchiver {

@@ -42,9 +42,8 @@ impl HistoryStore {
         if removal == Ok(true) || (link.archive.is_writable() && self.upload_next_pack(link)?) {
             return Ok(true);
         }
-        removal?;
         let Some(height) = link.damaged_heights.lock().first().copied() else {
-            return Ok(false);
+            return removal;
         };
         if self.get_catalog().packs.heights.contains(&height) {
             self.secure_pack(link, height, true)?;

@@ -5,6 +5,7 @@
 //! order `maintenance`, `writer`, `readers`, `catalog`.
 
 mod abandoned;
+mod ancestors;
 mod archive_checks;
 mod archive_gaps;
 mod archive_import;

@@ -37,6 +37,15 @@ impl HistoryStore {
         Ok(self.open_local_pack(height)?.file.get_length()?)
     }
 
+    /// Makes [`Self::archive_pack`] check and repair the local pack of `height`.
+    pub(super) fn request_pack_repair(&self, height: u64) {
+        if let Some(link) = &self.0.archive {
+            let first_height = self.get_catalog().packs.heights.start;
+            (link.damaged_heights.lock())
+                .insert(self.get_pack_heights(height).start.max(first_height));
+        }
+    }
+
     /// Rewrites the local pack of `height` from the archive if it is damaged, and returns whether it
     /// was. A pack that stays damaged is listed in `damaged_heights`.
     pub(super) fn repair_local_pack(&self, link: &ArchiveLink, height: u64) -> Result<bool> {

@@ -157,6 +157,10 @@ impl HistoryStore {
             match (self.0.local_packs).read_pack(height, || self.open_local_pack(height), &mut read)
             {
                 Err(HistoryError::MissingFile { .. }) if !is_local() => {}
+                Err(error) if error.is_corruption() => {
+                    self.request_pack_repair(height);
+                    return Err(error);
+                }
                 result => return result.map(Some),
             }
         }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use meterchain_state::State;
 use meterchain_types::{
-    Block, FinalBlock, Hash, LocalFault, SEED_HISTORY_LENGTH, SignedHeader, Version, encode,
+    Block, FinalBlock, Hash, LocalFault, SEED_HISTORY_LENGTH, SignedHeader, TransactionId, Version,
+    encode,
 };
 
 use super::{
@@ -121,6 +122,7 @@ fn read_history(
     let Some(ancestors) = read_ancestors(history, header)? else {
         return Ok(None);
     };
+    let (ancestors, ancestor_ids): (Vec<_>, Vec<_>) = ancestors.into_iter().unzip();
     let first_seed_height = (header.height + 1).saturating_sub(SEED_HISTORY_LENGTH);
     let seeds_anchor = match first_seed_height.checked_sub(1) {
         Some(height) => history.read_seeds_hash(height)?,
@@ -138,10 +140,7 @@ fn read_history(
     ];
 
     let (mut block_counts, mut id_lists, mut id_bytes) = (Vec::new(), Vec::new(), 0);
-    for ancestor in ancestors.iter().skip(1) {
-        let Some(ids) = history.read_transaction_ids(ancestor.height)? else {
-            return Ok(None);
-        };
+    for (ancestor, ids) in ancestors.iter().zip(ancestor_ids).skip(1) {
         id_bytes += size_of_val(&ids[..]);
         id_lists.push(ids);
         if id_bytes >= PART_BYTES / 2 || ancestor.id() == header.parent_id {
@@ -163,16 +162,26 @@ fn read_history(
     )))
 }
 
+/// A header and the ids of its transactions.
+type Ancestor = (SignedHeader, Vec<TransactionId>);
+
 fn read_ancestors(
     history: &HistoryStore,
     header: &SignedHeader,
-) -> Result<Option<Vec<SignedHeader>>, LocalFault> {
-    let mut ancestors = Vec::new();
+) -> Result<Option<Vec<Ancestor>>, LocalFault> {
+    let (mut ancestors, mut imported) = (Vec::<Ancestor>::new(), Vec::new());
     for height in (0..header.height).rev() {
-        let Some(ancestor) = history.read_header(height)? else {
+        let stored = (history.read_header(height)?).zip(history.read_transaction_ids(height)?);
+        if stored.is_none() && imported.is_empty() {
+            imported = history.read_snapshot_ancestors()?;
+            imported.retain(|(ancestor, _)| ancestor.height <= height);
+        }
+        let child = ancestors.last().map_or(header, |(child, _)| child);
+        let ancestor = stored.or_else(|| imported.pop());
+        let Some(ancestor) = ancestor.filter(|(parent, _)| parent.id() == child.parent_id) else {
             break;
         };
-        let is_oldest = precedes_lifetime(&ancestor, header);
+        let is_oldest = precedes_lifetime(&ancestor.0, header);
         ancestors.push(ancestor);
         if is_oldest {
             ancestors.reverse();

@@ -66,6 +66,8 @@ impl StagedSnapshot {
     ) -> Result<State, LocalFault> {
         let verifier = self.0.verifier;
         let block = &verifier.manifest.block;
+        let ancestors = std::iter::zip(verifier.history.ancestors, verifier.ancestor_ids);
+        history.store_snapshot_ancestors(ancestors.collect())?;
         history.install_snapshot(
             block,
             verifier.seeds_anchor,

@@ -35,8 +35,9 @@ pub struct SnapshotVerifier {
     pub(super) seeds_anchor: Hash,
     pub(super) seeds: Vec<Hash>,
     pub(super) transaction_ids: Vec<TransactionId>,
+    /// All ids of each verified ancestor. The first ancestor has none.
+    pub(super) ancestor_ids: Vec<Vec<TransactionId>>,
     verified_part_count: usize,
-    next_ancestor_index: usize,
 }
 
 impl SnapshotVerifier {
@@ -88,7 +89,7 @@ impl SnapshotVerifier {
             seeds: Vec::new(),
             transaction_ids,
             verified_part_count: 0,
-            next_ancestor_index: 1,
+            ancestor_ids: vec![Vec::new()],
         })
     }
 
@@ -146,7 +147,7 @@ impl SnapshotVerifier {
         }
         for (ids, ancestor) in id_lists
             .iter()
-            .zip(&self.history.ancestors[self.next_ancestor_index..])
+            .zip(&self.history.ancestors[self.ancestor_ids.len()..])
         {
             if BodyCommitments::hash_transaction_ids(ids)
                 != ancestor.commitments.transaction_ids_hash
@@ -156,11 +157,11 @@ impl SnapshotVerifier {
         }
         self.transaction_ids.extend(
             id_lists
-                .into_iter()
+                .iter()
                 .flatten()
                 .filter(|id| id.expiry_slot() >= header.slot),
         );
-        self.next_ancestor_index += block_count;
+        self.ancestor_ids.extend(id_lists);
         Ok(())
     }
 }

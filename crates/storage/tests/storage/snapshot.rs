@@ -172,7 +172,7 @@ fn successive_snapshots_replace_the_state_on_disk() {
 }
 
 #[test]
-fn restored_node_serves_identical_snapshots_after_one_lifetime() {
+fn restored_node_serves_identical_snapshots_at_every_height() {
     let mut source = Source::create();
     let history = open_history(&MemoryFileSystem::default());
     source.install_head(
@@ -180,7 +180,7 @@ fn restored_node_serves_identical_snapshots_after_one_lifetime() {
         &StateStore::open(Arc::new(MemoryFileSystem::default())).unwrap(),
     );
     for _ in 0..7 {
-        assert_eq!(source.take_snapshot(&history).manifest.history, None);
+        assert!(source.take_snapshot(&history) == source.take_snapshot(&source.history));
         source.append_blocks(1);
         history
             .append_final(

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use meterchain_storage::archive::Archive;
 use meterchain_storage::snapshot::Manifest;
 use meterchain_storage::{FileSystem, HistoryStore, MemoryFileSystem};
 use meterchain_types::{FinalBlock, Hash, LocalFault, Version, encode};
@@ -74,6 +75,20 @@ fn a_damaged_local_pack_is_repaired_from_the_archive() {
         assert!(store.get_first_height().unwrap() > Some(8));
         expect_whole_chain(&store, &chain);
     }
+}
+
+#[test]
+fn a_read_only_node_repairs_a_pack_after_a_failed_read() {
+    let (objects, chain) = (Arc::<MemoryStore>::default(), create_chain(40));
+    archive_history(&create_node(&objects, &chain)).unwrap();
+    let (file_system, _) = create_writer(&objects, &chain);
+    flip_local_bit(&file_system, 8, 500);
+    let archive = Some(Archive::new(objects, Hash::ZERO, false));
+    let store =
+        HistoryStore::open_with_archive(Arc::new(file_system), create_config(), archive).unwrap();
+    store.read_block(9).unwrap_err();
+    archive_history(&store).unwrap();
+    compare_with_chain(&store, &chain).unwrap();
 }
 
 #[test]
