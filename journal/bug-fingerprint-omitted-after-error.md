@@ -17,3 +17,8 @@ of another type and now fails.
 **Cost.** A stopped devnet whose genesis has protocol version 1 can no longer be signed for.
 
 **Test.** `command_answers::failed_request_does_not_drop_the_fingerprint`.
+
+**Follow-up.** Asking again ended the audit's signer when a node of its version 1 devnet was down. A signer of a
+devnet keeps its last answer while no node answers, as it keeps the ABI of `arcade`. Elsewhere a request for an ABI
+is repeated for 30 s, because an idle signer does not notice that its connections have closed.
+`command_answers::open_signer_outlasts_a_restart_of_its_node` covers both.

@@ -165,7 +165,16 @@ impl Network {
     pub async fn accepts_fingerprints(&self) -> anyhow::Result<bool> {
         let has_options =
             |version| Rules::find(version).is_none_or(|rules| rules.has_transaction_options);
-        match (self.client.get_chain().await, &self.devnet) {
+        let chain = match self.devnet {
+            Some(_) => self.client.get_chain().await,
+            None => {
+                (self
+                    .client
+                    .request_with_retries(|node| node.get_json("/v1/chain")))
+                .await
+            }
+        };
+        match (chain, &self.devnet) {
             (Ok(chain), _) => Ok(has_options(chain.protocol_version)),
             // The protocol version never decreases.
             (Err(_), Some(devnet))
@@ -179,12 +188,19 @@ impl Network {
 
     /// For a devnet's `arcade` contract, the genesis ABI applies while no node is ready.
     pub async fn get_abi(&self, contract: Name) -> anyhow::Result<Abi> {
-        match self.client.get_abi(contract).await {
-            Err(error)
-                if error.is_transient()
-                    && self.devnet.is_some()
-                    && contract.as_str() == "arcade" =>
-            {
+        let has_genesis_abi = self.devnet.is_some() && contract.as_str() == "arcade";
+        let result = match has_genesis_abi {
+            true => self.client.get_abi(contract).await,
+            // The connections of an idle command can have closed unnoticed.
+            false => {
+                (self
+                    .client
+                    .request_with_retries(|node| node.get_abi(contract)))
+                .await
+            }
+        };
+        match result {
+            Err(error) if error.is_transient() && has_genesis_abi => {
                 Ok(Abi::from_wasm(ARCADE_CODE)?)
             }
             result => result.with_context(|| format!("cannot get the ABI of contract {contract}")),

@@ -66,7 +66,7 @@ impl SignOptions {
         let keys = self.keys.load_keys(&network).await?;
         let chain_id = network.get_chain_id().await?;
         let mut encoder = RequestEncoder {
-            accepts_fingerprints: false,
+            accepts_fingerprints: None,
             network,
             abis: BTreeMap::new(),
         };
@@ -103,7 +103,7 @@ impl SignOptions {
 struct RequestEncoder {
     network: Network,
     /// Asked again with each ABI while it is false, because the chain can leave protocol version 1.
-    accepts_fingerprints: bool,
+    accepts_fingerprints: Option<bool>,
     abis: BTreeMap<Name, (Abi, Instant)>,
 }
 
@@ -156,6 +156,17 @@ impl RequestEncoder {
         Ok(call.to_transaction(max_cpu_us.0, expiry_slot))
     }
 
+    async fn update_fingerprint_support(&mut self) -> anyhow::Result<()> {
+        if self.accepts_fingerprints != Some(true) {
+            match self.network.accepts_fingerprints().await {
+                // A devnet that stops meanwhile can still be signed for.
+                Err(_) if self.accepts_fingerprints.is_some() && self.network.devnet.is_some() => {}
+                answer => self.accepts_fingerprints = Some(answer?),
+            }
+        }
+        Ok(())
+    }
+
     async fn encode_args(
         &mut self,
         contract: Name,
@@ -168,16 +179,17 @@ impl RequestEncoder {
             return Ok((request.encode_args(), None));
         }
         (self.abis).retain(|_, (_, loaded_at)| loaded_at.elapsed() < ABI_LIFETIME);
+        if !self.abis.contains_key(&contract) {
+            self.update_fingerprint_support().await?;
+        }
         let (abi, _) = match self.abis.entry(contract) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
                 let abi = self.network.get_abi(contract).await?;
-                self.accepts_fingerprints =
-                    self.accepts_fingerprints || self.network.accepts_fingerprints().await?;
                 entry.insert((abi, Instant::now()))
             }
         };
-        let fingerprint = if self.accepts_fingerprints {
+        let fingerprint = if self.accepts_fingerprints == Some(true) {
             Some(AbiFingerprint(
                 abi.get_action(action.as_str())?.compute_fingerprint(),
             ))

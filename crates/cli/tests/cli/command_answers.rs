@@ -1,5 +1,9 @@
 //! What the commands report when a request fails, a node is stale or old, or the input is wrong.
 
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Child, Stdio};
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
 use crate::intercepted_requests::{Reply, run_intercepted};
@@ -13,7 +17,7 @@ fn failed_request_does_not_drop_the_fingerprint() {
     let command = "contract call arcade roll --sender player0 --prepare call.json";
     run_intercepted(&devnet, command, |path| {
         match path == "/v1/chain" && !std::mem::replace(&mut has_failed, true) {
-            true => Reply::Status(502),
+            true => Reply::Status(500),
             false => Reply::Forward(devnet.get_url("p0")),
         }
     })
@@ -193,5 +197,38 @@ fn systemd_unit_names_the_data_directory_as_systemd_requires() {
         .join("volume/data");
     for name in ["ReadWritePaths", "RequiresMountsFor"] {
         assert!(unit.contains(&format!("{name}={path:?}\n")), "{unit}");
+    }
+}
+
+#[test]
+fn open_signer_outlasts_a_restart_of_its_node() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1 --protocol-version 1");
+    let spawn_signer = |network: &str| {
+        let mut command = devnet.create_command(&format!("tx sign {network}"));
+        command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap()
+    };
+    let sign_line = |signer: &mut Child| {
+        let request = create_request("player0", "roll", json!({}));
+        writeln!(signer.stdin.as_mut().unwrap(), "{request}").unwrap();
+        let mut lines = BufReader::new(signer.stdout.as_mut().unwrap()).lines();
+        lines.next().expect("tx sign has exited").unwrap();
+    };
+    let mut signers =
+        ["--devnet net", &format!("--url {}", devnet.get_url("p0"))].map(spawn_signer);
+    signers.iter_mut().for_each(sign_line);
+    let mut sign_after_verb = |verb: &str, index: usize| {
+        devnet.run_verb(verb);
+        // The signer keeps an ABI for two seconds.
+        std::thread::sleep(Duration::from_secs(2));
+        sign_line(&mut signers[index]);
+    };
+    sign_after_verb("kill p0", 0);
+    sign_after_verb("start p0", 1);
+    for mut signer in signers {
+        assert!(signer.wait().unwrap().success());
     }
 }
