@@ -13,4 +13,6 @@ matches in blocks of 8,000 entries reads 4.5 MB, and 15.6 MB with 32,000. Pages 
 shorter.
 
 **Test.** `a_changed_pack_with_valid_checksums_is_not_served_and_is_repaired`. The test that bounded a search's
-reads became `a_search_by_topic_reads_little_of_the_blocks_without_a_match`.
+reads became `a_search_by_topic_reads_little_of_the_blocks_without_a_match` and
+`a_search_by_topic_reads_each_block_with_a_match_once`. Its bound for blocks with a match cannot hold, because a
+header has one hash of all entries and no tree.

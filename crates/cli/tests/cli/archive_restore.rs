@@ -106,10 +106,21 @@ fn an_empty_writer_imports_the_archive_after_an_outage_at_its_start() {
 }
 
 #[test]
-fn an_empty_writer_takes_a_snapshot_if_no_peer_can_continue_the_archive() {
+fn an_empty_writer_skips_blocks_only_if_the_operator_allows_it() {
     let devnet = create_devnet();
     restore_producer_from_snapshot(&devnet, 300);
-    std::fs::remove_file(get_pack_path(&devnet, 256)).unwrap();
+    for height in [0, 256] {
+        std::fs::remove_file(get_pack_path(&devnet, height)).unwrap();
+    }
+    start_node(&devnet, "f0");
+    wait_until("the writer names the remedy", || {
+        assert_eq!(devnet.get_height("f0"), 0);
+        (devnet.read_file("net/nodes/f0/node.log")).contains("set archive.read_only")
+    });
+    devnet.run_verb("kill f0");
+    devnet.edit_config("f0", |config| {
+        config.archive.as_mut().unwrap().read_only = true
+    });
     devnet.run_verb("start f0");
     devnet.wait_for_height("f0", 301);
 }

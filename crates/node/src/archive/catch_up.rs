@@ -88,7 +88,7 @@ pub(crate) fn catch_up_at_startup(
 pub(crate) enum CatchUpSource {
     /// [`catch_up_at_startup`] reaches the peers' blocks.
     Archive,
-    /// Neither the archive nor a peer has some of the blocks, so a gap is unavoidable.
+    /// The archive is empty, so a snapshot leaves no gap.
     PeerSnapshot,
 }
 
@@ -97,12 +97,14 @@ pub(crate) fn select_catch_up_source(
     history: &HistoryStore,
     first_height: u64,
 ) -> Result<CatchUpSource, LocalFault> {
-    let last_height = history.find_last_archived_height()?.unwrap_or(0);
-    if last_height + 1 < first_height {
-        warn!(
-            "the archive ends at block {last_height}, and no reachable peer has a block before {first_height}"
-        );
+    let Some(last_height) = history.find_last_archived_height()? else {
         return Ok(CatchUpSource::PeerSnapshot);
+    };
+    // A node that is unreachable can have the blocks, so only the operator can accept a gap.
+    if last_height + 1 < first_height {
+        return Err(LocalFault::Archive(format!(
+            "it ends at block {last_height}, and no reachable peer has a block before {first_height}; start a node that has the blocks in between, or, if they are lost, set archive.read_only until this node has caught up"
+        )));
     }
     let next_height = history.get_final_height()?.unwrap_or(0) + 1;
     let archive = history.get_archive().filter(|_| next_height == 1);

@@ -141,46 +141,62 @@ fn power_loss_while_an_index_is_added_changes_no_answer() {
     }
 }
 
+/// Archives one pack whose blocks have the given entry counts, each with one match or none. Returns
+/// the bytes that a search reads, and the size of the pack.
+fn measure_search(blocks: [(u64, bool); 3]) -> (usize, usize) {
+    let mut chain = create_chain(1);
+    for height in 1..24 {
+        let (entry_count, has_match) = *blocks.get(height as usize - 1).unwrap_or(&(0, false));
+        let entries = (0..entry_count).map(|index| {
+            let mut entry =
+                create_entry(get_sender(0), get_block_slot(height), height << 32 | index);
+            let topic = if index == 7 && has_match {
+                "guest".to_owned()
+            } else {
+                index.to_string()
+            };
+            entry.receipt.events = vec![create_event("paid", topic)];
+            entry
+        });
+        chain.push(create_block(chain.last(), entries.collect()));
+    }
+    let objects = Arc::<MemoryStore>::default();
+    let store = create_node(&objects, &chain);
+    while store.index_pack_tags(ALL_TOPICS).unwrap() {}
+    archive_history(&store).unwrap();
+    assert!(store.is_only_in_archive(3));
+    *objects.read_bytes.lock() = 0;
+    let filter = HistoryFilter {
+        topic: Some("guest".to_owned()),
+        ..HistoryFilter::default()
+    };
+    let match_count = blocks.iter().filter(|(_, has_match)| *has_match).count();
+    assert_eq!(
+        search_all_pages(&store.with_archive(), &filter).len(),
+        match_count
+    );
+    let pack_bytes = objects.objects.lock()[&super::branches::get_pack_key(0)].len();
+    (*objects.read_bytes.lock(), pack_bytes)
+}
+
 #[test]
 fn a_search_by_topic_reads_little_of_the_blocks_without_a_match() {
-    let measure_read_bytes = |entry_count: u64| {
-        let mut chain = create_chain(1);
-        for height in 1..24 {
-            // A block with a match is read whole, to verify it against its header.
-            let entry_count = match height {
-                1 | 3 => 8,
-                2 => 3 * entry_count,
-                _ => 0,
-            };
-            let entries = (0..entry_count).map(|index| {
-                let mut entry =
-                    create_entry(get_sender(0), get_block_slot(height), height << 32 | index);
-                let topic = if index == 7 && height != 2 {
-                    "guest".to_owned()
-                } else {
-                    index.to_string()
-                };
-                entry.receipt.events = vec![create_event("paid", topic)];
-                entry
-            });
-            chain.push(create_block(chain.last(), entries.collect()));
-        }
-        let objects = Arc::<MemoryStore>::default();
-        let store = create_node(&objects, &chain);
-        while store.index_pack_tags(ALL_TOPICS).unwrap() {}
-        archive_history(&store).unwrap();
-        assert!(store.is_only_in_archive(3));
-        *objects.read_bytes.lock() = 0;
-        let filter = HistoryFilter {
-            topic: Some("guest".to_owned()),
-            ..HistoryFilter::default()
-        };
-        assert_eq!(search_all_pages(&store.with_archive(), &filter).len(), 2);
-        *objects.read_bytes.lock()
-    };
-    let (few_bytes, many_bytes) = (measure_read_bytes(8_000), measure_read_bytes(32_000));
+    let [few_bytes, many_bytes] = [24_000, 96_000]
+        .map(|entry_count| measure_search([(8, true), (entry_count, false), (8, true)]).0);
     assert!(
         many_bytes < few_bytes * 3 / 2,
         "{few_bytes} and {many_bytes}"
     );
+}
+
+/// A header has one hash of all entries, so verifying a match takes its whole block.
+#[test]
+fn a_search_by_topic_reads_each_block_with_a_match_once() {
+    for entry_count in [8_000, 32_000] {
+        let (read_bytes, pack_bytes) = measure_search([(entry_count, true); 3]);
+        assert!(
+            read_bytes < pack_bytes * 3 / 2,
+            "{read_bytes} of {pack_bytes}"
+        );
+    }
 }
