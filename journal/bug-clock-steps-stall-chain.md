@@ -13,6 +13,11 @@ once no clock shows that time, or once at most `f` have for 10 minutes. A local 
 reading of a peer. Both cases then had 32 blocks in 32 slots. Limiting the rate of block time was rejected: a right
 correction of an hour, or a resumed laptop, would take hours.
 
+A tester of that fix corrected three of four clocks and restarted two nodes, which cost 60% of the slots: a new process
+knows no agreed time, and followed the quorum while the others held. Any poll of the rejoin gate therefore ends the
+hold, which `restart_after_a_correction_of_most_clocks_leaves_one_time` checks. Producers of 0.3.0 never hold, so the
+same split can last 10 minutes if a quorum's clocks step during an upgrade.
+
 **Cost:** One producer that keeps the old time delays a right correction of all others by up to 10 minutes.
 
 **Test:** `clock_steps::clocks_that_step_cost_no_slot_while_others_keep_the_agreed_time`, and

@@ -13,6 +13,10 @@ interruption leaves a lost disk. It refuses if a seed knows a later final block,
 because a running one can hold such a certificate in memory. Keeping the votes whose blocks are stored was rejected: it
 could revive a block that the command has just declared abandoned.
 
+A tester of that fix noticed that a journal can hold the only certificate of a block that the survivor has stored. A
+producer therefore applies its journal's finalizations at its start, even if its gate never opens
+(`survivor_reports_the_certificates_of_its_journal_while_the_chain_is_halted`).
+
 **Cost:** None.
 
 **Test:** `lost_disks::chain_resumes_from_a_copy_whose_journal_is_ahead_of_its_blocks`.

@@ -14,8 +14,9 @@ on the age of the genesis was rejected: it misses a young chain and blocks a lat
 only its key, and that reaches no node with a block, sees exactly what it saw at the launch, so there the command
 remains the operator's word.
 
-**Cost:** The command must be able to write beside the key. Such a launch takes 4 s longer. Chains that 0.3.0 created
-have no such file, and rely on the other checks.
+**Cost:** The command must be able to write beside the key. Such a launch takes 4 s longer. A tester of the fix
+found that chains of 0.3.0 lacked the file, so a producer that starts with blocks adds it. Under the systemd unit it
+cannot, and logs a warning; the upgrade has that step.
 
 **Test:** `lost_disks::chain_is_not_created_or_resumed_over_known_final_blocks`. No test covers the check of the archive
 or the survey at a launch.

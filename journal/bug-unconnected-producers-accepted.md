@@ -12,6 +12,9 @@ direction. Listing only the configured names would miss firewalls and wrong port
 because the mesh admits no future producer. A node of 0.3.0 reports nothing, and counts as reaching only the producers
 that stay.
 
+A tester of that fix gave relay ports as peer addresses, which accept connections too. The status therefore has the
+probed ports and the node's own, and the command compares them. A [wrong host](bug-probe-accepts-wrong-host.md) passes.
+
 **Cost:** One connection for each peer in 4 s, and one more field in the status. A refusal takes 10 s.
 
 **Test:** `epochs::new_producers_count_only_if_they_reach_each_other`.

@@ -49,7 +49,7 @@ mod trusted_proxies;
 
 pub use api::Api;
 pub use config::ApiConfig;
-pub use meterchain_models::SkippedProducer;
+pub use meterchain_models::{ReachablePeers, SkippedProducer};
 pub use routes::check_cors_origins;
 pub use services::{Services, SnapshotQuery};
 pub use tls::check_tls_files;

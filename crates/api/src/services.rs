@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meterchain_chain::Chain;
 use meterchain_mempool::{Admission, Mempool};
-use meterchain_models::SkippedProducer;
+use meterchain_models::{ReachablePeers, SkippedProducer};
 use meterchain_platform::Clocks;
 use meterchain_storage::{HistoryStore, StateStore};
 use meterchain_types::PublicKey;
@@ -34,7 +34,7 @@ pub struct Services {
     /// Returns the producers whose turns are being skipped, or `None` unless the node votes.
     pub list_skipped_producers: Arc<dyn Fn() -> Option<Vec<SkippedProducer>> + Send + Sync>,
     /// Returns the producers whose consensus port the node reaches, or `None` on a follower.
-    pub list_reachable_peers: Arc<dyn Fn() -> Option<Vec<String>> + Send + Sync>,
+    pub list_reachable_peers: Arc<dyn Fn() -> Option<ReachablePeers> + Send + Sync>,
     /// The signing key of a node that is configured as a producer.
     pub producer_key: Option<PublicKey>,
     /// Whether the genesis allows publicly derivable keys.

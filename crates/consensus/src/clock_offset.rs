@@ -102,6 +102,11 @@ pub(crate) struct AgreedTime {
 }
 
 impl AgreedTime {
+    /// Lets the next correction follow a quorum's step.
+    pub fn end_hold(&mut self) {
+        self.confirmation_time_us = 0;
+    }
+
     /// Like [`compute_correction_us`], but it follows a step only once no clock shows the agreed time,
     /// or once at most `f` have shown it for [`MAX_HOLD_US`]. Block time cannot go back, so a step
     /// forward that is later undone would halt the chain.

@@ -225,6 +225,7 @@ impl<A: Application> ControlActor<A> {
                 }
             }
             Body::PollRequest { nonce } => {
+                self.status.record_peer_start();
                 self.sender
                     .send(&Recipients::One(key.clone()), self.answer_poll(nonce));
                 let _ = self.poll_inputs.try_send((key, PollInput::PeerStarted));

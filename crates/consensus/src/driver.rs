@@ -120,7 +120,8 @@ impl<A: Application> Driver<A> {
             inner: Arc::new(scheme),
             gate: Arc::default(),
         };
-        let store = journal::load_journal(&context, epoch, &scheme, record).await?;
+        let store =
+            journal::load_journal(&context, epoch, &scheme, record, &self.application).await?;
         let disk_state = record.get_disk_state(epoch);
         scheme.gate.lock().is_disk_lost = disk_state == DiskState::Lost;
         let local_key = get_private_key(&self.config.keys).public_key();

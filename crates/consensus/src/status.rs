@@ -129,6 +129,12 @@ impl ConsensusStatus {
         self.state.lock().is_behind = !has_caught_up;
     }
 
+    /// A producer that has just started knows no agreed time, and follows the quorum's clocks. The
+    /// others must not hold another time.
+    pub(crate) fn record_peer_start(&self) {
+        self.state.lock().agreed_time.end_hold();
+    }
+
     pub(crate) fn record_heartbeat(&self, key: &PublicKey) {
         self.record_tick(key, |peer| &mut peer.heartbeat_tick);
     }

@@ -1,5 +1,7 @@
 //! The node and its chain.
 
+use std::collections::BTreeMap;
+
 use meterchain_types::{EpochConfig, Hash, Name, Parameters, Producer, PublicKey, decimal};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -55,11 +57,20 @@ pub struct NodeStatus {
     #[serde(default)]
     #[schema(required)]
     pub skipped_producers: Option<Vec<SkippedProducer>>,
-    /// The names in `producer.peers` whose address accepts connections from this node.
+    /// The consensus ports that a node with a producer key reaches.
     #[serde(default)]
-    pub reachable_peers: Option<Vec<String>>,
+    pub reachable_peers: Option<ReachablePeers>,
     /// The node's release.
     pub version: String,
+}
+
+/// The result of a node's probes of `producer.peers`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ReachablePeers {
+    /// The port of the node's own `producer.listen_address`.
+    pub own_port: u16,
+    /// The port of each address that accepts connections from this node, by the peer's name.
+    pub ports: BTreeMap<String, u16>,
 }
 
 /// A producer whose turns are being skipped.

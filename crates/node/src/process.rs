@@ -151,6 +151,13 @@ async fn serve_node(
         epoch: genesis.create_epoch_config(),
     };
     summary.store(&config);
+    // Releases up to 0.3.0 recorded no chain, and a producer can join without `chain create`.
+    if let Some(producer) = &config.producer
+        && node.final_state().header.height > 0
+        && let Err(error) = directory.record_chain(&producer.key_file)
+    {
+        warn!("{error:#}; add it yourself, so that `meterchain chain create` refuses this chain");
+    }
 
     let (metrics, refusal_metrics) = (node.metrics.clone(), node.metrics.clone());
     let (snapshots, turn_metrics) = (node.snapshots.clone(), node.metrics.clone());
@@ -166,16 +173,7 @@ async fn serve_node(
         render_metrics: Arc::new(move || metrics.render_text()),
         record_refusal: Arc::new(move |code| refusal_metrics.record_refusal(code)),
         list_skipped_producers: Arc::new(move || turn_metrics.turns.list_skipped_producers()),
-        list_reachable_peers: Arc::new(move || {
-            Some(
-                reachable_peers
-                    .as_ref()?
-                    .lock()
-                    .iter()
-                    .map(ToString::to_string)
-                    .collect(),
-            )
-        }),
+        list_reachable_peers: Arc::new(move || Some(reachable_peers.as_ref()?.lock().clone())),
         producer_key,
         is_devnet,
     };

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use meterchain_consensus::{
@@ -23,10 +23,8 @@ impl DataDirectory {
             "{} shows that this producer has already voted on the chain; start it without this command",
             self.get_consensus_path().display()
         );
-        let list_path = std::path::absolute(key_file)?.with_added_extension("chains");
-        let mut options = OpenOptions::new();
-        options.read(true).append(true).create(true);
-        let mut list_file = (options.open(&list_path))
+        let list_path = get_chain_list_path(key_file)?;
+        let list_file = open_chain_list(&list_path)
             .with_context(|| format!("cannot record the new chain in {}", list_path.display()))?;
         let chain_id = self.get_chain_id().to_string();
         let is_listed = io::read_to_string(&list_file)?.contains(&chain_id);
@@ -36,12 +34,25 @@ impl DataDirectory {
             list_path.display()
         );
         self.write_voting_record(0, 0)?;
-        if !is_listed {
-            writeln!(list_file, "{chain_id}")?;
-            list_file.sync_all()?;
-            File::open(list_path.with_file_name(""))?.sync_all()?;
+        self.record_chain(key_file)
+    }
+
+    /// Adds this chain to the list beside `key_file`, so that [`Self::create_chain`] refuses it.
+    pub(crate) fn record_chain(&self, key_file: &Path) -> anyhow::Result<()> {
+        let (path, chain_id) = (
+            get_chain_list_path(key_file)?,
+            self.get_chain_id().to_string(),
+        );
+        if fs::read_to_string(&path).is_ok_and(|list| list.contains(&chain_id)) {
+            return Ok(());
         }
-        Ok(())
+        let append_id = || {
+            let mut file = open_chain_list(&path)?;
+            writeln!(file, "{chain_id}")?;
+            file.sync_all()?;
+            File::open(path.with_file_name(""))?.sync_all()
+        };
+        append_id().with_context(|| format!("cannot add the line {chain_id} to {}", path.display()))
     }
 
     /// Lets the producer vote from `epoch` on, for no block up to the view `skip_through`.
@@ -77,4 +88,16 @@ impl DataDirectory {
         }
         Ok(names)
     }
+}
+
+fn get_chain_list_path(key_file: &Path) -> io::Result<PathBuf> {
+    Ok(std::path::absolute(key_file)?.with_added_extension("chains"))
+}
+
+fn open_chain_list(path: &Path) -> io::Result<File> {
+    OpenOptions::new()
+        .read(true)
+        .append(true)
+        .create(true)
+        .open(path)
 }

@@ -591,8 +591,7 @@ export interface components {
        */
       pending_count: number;
       producer_key: components["schemas"]["Hash"] | null;
-      /** @description The names in `producer.peers` whose address accepts connections from this node. */
-      reachable_peers?: string[] | null;
+      reachable_peers?: components["schemas"]["ReachablePeers"] | null;
       /** @description Whether the node has caught up and is not stale. */
       ready: boolean;
       /** @description The producers whose next turns this node will skip. Only a voting producer knows them. */
@@ -696,6 +695,18 @@ export interface components {
     };
     /** @description An integer, as a number or as a decimal string. */
     Quantity: number | components["schemas"]["Decimal"];
+    /** @description The result of a node's probes of `producer.peers`. */
+    ReachablePeers: {
+      /**
+       * Format: int32
+       * @description The port of the node's own `producer.listen_address`.
+       */
+      own_port: number;
+      /** @description The port of each address that accepts connections from this node, by the peer's name. */
+      ports: {
+        [key: string]: number;
+      };
+    };
     /** @description The response of `GET /health/ready`. */
     Readiness: {
       /** @description Always true, since a node that is not ready answers with an error. */

@@ -99,7 +99,7 @@ pub async fn check_producers(
         }
         failures.extend(mesh.missing_links.iter().map(|[name, peer]| {
             format!(
-                "{name}: neither it nor {peer} reaches the other by an address in producer.peers"
+                "{name}: neither it nor {peer} reaches the other's consensus port by an address in producer.peers"
             )
         }));
         let is_quorum = |names: &BTreeSet<Name>| mesh.count_connected(names) >= quorum;
@@ -139,18 +139,26 @@ impl PlannedMesh {
         added: &[&Producer],
         retained: &[&Producer],
     ) -> Self {
+        let list_probes = |producer: &Producer| {
+            let statuses = nodes.iter().map(|(_, status)| status);
+            let statuses =
+                statuses.filter(|status| status.producer_key == Some(producer.public_key));
+            Vec::from_iter(statuses.map(|status| status.reachable_peers.as_ref()))
+        };
         let can_dial = |source: &Producer, target: &Producer| {
             // The address of a name whose key is replaced may still lead to the old node.
             let is_replaced = |old: &Producer| old.name == target.name && old != target;
-            let mut statuses = nodes.iter().map(|(_, status)| status);
+            let is_target_port = |port: &u16| {
+                (list_probes(target).iter().flatten()).all(|probe| probe.own_port == *port)
+            };
             !chain.producers.iter().any(is_replaced)
-                && statuses.any(|status| {
-                    status.producer_key == Some(source.public_key)
-                        && match &status.reachable_peers {
-                            Some(names) => names.contains(&target.name.to_string()),
-                            // Releases up to 0.3.0 do not probe. They are installed with the current producers as peers.
-                            None => retained.contains(&target),
-                        }
+                && list_probes(source).iter().any(|probe| match probe {
+                    Some(probe) => probe
+                        .ports
+                        .get(target.name.as_str())
+                        .is_some_and(is_target_port),
+                    // Releases up to 0.3.0 do not probe. They are installed with the current producers as peers.
+                    None => retained.contains(&target),
                 })
         };
         let mut missing_links = BTreeSet::new();

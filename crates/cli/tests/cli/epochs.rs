@@ -1,6 +1,8 @@
+use std::net::{SocketAddr, TcpListener};
+
 use serde_json::json;
 
-use crate::support::{TestDevnet, wait_until};
+use crate::support::{Completion, TestDevnet, wait_until};
 
 /// Returns the producers of the latest eight blocks.
 fn list_recent_producers(devnet: &TestDevnet) -> Vec<String> {
@@ -159,31 +161,62 @@ fn producers_lead_in_the_order_that_the_operator_states() {
     check_leaders(["p3", "p0", "p1", "p2"]);
 }
 
+fn restart_with_peers(devnet: &TestDevnet, node_name: &str, peers: &[(&str, SocketAddr)]) {
+    devnet.run_verb(&format!("kill {node_name}"));
+    devnet.edit_config(node_name, |config| {
+        let peers = peers
+            .iter()
+            .map(|(name, address)| (name.parse().unwrap(), address.to_string()));
+        config.producer.as_mut().unwrap().peers = peers.collect();
+    });
+    devnet.run_verb(&format!("start {node_name}"));
+    devnet.wait_for_height(node_name, 1);
+}
+
+fn add_producers(devnet: &TestDevnet, node_names: &[&str]) -> Completion {
+    let mut command = "epoch schedule --devnet net".to_owned();
+    for name in node_names {
+        let record = devnet.run_json(&format!(
+            "key show net/nodes/{name}/producer.key --producer {name}"
+        ));
+        devnet.write_file(name, record.to_string());
+        devnet.wait_for_height(name, devnet.get_height("p0") + 2);
+        command += &format!(" --add-producer {name}");
+    }
+    devnet.run_command(&command)
+}
+
 #[test]
 fn new_producers_count_only_if_they_reach_each_other() {
     let devnet = TestDevnet::start("--producers 1 --standbys 2 --accounts 10");
-    let original_config = devnet.load_config("s0");
-    devnet.run_verb("kill s0 s1");
-    for name in ["s0", "s1"] {
-        let command = format!("key show net/nodes/{name}/producer.key --producer {name}");
-        devnet.write_file(name, devnet.run_json(&command).to_string());
-        devnet.edit_config(name, |config| {
-            let peers = &mut config.producer.as_mut().unwrap().peers;
-            peers.retain(|peer, _| peer.as_str() == "p0");
-        });
-    }
-    let schedule_epoch = || {
-        devnet.run_verb("start s0 s1");
-        for name in ["s0", "s1"] {
-            devnet.wait_for_height(name, devnet.get_height("p0") + 2);
-        }
-        devnet.run_command("epoch schedule --devnet net --add-producer s0 --add-producer s1")
+    let get_peer = |name| {
+        (
+            name,
+            devnet.load_config(name).producer.unwrap().listen_address,
+        )
     };
-    schedule_epoch().expect_failure("s0: neither it nor s1 reaches the other");
+    let relay_address = devnet.load_config("s1").relay.listen_address;
+    restart_with_peers(&devnet, "s1", &[get_peer("p0")]);
+    restart_with_peers(&devnet, "s0", &[get_peer("p0"), ("s1", relay_address)]);
+    add_producers(&devnet, &["s0", "s1"]).expect_failure("s0: neither it nor s1 reaches the other");
 
     // One direction suffices.
-    devnet.run_verb("kill s0");
-    devnet.edit_config("s0", |config| *config = original_config);
-    schedule_epoch().expect_success();
+    restart_with_peers(&devnet, "s0", &["p0", "s1"].map(get_peer));
+    add_producers(&devnet, &["s0", "s1"]).expect_success();
     devnet.wait_for_height("s1", devnet.get_height("p0") + 4);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the probe does not authenticate its peer")]
+fn known_issue_wrong_host_with_the_right_port_counts_as_reachable() {
+    let devnet = TestDevnet::start("--producers 1 --standbys 1 --accounts 10");
+    let mut address = devnet.load_config("p0").producer.unwrap().listen_address;
+    address.set_ip([127, 0, 0, 2].into());
+    let _listener = TcpListener::bind(address).unwrap();
+    restart_with_peers(&devnet, "p0", &[]);
+    restart_with_peers(&devnet, "s0", &[("p0", address)]);
+    assert!(
+        add_producers(&devnet, &["s0"]).exit_code != Some(0),
+        "known issue: the probe does not authenticate its peer"
+    );
 }

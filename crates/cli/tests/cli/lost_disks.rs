@@ -133,6 +133,10 @@ fn chain_is_not_created_or_resumed_over_known_final_blocks() {
     let run_chain_command =
         |verb| devnet.run_command(&format!("chain {verb} --config net/nodes/p0/config.toml"));
     let get_node_path = |name| devnet.get_path("net/nodes/p0").join(name);
+    // A producer whose chain an earlier release created records it at its start.
+    devnet.run_verb("kill p0");
+    std::fs::remove_file(get_node_path("producer.key.chains")).unwrap();
+    devnet.run_verb("up --detach");
     devnet.wait_for_height("p1", 2);
     devnet.wipe_node("p0");
     for verb in ["create", "resume --height 0"] {

@@ -16,8 +16,8 @@ use super::journal_end::remove_journal_end;
 use super::record::VotingRecord;
 use crate::journal_store::{JournalStore, get_partitions};
 use crate::layered_context::LayeredContext;
-use crate::scheme::{GatedScheme, ViewCertificate};
-use crate::{ConsensusError, RuntimeContext};
+use crate::scheme::{GatedScheme, ViewCertificate, export_certificate};
+use crate::{Application, ConsensusError, Event, RuntimeContext};
 
 /// The size of the journal's read buffer, and of the write buffer of each view.
 pub(crate) const BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
@@ -57,15 +57,19 @@ pub(super) fn is_corruption(error: &RuntimeError) -> bool {
 
 /// Loads the journal of `epoch` into the gate, so that polls are answered before the engine runs.
 /// A damaged journal cannot prove what was voted, so `record` is cleared before an empty one starts.
+///
+/// It reports each finalization to `application`. The block log may lack one, and on a halted chain
+/// no engine starts that would report it.
 pub(crate) async fn load_journal<E: RuntimeContext>(
     context: &E,
     epoch: u64,
     scheme: &GatedScheme,
     record: &VotingRecord,
+    application: &impl Application,
 ) -> Result<JournalStore<E>, ConsensusError> {
     let mut has_deleted = false;
     loop {
-        match replay_journal(context, epoch, scheme).await {
+        match replay_journal(context, epoch, scheme, application).await {
             Ok(store) => return Ok(store),
             Err(JournalError::Runtime(error)) if !is_corruption(&error) => return Err(error.into()),
             Err(error) if has_deleted => {
@@ -85,6 +89,7 @@ async fn replay_journal<E: RuntimeContext>(
     context: &E,
     epoch: u64,
     scheme: &GatedScheme,
+    application: &impl Application,
 ) -> Result<JournalStore<E>, JournalError> {
     let store = JournalStore::open(context, epoch, scheme.gate.clone()).await?;
     let context = LayeredContext {
@@ -116,6 +121,7 @@ async fn replay_journal<E: RuntimeContext>(
                 gate.record_certificate(ViewCertificate::Nullification(value))
             }
             Artifact::Finalization(value) => {
+                application.report(Event::Finalized(export_certificate(&value)));
                 gate.record_certificate(ViewCertificate::Finalization(value))
             }
             Artifact::Certification(_, false) | Artifact::Nullify(_) | Artifact::Finalize(_) => {}

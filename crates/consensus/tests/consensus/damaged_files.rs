@@ -120,3 +120,15 @@ fn one_corrupt_copy_of_the_record_does_not_revive_a_past_epoch() {
         assert_disk_is_lost(&mut cluster);
     }
 }
+
+#[test]
+fn survivor_reports_the_certificates_of_its_journal_while_the_chain_is_halted() {
+    let mut cluster = Cluster::start(&[&[0, 1]]);
+    cluster.wait_for_views(10);
+    cluster.processes.clear();
+    cluster.records[0].lock().final_certificate = None;
+    cluster.start_producer(0);
+    wait_until("the survivor reports a certificate", || {
+        cluster.get_final_round(0) > (0, 0)
+    });
+}

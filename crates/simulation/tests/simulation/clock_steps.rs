@@ -1,6 +1,6 @@
 //! Steps of more clocks than the fault bound covers. The checker fails a block from the future.
 
-use meterchain_simulation::{Fault, Scenario};
+use meterchain_simulation::{DiskFault, Fault, Scenario};
 
 use crate::{assert_reached, run_checked};
 
@@ -33,4 +33,16 @@ fn known_issue_clocks_that_never_agreed_stall_the_chain() {
         report.get_count("chain.final_blocks") >= 24,
         "known issue: clocks that are wrong from the start stall the chain"
     );
+}
+
+#[test]
+fn restart_after_a_correction_of_most_clocks_leaves_one_time() {
+    let mut scenario = Scenario::new(1, 4, 24_000);
+    let slow_clock = Fault::ClockJump { offset_ms: -4_000 };
+    scenario.add_fault(0, 7_000, 0..3, slow_clock);
+    scenario.add_fault(0, 24_000, [3], slow_clock);
+    for (index, start_ms) in [(0, 8_200), (1, 10_200)] {
+        scenario.add_fault(start_ms, 1, [index], Fault::Crash(DiskFault::Kill));
+    }
+    assert_reached(&run_checked(&scenario), "chain.final_blocks", 40);
 }
