@@ -125,3 +125,223 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [latency-and-capacity](latency-and-capacity.md): The first tuning of 21 producers. Its figures are **superseded** by [as-deployed-measurements](as-deployed-measurements.md).
 - [as-deployed-measurements](as-deployed-measurements.md): Measurements of release 0.2.0 through followers. Most are **superseded** by the next entry.
 - [measurements-on-real-networks](measurements-on-real-networks.md): Measurements with a connection per player, slow validators, and a link limit that could not lift.
+- [unreproduced-reports](unreproduced-reports.md): Earlier reports that led to no change.
+
+## Open bugs
+
+- [changed-archive-index](bug-changed-archive-index.md): Someone who can write to the archive can hide transactions from lookups.
+- [clocks-without-agreed-time](bug-clocks-without-agreed-time.md): Clocks that never agreed stall the chain, and undoing a step of all clocks halts it.
+- [deployment-owes-compilation](bug-deployment-owes-compilation.md): A deployment whose limit omits its compilation is admitted, fails and is billed.
+- [duplicate-key-unseen](bug-duplicate-key-unseen.md): A second node with a producer's key can vote while the first one's votes are in no certificate.
+- [earlier-protocol-versions](bug-earlier-protocol-versions.md): Chains on protocol versions 1 to 3 keep the faults of their rules.
+- [excess-sockets-evict-each-other](bug-excess-sockets-evict-each-other.md): Players beyond a follower's connection limit evict each other.
+- [flood-at-shared-address](bug-flood-at-shared-address.md): A flood over many connections limits the other players at its address.
+- [large-unverified-responses](bug-large-unverified-responses.md): A faulty peer can make a node buffer two responses of 256 MiB.
+- [leader-only-caches](bug-leader-only-caches.md): Rows or code that only a leader has cached can cost it its view.
+- [long-keys-raise-charges](bug-long-keys-raise-charges.md): One player's long keys raise the charge for another's key.
+- [missed-slot-reconnects-clients](bug-missed-slot-reconnects-clients.md): One missed slot makes the TypeScript clients that wait for a block reconnect.
+- [mistyped-player-key](bug-mistyped-player-key.md): About one in 16 mistyped players' keys is accepted.
+- [nginx-frozen-follower](bug-nginx-frozen-follower.md): Behind nginx, HTTP requests wait at a frozen follower.
+- [overtaken-read](bug-overtaken-read.md): A slow read can return older state than the client has returned meanwhile.
+- [probe-accepts-wrong-host](bug-probe-accepts-wrong-host.md): `epoch schedule` takes any host that accepts connections on the right port for the producer.
+- [producer-ends-drawn-run](bug-producer-ends-drawn-run.md): A dishonest producer can end any run as `time_exceeded` after its draw.
+- [quorum-restart-pauses](bug-quorum-restart-pauses.md): A restart of more than `f` producers pauses the chain for seconds.
+- [raw-blocks-are-public](bug-raw-blocks-are-public.md): Anyone who reaches the API can rebuild the state, although snapshots are only for the admin address.
+- [receipt-before-storage](bug-receipt-before-storage.md): A follower can restart below a receipt that it has sent.
+- [released-vote-conflicts](bug-released-vote-conflicts.md): An emptied producer can sign a nullify vote that conflicts with its lost finalize vote.
+- [sign-up-restart-resets-limit](bug-sign-up-restart-resets-limit.md): A restart of the sign-up service resets each address's hourly count.
+- [slow-disk-cancels-loss](bug-slow-disk-cancels-loss.md): A slow disk can end only the losing path as `time_exceeded`.
+- [stall-accumulates-candidates](bug-stall-accumulates-candidates.md): The block log grows for as long as views advance without a final block.
+- [undetected-overflow](bug-undetected-overflow.md): Some arithmetic wraps, and an action outlasts the overflow of its call after a draw.
+- [unpaid-with-each-sponsor](bug-unpaid-with-each-sponsor.md): A player can leave the resources of one call unpaid with each sponsor.
+- [volume-snapshots-replace-blocks](bug-volume-snapshots-replace-blocks.md): Final blocks can be replaced after `f + 1` producers restore volume snapshots.
+- [window-first-day](bug-window-first-day.md): An account or a role can use nearly two allowances in 24 hours.
+
+## Fixed bugs
+
+- [abandoned-simulations-deadlock-api](bug-abandoned-simulations-deadlock-api.md): Abandoned simulations deadlocked a node's API until a restart.
+- [account-list-balance-title](bug-account-list-balance-title.md): The column `Balance (coins)` was ignored.
+- [account-list-rows-above-header](bug-account-list-rows-above-header.md): Accounts above the header of a list were dropped.
+- [account-list-shifted-cells](bug-account-list-shifted-cells.md): An unquoted `1,500` gave an account a balance of 1.
+- [account-list-unclosed-quote](bug-account-list-unclosed-quote.md): A stray double quote dropped the rest of an account list.
+- [account-show-omits-recovery](bug-account-show-omits-recovery.md): `account show` omitted a role's right to recover accounts.
+- [api-accepts-empty-ranges](bug-api-accepts-empty-ranges.md): The API gave empty totals for a range that was inverted or started in the future.
+- [api-caches-keep-abandoned-blocks](bug-api-caches-keep-abandoned-blocks.md): After installing a snapshot of another branch, a ready node served abandoned blocks.
+- [archive-damage-unnoticed](bug-archive-damage-unnoticed.md): A writer did not notice damage to an archived pack that it kept.
+- [archive-thread-panic](bug-archive-thread-panic.md): A panic silently ended packing or archiving.
+- [back-button-cached-reads](bug-back-button-cached-reads.md): After the Back button, a page got old answers that were marked as current.
+- [backup-of-stale-node](bug-backup-of-stale-node.md): A backup of a stale node gave no warning.
+- [batch-hides-refusal-height](bug-batch-hides-refusal-height.md): The response to a batch did not say which state had refused a transaction.
+- [bench-reconnects-without-backoff](bug-bench-reconnects-without-backoff.md): `bench` reconnected without backoff.
+- [callee-uses-reservation](bug-callee-uses-reservation.md): Under protocol versions 1 and 2, a callee could use up the reservation of a draw.
+- [capacity-lowers-cpu-limit](bug-capacity-lowers-cpu-limit.md): `--capacity` lowered `max_transaction_cpu_us` silently and for good.
+- [changed-pack-is-served](bug-changed-pack-is-served.md): An archived pack with recomputed checksums was served with another root and draw.
+- [clock-step-keeps-nodes-stale](bug-clock-step-keeps-nodes-stale.md): After the producers' clocks stepped back, healthy nodes stayed stale for 30 s or without end.
+- [clock-steps-stall-chain](bug-clock-steps-stall-chain.md): More than `f` clocks that stepped stalled the chain, and a repaired step forward halted it.
+- [command-fails-over-to-abandoned-branch](bug-command-fails-over-to-abandoned-branch.md): A running export failed over to a node on an abandoned branch.
+- [command-range-start](bug-command-range-start.md): `--from 0`, a future start and an inverted range gave empty exports and totals.
+- [command-refused-by-older-state](bug-command-refused-by-older-state.md): Commands accepted a refusal from a state older than one that they had read.
+- [command-time-rounding](bug-command-time-rounding.md): `--from` and `--to` with a fraction of a second selected the wrong block.
+- [command-totals-from-old-node](bug-command-totals-from-old-node.md): `account history` printed the totals of a 0.2.0 node under their new meaning.
+- [commands-end-at-gateway-error](bug-commands-end-at-gateway-error.md): A long command ended at a proxy's first 502.
+- [config-check-skips-api-settings](bug-config-check-skips-api-settings.md): `config check` accepted API settings with which the node does not start.
+- [consensus-port-panic](bug-consensus-port-panic.md): A node panicked if its consensus port was in use for a moment.
+- [copy-without-stamp-counts-as-intact](bug-copy-without-stamp-counts-as-intact.md): A copied data directory counted as intact if its stamp was missing or unreadable.
+- [corrupt-page-stays-ready](bug-corrupt-page-stays-ready.md): A node that met a corrupt state page in a request stayed ready.
+- [corrupt-voting-record-becomes-valid](bug-corrupt-voting-record-becomes-valid.md): A corrupt voting record was rewritten as a valid one.
+- [cpu-exceeded-replaces-overflow](bug-cpu-exceeded-replaces-overflow.md): `cpu_exceeded` replaced an overflow, which was then charged.
+- [csv-end-of-data-line](bug-csv-end-of-data-line.md): One player's line `\.` kept an export from loading with `psql`.
+- [csv-null-escape](bug-csv-null-escape.md): One player's U+0000 kept an export from loading as `jsonb`.
+- [cubic-finalization](bug-cubic-finalization.md): Finalizing a long run of notarized blocks took cubic time.
+- [damaged-abandoned-pack](bug-damaged-abandoned-pack.md): A damaged pack of an abandoned branch stopped the recovery and all archiving.
+- [damaged-local-pack-stops-archiving](bug-damaged-local-pack-stops-archiving.md): One damaged local pack stopped all archiving and pruning.
+- [deep-keys-cancel-loss](bug-deep-keys-cancel-loss.md): A player who deepened its own keys turned every loss into `time_exceeded`.
+- [delayed-node-is-fresh](bug-delayed-node-is-fresh.md): A follower whose links delayed all blocks by 8 to 12 s reported itself as fresh.
+- [division-overflow-charged](bug-division-overflow-charged.md): A division that overflowed was charged.
+- [duplicate-key-joins-mesh](bug-duplicate-key-joins-mesh.md): A second node with a producer's key took the connections of restarted peers.
+- [empty-journal-section-drops-votes](bug-empty-journal-section-drops-votes.md): A crash at the start of a journal section let the next commit prune votes that were never copied.
+- [empty-producer-never-joins](bug-empty-producer-never-joins.md): After a recovery from a snapshot, an empty producer never caught up.
+- [endless-loop-never-fits](bug-endless-loop-never-fits.md): Under overload with a low fuel budget, an endless loop closed the heavy lane and was never billed.
+- [executed-transaction-is-refused](bug-executed-transaction-is-refused.md): A node answered `refused` for a transaction that it had admitted and that was executed.
+- [exit-after-frozen-node](bug-exit-after-frozen-node.md): A script took 30 s to exit after it had left a frozen node.
+- [explorer-filtered-history-height](bug-explorer-filtered-history-height.md): A filtered history in the explorer did not say that it ends at a height.
+- [explorer-misread-filters](bug-explorer-misread-filters.md): The explorer misread five kinds of filter.
+- [explorer-previous-answer](bug-explorer-previous-answer.md): The explorer showed the previous answer under a changed question.
+- [explorer-restricted-sponsor](bug-explorer-restricted-sponsor.md): The explorer showed a banned or paused sponsor's allowance as available.
+- [export-of-large-response-has-hex](bug-export-of-large-response-has-hex.md): An export wrote the valid values of a large response as hex.
+- [failed-lookup-withholds-results](bug-failed-lookup-withholds-results.md): One failed lookup withheld the results of a connection's other transactions.
+- [failover-test-faults-unused-node](bug-failover-test-faults-unused-node.md): The TypeScript failover test sometimes drained a node that its client did not use.
+- [feed-blocks-its-socket](bug-feed-blocks-its-socket.md): A socket sent nothing while one of its feeds waited for a block.
+- [feed-skips-recovered-blocks](bug-feed-skips-recovered-blocks.md): A feed that was resumed after a recovery silently skipped the new branch's blocks.
+- [final-transaction-becomes-pending](bug-final-transaction-becomes-pending.md): A resent transaction was `pending` on the node that had reported it as final.
+- [final-transaction-counted-twice](bug-final-transaction-counted-twice.md): A final transaction counted as a charge and as a pending bill, so the player's next move was refused.
+- [fingerprint-omitted-after-error](bug-fingerprint-omitted-after-error.md): After one failed request, `tx sign` and `contract call` omitted the ABI fingerprint.
+- [follower-ready-below-late-parent](bug-follower-ready-below-late-parent.md): A follower that started below a stale parent became fresh on old state.
+- [foreign-file-erases-votes](bug-foreign-file-erases-votes.md): A foreign file made a producer delete its journal while its disk counted as intact.
+- [forwarded-calls-wait-for-expiry](bug-forwarded-calls-wait-for-expiry.md): Calls that a follower accepted just before a pause got no answer until they expired.
+- [game-keeps-pasted-key](bug-game-keeps-pasted-key.md): The game kept a pasted key after its removal.
+- [game-outage-messages](bug-game-outage-messages.md): The game explained denied storage and outages wrongly.
+- [game-outdated-refusals](bug-game-outdated-refusals.md): The game showed a refusal after its cause had ended.
+- [game-recovery-messages](bug-game-recovery-messages.md): The game made false statements during an account's recovery.
+- [game-sends-partial-key](bug-game-sends-partial-key.md): The game sent part of a secret key to the node as an account's name.
+- [game-sign-up-mixes-keys](bug-game-sign-up-mixes-keys.md): A key that was loaded during a slow sign-up was stored under the new account's name.
+- [grant-reaches-new-key](bug-grant-reaches-new-key.md): A prepared grant reached a key that was added meanwhile.
+- [heavy-calls-wait-for-holder](bug-heavy-calls-wait-for-holder.md): Under overload, small but expensive calls ran only when the producer that held them led.
+- [height-header-below-answer](bug-height-header-below-answer.md): `Meterchain-Height` was below the height that the answer came from.
+- [history-omits-events-before-topic](bug-history-omits-events-before-topic.md): Histories and feeds silently omitted the events from before a topic was declared.
+- [history-page-has-hex-values](bug-history-page-has-hex-values.md): A history page gave valid values as hex, and exports wrote them.
+- [history-pages-report-later-heights](bug-history-pages-report-later-heights.md): A feed that started after a later history page's `height` skipped events.
+- [hung-archive-directory](bug-hung-archive-directory.md): Requests for archived blocks got no answer while the archive's directory hung.
+- [ignored-sigchld](bug-ignored-sigchld.md): A node that inherited an ignored SIGCHLD compiled nothing.
+- [imported-event](bug-imported-event.md): An event of another project was absent from feeds and topic history.
+- [incomplete-restore-succeeds](bug-incomplete-restore-succeeds.md): A restore from the archive exited 0 with nothing or a part restored.
+- [index-bypassed-by-helper](bug-index-bypassed-by-helper.md): A helper that took `&Table` wrote an `IndexedTable` without its indexes.
+- [index-check-misses-delay](bug-index-check-misses-delay.md): An index missed the rows written between a deployment and its activation.
+- [index-check-old-sdk](bug-index-check-old-sdk.md): `contract deploy` checked no index of a module built with the SDK of 0.2.0.
+- [index-check-samples-rows](bug-index-check-samples-rows.md): `contract deploy` accepted an index function that changed only after the first 200 rows.
+- [index-check-without-attribute](bug-index-check-without-attribute.md): `contract deploy` skipped an index without `#[table]`.
+- [indexed-table-alias](bug-indexed-table-alias.md): `deploy` did not check the indexes of a table whose type had a path or an alias.
+- [interrupted-backup-leaves-file](bug-interrupted-backup-leaves-file.md): Each interrupted backup left a hidden file.
+- [invalid-calls-stay-in-pool](bug-invalid-calls-stay-in-pool.md): Calls whose key was no longer valid kept their space and their pending bills until they expired.
+- [ipv6-addresses-bypass-api-limits](bug-ipv6-addresses-bypass-api-limits.md): Each IPv6 address of one host had its own share of the API's limits.
+- [json-omits-stale](bug-json-omits-stale.md): Four commands omitted `"stale": true` from their JSON.
+- [json-output-omits-results](bug-json-output-omits-results.md): `tx send --json` printed nothing although transactions had executed.
+- [lagging-follower-closes-sockets](bug-lagging-follower-closes-sockets.md): After one pause, a busy follower kept closing all of its sockets.
+- [large-overflow-expires](bug-large-overflow-expires.md): Under a flood of small rejections, a large overflow got no receipt.
+- [late-old-node-never-exits](bug-late-old-node-never-exits.md): A node that missed a protocol switch retried forever instead of exiting with code 3.
+- [late-resume-marks-live-archive](bug-late-resume-marks-live-archive.md): A late `chain resume` marked the running chain's archive as abandoned for good.
+- [list-becomes-map](bug-list-becomes-map.md): `contract deploy` accepted a change from a list with repeated keys to a map.
+- [long-run-blocks-catch-up](bug-long-run-blocks-catch-up.md): One certificate could finalize more blocks than fit in a catch-up response.
+- [lost-pack-hides-older-packs](bug-lost-pack-hides-older-packs.md): One lost or damaged archived pack hid all older ones.
+- [missing-chain-id-is-rewritten](bug-missing-chain-id-is-rewritten.md): A data directory without its chain id was adopted by any genesis.
+- [module-charge-within-reservation](bug-module-charge-within-reservation.md): A run ended as `resources_exceeded` within its reservation.
+- [new-follower-skips-snapshot](bug-new-follower-skips-snapshot.md): An empty follower could replay the whole chain although producers offered a snapshot.
+- [nginx-restarted-follower](bug-nginx-restarted-follower.md): On a halted chain, nginx failed a third of the requests once a follower had restarted.
+- [old-commands-fail-on-roles](bug-old-commands-fail-on-roles.md): The commands of 0.2.0 fail on an account with a role once the nodes are upgraded.
+- [one-rejection-throttles-sender](bug-one-rejection-throttles-sender.md): One rejection that waited for room in a block throttled its sender.
+- [origin-with-default-port](bug-origin-with-default-port.md): An entry of `api.cors_origins` with its default port matched no browser.
+- [oversized-message-resets-socket](bug-oversized-message-resets-socket.md): The sender of an oversized socket message got a reset instead of close code 1009.
+- [owed-calls-fill-quota](bug-owed-calls-fill-quota.md): One player's owed calls stopped every player's draws.
+- [own-directory-locked](bug-own-directory-locked.md): After an import from the archive, a node sometimes found its own directory locked.
+- [pack-exceeds-s3-upload-limit](bug-pack-exceeds-s3-upload-limit.md): A pack above 5 GiB could not be uploaded to S3.
+- [pages-read-admin-address](bug-pages-read-admin-address.md): `api.cors_origins` let pages read metrics and snapshots on the admin address.
+- [panic-classification](bug-panic-classification.md): The SDK took a player's text for an overflow, and missed those of `core`.
+- [parquet-export-memory](bug-parquet-export-memory.md): A Parquet export of a 12 MB table needed 4.3 GiB.
+- [passwords-in-output](bug-passwords-in-output.md): `state diff`, usage errors and configuration errors printed passwords and a secret key.
+- [pending-key-change](bug-pending-key-change.md): A pending change of keys undid a later revocation.
+- [producer-without-mesh-is-ready](bug-producer-without-mesh-is-ready.md): A producer without consensus connections stayed ready, and every call that it accepted expired.
+- [pruned-follower-behind-proxy](bug-pruned-follower-behind-proxy.md): Behind a proxy, one restored follower made the client discard purchases and end feeds.
+- [quorum-margin-counts-non-voters](bug-quorum-margin-counts-non-voters.md): `quorum_margin` counted producers that could not vote.
+- [read-only-node-prunes-unarchived](bug-read-only-node-prunes-unarchived.md): A node with a read-only archive pruned blocks that the archive lacked.
+- [regular-players-wait-behind-burst](bug-regular-players-wait-behind-burst.md): At a follower, regular players waited behind the whole burst of other accounts.
+- [renamed-topic-blocks-searches](bug-renamed-topic-blocks-searches.md): Renaming a topic field made every earlier range unsearchable.
+- [repeated-post-pays-twice](bug-repeated-post-pays-twice.md): One call paid twice when the browser repeated its POST.
+- [resent-line-reported-unexecuted](bug-resent-line-reported-unexecuted.md): A repeated `tx send` reported "did not execute" for a payment that then executed.
+- [restore-counts-skipped-blocks](bug-restore-counts-skipped-blocks.md): A restore from the archive counted the blocks that its snapshot skipped.
+- [restored-snapshot-does-not-spread](bug-restored-snapshot-does-not-spread.md): A halted network could not be recovered from a snapshot on one node.
+- [restored-writer-leaves-gap](bug-restored-writer-leaves-gap.md): Restoring the archive's writer left a permanent gap.
+- [resume-keeps-lost-certificates](bug-resume-keeps-lost-certificates.md): `chain resume` left the chain halted if a journal was ahead of its block log.
+- [resumed-feeds-repeat-reads](bug-resumed-feeds-repeat-reads.md): Feeds that resumed together each read the same stored blocks.
+- [retried-call-not-exported](bug-retried-call-not-exported.md): An export showed a retried payment only as failed.
+- [return-to-abandoned-branch](bug-return-to-abandoned-branch.md): A recovery that returned to an abandoned branch left the other one valid in the archive.
+- [revoked-copy-hides-valid-copy](bug-revoked-copy-hides-valid-copy.md): A pending copy with a revoked key hid a validly signed copy of the same transaction.
+- [row-without-key-parts](bug-row-without-key-parts.md): `getRow` failed for a table whose key is `()`.
+- [rust-socket-send-deadlock](bug-rust-socket-send-deadlock.md): The Rust client's socket deadlocked on a send.
+- [s3-needs-clock-and-restart](bug-s3-needs-clock-and-restart.md): A wrong clock or a replaced S3 key made the archive unavailable.
+- [s3-requests-not-retried](bug-s3-requests-not-retried.md): Occasional S3 errors kept every large snapshot out of the archive.
+- [search-ignores-dropped-deployments](bug-search-ignores-dropped-deployments.md): After 1,024 deployments, searches by topic silently omitted older events.
+- [search-ignores-removed-topic](bug-search-ignores-removed-topic.md): After a topic was removed, totals and exports omitted events and succeeded.
+- [second-chain-create](bug-second-chain-create.md): `chain create` on emptied producers replaced final blocks.
+- [second-tab-during-planning](bug-second-tab-during-planning.md): A second tab paid again if its call was still being planned while the first executed.
+- [second-tab-resends-refused](bug-second-tab-resends-refused.md): A second tab that followed the guide sent a transaction that the first had reported as refused.
+- [seed-dropped](bug-seed-dropped.md): A seed that once led to the node itself was never dialled again.
+- [sign-up-burst](bug-sign-up-burst.md): One address took every sign-up with concurrent requests.
+- [sign-up-counts-repeats](bug-sign-up-counts-repeats.md): A repeated sign-up request used up its address's limit.
+- [sign-up-dead-after-recovery](bug-sign-up-dead-after-recovery.md): After a recovery, the sign-up service answered 503 until the chain regained its height.
+- [sign-up-drops-credentials](bug-sign-up-drops-credentials.md): The sign-up service and `contract serve` forwarded requests without their URL's credentials.
+- [sign-up-frozen-node](bug-sign-up-frozen-node.md): The sign-up service waited for a frozen node.
+- [sign-up-idle-connections](bug-sign-up-idle-connections.md): The sign-up service kept silent connections for ever.
+- [sign-up-statuses](bug-sign-up-statuses.md): Sign-up answered invalid requests with undocumented statuses.
+- [signed-deployment-unchecked](bug-signed-deployment-unchecked.md): `tx sign` signed a deployment without the upgrade check.
+- [silent-seeds-confirm-archive](bug-silent-seeds-confirm-archive.md): An empty node imported an abandoned branch when no seed answered or one S3 request failed.
+- [simulated-limit-omits-signatures](bug-simulated-limit-omits-signatures.md): A transaction with surplus signatures was refused as `invalid_max_cpu`.
+- [simultaneous-tabs-pay-twice](bug-simultaneous-tabs-pay-twice.md): Two tabs that made an identical call within 10 ms both paid.
+- [slow-call-starves-long-calls](bug-slow-call-starves-long-calls.md): Between distant producers, one slow call made other contracts' long calls expire.
+- [slow-follower-stays-stale](bug-slow-follower-stays-stale.md): A follower that kept up at a lag of one to three blocks stayed unready after one pause.
+- [slow-link-stops-export](bug-slow-link-stops-export.md): `blocks export` never finished on a slow link.
+- [snapshot-adopts-abandoned-packs](bug-snapshot-adopts-abandoned-packs.md): A snapshot directly after a node's last pack kept the packs of another branch.
+- [snapshot-failures-raise-no-alert](bug-snapshot-failures-raise-no-alert.md): No alert fired when every snapshot failed to reach the archive.
+- [snapshot-import-not-repeatable](bug-snapshot-import-not-repeatable.md): `snapshot import` could not be run again after a late interruption.
+- [socket-origin-ignores-scheme](bug-socket-origin-ignores-scheme.md): A page without TLS counted as the same origin as a socket with TLS.
+- [sponsor-throttles-players](bug-sponsor-throttles-players.md): A sponsor or a contract's upgrade could get players throttled for ten minutes.
+- [staged-snapshot-pins-state](bug-staged-snapshot-pins-state.md): A snapshot that was staged but never installed kept every later state file.
+- [stale-simulation-is-malformed](bug-stale-simulation-is-malformed.md): A stale node refused a valid simulation as `malformed`, by an outdated ABI.
+- [start-clock-disables-native-code](bug-start-clock-disables-native-code.md): A producer whose clock was ahead at its start interpreted contracts as a leader.
+- [state-ahead-of-block-log](bug-state-ahead-of-block-log.md): A file copy of a running node exited at every start.
+- [systemd-unit-paths](bug-systemd-unit-paths.md): `config systemd` wrote a path that systemd ignores.
+- [table-export-loses-renamed-field](bug-table-export-loses-renamed-field.md): A table export at mixed heights wrote nulls for a renamed field.
+- [table-export-mixes-branches](bug-table-export-mixes-branches.md): A table export that resumed after a recovery mixed two branches.
+- [truncated-journal-counts-as-intact](bug-truncated-journal-counts-as-intact.md): A journal that was truncated, deleted or damaged in a page counted as intact.
+- [typescript-absent-topics](bug-typescript-absent-topics.md): `getEvents` with a topic returned nothing for a 0.2.0 node's receipt.
+- [typescript-client-accepts-abandoned-blocks](bug-typescript-client-accepts-abandoned-blocks.md): The TypeScript client returned abandoned blocks and histories from a stale node.
+- [typescript-client-dead-after-recovery](bug-typescript-client-dead-after-recovery.md): After a recovery, an open TypeScript client failed every read until the chain regained its height.
+- [typescript-feed-across-recovery](bug-typescript-feed-across-recovery.md): A TypeScript subscription skipped the new branch's events after a recovery.
+- [typescript-hex-of-large-response](bug-typescript-hex-of-large-response.md): The TypeScript client threw for valid events that a large response had in hex.
+- [typescript-partial-totals](bug-typescript-partial-totals.md): `getAccountTotals` returned partial sums from a 0.2.0 node.
+- [typescript-reconnection-burst](bug-typescript-reconnection-burst.md): TypeScript clients that a node dismissed all reconnected at once.
+- [unbounded-dry-run](bug-unbounded-dry-run.md): One call stopped replaying nodes for minutes.
+- [uncompiled-draw](bug-uncompiled-draw.md): In the interpreter, only a long losing path ended as `time_exceeded`.
+- [unconnected-producers-accepted](bug-unconnected-producers-accepted.md): `epoch schedule` accepted new producers that could not reach each other.
+- [unmetered-abi-check](bug-unmetered-abi-check.md): The ABI comparison cost an honest leader its view.
+- [unreadable-evidence-is-ignored](bug-unreadable-evidence-is-ignored.md): A node that could not read its evidence directory continued after a conflict.
+- [upgrade-changes-return-value](bug-upgrade-changes-return-value.md): `contract deploy` accepted a changed return type.
+- [upgrade-check-skips-undeclared](bug-upgrade-check-skips-undeclared.md): A version that did not declare a table or an event hid a new index or a removed topic.
+- [upgrade-without-abi](bug-upgrade-without-abi.md): A module without an ABI skipped every upgrade check.
+- [verify-matches-uncompared-node](bug-verify-matches-uncompared-node.md): `verify` reported `match` for a node of which it compared no block.
+- [voters-lack-code-after-restart](bug-voters-lack-code-after-restart.md): After a rolling restart, a player cancelled losses by costing leaders their views.
+- [voting-record-falls-back](bug-voting-record-falls-back.md): One damaged copy of the voting record brought back the previous record.
+- [wait-for-stale-speculation](bug-wait-for-stale-speculation.md): A voter waited for a speculative run on stale state.
+- [watcher-drops-outcome](bug-watcher-drops-outcome.md): Another tab's watcher dropped an executed purchase without reporting it.
+- [watcher-ends-in-outage](bug-watcher-ends-in-outage.md): Watchers and subscriptions that started during an outage failed for good.
+- [writer-restart-ignores-archive](bug-writer-restart-ignores-archive.md): A restart did not help a writer whose next block every peer had pruned.
+- [writer-snapshot-deletes-blocks](bug-writer-snapshot-deletes-blocks.md): An archive writer deleted unarchived blocks when it installed a peer's snapshot.

@@ -248,4 +248,25 @@ mod tests {
         assert!(check_not_secret(&secret, &[public_key]).is_err());
         check_not_secret(&public_key, &[public_key]).unwrap();
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: a mistyped key without a proof is accepted")]
+    fn known_issue_mistyped_key_without_a_proof_is_accepted() {
+        let text = meterchain_crypto::derive_devnet_key("ann")
+            .public_key()
+            .to_string();
+        let is_accepted = |index: usize| {
+            let digit = if &text[index..=index] == "0" {
+                "1"
+            } else {
+                "0"
+            };
+            let mistyped = format!("{}{digit}{}", &text[..index], &text[index + 1..]);
+            mistyped.parse::<KeyText>().unwrap().verify().is_ok()
+        };
+        assert!(
+            !(0..text.len()).any(is_accepted),
+            "known issue: a mistyped key without a proof is accepted"
+        );
+    }
 }
