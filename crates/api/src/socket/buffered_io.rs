@@ -5,6 +5,8 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -26,6 +28,14 @@ pub struct BufferedIo {
     input_meter: FrameMeter,
     input_pacer: InputPacer,
     input_lease: Lease,
+    withheld_input: Option<Box<WithheldInput>>,
+}
+
+/// Input that announces a large message while the memory limit is overdrawn. The library allocates
+/// that message as soon as it sees the input.
+struct WithheldInput {
+    bytes: Vec<u8>,
+    room: MaybeDone<BoxFuture<'static, ()>>,
 }
 
 struct Output {
@@ -42,6 +52,7 @@ impl BufferedIo {
             input_lease: connection.acquire_lease(Resource::Bytes, 0),
             connection,
             output: None,
+            withheld_input: None,
             input_meter: FrameMeter::default(),
             input_pacer: InputPacer::default(),
             node: caller.context.clone(),
@@ -50,6 +61,10 @@ impl BufferedIo {
 
     pub fn get_input_meter(&self) -> &FrameMeter {
         &self.input_meter
+    }
+
+    fn get_leased_input_bytes(&self) -> usize {
+        (self.input_meter.get_peak_bytes()).saturating_sub(UNLEASED_INPUT_BYTES)
     }
 
     pub fn get_output_bytes(&self) -> usize {
@@ -63,19 +78,39 @@ impl AsyncRead for BufferedIo {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let previous_length = buffer.filled().len();
         let this = &mut *self;
-        let create_turn = || {
-            let node = this.node.clone();
-            async move { node.wait_for_bulk_turn().await }
-        };
-        ready!(
-            this.input_pacer
-                .poll_read(&mut this.stream, context, buffer, create_turn)
-        )?;
-        (self.input_meter).record_input(&buffer.filled()[previous_length..]);
-        let leased_bytes = (self.input_meter.get_peak_bytes()).saturating_sub(UNLEASED_INPUT_BYTES);
-        self.input_lease.raise_amount(leased_bytes);
+        if this.withheld_input.is_none() {
+            let (previous_length, previous_bytes) =
+                (buffer.filled().len(), this.get_leased_input_bytes());
+            let create_turn = || {
+                let node = this.node.clone();
+                async move { node.wait_for_bulk_turn().await }
+            };
+            ready!(
+                this.input_pacer
+                    .poll_read(&mut this.stream, context, buffer, create_turn)
+            )?;
+            let input = &buffer.filled()[previous_length..];
+            this.input_meter.record_input(input);
+            if this.get_leased_input_bytes() > previous_bytes
+                && this.node.connections.is_overdrawn(Resource::Bytes)
+            {
+                let connections = this.node.connections.clone();
+                let room = async move { connections.wait_for_room(Resource::Bytes).await };
+                this.withheld_input = Some(Box::new(WithheldInput {
+                    bytes: input.to_vec(),
+                    room: maybe_done(room.boxed()),
+                }));
+                buffer.set_filled(previous_length);
+            }
+        }
+        if let Some(input) = &mut this.withheld_input {
+            ready!(input.room.poll_unpin(context));
+            let byte_count = input.bytes.len().min(buffer.remaining());
+            buffer.put_slice(input.bytes.drain(..byte_count).as_slice());
+            this.withheld_input.take_if(|input| input.bytes.is_empty());
+        }
+        this.input_lease.raise_amount(this.get_leased_input_bytes());
         Poll::Ready(Ok(()))
     }
 }

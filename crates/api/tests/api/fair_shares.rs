@@ -11,6 +11,8 @@ use tokio::net::{TcpSocket, TcpStream};
 use crate::server::{TestServer, create_client, create_config, run_with_config, send_request};
 
 const MAX_BUFFERED_BYTES: u32 = 8 << 20;
+/// A masked binary frame that announces 512 KiB, and has no payload.
+const LARGE_FRAME_HEADER: [u8; 14] = [0x82, 0xff, 0, 0, 0, 0, 0, 8, 0, 0, 0, 0, 0, 0];
 
 fn run_with_small_buffers(test: impl AsyncFnOnce(TestServer)) {
     run_with_config(
@@ -169,9 +171,7 @@ fn unread_sockets_and_incomplete_messages_stay_within_the_memory_limit() {
                 if is_unread {
                     socket.start_subscription(1, json!({})).await;
                 } else {
-                    // A masked binary frame that announces 512 KiB, and has no payload.
-                    let bytes = [0x82, 0xff, 0, 0, 0, 0, 0, 8, 0, 0, 0, 0, 0, 0];
-                    let _ = socket.stream.get_mut().write_all(&bytes).await;
+                    let _ = socket.stream.get_mut().write_all(&LARGE_FRAME_HEADER).await;
                 }
                 stalled.push(socket);
             }
@@ -290,5 +290,24 @@ fn abandoned_reads_release_their_connections_while_the_disk_hangs() {
         // Two read threads, and the request for the metric.
         wait_for_metric(&server, "connections", |count| count <= 3).await;
         server.disk.set_blocked(false);
+    });
+}
+
+#[test]
+fn messages_that_are_announced_at_once_stay_within_the_memory_limit() {
+    run_with_small_buffers(async |server| {
+        let mut sockets = Vec::new();
+        for _ in 0..200 {
+            sockets.push(server.open_socket("").await);
+        }
+        for socket in &mut sockets {
+            (socket.stream.get_mut().write_all(&LARGE_FRAME_HEADER).await).unwrap();
+        }
+        wait_for_evictions(&server, "buffered_bytes", 180).await;
+        wait_for_metric(&server, "peak_buffered_bytes", |peak_bytes| {
+            assert!(peak_bytes < 2 * MAX_BUFFERED_BYTES, "{peak_bytes}");
+            true
+        })
+        .await;
     });
 }
