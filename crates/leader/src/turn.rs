@@ -95,6 +95,8 @@ pub struct SizeLimits {
     initial_usage: BlockUsage,
     storage: StorageBudget,
     link_bytes: u64,
+    /// The size of the largest transaction that the block may hold.
+    pub max_transaction_bytes: u64,
     /// The fuel that must stay in the bucket.
     reserved_fuel: u64,
 }
@@ -106,6 +108,7 @@ impl SizeLimits {
             initial_usage,
             storage: StorageBudget::default(),
             link_bytes: u64::MAX,
+            max_transaction_bytes: u64::MAX,
             reserved_fuel: 0,
         }
     }
@@ -114,6 +117,7 @@ impl SizeLimits {
     pub fn update(&mut self, capacity: &Capacity) {
         (self.storage, self.link_bytes) =
             (capacity.get_storage_budget(), capacity.get_link_bytes());
+        self.max_transaction_bytes = capacity.shared_link.large_entries.get_max_included_bytes();
     }
 
     /// Withholds the fuel that `scheduler` saves for a heavy run.

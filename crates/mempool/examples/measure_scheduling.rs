@@ -29,6 +29,7 @@ fn main() {
     }));
     let ledger = CostLedger::new(&chain.head.epoch);
     let room = BlockRoom {
+        max_transaction_bytes: u64::MAX,
         time_until_seal: Duration::from_millis(300),
         is_parent_final: true,
         used_share: 0.0,

@@ -240,6 +240,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             connections.mesh.clone(),
             connections.network.clone(),
             inbox.clone(),
+            self.feedback.clone(),
         );
         let progress = self.status.progress.subscribe();
         let task = forwarder.run(

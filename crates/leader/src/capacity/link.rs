@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::LargeEntryLimit;
 use crate::timing::{MAX_TRANSIT_GROWTH, SEAL_LAG, SLOT};
 
 pub(super) const MIN_LINK_BYTES: u64 = 16 << 10;
@@ -14,6 +15,8 @@ pub struct SharedLinkLimit {
     byte_count: u64,
     /// The views that were lost since the last notarization.
     lost_count: u32,
+    /// The limits on a single transaction.
+    pub large_entries: LargeEntryLimit,
 }
 
 impl Default for SharedLinkLimit {
@@ -21,13 +24,20 @@ impl Default for SharedLinkLimit {
         Self {
             byte_count: u64::MAX,
             lost_count: 0,
+            large_entries: LargeEntryLimit::default(),
         }
     }
 }
 
 impl SharedLinkLimit {
+    /// Returns the block size that the links are expected to carry in one slot.
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
     /// Records a view whose leader was given time and failed. One such view is usually that leader's fault.
     pub fn record_lost_view(&mut self) {
+        self.large_entries.record_lost_view();
         self.lost_count += 1;
         if self.lost_count > 1 {
             self.byte_count = (self.byte_count / 2).clamp(MIN_LINK_BYTES, 8 * MIN_LINK_BYTES);
@@ -44,6 +54,7 @@ impl SharedLinkLimit {
 
     /// Records a block that a quorum has received.
     pub fn record_notarization(&mut self) {
+        self.large_entries.record_notarization();
         (self.byte_count, self.lost_count) =
             (self.byte_count.saturating_add(self.byte_count / 16), 0);
     }

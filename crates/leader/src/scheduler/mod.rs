@@ -63,6 +63,8 @@ pub struct BlockRoom {
     pub remaining_fuel: u64,
     /// The bytes that the validity rules still allow.
     pub remaining_bytes: u64,
+    /// The size of the largest transaction that the links are expected to carry.
+    pub max_transaction_bytes: u64,
 }
 
 /// The lanes, with the light one divided by [`Standing`].
@@ -359,8 +361,12 @@ impl Scheduler {
                 // A transaction that does not fit would close the block for the light lane too.
                 compute_byte_cost_ns(byte_count) / 1_000 <= limit.elapsed_us
                     && byte_count <= room.remaining_bytes / 3 * 2
+                    || byte_count > room.max_transaction_bytes
             })?;
             let transaction = &item.candidate.transaction;
+            if transaction.as_bytes().len() as u64 > room.max_transaction_bytes {
+                continue;
+            }
             let forecast = costs.accounts.get_forecast(transaction);
             if queue == Queue::Heavy
                 && let Some(senders) = self.rejected_senders.get(&get_action_key(transaction))

@@ -55,6 +55,22 @@ fn expensive_calls_are_offered_beside_a_backlog_of_cheap_ones() {
     );
 }
 
+#[test]
+fn transaction_that_the_links_cannot_carry_waits_and_blocks_no_smaller_one() {
+    let mut node = TestNode::new(MempoolConfig::default(), 6_000);
+    let calls = [(0, 300_000), (1, 20_000)].map(|(player, byte_count)| {
+        node.sign_modified(player, |body| {
+            (body.args, body.max_cpu_us) = (vec![0; byte_count], 200_000)
+        })
+    });
+    submit_pending(&node, &calls);
+    for (max_bytes, expected) in [(150_000, "pending"), (u64::MAX, "final")] {
+        node.max_transaction_bytes = max_bytes;
+        node.produce_block();
+        assert_eq!(node.submit_batch(&calls), [expected, "final"]);
+    }
+}
+
 /// Returns a node whose turns start late, after a slow run of `action`.
 fn create_distant_node(action: &str) -> TestNode {
     let mut node = create_slow_node(Rules::LATEST, 190);

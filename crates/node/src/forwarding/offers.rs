@@ -1,5 +1,6 @@
 //! Which pending transactions a node offers to one target, and how many.
 
+use meterchain_leader::capacity::SharedLinkLimit;
 use meterchain_mempool::{Cursor, Lane, Mempool, SelectionLimit};
 use meterchain_types::{MAX_TRANSACTION_BYTES, SignedTransaction, TransactionId};
 
@@ -8,7 +9,7 @@ use super::BATCH_TRANSACTION_COUNT;
 /// How many transactions of each lane but the light one are offered per block. A block cannot run more.
 const MAX_OTHER_COUNTS: [usize; 2] = [256, 16];
 /// The bytes of those lanes that all producers together offer per block.
-const OTHER_BYTES_PER_BLOCK: usize = 4 << 20;
+const OTHER_BYTES_PER_BLOCK: u64 = 4 << 20;
 const MAX_BATCH_BYTES: usize = 64 << 10;
 
 /// A token bucket that keeps large transactions from delaying small ones on the same connection.
@@ -16,6 +17,7 @@ pub(super) struct HeavyQuota {
     /// Negative after a transaction that exceeded the level.
     available_bytes: i64,
     available_counts: [usize; 2],
+    max_transaction_bytes: u64,
 }
 
 impl HeavyQuota {
@@ -23,12 +25,15 @@ impl HeavyQuota {
         Self {
             available_bytes: MAX_TRANSACTION_BYTES as i64,
             available_counts: MAX_OTHER_COUNTS,
+            max_transaction_bytes: u64::MAX,
         }
     }
 
     /// Adds the share of one of `producer_count` producers in a block.
-    pub fn refill(&mut self, producer_count: usize) {
-        let refill_bytes = (OTHER_BYTES_PER_BLOCK / producer_count.max(4)) as i64;
+    pub fn refill(&mut self, producer_count: usize, link: &SharedLinkLimit) {
+        let block_bytes = OTHER_BYTES_PER_BLOCK.min(link.get_byte_count());
+        let refill_bytes = (block_bytes / producer_count.max(4) as u64) as i64;
+        self.max_transaction_bytes = link.large_entries.get_max_forwarded_bytes();
         self.available_bytes = (self.available_bytes + refill_bytes).min(refill_bytes);
         self.available_counts = MAX_OTHER_COUNTS;
     }
@@ -84,7 +89,14 @@ impl Offers {
             return Some(batch);
         }
         for (lane, count) in Lane::ALL[1..].iter().zip(&mut quota.available_counts) {
-            if let Some(batch) = select(*lane, *count, quota.available_bytes.max(0) as usize) {
+            while let Some(mut batch) = select(*lane, *count, quota.available_bytes.max(0) as usize)
+            {
+                batch.retain(|transaction| {
+                    transaction.as_bytes().len() as u64 <= quota.max_transaction_bytes
+                });
+                if batch.is_empty() {
+                    continue;
+                }
                 *count -= batch.len();
                 let sizes = batch.iter().map(|transaction| transaction.as_bytes().len());
                 quota.available_bytes -= sizes.sum::<usize>() as i64;
@@ -92,5 +104,38 @@ impl Offers {
             }
         }
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meterchain_crypto::{derive_devnet_key, sign_transaction};
+    use meterchain_mempool::{MempoolConfig, Origin};
+    use meterchain_testkit::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn large_transaction_is_not_offered_again_after_a_lost_view() {
+        let chain = TestChain::default();
+        let transactions = [200_000, 20_000].map(|byte_count| {
+            let mut body = chain.sign_roll("player0").body().clone();
+            (body.args, body.max_cpu_us) = (vec![0; byte_count], 100_000);
+            sign_transaction(&chain.chain.id(), body, &[&derive_devnet_key("player0")])
+        });
+        let mempool = Mempool::new(MempoolConfig::default(), chain.head.clone());
+        let batch = transactions
+            .each_ref()
+            .map(|transaction| (transaction, Origin::Relay));
+        mempool.admit(&batch, chain.chain.verifier());
+        let (mut link, mut quota) = (SharedLinkLimit::default(), HeavyQuota::new());
+        for expected in transactions {
+            quota.refill(4, &link);
+            let batch = Offers::new(u64::MAX).select_batch(&mempool, 1, &mut quota, |_| false);
+            link.large_entries
+                .record_transfer(expected.as_bytes().len() as u64);
+            link.record_lost_view();
+            assert!(batch == Some(vec![expected]));
+        }
     }
 }

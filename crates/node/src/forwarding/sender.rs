@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use commonware_runtime::Clock;
 use meterchain_consensus::{Channel, MeshReceiver};
+use meterchain_leader::capacity::SharedLinkLimit;
 use meterchain_leader::turn::compute_forwarding_pause;
 use meterchain_mempool::Mempool;
 use meterchain_network::Network;
@@ -18,6 +19,7 @@ use super::offers::{HeavyQuota, Offers};
 use super::{INITIAL_CREDIT, Inbox};
 use crate::peers::Mesh;
 use crate::progress::Progress;
+use crate::stream::StreamFeedback;
 use crate::timer::{Timer, TimerSource};
 use crate::wire::{ForwardMessage, Round, decode_message};
 
@@ -45,11 +47,14 @@ pub(crate) struct Forwarder {
     mesh: Option<Mesh>,
     network: Network,
     inbox: Inbox,
+    feedback: StreamFeedback,
     target: Target,
     offers: Offers,
     heavy_quota: HeavyQuota,
     head_height: u64,
-    /// The leader's limit for the transactions that were admitted before it became the target.
+    /// The limit for the transactions that were admitted before the leader became the target.
+    initial_limit: u64,
+    /// The limit for all transactions that the leader has granted.
     credit_limit: u64,
     /// How many of the pool's transactions were final when the target changed.
     included_count: u64,
@@ -62,17 +67,25 @@ pub(crate) struct Forwarder {
 }
 
 impl Forwarder {
-    pub fn new(mempool: Mempool, mesh: Option<Mesh>, network: Network, inbox: Inbox) -> Self {
+    pub fn new(
+        mempool: Mempool,
+        mesh: Option<Mesh>,
+        network: Network,
+        inbox: Inbox,
+        feedback: StreamFeedback,
+    ) -> Self {
         Self {
             mempool,
             mesh,
             network,
             inbox,
+            feedback,
             target: Target::Local,
             offers: Offers::new(u64::MAX),
             heavy_quota: HeavyQuota::new(),
             head_height: 0,
             credit_limit: 0,
+            initial_limit: 0,
             included_count: 0,
             earlier_admitted_count: 0,
             resends: None,
@@ -132,7 +145,7 @@ impl Forwarder {
 
     /// Admission bounds the rate of new transactions, so they need no round trip for credit.
     fn get_light_limit(&self, admitted_count: u64) -> u64 {
-        (self.credit_limit).saturating_add(admitted_count - self.earlier_admitted_count)
+        (self.initial_limit + (admitted_count - self.earlier_admitted_count)).max(self.credit_limit)
     }
 
     fn handle_message(&mut self, peer: Name, bytes: &[u8]) {
@@ -192,15 +205,23 @@ impl Forwarder {
         let target = self.select_target(progress, uplink_generation);
         let previous_height = std::mem::replace(&mut self.head_height, progress.head_height);
         if target != self.target || previous_height != self.head_height {
-            self.heavy_quota.refill(progress.epoch.producers.len());
+            let capacity = self.feedback.capacity.lock();
+            // A former producer keeps the limits of its last view.
+            let link = match target {
+                Target::Parent { .. } => &SharedLinkLimit::default(),
+                _ => &capacity.shared_link,
+            };
+            self.heavy_quota
+                .refill(progress.epoch.producers.len(), link);
         }
         if target != self.target {
             self.target = target;
             self.offers = Offers::new(u64::MAX);
-            // What recent blocks took from this node needs no round trip for credit.
+            // Up to half of what a block takes from this node arrives while the leader changes.
             let included_count = self.mempool.get_included_count();
             let previous_count = std::mem::replace(&mut self.included_count, included_count);
-            self.credit_limit = INITIAL_CREDIT + (included_count - previous_count);
+            self.initial_limit = INITIAL_CREDIT + (included_count - previous_count) / 2;
+            self.credit_limit = 0;
             self.earlier_admitted_count = admitted_count;
             self.resends = None;
             self.unsent.clear();
@@ -247,6 +268,7 @@ impl Forwarder {
                     progress.excludes_transaction(id)
                 })
         {
+            self.feedback.record_transfer(batch.iter());
             let transactions = encode(&batch);
             let message = ForwardMessage::Transactions {
                 round,

@@ -9,7 +9,7 @@ use meterchain_consensus::Channel;
 use meterchain_crypto::get_quorum;
 use meterchain_leader::capacity::{Capacity, StreamMeter, StreamProgress, VoterReport};
 use meterchain_platform::{NodeEvent, emit_event};
-use meterchain_types::Name;
+use meterchain_types::{BlockEntry, Name, SignedTransaction};
 use parking_lot::Mutex;
 use tracing::debug;
 
@@ -86,6 +86,16 @@ impl StreamFeedback {
         capacity.record_round_trips(|peer| mesh.status.get_round_trip(peer));
     }
 
+    /// Records that this node has sent or received `transactions` on the mesh.
+    pub fn record_transfer<'a>(&self, transactions: impl Iterator<Item = &'a SignedTransaction>) {
+        if let Some(byte_count) = transactions
+            .map(|transaction| transaction.as_bytes().len())
+            .max()
+        {
+            (self.capacity.lock().shared_link.large_entries).record_transfer(byte_count as u64);
+        }
+    }
+
     /// Keeps a chunk for repairs. The stream has `entry_count` entries after it.
     pub(super) fn retain_chunk(&self, round: Round, message: Bytes, entry_count: usize) {
         let mut stream = self.own_stream.lock();
@@ -98,16 +108,23 @@ impl StreamFeedback {
         }
     }
 
-    /// Records that the first `entry_count` entries of another leader's stream have arrived.
+    /// Records that `entries` have arrived after the first `offset` ones of another leader's stream.
     pub(super) fn record_arrival(
         &self,
         mesh: &Mesh,
         leader: Name,
         round: Round,
-        entry_count: usize,
+        offset: usize,
+        entries: &[BlockEntry],
     ) {
+        let transactions = entries.iter().map(|entry| &entry.transaction);
+        self.record_transfer(transactions.clone());
+        let byte_count: usize = transactions
+            .map(|transaction| transaction.as_bytes().len())
+            .sum();
         self.update_meter(mesh, leader, round, |meter, now| {
-            meter.record_arrival(entry_count as u64, now)
+            meter.add_received_bytes(byte_count as u64);
+            meter.record_arrival((offset + entries.len()) as u64, now)
         });
     }
 

@@ -179,7 +179,7 @@ impl StreamReceiver {
                     offset, entries, ..
                 } = &event
             {
-                (self.feedback).record_arrival(mesh, leader, round, offset + entries.len());
+                (self.feedback).record_arrival(mesh, leader, round, *offset, entries);
             }
             // Without the events, the ledger replays the sealed block whole, or fetches it.
             if is_replayable {

@@ -386,3 +386,17 @@ fn minority_of_wrong_clocks_leaves_block_time_alone_while_others_are_absent() {
     // After a block at the wrong time, the chain would not advance for an hour.
     assert_reached(&run_checked(&scenario), "chain.final_blocks", 10);
 }
+
+#[test]
+fn message_loss_of_28_s_makes_a_producer_decline_turns() {
+    let mut scenario = Scenario::new(1, 4, 30_000);
+    scenario.add_fault(2_000, 28_000, [0], Fault::MessageLoss { percent: 15 });
+    assert_reached(&run_checked(&scenario), "node.declined_turns", 3);
+}
+
+#[test]
+fn delay_of_350_ms_makes_leaders_discard_drafts() {
+    let mut scenario = Scenario::new(1, 4, 15_000);
+    scenario.add_fault(2_000, 13_000, 0..4, Fault::Delay { latency_ms: 350 });
+    assert_reached(&run_checked(&scenario), "node.discarded_drafts", 2);
+}

@@ -43,6 +43,9 @@ use crate::{DatagramSocket, resolve_address};
 const TICK: Duration = Duration::from_millis(40);
 /// A peer with a shorter round trip is in this node's region. TCP reaches it with less work.
 const MAX_NEAR_ROUND_TRIP: Duration = Duration::from_millis(20);
+/// A peer stays near for this long after such a round trip. A queue lengthens round trips too, and
+/// datagrams would add to it.
+const NEAR_LIFETIME_TICKS: u64 = count_ticks(Duration::from_secs(10));
 const ANNOUNCEMENT_TICKS: u64 = count_ticks(Duration::from_millis(500));
 /// A peer that has missed this many announcements has stopped, or runs a release without links.
 const MAX_MISSED_ANNOUNCEMENTS: u64 = 4;
@@ -88,6 +91,9 @@ struct Link {
     socket_address: Option<SocketAddr>,
     probe_count: usize,
     round_trip: Duration,
+    /// The last tick at which the peer counts as near, whatever its round trip.
+    near_until_tick: u64,
+    is_distant: bool,
     own_secret: Secret,
     /// Present once the peer has announced itself.
     session: Option<Arc<Session>>,
@@ -99,7 +105,14 @@ struct Link {
 
 impl Link {
     fn is_distant(&self) -> bool {
-        self.round_trip > MAX_NEAR_ROUND_TRIP
+        self.is_distant
+    }
+
+    fn record_round_trip(&mut self, round_trip: Duration, tick: u64) {
+        if round_trip <= MAX_NEAR_ROUND_TRIP {
+            self.near_until_tick = tick + NEAR_LIFETIME_TICKS;
+        }
+        (self.round_trip, self.is_distant) = (round_trip, tick > self.near_until_tick);
     }
 
     fn is_announced(&self, tick: u64) -> bool {
@@ -179,6 +192,8 @@ impl Links {
                     socket_address: None,
                     probe_count: 0,
                     round_trip: Duration::ZERO,
+                    near_until_tick: 0,
+                    is_distant: false,
                     own_secret: (self.create_secret)(),
                     session: None,
                     announcement_tick: 0,
@@ -274,7 +289,9 @@ impl Links {
         let mut near_peers = Vec::new();
         for (key, link) in &mut state.links {
             let round_trip = self.host.get_round_trip(key);
-            link.round_trip = round_trip.unwrap_or(link.round_trip);
+            if let Some(round_trip) = round_trip {
+                link.record_round_trip(round_trip, state.tick);
+            }
             if round_trip.is_some() && !link.is_distant() {
                 near_peers.push(link.peer.name);
             }
@@ -364,7 +381,10 @@ impl Links {
         let mut contents = link.session.as_ref()?.decrypt_datagram(datagram)?;
         match Datagram::deserialize(&mut contents).ok()? {
             Datagram::Acknowledgement { ids } => {
-                (ids.into_iter()).for_each(|id| link.outbox.record_acknowledgement(id, tick));
+                for id in ids {
+                    (link.outbox).postpone_later_messages(id, link.get_timeout_tick(tick));
+                    link.outbox.record_acknowledgement(id, tick);
+                }
             }
             Datagram::Shard {
                 id,

@@ -94,6 +94,14 @@ impl Outbox {
         self.next_id
     }
 
+    /// Moves the timeouts of the messages after the pending `id` to `timeout_tick`. They may be
+    /// queued behind it, and a second copy would lengthen that queue.
+    pub fn postpone_later_messages(&mut self, id: u64, timeout_tick: u64) {
+        if self.pending.contains_key(&id) {
+            (self.pending.range_mut(id..)).for_each(|(_, later)| later.timeout_tick = timeout_tick);
+        }
+    }
+
     pub fn record_acknowledgement(&mut self, id: u64, tick: u64) {
         if let Some(message) = self.pending.remove(&id) {
             self.pending_bytes -= get_window_cost(&message.payload);
@@ -164,6 +172,18 @@ mod tests {
             );
             assert_eq!(wait_for_probe(&outbox, &mut tick), expected);
         }
+    }
+
+    #[test]
+    fn message_behind_an_acknowledged_one_gets_a_new_timeout() {
+        let (mut outbox, payload) = (Outbox::new(), create_payload(10));
+        let [lost_id, acknowledged_id, queued_id] =
+            [(); 3].map(|()| outbox.add_pending(payload.clone(), 9));
+        outbox.postpone_later_messages(acknowledged_id, 14);
+        outbox.record_acknowledgement(acknowledged_id, 5);
+        outbox.postpone_later_messages(acknowledged_id, 15);
+        assert_eq!(outbox.remove_overdue(13), [(lost_id, payload.clone())]);
+        assert_eq!(outbox.remove_overdue(14), [(queued_id, payload)]);
     }
 
     #[test]
