@@ -236,6 +236,21 @@ fn leader_whose_clock_was_ahead_at_the_start_shares_code(rules: &'static Rules) 
     assert!(node.is_native_code_used());
 }
 
+/// This harness has no `should_panic`, so the test fails once the call no longer waits.
+fn known_issue_long_draw_waits_although_its_leader_has_compiled(rules: &'static Rules) {
+    let mut node = Node::new(rules);
+    let call = [node.chain.sign_transaction(Transaction {
+        max_cpu_us: 100_000,
+        ..(node.chain).create_script("player0", &[Step::Reserve(60_000_000), Step::Draw(1)])
+    })];
+    node.chain.append_block(&call);
+    node.wait_for_native_code();
+    assert!(
+        node.chain.append_block(&call).entries.is_empty(),
+        "the known issue is fixed"
+    );
+}
+
 macro_rules! list_trials {
     ($($test:ident),*) => {
         vec![$(Trial::test(stringify!($test), || {
@@ -253,6 +268,7 @@ fn main() {
         blocks_before_the_start_share_no_code,
         sealed_deployment_shares_code,
         long_draw_waits_for_native_code,
+        known_issue_long_draw_waits_although_its_leader_has_compiled,
         start_compiles_every_contract,
         deployment_before_the_start_is_compiled,
         leader_whose_clock_was_ahead_at_the_start_shares_code,

@@ -1,4 +1,5 @@
 //! Limits blocks to what the links carry, once there is evidence that bandwidth is short.
+//! [`super::pacing`] avoids most such evidence, and these limits cover links below its lowest rate.
 //!
 //! A stall or a faulty leader gives the same evidence, so a limit rises again within one turn as
 //! the voters report what has reached them.

@@ -154,7 +154,9 @@ impl Capacity {
         if let Some((voter, publish_time)) = self.voters.get_mut(&name).zip(self.publish_time)
             && entry_count > 0
         {
-            (voter.pace).record_delivery(step_count, step, publish_time, arrival_time);
+            if step_count > 0 {
+                (voter.pace).record_delivery(step_count, step, publish_time, arrival_time);
+            }
             let transit_growth = arrival_time.saturating_sub(step.end_time.max(publish_time));
             voter.link.record_delivery(
                 step.byte_count,

@@ -369,6 +369,16 @@ impl TestNode {
         (self.finalize_block(builder.seal().unwrap()), turn)
     }
 
+    /// Submits `transactions`, and returns how many are in no block when the pool is empty again.
+    pub fn count_expired(&mut self, transactions: &[SignedTransaction]) -> usize {
+        self.submit_batch(transactions);
+        let mut count = self.mempool.get_status().pending_count;
+        while self.mempool.get_status().pending_count > 0 {
+            count -= self.produce_block().entries.len();
+        }
+        count
+    }
+
     /// Finalizes an empty block `slot_count` slots later.
     pub fn advance_slots(&mut self, slot_count: u64) {
         self.finalize_block(self.build_block(&self.final_state, slot_count, &[]));

@@ -170,3 +170,21 @@ fn varying_the_action_name_does_not_evade_the_throttle() {
         "sender_throttled"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: accepted calls expire in a backlog")]
+fn known_issue_pool_accepts_no_more_than_blocks_can_hold_before_the_expiry() {
+    let mut node = TestNode::with_defaults();
+    let sign_call = |_| {
+        node.sign_modified(0, |body| {
+            body.action = "medium".parse().unwrap();
+            body.expiry_slot -= 110;
+        })
+    };
+    let calls = Vec::from_iter((0..200).map(sign_call));
+    assert_eq!(
+        node.count_expired(&calls),
+        0,
+        "known issue: accepted calls expire in a backlog"
+    );
+}

@@ -115,3 +115,15 @@ fn group_whose_slow_draws_expire_soon_makes_one_block_of_16_late() {
     };
     assert!((0..48).filter(is_late).count() <= 3);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a slow draw delays other long draws")]
+fn known_issue_slow_draw_delays_no_other_draw_at_a_distant_leader() {
+    let mut node = create_distant_node("huge_draw");
+    submit_pending(&node, &node.sign_unlimited([0], "cheap_huge_draw"));
+    assert_eq!(
+        node.produce_block().entries.len(),
+        1,
+        "known issue: a slow draw delays other long draws"
+    );
+}

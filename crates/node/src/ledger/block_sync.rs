@@ -18,6 +18,8 @@ const INITIAL_DELAY: Duration = Duration::from_millis(150);
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// The time after which arriving chunks or parts no longer postpone the next request.
 const MAX_POSTPONEMENT: Duration = Duration::from_millis(600);
+/// The block's leader, which may be withholding it, and two others.
+const EXPEDITED_PEER_COUNT: usize = 3;
 /// The minimum time between two blocks sent to one peer.
 const SERVE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -47,6 +49,8 @@ struct Fetch {
     start_time: Uptime,
     due_time: Uptime,
     request_count: usize,
+    /// How many peers the next request goes to.
+    peer_count: usize,
     /// The bytes received from each peer that was asked.
     downloads: BTreeMap<Name, Vec<u8>>,
 }
@@ -93,8 +97,18 @@ impl BlockSync {
                 start_time: now,
                 due_time: now + INITIAL_DELAY,
                 request_count: 0,
+                peer_count: 1,
                 downloads: BTreeMap::new(),
             });
+        }
+    }
+
+    /// Makes the first request for `block_id` due `now`, and sends it to several peers.
+    pub fn expedite_request(&mut self, block_id: &Hash, now: Uptime) {
+        if let Some(fetch) = self.fetches.get_mut(block_id)
+            && fetch.request_count == 0
+        {
+            (fetch.due_time, fetch.peer_count) = (now, EXPEDITED_PEER_COUNT);
         }
     }
 
@@ -148,14 +162,16 @@ impl BlockSync {
             if self.status >= SyncStatus::Behind || peers.is_empty() {
                 continue;
             }
-            let peer = peers[fetch.request_count % peers.len()];
-            fetch.request_count += 1;
-            fetch.downloads.insert(peer, Vec::new());
-            actions.push(SyncAction::RequestBlock {
-                peer,
-                block_id: *block_id,
-                round: fetch.round,
-            });
+            for _ in 0..std::mem::replace(&mut fetch.peer_count, 1).min(peers.len()) {
+                let peer = peers[fetch.request_count % peers.len()];
+                fetch.request_count += 1;
+                fetch.downloads.insert(peer, Vec::new());
+                actions.push(SyncAction::RequestBlock {
+                    peer,
+                    block_id: *block_id,
+                    round: fetch.round,
+                });
+            }
         }
         actions
     }
@@ -202,6 +218,18 @@ mod tests {
         }
         sync.set_missing_blocks(BTreeMap::new(), Uptime::ZERO);
         assert_eq!(sync.get_deadline(), None);
+    }
+
+    #[test]
+    fn only_the_first_request_is_expedited() {
+        let mut sync = create_sync(0);
+        sync.expedite_request(&BLOCK_ID, INITIAL_DELAY / 2);
+        assert_eq!(
+            poll_at_deadline(&mut sync),
+            ["p1", "p2"].map(create_request)
+        );
+        sync.expedite_request(&BLOCK_ID, INITIAL_DELAY);
+        assert_eq!(sync.get_deadline(), Some(INITIAL_DELAY / 2 + RETRY_DELAY));
     }
 
     #[test]

@@ -556,6 +556,12 @@ impl Ledger {
         let (now, mesh) = (self.services.timers.get_uptime(), &self.services.mesh);
         let missing = (self.fork_choice).list_missing_blocks(self.proposer.get_turn());
         self.block_sync.set_missing_blocks(missing, now);
+        // A turn is declined before the first request is due, which would skip a second view in a row.
+        if let Some(turn) = self.proposer.get_turn()
+            && turn.parent_view + 1 < turn.view
+        {
+            self.block_sync.expedite_request(&turn.parent_id, now);
+        }
         let epoch = &self.fork_choice.get_final_state().epoch;
         let list_peers = |round| {
             (mesh.as_ref()).map_or_else(Vec::new, |mesh| transfer::list_sources(mesh, epoch, round))

@@ -19,6 +19,8 @@ type Interference = Box<dyn FnMut(Vec<u8>) -> Vec<Vec<u8>> + Send>;
 struct Mailbox {
     frames: Vec<Bytes>,
     messages: Vec<Bytes>,
+    /// What this side measures in place of [`ROUND_TRIP`].
+    round_trip: Option<Duration>,
 }
 
 #[derive(Clone)]
@@ -40,7 +42,7 @@ impl LinkHost for Side {
     }
 
     fn get_round_trip(&self, _peer: &PublicKey) -> Option<Duration> {
-        Some(ROUND_TRIP)
+        (self.mailboxes.lock()[self.index].round_trip).or(Some(ROUND_TRIP))
     }
 }
 
@@ -231,5 +233,22 @@ fn datagrams_are_encrypted_and_a_new_session_refuses_those_of_the_old_one() {
             pair.sides[0].outbound.send(datagram).unwrap();
         }
         pair.check_delivery(0).await;
+    });
+}
+
+#[test]
+fn near_peer_becomes_distant_only_if_its_round_trip_stays_long() {
+    run_pair(async |mut pair| {
+        let short = Some(Duration::from_millis(1));
+        for (round_trip, second_count, is_near) in
+            [(short, 1, true), (None, 9, true), (None, 2, false)]
+        {
+            pair.sides[0].mailboxes.lock()[0].round_trip = round_trip;
+            pair.run_seconds(second_count).await;
+            assert_eq!(
+                pair.links[0].get_regions().is_near(&create_peer(1).name),
+                is_near
+            );
+        }
     });
 }
