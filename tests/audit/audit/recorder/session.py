@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
@@ -22,7 +23,7 @@ from audit.recorder.game_probes import GameProbes
 from audit.recorder.history_probes import HistoryProbes
 from audit.recorder.mutable_accounts import MutableAccounts
 from audit.recorder.prize_game import PrizeGame
-from audit.recorder.probes import LONG_LIFETIME_SLOTS, Probes
+from audit.recorder.probes import LONG_LIFETIME_SLOTS, SHORT_LIFETIME_SLOTS, Probes
 from audit.recorder.sockets import SocketProbes, Subscriber, list_feed_filters
 
 MAX_THREAD_COUNT = 4096
@@ -129,6 +130,9 @@ def record_session(options: RecordingOptions, inject_faults: Callable[[], object
         bench_report = load.finish_load() if load else None
         for client in clients:
             client.result()
+        # A transaction whose key was revoked leaves `pending_count`, but only its expiry ends it.
+        expiry_slot = int(time.time() * 2) + SHORT_LIFETIME_SLOTS
+        wait_until(lambda: has_passed_slot(nodes, expiry_slot))
         if wait_until(lambda: are_all_idle(nodes)):
             # On the idle chain, this gives a block that holds only a rejection.
             probes.submit_overflow(Random(options.seed))
@@ -140,6 +144,10 @@ def record_session(options: RecordingOptions, inject_faults: Callable[[], object
             poller.result()
     logger.info("collecting the final chain")
     collect_end_state(nodes, devnet_directory, output_directory, bench_report, failures)
+
+
+def has_passed_slot(nodes: Nodes, slot: int) -> bool:
+    return all(status["final_slot"] > slot for status in nodes.fetch_statuses().values() if status)
 
 
 def require_progress(nodes: Nodes, on_poll: Callable[[], None] = lambda: None) -> None:
