@@ -9,6 +9,8 @@
 **Fix.** A new table that has the shape of an index is treated as one, and refused while the table whose key it
 extends has rows. A changed function of such a module cannot be seen.
 
-**Cost.** A set whose key happens to end in another table's needs `--force`.
+**Cost.** The guess refused a set whose key ends in another table's, as a tester of the fixes found. The SDK now
+marks its modules with the section `meterchain.indexes`, and only unmarked ones are guessed at. Those need the new
+SDK or `--force` for such a set (`upgrade_checks::new_set_is_not_taken_for_an_index`).
 
 **Test.** `upgrade_checks::index_of_an_sdk_without_index_exports_is_checked`.

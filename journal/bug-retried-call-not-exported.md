@@ -15,3 +15,7 @@ by the export and not by the node.
 attempt's block.
 
 **Test.** `export_consistency::retried_call_has_the_row_and_the_events_of_its_original_sender`.
+
+**Follow-up.** A tester of the fixes found that this failed the exports of other contracts on a pruned node. An
+export of events needs the first attempt only if it selects an event of the retry. An export of receipts always
+does, because nothing else names the called contract; its error says to add a node with that block.

@@ -7,6 +7,12 @@ use crate::abi::Declaration;
 use crate::table::{AnyTable, Rows, remove_value, write_value};
 use crate::{Data, Key, KeyPrefix, Table, decode_argument, read_arguments, return_output};
 
+/// Tells `contract deploy` that the module exports the functions of all its indexes.
+#[cfg(target_arch = "wasm32")]
+#[unsafe(link_section = "meterchain.indexes")]
+#[allow(dead_code)]
+static INDEX_EXPORTS_VERSION: [u8; 1] = [1];
+
 /// Orders the rows of an [`IndexedTable<K, V>`] by a key `I` that is computed from each row.
 ///
 /// It is stored as a table without values, whose key is `I` followed by `K`. With the `#[table]`

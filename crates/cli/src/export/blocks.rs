@@ -125,7 +125,10 @@ impl BlockSelection {
             }
             let mut rows = Vec::new();
             for mut receipt in receipts {
-                let origin = extract_settled_call(network, &mut receipt).await?;
+                let origin = match self.can_select_call(subject, &receipt) {
+                    true => extract_settled_call(network, &mut receipt).await?,
+                    false => None,
+                };
                 let items = self.select_items(subject, &receipt);
                 rows.extend(items.iter().map(|item| create_row(columns, &receipt, item)));
                 if let Some(origin) = &origin {
@@ -221,6 +224,22 @@ impl BlockSelection {
         }
         receipts.reverse();
         Ok((receipts, None))
+    }
+
+    /// Returns false if `receipt` shows that no row comes from a call that it may have retried.
+    fn can_select_call(&self, subject: Subject, receipt: &Value) -> bool {
+        let has_contract = |event: &Value| {
+            self.contract
+                .is_none_or(|name| event["contract"] == name.as_str())
+        };
+        match subject {
+            Subject::Receipts => self.contract != Some(Name::SYSTEM),
+            Subject::Events => receipt["events"]
+                .as_array()
+                .into_iter()
+                .flatten()
+                .any(has_contract),
+        }
     }
 
     /// Returns the selected events of `receipt`, or itself and its calls after a draw.

@@ -51,7 +51,7 @@ pub async fn extract_settled_call(
     let call_id = receipt["args"]["id"].clone();
     let transaction_id = call_id.as_str().and_then(|id| id.get(..64));
     let mut origin = (download_receipt(network, &transaction_id.into()).await)
-        .with_context(|| format!("cannot export the retried call {call_id}"))?;
+        .with_context(|| format!("cannot export the retried call {call_id}; add a node with the block of its first attempt to --url"))?;
     let mut calls = origin["calls"].as_array().into_iter().flatten();
     let mut call = (calls.find(|call| call["id"] == call_id).cloned())
         .with_context(|| format!("the receipt lacks the call {call_id}"))?;

@@ -70,7 +70,7 @@ pub(super) async fn list_index_defects(
             }
             index_names.extend(names);
         }
-    } else {
+    } else if !exports_all_indexes(code) {
         for (index, table) in iter_apparent_indexes(next) {
             let (name, table_name) = (&index.name, &table.name);
             if has_gap(history, table_name) {
@@ -82,6 +82,9 @@ pub(super) async fn list_index_defects(
                 });
             }
             index_names.push(name.clone());
+        }
+        for defect in &mut defects {
+            *defect += " (if it is no index, rebuild with the SDK of a new project)";
         }
     }
     index_names.retain(|name| has_gap(history, name));
@@ -115,6 +118,12 @@ pub(super) async fn list_map_defects(
         }
     }
     Ok(defects)
+}
+
+fn exports_all_indexes(code: &[u8]) -> bool {
+    Parser::new(0).parse_all(code).any(|payload| {
+        matches!(payload, Ok(Payload::CustomSection(section)) if section.name() == "meterchain.indexes")
+    })
 }
 
 fn list_index_exports(code: &[u8]) -> Vec<&str> {

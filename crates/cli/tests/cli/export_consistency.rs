@@ -144,6 +144,17 @@ fn retried_call_has_the_row_and_the_events_of_its_original_sender() {
         );
     }
     assert_eq!(run_json("export events --output all.csv")["row_count"], 1);
+
+    // The events of another contract need no block of the first attempt.
+    run_intercepted(
+        &devnet,
+        "export events --contract arcade --output other.csv",
+        |path| match path.starts_with("/v1/transactions/") {
+            true => Reply::Status(410),
+            false => Reply::Forward(devnet.get_url("p0")),
+        },
+    )
+    .expect_success();
 }
 
 #[test]

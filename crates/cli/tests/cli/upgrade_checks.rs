@@ -99,22 +99,24 @@ fn index_without_an_attribute_is_checked() {
     deploy_source(&devnet, &declare_index("", "*price"), "").expect_failure(MISSING_ENTRY);
 }
 
-/// Deploys a table with a row, and builds a module that adds an index with `text` in it damaged.
-fn build_damaged_module(text: &[u8]) -> (TestDevnet, Vec<u8>) {
+/// Deploys a table with a row, and builds a module that adds an index with `texts` in it damaged.
+fn build_damaged_module(texts: &[&[u8]]) -> (TestDevnet, Vec<u8>) {
     let devnet = start_contract_devnet("");
     deploy_source(&devnet, &add_fill_action(PLAIN_TABLE), "").expect_success();
     fill_rows(&devnet, 8, 9);
     write_source(&devnet, "quest", &declare_index("#[table]", "*price"));
     run_offline(&devnet, "quest", "contract build").expect_success();
     let mut code = std::fs::read(devnet.get_path("quest/quest.wasm")).unwrap();
-    let offset = code.windows(text.len()).position(|bytes| bytes == text);
-    code[offset.unwrap()] = b'x';
+    for text in texts {
+        let offset = code.windows(text.len()).position(|bytes| bytes == *text);
+        code[offset.unwrap()] = b'x';
+    }
     (devnet, code)
 }
 
 #[test]
 fn index_of_an_sdk_without_index_exports_is_checked() {
-    let (devnet, code) = build_damaged_module(b"index entries of");
+    let (devnet, code) = build_damaged_module(&[b"index entries of", b"meterchain.indexes"]);
     devnet.write_file("quest.wasm", code);
     devnet
         .run_command("contract deploy --module quest.wasm --devnet net")
@@ -123,7 +125,7 @@ fn index_of_an_sdk_without_index_exports_is_checked() {
 
 #[test]
 fn module_without_an_abi_does_not_skip_the_checks() {
-    let (devnet, code) = build_damaged_module(b"meterchain.abi");
+    let (devnet, code) = build_damaged_module(&[b"meterchain.abi"]);
     let args = serde_json::json!({ "code": hex::encode(code) });
     devnet
         .run_command(&format!(
@@ -202,4 +204,14 @@ fn changed_return_value_is_refused_by_each_command_that_deploys() {
     assert_eq!([upgrade.exit_code, signing.exit_code], [Some(1); 2]);
     upgrade.expect_failure(change);
     signing.expect_failure(change);
+}
+
+#[test]
+fn new_set_is_not_taken_for_an_index() {
+    let devnet = start_contract_devnet("");
+    let source = add_fill_action(PLAIN_TABLE);
+    deploy_source(&devnet, &source, "").expect_success();
+    fill_rows(&devnet, 8, 9);
+    let set = r#"#[table] const PAIRS: Table<(u32, u32), ()> = Table::new("pairs");"#;
+    deploy_source(&devnet, &(source + set), "").expect_success();
 }
