@@ -129,6 +129,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 
 ## Open bugs
 
+- [accepted-calls-expire-in-overload](bug-accepted-calls-expire-in-overload.md): Under overload, the pool accepts calls that expire before a block has room for them.
 - [changed-archive-index](bug-changed-archive-index.md): Someone who can write to the archive can hide transactions from lookups.
 - [clocks-without-agreed-time](bug-clocks-without-agreed-time.md): Clocks that never agreed stall the chain, and undoing a step of all clocks halts it.
 - [deployment-owes-compilation](bug-deployment-owes-compilation.md): A deployment whose limit omits its compilation is admitted, fails and is billed.
@@ -136,8 +137,10 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [earlier-protocol-versions](bug-earlier-protocol-versions.md): Chains on protocol versions 1 to 3 keep the faults of their rules.
 - [excess-sockets-evict-each-other](bug-excess-sockets-evict-each-other.md): Players beyond a follower's connection limit evict each other.
 - [flood-at-shared-address](bug-flood-at-shared-address.md): A flood over many connections limits the other players at its address.
+- [large-transaction-costs-a-view](bug-large-transaction-costs-a-view.md): On thin links, each attempt to include a large transaction can delay everyone by a few seconds.
 - [large-unverified-responses](bug-large-unverified-responses.md): A faulty peer can make a node buffer two responses of 256 MiB.
 - [leader-only-caches](bug-leader-only-caches.md): Rows or code that only a leader has cached can cost it its view.
+- [long-call-waits-for-rotation](bug-long-call-waits-for-rotation.md): A call that is too long for the interpreter waits one rotation if its contract is not compiled.
 - [long-keys-raise-charges](bug-long-keys-raise-charges.md): One player's long keys raise the charge for another's key.
 - [missed-slot-reconnects-clients](bug-missed-slot-reconnects-clients.md): One missed slot makes the TypeScript clients that wait for a block reconnect.
 - [mistyped-player-key](bug-mistyped-player-key.md): About one in 16 mistyped players' keys is accepted.
@@ -146,11 +149,14 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [probe-accepts-wrong-host](bug-probe-accepts-wrong-host.md): `epoch schedule` takes any host that accepts connections on the right port for the producer.
 - [producer-ends-drawn-run](bug-producer-ends-drawn-run.md): A dishonest producer can end any run as `time_exceeded` after its draw.
 - [quorum-restart-pauses](bug-quorum-restart-pauses.md): A restart of more than `f` producers pauses the chain for seconds.
+- [random-reads-exceed-disk](bug-random-reads-exceed-disk.md): On a state that exceeds memory, calls with random keys can outrun the disk and expire.
 - [raw-blocks-are-public](bug-raw-blocks-are-public.md): Anyone who reaches the API can rebuild the state, although snapshots are only for the admin address.
 - [receipt-before-storage](bug-receipt-before-storage.md): A follower can restart below a receipt that it has sent.
 - [released-vote-conflicts](bug-released-vote-conflicts.md): An emptied producer can sign a nullify vote that conflicts with its lost finalize vote.
+- [reports-without-votes-enlarge-blocks](bug-reports-without-votes-enlarge-blocks.md): Faulty producers that report fast replay and do not vote make blocks too large for a slow quorum.
 - [sign-up-restart-resets-limit](bug-sign-up-restart-resets-limit.md): A restart of the sign-up service resets each address's hourly count.
 - [slow-disk-cancels-loss](bug-slow-disk-cancels-loss.md): A slow disk can end only the losing path as `time_exceeded`.
+- [slow-draw-delays-long-calls](bug-slow-draw-delays-long-calls.md): Between distant producers, a slow draw delays the long calls of other little-used actions.
 - [stall-accumulates-candidates](bug-stall-accumulates-candidates.md): The block log grows for as long as views advance without a final block.
 - [undetected-overflow](bug-undetected-overflow.md): Some arithmetic wraps, and an action outlasts the overflow of its call after a draw.
 - [unpaid-with-each-sponsor](bug-unpaid-with-each-sponsor.md): A player can leave the resources of one call unpaid with each sponsor.
@@ -165,6 +171,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [account-list-shifted-cells](bug-account-list-shifted-cells.md): An unquoted `1,500` gave an account a balance of 1.
 - [account-list-unclosed-quote](bug-account-list-unclosed-quote.md): A stray double quote dropped the rest of an account list.
 - [account-show-omits-recovery](bug-account-show-omits-recovery.md): `account show` omitted a role's right to recover accounts.
+- [announced-messages-exceed-memory-limit](bug-announced-messages-exceed-memory-limit.md): Sockets that announced large messages at once exceeded `api.max_buffered_bytes` many times over.
 - [api-accepts-empty-ranges](bug-api-accepts-empty-ranges.md): The API gave empty totals for a range that was inverted or started in the future.
 - [api-caches-keep-abandoned-blocks](bug-api-caches-keep-abandoned-blocks.md): After installing a snapshot of another branch, a ready node served abandoned blocks.
 - [archive-damage-unnoticed](bug-archive-damage-unnoticed.md): A writer did not notice damage to an archived pack that it kept.
@@ -248,8 +255,10 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [json-output-omits-results](bug-json-output-omits-results.md): `tx send --json` printed nothing although transactions had executed.
 - [lagging-follower-closes-sockets](bug-lagging-follower-closes-sockets.md): After one pause, a busy follower kept closing all of its sockets.
 - [large-overflow-expires](bug-large-overflow-expires.md): Under a flood of small rejections, a large overflow got no receipt.
+- [large-transactions-stall-thin-links](bug-large-transactions-stall-thin-links.md): On thin links, one player's large calls cost one view after another.
 - [late-old-node-never-exits](bug-late-old-node-never-exits.md): A node that missed a protocol switch retried forever instead of exiting with code 3.
 - [late-resume-marks-live-archive](bug-late-resume-marks-live-archive.md): A late `chain resume` marked the running chain's archive as abandoned for good.
+- [leader-declines-before-requesting-parent](bug-leader-declines-before-requesting-parent.md): A leader whose parent block was withheld declined its turn before it had asked for that block.
 - [list-becomes-map](bug-list-becomes-map.md): `contract deploy` accepted a change from a list with repeated keys to a map.
 - [long-run-blocks-catch-up](bug-long-run-blocks-catch-up.md): One certificate could finalize more blocks than fit in a catch-up response.
 - [lost-pack-hides-older-packs](bug-lost-pack-hides-older-packs.md): One lost or damaged archived pack hid all older ones.
@@ -309,6 +318,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [slow-call-starves-long-calls](bug-slow-call-starves-long-calls.md): Between distant producers, one slow call made other contracts' long calls expire.
 - [slow-follower-stays-stale](bug-slow-follower-stays-stale.md): A follower that kept up at a lag of one to three blocks stayed unready after one pause.
 - [slow-link-stops-export](bug-slow-link-stops-export.md): `blocks export` never finished on a slow link.
+- [small-blocks-after-lost-views](bug-small-blocks-after-lost-views.md): After six consecutive leaders were cut off, blocks stayed smaller than the load.
 - [snapshot-adopts-abandoned-packs](bug-snapshot-adopts-abandoned-packs.md): A snapshot directly after a node's last pack kept the packs of another branch.
 - [snapshot-failures-raise-no-alert](bug-snapshot-failures-raise-no-alert.md): No alert fired when every snapshot failed to reach the archive.
 - [snapshot-import-not-repeatable](bug-snapshot-import-not-repeatable.md): `snapshot import` could not be run again after a late interruption.
@@ -321,6 +331,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [systemd-unit-paths](bug-systemd-unit-paths.md): `config systemd` wrote a path that systemd ignores.
 - [table-export-loses-renamed-field](bug-table-export-loses-renamed-field.md): A table export at mixed heights wrote nulls for a renamed field.
 - [table-export-mixes-branches](bug-table-export-mixes-branches.md): A table export that resumed after a recovery mixed two branches.
+- [thin-link-backlog-persists](bug-thin-link-backlog-persists.md): On thin links, a pause of 2 s left a backlog for as long as the load lasted.
 - [truncated-journal-counts-as-intact](bug-truncated-journal-counts-as-intact.md): A journal that was truncated, deleted or damaged in a page counted as intact.
 - [typescript-absent-topics](bug-typescript-absent-topics.md): `getEvents` with a topic returned nothing for a 0.2.0 node's receipt.
 - [typescript-client-accepts-abandoned-blocks](bug-typescript-client-accepts-abandoned-blocks.md): The TypeScript client returned abandoned blocks and histories from a stale node.
@@ -343,5 +354,6 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [wait-for-stale-speculation](bug-wait-for-stale-speculation.md): A voter waited for a speculative run on stale state.
 - [watcher-drops-outcome](bug-watcher-drops-outcome.md): Another tab's watcher dropped an executed purchase without reporting it.
 - [watcher-ends-in-outage](bug-watcher-ends-in-outage.md): Watchers and subscriptions that started during an outage failed for good.
+- [weakened-scheduler-tests](bug-weakened-scheduler-tests.md): Two scheduler tests and two simulations had been weakened after they failed.
 - [writer-restart-ignores-archive](bug-writer-restart-ignores-archive.md): A restart did not help a writer whose next block every peer had pruned.
 - [writer-snapshot-deletes-blocks](bug-writer-snapshot-deletes-blocks.md): An archive writer deleted unarchived blocks when it installed a peer's snapshot.
