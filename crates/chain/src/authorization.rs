@@ -2,8 +2,10 @@
 
 use meterchain_types::{
     Account, AccountKey, KeyScope, MAX_AUTHORIZATIONS, MAX_LIFETIME_SLOTS, Name, Parameters,
-    PublicKey, Refusal, Rules, SignedTransaction, Transaction, TransactionOptions,
+    PublicKey, Refusal, Rules, SignedTransaction, SystemAction, SystemRequest, Transaction,
+    TransactionOptions,
 };
+use meterchain_vm::validate_module;
 
 use crate::ChainState;
 use crate::execution::{ResourceCounter, is_interruptible};
@@ -197,7 +199,37 @@ fn find_last_authorized_slot(transaction: &SignedTransaction, sender: &Account) 
         .then_some(u64::MAX)
 }
 
+/// Returns the resource charge of `transaction` with its compilation, if it deploys a valid module.
+fn compute_deployment_us(transaction: &SignedTransaction, rules: &'static Rules) -> Option<u64> {
+    let request = SystemRequest::decode_under(rules, &transaction.action, &transaction.args);
+    let SystemAction::Deploy { code } = request.ok()?.action else {
+        return None;
+    };
+    let mut resources = ResourceCounter::new(rules.resources.as_ref()?, transaction);
+    resources.record_compilation(validate_module(rules, &code).ok()?.compile_us);
+    Some(resources.compute_charge_us())
+}
+
 impl ChainState {
+    /// Refuses a deployment whose `max_cpu_us` does not cover its compilation. This is the policy of
+    /// admission, and no rule of validity. It validates the module, so check the signatures first.
+    pub fn check_deployment(&self, transaction: &SignedTransaction) -> Result<(), Refusal> {
+        if transaction.contract == Name::SYSTEM
+            && let Ok(rules) = self.epoch.get_rules()
+            // Other senders must not get a validation for free. Their deployments fail before it.
+            && !matches!(self.get_account(&transaction.sender), Ok(Some(sender)) if !sender.can_deploy)
+            && let Some(minimum_us) = compute_deployment_us(transaction, rules)
+            && minimum_us > transaction.max_cpu_us
+        {
+            return Err(Refusal::InvalidMaxCpu {
+                max_cpu_us: transaction.max_cpu_us,
+                minimum_us,
+                maximum_us: compute_max_cpu_range(transaction, rules, &self.epoch.parameters).1,
+            });
+        }
+        Ok(())
+    }
+
     /// Returns the last slot in which `sender` authorizes an admitted `transaction`, or `None` if
     /// the account or the epoch has changed so that the next block cannot hold it.
     pub fn find_last_valid_slot(

@@ -314,6 +314,15 @@ impl Mempool {
             Some(true) => Ok(limits),
             _ => Err(AdmissionResult::Refused(Refusal::InvalidSignature {})),
         });
+        refine_checks(&mut checks, batch, |transaction, origin, limits| {
+            match (state.check_deployment(transaction), origin) {
+                (Ok(()), _) => Ok(limits),
+                (Err(_), Origin::StaleClient) => {
+                    Err(AdmissionResult::Refused(Refusal::NotReady {}))
+                }
+                (Err(refusal), _) => Err(AdmissionResult::Refused(refusal)),
+            }
+        });
         let mut inserted_count = 0;
         if checks.iter().any(Check::is_ok) {
             let _finalization = self.finalization.read();

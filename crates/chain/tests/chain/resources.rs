@@ -371,17 +371,6 @@ fn known_issue_light_run_reads_any_number_of_keys_that_its_leader_has_cached() {
     );
 }
 
-#[test]
-#[should_panic(expected = "known issue: a deployment that must fail is admitted")]
-fn known_issue_deployment_whose_limit_omits_its_compilation_is_admitted() {
-    let chain = TestChain::default();
-    let transaction = chain.sign_transaction(create_underpaid_deployment(&chain));
-    assert!(
-        chain.head.check_admission(&transaction).unwrap().is_err(),
-        "known issue: a deployment that must fail is admitted"
-    );
-}
-
 /// Returns a deployment whose `max_cpu_us` covers its bytes, but not its compilation.
 fn create_underpaid_deployment(chain: &TestChain) -> Transaction {
     let code = wat::parse_str(format!("(memory 1) {}", "(func)".repeat(2_000))).unwrap();

@@ -2,8 +2,10 @@ use std::slice::from_ref;
 
 use commonware_runtime::{Runner, deterministic};
 use futures::future::join_all;
-use meterchain_mempool::{Admission, AdmissionConfig, MempoolConfig, MempoolStatus, Origin};
-use meterchain_types::{ErrorCode, Name, Sponsorship, SystemAction};
+use meterchain_mempool::{
+    Admission, AdmissionConfig, AdmissionResult, MempoolConfig, MempoolStatus, Origin,
+};
+use meterchain_types::{ErrorCode, Name, Refusal, Sponsorship, SystemAction};
 
 use crate::fixture::*;
 
@@ -243,4 +245,34 @@ fn a_bulk_flood_is_refused_at_the_queue_limit_and_small_requests_overtake_it() {
             ["pending"; 600]
         );
     });
+}
+
+#[test]
+fn deployment_is_refused_unless_its_limit_covers_its_compilation() {
+    let mut node = TestNode::with_genesis(MempoolConfig::default(), |genesis| {
+        for account in &mut genesis.accounts {
+            (account.can_deploy, account.storage_quota_bytes) = (true, 1 << 30);
+        }
+    });
+    let code = wat::parse_str(format!("(memory 1) {}", "(func)".repeat(2_000))).unwrap();
+    let action = SystemAction::Deploy { code };
+    let sign_deployment = |max_cpu_us| {
+        [node.sign_modified(0, |body| {
+            (body.contract, body.action) = (Name::SYSTEM, action.name());
+            (body.args, body.max_cpu_us) = (action.encode_args(), max_cpu_us);
+        })]
+    };
+    let results = node.admit_from(Origin::Client, &sign_deployment(20_000));
+    let [AdmissionResult::Refused(Refusal::InvalidMaxCpu { minimum_us, .. })] = results[..] else {
+        panic!("expected invalid_max_cpu, got {results:?}");
+    };
+    for (origin, max_cpu_us, expected) in [
+        (Origin::StaleClient, minimum_us - 1, "not_ready"),
+        (Origin::Client, minimum_us - 1, "invalid_max_cpu"),
+        (Origin::Client, minimum_us, "pending"),
+    ] {
+        let results = node.admit_from(origin, &sign_deployment(max_cpu_us));
+        assert_eq!(get_codes(&results), [expected]);
+    }
+    assert_eq!(node.produce_block().entries[0].receipt.error_code, None);
 }
