@@ -8,7 +8,7 @@ use anyhow::{Context, bail};
 use meterchain_abi::{Abi, ExactJson};
 use meterchain_client::{DEFAULT_LIFETIME_SLOTS, encode_transaction};
 use meterchain_types::{
-    AbiFingerprint, Name, SignedTransaction, SystemAction, SystemRequest, Transaction,
+    AbiFingerprint, KeyScope, Name, SignedTransaction, SystemAction, SystemRequest, Transaction,
     TransactionId, TransactionOptions, decimal,
 };
 use rayon::prelude::*;
@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 use super::json_lines::{LineReader, LineWriter};
 use crate::options::{KeyOptions, Network, NetworkOptions};
 use crate::output::Output;
+use crate::preflight::replaced_state::attach_account_base;
 use crate::preflight::{check_call, check_new_points};
 use crate::submit::Call;
 
@@ -100,6 +101,18 @@ impl SignOptions {
     }
 }
 
+/// Returns whether `action` lets keys control an account or use a right. Only such a line is worth
+/// the two requests for its account base.
+fn grants_authority(action: &SystemAction) -> bool {
+    match action {
+        SystemAction::SetKeys { .. } => true,
+        SystemAction::AddKey { key } => key.scope == KeyScope::Full,
+        SystemAction::SetRole { role, .. } => role.is_some(),
+        SystemAction::SetDeployPermission { can_deploy, .. } => *can_deploy,
+        _ => false,
+    }
+}
+
 struct RequestEncoder {
     network: Network,
     /// Asked again with each ABI while it is false, because the chain can leave protocol version 1.
@@ -135,7 +148,7 @@ impl RequestEncoder {
             || self.network.client.get_current_slot() + DEFAULT_LIFETIME_SLOTS,
             |slot| slot.0,
         );
-        let call = Call {
+        let mut call = Call {
             sender,
             contract,
             action,
@@ -145,13 +158,12 @@ impl RequestEncoder {
                 abi_fingerprint,
             },
         };
-        if is_checked
-            && matches!(
-                call.decode_system_action(),
-                Some(SystemAction::Deploy { .. })
-            )
-        {
-            check_call(&self.network, &call, false).await?;
+        match call.decode_system_action().filter(|_| is_checked) {
+            Some(SystemAction::Deploy { .. }) => check_call(&self.network, &call, false).await?,
+            Some(action) if grants_authority(&action) => {
+                call = attach_account_base(&self.network, call).await?;
+            }
+            _ => {}
         }
         Ok(call.to_transaction(max_cpu_us.0, expiry_slot))
     }

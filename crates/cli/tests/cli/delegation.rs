@@ -111,3 +111,44 @@ fn prepared_grant_reaches_no_key_that_was_added_meanwhile() {
         }
     }
 }
+
+#[test]
+fn signed_change_of_keys_or_rights_does_not_undo_a_later_recovery() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let keys = devnet.run_json("account show player0 --devnet net")["keys"].take();
+    let requests = [
+        (
+            "set_role",
+            json!({ "account": "player0", "role": { "actions_per_day": 1 } }),
+        ),
+        (
+            "set_deploy_permission",
+            json!({ "account": "player0", "can_deploy": true }),
+        ),
+        (
+            "set_keys",
+            json!({ "account": "player0", "keys": keys, "threshold": 1 }),
+        ),
+    ]
+    .map(|(action, args)| {
+        let mut request = create_request("operator", action, args);
+        request["contract"] = json!("system");
+        request
+    });
+    let delayed = devnet.sign_requests(&requests);
+    let public_key = (devnet.run_command("key generate new.key").expect_success()).stdout;
+    devnet.run_json(&format!(
+        "account recover player0 --devnet net --public-key {}",
+        public_key.trim()
+    ));
+    for (lines, expected) in [
+        (delayed, json!("stale_account_change")),
+        (devnet.sign_requests(&requests), json!(null)),
+    ] {
+        for line in lines {
+            let receipt = devnet.submit_signed("p0", &[line], "?wait=final")[0]["receipt"].take();
+            assert!(receipt.is_object());
+            assert_eq!(receipt["error_code"], expected, "{receipt}");
+        }
+    }
+}

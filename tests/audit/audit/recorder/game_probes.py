@@ -4,19 +4,12 @@ from random import Random
 
 from audit.record import CLEAR_ACTION, DRAW_ACTION, Exchange, Json, Kind
 from audit.recorder.accounts import MAX_CPU_US
+from audit.recorder.encoding import encode_integer, encode_name, encode_set_keys
 from audit.recorder.prize_game import ALLOWANCE_US, PrizeGame
 from audit.recorder.probes import SHORT_LIFETIME_SLOTS, WAIT_QUERY, Probes, Scenarios
 
 # Covers the reservation of `emit_padding`, but not the charge for its event.
 PADDING_MAX_CPU_US = 100
-
-
-def encode_name(name: str) -> bytes:
-    return bytes([len(name)]) + name.encode()
-
-
-def encode_integer(value: int, length: int = 8) -> bytes:
-    return value.to_bytes(length, "little")
 
 
 def get_response(exchange: Exchange) -> Json:
@@ -185,7 +178,7 @@ class GameProbes:
             if not (account := get_response(self.client.send_request(node, Kind.ACCOUNT, target))):
                 return
             keys = account["keys"]
-        args = {"account": target, "keys": keys, "threshold": 1}
+        args = encode_set_keys(target, keys)
         self.send_action(random, random.choice(self.game.staff), "set_keys", args)
 
     def read_state(self, random: Random) -> None:
