@@ -9,9 +9,10 @@ revoked key.
 
 **Fix.** Under protocol version 4, a change can carry a digest of what it replaces, and fails as
 `stale_account_change` if that differs. The commands and the TypeScript client attach it. It is an optional trailing
-argument, so actions keep their names and earlier clients keep working. A revision counter in the account would let
-its owner block a ban. An account that changes and changes back passes the check, as it is then what the signer saw.
+argument, so actions keep their names and earlier clients keep working. A revision counter in every digest would let
+an owner block a ban. [One revocation](bug-revocation-restores-base.md) and
+[recoveries](bug-thief-blocks-recovery.md) needed further fixes.
 
-**Cost.** A protocol version, 32 bytes, and two requests for each change. `tx sign` attaches no digest.
+**Cost.** A protocol version, 32 bytes, and two requests for each change.
 
 **Test.** `account_bases`, `key-changes.test.ts`.

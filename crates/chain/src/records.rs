@@ -7,8 +7,8 @@ use meterchain_types::state_key::{
     ACCOUNT_PREFIX, CONTRACT_PREFIX, OWED_CALL_PREFIX, STORAGE_USAGE_PREFIX, with_name_key,
 };
 use meterchain_types::{
-    Account, CallId, ContractRecord, ContractVersion, EpochConfig, Hash, LocalFault, Name,
-    OwedCall, UsageWindow, decode, encode, state_key,
+    Account, AccountRevision, CallId, ContractRecord, ContractVersion, EpochConfig, Hash,
+    LocalFault, Name, OwedCall, UsageWindow, decode, encode, state_key,
 };
 
 /// What a row counts against the storage quota in addition to its key and value.
@@ -19,6 +19,14 @@ const CODE_OVERHEAD_BYTES: u32 = 128;
 /// Returns the account `name`.
 pub fn read_account(state: &impl StateReader, name: &Name) -> Result<Option<Account>, LocalFault> {
     with_name_key(ACCOUNT_PREFIX, name, |key| read_record(state, key))
+}
+
+/// Returns the revision of the account `name`.
+pub fn read_account_revision(
+    state: &impl StateReader,
+    name: &Name,
+) -> Result<AccountRevision, LocalFault> {
+    Ok(read_record(state, &state_key::account_revision(name))?.unwrap_or_default())
 }
 
 /// Returns the deployments of the contract `name`.

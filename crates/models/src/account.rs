@@ -36,6 +36,12 @@ pub struct AccountInfo {
     /// The resource charges that earlier bills could not cover, which the next bills collect.
     #[serde(default)]
     pub unpaid_us: u64,
+    /// The number of actions since protocol version 4 that could take a key or a right from the account.
+    #[serde(default)]
+    pub revocation_count: u64,
+    /// How many of them were recoveries by another account.
+    #[serde(default)]
+    pub recovery_count: u64,
     /// The rights that the operator has delegated to the account.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]

@@ -204,6 +204,16 @@ impl BorshDeserialize for Account {
     }
 }
 
+/// The value under [`state_key::account_revision`](crate::state_key::account_revision). A
+/// revocation can restore an earlier [`Account`], but never an earlier revision.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountRevision {
+    /// The number of actions that could take a key or a right from the account.
+    pub revocation_count: u64,
+    /// The number of times that another account has replaced its keys.
+    pub recovery_count: u64,
+}
+
 /// One deployment of a contract.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ContractVersion {

@@ -34,8 +34,8 @@ mod system_request;
 mod transaction;
 
 pub use account::{
-    Account, AccountKey, ContractRecord, ContractVersion, KeyScope, Role, RoleGrant, Sponsorship,
-    UsageWindow,
+    Account, AccountKey, AccountRevision, ContractRecord, ContractVersion, KeyScope, Role,
+    RoleGrant, Sponsorship, UsageWindow,
 };
 pub use block::{Block, BlockContext, BlockEntry, BlockHeader, SignedHeader};
 pub use call::{CallId, CallReceipt, DeferredCall, OwedCall};

@@ -27,6 +27,8 @@ pub const SPONSORED_UNPAID_PREFIX: u8 = 9;
 pub const CANCELLED_CALL_PREFIX: u8 = 10;
 /// The first byte of [`owed_bytes`] keys.
 pub const OWED_BYTES_PREFIX: u8 = 11;
+/// The first byte of [`account_revision`] keys.
+pub const ACCOUNT_REVISION_PREFIX: u8 = 12;
 
 /// Calls `visit` with the key that consists of `prefix` and `name`, without allocating.
 pub fn with_name_key<T>(prefix: u8, name: &Name, visit: impl FnOnce(&[u8]) -> T) -> T {
@@ -96,4 +98,9 @@ pub fn sponsored_unpaid(sponsor: &Name, player: &Name) -> Bytes {
 /// The key of the size of the calls that `debtor` owes for draws of `sender`, a positive Borsh `u64`.
 pub fn owed_bytes(debtor: &Name, sender: &Name) -> Bytes {
     encode(&(OWED_BYTES_PREFIX, debtor, sender)).into()
+}
+
+/// The key of an [`AccountRevision`](crate::AccountRevision).
+pub fn account_revision(name: &Name) -> Bytes {
+    with_name_key(ACCOUNT_REVISION_PREFIX, name, Bytes::copy_from_slice)
 }

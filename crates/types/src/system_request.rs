@@ -5,7 +5,8 @@ use serde::de::Error;
 use serde_json::{Value, json};
 
 use crate::{
-    Account, AccountKey, ErrorCode, Hash, KeyScope, Name, Rules, SystemAction, decode, encode,
+    Account, AccountKey, AccountRevision, ErrorCode, Hash, KeyScope, Name, Rules, SystemAction,
+    decode, encode,
 };
 
 /// The `action` and `args` fields of a transaction for the `system` contract.
@@ -105,9 +106,32 @@ impl SystemAction {
         }
     }
 
-    /// Returns the digest of the parts of `account` that the action replaces or depends on.
-    pub fn compute_account_base(&self, account: &Account) -> Hash {
-        // Other session keys come and go without affecting the change.
+    /// Returns whether `sender` replaces the keys of another account.
+    pub fn is_recovery(&self, sender: Name) -> bool {
+        matches!(self, Self::SetKeys { account, .. } if *account != sender)
+    }
+
+    /// Returns whether the action can take a key or a right from `account`, or keeps one from it.
+    pub fn is_revocation(&self, account: &Account) -> bool {
+        match self {
+            Self::SetKeys { .. } | Self::RemoveKey { .. } => true,
+            Self::SetRole { role, .. } => role.is_none() || account.role.is_some(),
+            Self::SetSponsorship { sponsorship } => {
+                sponsorship.is_none() || account.sponsorship.is_some()
+            }
+            _ => self.accepts_account_base() && !self.depends_on_keys(account),
+        }
+    }
+
+    /// Returns the digest of the parts of `account` and its `revision` that the action of `sender`
+    /// replaces or depends on.
+    pub fn compute_account_base(
+        &self,
+        sender: Name,
+        account: &Account,
+        revision: AccountRevision,
+    ) -> Hash {
+        // Other session keys are added and expire without affecting the change.
         let encode_existing_entries = |new_keys: &[AccountKey]| {
             let is_listed =
                 |key: &&AccountKey| (new_keys.iter()).any(|new| new.public_key == key.public_key);
@@ -121,12 +145,23 @@ impl SystemAction {
             Self::AddKey { key } => encode_existing_entries(&[*key]),
             Self::SetRole { .. } => encode(&account.role.as_ref().map(|grant| grant.role)),
             Self::SetBanned { .. } => encode(&account.is_banned),
-            Self::SetSponsorship { .. } => encode(&account.sponsorship),
+            Self::SetSponsorship { .. } => {
+                encode(&(account.sponsorship, revision.revocation_count))
+            }
             _ => Vec::new(),
         };
         let full_keys = (account.keys.iter()).filter(|key| key.scope == KeyScope::Full);
-        let authority =
-            (self.depends_on_keys(account)).then(|| (account.threshold, Vec::from_iter(full_keys)));
+        let authority = match self.is_recovery(sender) {
+            // The holder of a stolen key must not be able to make a recovery stale.
+            true => Some((0, Vec::new(), revision.recovery_count)),
+            false => (self.depends_on_keys(account)).then(|| {
+                (
+                    account.threshold,
+                    Vec::from_iter(full_keys),
+                    revision.revocation_count,
+                )
+            }),
+        };
         Hash::of_parts(&[
             b"meterchain/account-base/v1",
             &encode(&authority),

@@ -7,7 +7,15 @@ import { hex } from "@scure/base";
 import { decodeValue } from "./abi/decode.js";
 import { encodeValue } from "./abi/encode.js";
 import { createStructType } from "./abi/schema.js";
-import type { AccountKey, AccountRecord, Action, ChainParameters, Usage, UsageWindow } from "./models.js";
+import type {
+  Account,
+  AccountKey,
+  AccountRecord,
+  Action,
+  ChainParameters,
+  Usage,
+  UsageWindow,
+} from "./models.js";
 import { BYTES_32, checkVersion, ED25519_SCHEME, EXTENDED_VERSION } from "./transaction.js";
 
 const SESSION_TYPE = createStructType("Session", [
@@ -60,6 +68,7 @@ const BASE_DOMAIN = utf8ToBytes("meterchain/account-base/v1");
 const AUTHORITY_TYPE = createStructType("Authority", [
   { name: "threshold", type: "u8" },
   { name: "keys", type: { list: KEY_TYPE } },
+  { name: "count", type: "u64" },
 ]);
 
 const BASE_TYPE = createStructType("AccountBase", [
@@ -108,17 +117,23 @@ export function createSetKeysAction(account: string, keys: AccountKey[], thresho
   return { contract: "system", action: "set_keys", args, encodedArgs, keyChange: { account, keys } };
 }
 
-/** Makes `action` fail as `stale_account_change` unless its account still has the keys of `current`. */
+/** Makes `action` fail as `stale_account_change` if it would undo a later change of `current`. */
 export function attachAccountBase(
   { keyChange, ...action }: Action,
-  current: Pick<AccountRecord, "keys" | "threshold">,
+  sender: string,
+  current: Pick<Account, "name" | "keys" | "threshold" | "revocation_count" | "recovery_count">,
 ): Action {
   const newKeys = keyChange?.keys.map(({ public_key }) => public_key.toLowerCase());
   const content = {
-    authority: {
-      threshold: current.threshold,
-      keys: current.keys.filter(({ scope }) => scope === "full").map(convertKey),
-    },
+    // A recovery does not depend on the keys that a thief can change.
+    authority:
+      sender === current.name
+        ? {
+            threshold: current.threshold,
+            keys: current.keys.filter(({ scope }) => scope === "full").map(convertKey),
+            count: BigInt(current.revocation_count ?? 0),
+          }
+        : { threshold: 0, keys: [], count: BigInt(current.recovery_count ?? 0) },
     replaced: current.keys.filter(({ public_key }) => newKeys?.includes(public_key)).map(convertKey),
   };
   const base = sha256(concatBytes(BASE_DOMAIN, encodeValue(BASE_TYPE, content, "account")));

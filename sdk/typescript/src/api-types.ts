@@ -39,6 +39,16 @@ export interface components {
       name: components["schemas"]["Name"];
       /** @description Present with `proof=true`. */
       proof?: components["schemas"]["Proof"];
+      /**
+       * Format: uint64
+       * @description How many of them were recoveries by another account.
+       */
+      recovery_count?: number;
+      /**
+       * Format: uint64
+       * @description The number of actions since protocol version 4 that could take a key or a right from the account.
+       */
+      revocation_count?: number;
       /** @description The rights that the operator has delegated to the account. */
       role?: components["schemas"]["RoleInfo"];
       /**

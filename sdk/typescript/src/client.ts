@@ -361,7 +361,8 @@ export class Client {
   async #bindKeyChange(signer: Signer, action: Action): Promise<Action> {
     if ((await this.getChain()).protocol_version < FIRST_ACCOUNT_BASE_PROTOCOL_VERSION) return action;
     const path = getAccountPath(action.keyChange?.account ?? signer.account);
-    return attachAccountBase(action, await this.#transport.requestAnyNode<Json<Account>>({ path }, CURRENT));
+    const account = await this.#transport.requestAnyNode<Json<Account>>({ path }, CURRENT);
+    return attachAccountBase(action, signer.account, account);
   }
 
   async #sendCall(chainId: string, { keys }: Signer, call: Call, submit: Submitter): Promise<Receipt> {

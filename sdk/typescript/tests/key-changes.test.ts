@@ -1,14 +1,23 @@
 /** A change of keys takes effect only on the keys that its signer saw. */
 
-import { Client, createAddKeyAction, createSetKeysAction, SecretKey } from "@meterchain/client";
+import {
+  type AccountKey,
+  Client,
+  createAddKeyAction,
+  createRemoveKeyAction,
+  createSetKeysAction,
+  SecretKey,
+} from "@meterchain/client";
 import { beforeAll, expect, test } from "vitest";
 
 import { Devnet } from "./devnet.js";
 
 let devnet: Devnet;
 
+const generateKey = (): AccountKey => ({ public_key: SecretKey.generate().publicKey, scope: "full" });
+
 beforeAll(async () => {
-  devnet = await Devnet.start("--producers 1 --accounts 1");
+  devnet = await Devnet.start("--producers 1 --accounts 3");
   return () => devnet.stop();
 });
 
@@ -16,10 +25,34 @@ test("a delayed change of keys does not reinstate a revoked key", async () => {
   const client = new Client(devnet.urls);
   const owner = await client.getDevnetSigner("player0");
   const { keys } = await client.getAccount("player0");
-  const lostKey = { public_key: SecretKey.generate().publicKey, scope: "full" } as const;
+  const lostKey = generateKey();
   await client.sendAction(owner, createAddKeyAction(lostKey));
   const delayed = await client.signAction(owner, createSetKeysAction("player0", [...keys, lostKey], 1));
   await client.sendAction(owner, createSetKeysAction("player0", keys, 1));
   await expect(client.submitTransaction(delayed)).rejects.toMatchObject({ code: "stale_account_change" });
   expect((await client.getAccount("player0")).keys).toEqual(keys);
+});
+
+test("a delayed copy of an addition does not reinstate the key after its removal", async () => {
+  const client = new Client(devnet.urls);
+  const [owner, key] = [await client.getDevnetSigner("player1"), generateKey()];
+  const delayed = await client.signAction(owner, createAddKeyAction(key));
+  await client.sendAction(owner, createAddKeyAction(key));
+  await client.sendAction(owner, createRemoveKeyAction(key.public_key));
+  await expect(client.submitTransaction(delayed)).rejects.toMatchObject({ code: "stale_account_change" });
+  await client.sendAction(owner, createAddKeyAction(key));
+});
+
+test("a thief's change of keys does not stop a recovery", async () => {
+  const client = new Client(devnet.urls);
+  const [operator, thief] = [
+    await client.getDevnetSigner("operator"),
+    await client.getDevnetSigner("player2"),
+  ];
+  const keys = [generateKey()];
+  const recovery = await client.signAction(operator, createSetKeysAction("player2", keys, 1));
+  await client.sendAction(thief, createAddKeyAction(generateKey()));
+  await client.submitTransaction(recovery);
+  await client.sendAction(operator, createSetKeysAction("player2", keys, 1));
+  expect(await client.getAccount("player2")).toMatchObject({ keys, recovery_count: 2 });
 });

@@ -1,7 +1,7 @@
 //! Accounts.
 
 use axum::response::Response;
-use meterchain_chain::records::{read_account, read_sponsored_usage};
+use meterchain_chain::records::{read_account, read_account_revision, read_sponsored_usage};
 use meterchain_metering::window::{compute_usage, find_retry_slot};
 use meterchain_models::{AccountInfo, CpuUsage, RoleInfo, schema};
 use meterchain_types::{Account, Name, Refusal, UsageWindow, state_key};
@@ -55,6 +55,7 @@ fn describe_account(
 ) -> ApiResult<AccountInfo> {
     let pinned = scope.pin_state(options.height)?;
     let account = load_account(scope, &pinned, name)?;
+    let revision = read_pinned!(scope, pinned, |state| read_account_revision(state, &name))?;
     let slot = pinned.slot;
     let describe_window = |window: &UsageWindow| describe_usage(window, slot, options.required_us);
     let sponsored_cpu = options.sponsor.map(|sponsor_name| {
@@ -85,6 +86,8 @@ fn describe_account(
         storage_quota_bytes: account.storage_quota_bytes,
         is_banned: account.is_banned,
         unpaid_us: account.unpaid_us,
+        revocation_count: revision.revocation_count,
+        recovery_count: revision.recovery_count,
         role: role.transpose()?,
         sponsorship: account.sponsorship,
         sponsored_cpu: sponsored_cpu.transpose()?,

@@ -12,7 +12,9 @@ use meterchain_vm::fuel::CHECKPOINT_INTERVAL;
 use meterchain_vm::{Execution, Halt, Host, validate_module};
 
 use super::host::TransactionHost;
-use crate::records::{compute_code_bytes, read_account, read_contract, read_epoch};
+use crate::records::{
+    compute_code_bytes, read_account, read_account_revision, read_contract, read_epoch,
+};
 use crate::validate_keys;
 
 /// Returns a new account whose carried-over usage `used_us` is charged at `slot`.
@@ -147,11 +149,37 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
         Ok(require_condition(is_player, ErrorCode::Unauthorized)?)
     }
 
+    /// Checks `base` against the account that `action` changes, and counts a revocation.
+    fn advance_revision(&mut self, action: &SystemAction, base: Option<Hash>) -> Result<(), Halt> {
+        let sender = self.sender;
+        let Some(name) = (action.get_changed_account(sender)).or(matches!(
+            action,
+            SystemAction::RemoveKey { .. }
+        )
+        .then_some(sender)) else {
+            return Ok(());
+        };
+        let (account, is_recovery) = (self.load_account(&name)?, action.is_recovery(sender));
+        let mut revision = read_account_revision(self.host.state, &name)?;
+        if let Some(base) = base {
+            let is_base_of =
+                |account: &Account| base == action.compute_account_base(sender, account, revision);
+            // A recovery to new keys stays current even if a thief has added them meanwhile.
+            let is_current = is_base_of(&account) || is_recovery && is_base_of(&Account::default());
+            require_condition(is_current, ErrorCode::StaleAccountChange)?;
+        }
+        if action.is_revocation(&account) {
+            revision.revocation_count = revision.revocation_count.saturating_add(1);
+            revision.recovery_count = revision.recovery_count.saturating_add(is_recovery.into());
+            (self.host.state).write_record(&state_key::account_revision(&name), &revision)?;
+        }
+        Ok(())
+    }
+
     fn run_action(&mut self, SystemRequest { action, base }: SystemRequest) -> Result<(), Halt> {
         self.authorize_action(&action)?;
-        if let Some((base, name)) = base.zip(action.get_changed_account(self.sender)) {
-            let current_base = action.compute_account_base(&self.load_account(&name)?);
-            require_condition(base == current_base, ErrorCode::StaleAccountChange)?;
+        if self.host.environment.rules.has_account_bases {
+            self.advance_revision(&action, base)?;
         }
         let environment = self.host.environment;
         match action {

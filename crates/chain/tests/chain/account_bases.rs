@@ -1,8 +1,11 @@
 //! A change of an account takes effect only on the state that its signer saw.
 
+use meterchain_chain::records::read_account_revision;
 use meterchain_testkit::{TestChain, derive_full_key, parse_name};
 use meterchain_types::SystemAction::{self, *};
-use meterchain_types::{AccountKey, ErrorCode, Hash, Role, Rules, SystemRequest, Transaction};
+use meterchain_types::{
+    AccountKey, ErrorCode, Hash, Role, Rules, Sponsorship, SystemRequest, Transaction,
+};
 
 use crate::support::create_session_key;
 
@@ -10,9 +13,11 @@ const STALE: Option<ErrorCode> = Some(ErrorCode::StaleAccountChange);
 
 /// Returns a change of `player0` with the base of the head.
 fn prepare_change(chain: &TestChain, sender: &str, action: &SystemAction) -> Transaction {
+    let account = chain.get_account("player0");
+    let revision = read_account_revision(&chain.head.state, &parse_name("player0")).unwrap();
     let request = SystemRequest {
         action: action.clone(),
-        base: Some(action.compute_account_base(&chain.get_account("player0"))),
+        base: Some(action.compute_account_base(parse_name(sender), &account, revision)),
     };
     Transaction {
         args: request.encode_args(),
@@ -117,6 +122,99 @@ fn pending_change_reinstates_no_revoked_role() {
         run_overtaken(&chain, pending, "operator", &revocation),
         STALE
     );
+}
+
+#[test]
+fn pending_grant_is_stale_after_its_repetition_was_revoked() {
+    let (mut chain, account) = (TestChain::default(), parse_name("player0"));
+    let record = chain.get_account("player0");
+    let (key, session_key) = (
+        derive_full_key("lost"),
+        create_session_key("session", "arcade", u64::MAX),
+    );
+    let create_removal = |key: AccountKey| RemoveKey {
+        public_key: key.public_key,
+    };
+    let offer = Sponsorship {
+        contract: parse_name("arcade"),
+        player_allowance_us: 1,
+    };
+    for (senders, [grant, revocation]) in [
+        (
+            ["operator", "player0"],
+            [create_key_change(key), create_removal(key)],
+        ),
+        (["player0"; 2], [AddKey { key }, create_removal(key)]),
+        (
+            ["player0"; 2],
+            [AddKey { key: session_key }, create_removal(session_key)],
+        ),
+        (
+            ["player0"; 2],
+            [Some(offer), None].map(|sponsorship| SetSponsorship { sponsorship }),
+        ),
+        (
+            ["operator"; 2],
+            [Some(Role::default()), None].map(|role| SetRole { account, role }),
+        ),
+        (
+            ["operator"; 2],
+            [true, false].map(|can_deploy| SetDeployPermission {
+                account,
+                can_deploy,
+            }),
+        ),
+        (
+            ["operator"; 2],
+            [u64::MAX, record.window.allowance_us].map(|allowance_us| SetAllowance {
+                account,
+                allowance_us,
+            }),
+        ),
+    ] {
+        let pending = prepare_change(&chain, senders[0], &grant);
+        for (sender, action) in senders.into_iter().zip([&grant, &revocation]) {
+            assert_eq!(chain.run_system_action(sender, action).error_code, None);
+        }
+        assert_eq!(
+            chain.run_transaction(pending).error_code,
+            STALE,
+            "{grant:?}"
+        );
+    }
+}
+
+#[test]
+fn thief_cannot_make_a_recovery_to_new_keys_stale() {
+    let (chain, key) = (TestChain::default(), derive_full_key("new"));
+    let recovery = SetKeys {
+        account: parse_name("player0"),
+        keys: vec![key],
+        threshold: 1,
+    };
+    let pending = prepare_change(&chain, "operator", &recovery);
+    for later in [derive_full_key("thief"), key].map(create_key_change) {
+        assert_eq!(
+            run_overtaken(&chain, pending.clone(), "player0", &later),
+            None
+        );
+        assert_eq!(
+            run_overtaken(&chain, pending.clone(), "operator", &later),
+            STALE
+        );
+    }
+}
+
+#[test]
+fn version_3_stores_no_revision() {
+    let mut chain = TestChain::with_rules(Rules::V3);
+    let action = create_key_change(derive_full_key("other"));
+    assert_eq!(
+        chain.run_system_action("operator", &action).error_code,
+        None
+    );
+    let revision = read_account_revision(&chain.head.state, &parse_name("player0"));
+    assert_eq!(revision.unwrap(), Default::default());
 }
 
 #[test]

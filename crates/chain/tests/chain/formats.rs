@@ -553,7 +553,22 @@ fn formats_of_version_4_are_stable() {
         keys: vec![derive_full_key("bob"), key],
         ..Account::default()
     };
-    let base = Some(action.compute_account_base(&record));
+    let revision = AccountRevision {
+        revocation_count: 5,
+        recovery_count: 3,
+    };
+    let entry = [
+        &state_key::account_revision(&account)[..],
+        &encode(&revision),
+    ];
+    assert_golden("v4_account_revision", entry.concat());
+    assert_golden(
+        "v4_recovery_base",
+        action
+            .compute_account_base(Name::OPERATOR, &record, revision)
+            .0,
+    );
+    let base = Some(action.compute_account_base(account, &record, revision));
     assert_golden("v4_set_keys", SystemRequest { action, base }.encode_args());
     assert_golden(
         "v4_owed_bytes_key",

@@ -6,7 +6,8 @@
 use anyhow::ensure;
 use meterchain_client::{AccountInfo, ChainInfo};
 use meterchain_types::{
-    Account, KeyScope, Name, RoleGrant, Rules, SystemAction, SystemRequest, UsageWindow,
+    Account, AccountRevision, KeyScope, Name, RoleGrant, Rules, SystemAction, SystemRequest,
+    UsageWindow,
 };
 use serde_json::{Map, Value, json};
 
@@ -75,9 +76,14 @@ pub async fn attach_account_base(network: &Network, mut call: Call) -> anyhow::R
             .is_none_or(|rules| rules.has_account_bases)
     {
         // An account that is created meanwhile has keys, and so differs from the default one.
-        let account = network.client.find_account(name).await?;
+        let account = network.client.find_account::<AccountInfo>(name).await?;
+        let revision = account.as_ref().map(|account| AccountRevision {
+            revocation_count: account.revocation_count,
+            recovery_count: account.recovery_count,
+        });
         let account = account.map(convert_account).unwrap_or_default();
-        let base = Some(action.compute_account_base(&account));
+        let base =
+            Some(action.compute_account_base(call.sender, &account, revision.unwrap_or_default()));
         call.args = SystemRequest { action, base }.encode_args();
     }
     Ok(call)

@@ -2,7 +2,7 @@
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use meterchain_types::{Account, EpochConfig, Hash, Name, decode, state_key};
+use meterchain_types::{Account, AccountRevision, EpochConfig, Hash, Name, decode, state_key};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -49,6 +49,7 @@ pub fn parse_key(key: &[u8]) -> Option<(&'static str, String, &[u8])> {
         state_key::SPONSORED_USAGE_PREFIX => "sponsored_usage",
         state_key::SPONSORED_UNPAID_PREFIX => "sponsored_unpaid",
         state_key::OWED_BYTES_PREFIX => "owed_bytes",
+        state_key::ACCOUNT_REVISION_PREFIX => "account_revision",
         state_key::OWED_CALL_PREFIX => return Some(("owed_call", hex::encode(rest), &[])),
         state_key::CANCELLED_CALL_PREFIX => {
             return Some(("cancelled_call", hex::encode(rest), &[]));
@@ -104,6 +105,13 @@ pub fn decode_value(key: &[u8], value: &[u8]) -> Option<Value> {
         | state_key::SPONSORED_UNPAID_PREFIX
         | state_key::OWED_BYTES_PREFIX => {
             json!(decode::<u64>(value).ok()?.to_string())
+        }
+        state_key::ACCOUNT_REVISION_PREFIX => {
+            let AccountRevision {
+                revocation_count,
+                recovery_count,
+            } = decode(value).ok()?;
+            json!({ "revocation_count": revocation_count, "recovery_count": recovery_count })
         }
         state_key::EPOCH_PREFIX => json!(decode::<EpochConfig>(value).ok()?),
         _ => return None,
