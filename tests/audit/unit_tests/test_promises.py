@@ -103,18 +103,14 @@ class DurabilityTest(CheckerTest):
         self.fixture.record.faults.append(damage)
         self.assert_passes()
 
-    def test_only_a_follower_may_lose_a_block_that_it_confirmed_by_a_receipt(self) -> None:
-        self.fixture.add_submission(
+    def test_follower_may_lose_only_a_block_that_it_confirmed_on_a_socket(self) -> None:
+        exchange = self.fixture.add_submission(
             "f0", self.fixture.transfer, "final", receipt=self.fixture.client_receipt
         )
         self.fixture.add_status("f0", 1, is_ready=False)
+        self.assert_violation("f0 is back at height 1")
+        exchange.is_socket = True
         self.assert_passes()
-        self.fixture.add_status("f0", 0, is_ready=False)
-        self.assert_violation("f0 is back at height 0")
-        self.fixture.record.exchanges.insert(
-            0, replace(self.fixture.record.exchanges[-2], node="p0", sent_at=4.6, received_at=4.7)
-        )
-        self.assert_violation("p0 is back at height 1")
 
     def test_repaired_disk_may_not_lose_a_confirmed_block(self) -> None:
         self.fixture.record.faults.append(FaultEvent(1, "wipe", ["p0"], damages_disk=True))
@@ -494,6 +490,18 @@ class ReconfigurationTest(CheckerTest):
         self.assert_passes()
         self.fixture.add_submission("p0", create_submission("raid"), "refused", error=error)
         self.assert_violation("its key is valid")
+
+    def test_expired_session_key_is_pending_only_after_a_valid_submission(self) -> None:
+        self.add_session_key(3, expiry_slot=self.fixture.blocks[4].header.slot)
+        self.fixture.add_status("p0", 4)
+        play = create_submission("raid", public_key=self.other_key)
+        self.fixture.add_submission("p0", play, "pending")
+        self.assert_violation("its key was invalid")
+        self.fixture.add_status("f0", 3)
+        self.fixture.add_submission("f0", play, "pending")
+        # The fixture's state dump lacks the session key, which is the only remaining violation.
+        [message] = self.fixture.check_record().messages[self.promise]
+        self.assertIn("dumped keys", message)
 
     def test_session_key_is_refused_only_if_no_later_slot_accepts_it(self) -> None:
         self.fixture.add_status("p0", 4)

@@ -64,7 +64,7 @@ def check_record(
     check_abandoned_branch(model, abandoned_blocks or (), record.exchanges)
     check_freshness(report, bounds)
     check_staleness(report, record.exchanges)
-    check_local_durability(report, record, bounds, damaged_nodes)
+    check_local_durability(report, record, timelines, damaged_nodes)
     check_end_state(model, record.end_state)
 
     all_damaged_nodes = set(damaged_nodes).union(

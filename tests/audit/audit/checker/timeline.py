@@ -7,7 +7,7 @@ from math import inf
 
 from audit.checker.epochs import EpochModel
 from audit.checker.report import Promise, Report
-from audit.checker.responses import get_confirmed_height, get_head_height, get_transaction_result
+from audit.checker.responses import get_confirmed_height, get_head_height
 from audit.record import Exchange, Kind, Record, TransportError
 
 
@@ -106,31 +106,16 @@ def check_freshness(report: Report, bounds: HeightBounds) -> None:
                 report.require(Promise.FRESHNESS, height >= minimum, template, *values)
 
 
-def may_precede_storage(epochs: EpochModel, exchange: Exchange) -> bool:
-    """A follower may report a certified block's receipts before it has stored the block."""
-    receipt = (get_transaction_result(exchange) or {}).get("receipt")
-    return (
-        receipt is not None and exchange.node not in epochs.find_epoch(receipt["height"]).producers
-    )
-
-
 def check_local_durability(
     report: Report,
     record: Record,
-    bounds: HeightBounds,
+    timelines: dict[str, NodeTimeline],
     damaged_nodes: Collection[str],
 ) -> None:
     """Requires that a node with an intact disk has what it confirmed, even before it is ready."""
-    for node, full_timeline in bounds.timelines.items():
+    for node, timeline in timelines.items():
         if node in damaged_nodes:
             continue
-        timeline = NodeTimeline(
-            [
-                exchange
-                for exchange in full_timeline.exchanges
-                if not may_precede_storage(bounds.epochs, exchange)
-            ]
-        )
         damage_times = [
             fault.time for fault in record.faults if fault.damages_disk and node in fault.nodes
         ]

@@ -105,6 +105,8 @@ class TransactionChecker:
                 if result := get_transaction_result(exchange):
                     self.check_status(transaction_id, exchange, result)
             submissions = [exchange for exchange in exchanges if exchange.kind == Kind.SUBMIT]
+            if any(has_status(submission, "pending") for submission in submissions):
+                self.check_key_acceptance(transaction_id, submissions)
             if submissions and all(map(has_admitted_nothing, submissions)):
                 if any(exchange.http_status not in (None, 200) for exchange in submissions):
                     self.report.coverage["transactions that got only errors"] += 1
@@ -176,6 +178,17 @@ class TransactionChecker:
         template = "{}, but its key is valid from height {} to {}"
         values = (subject, heights.start, exchange.height)
         self.report.require(Promise.RECONFIGURATION, is_justified, template, *values)
+
+    def check_key_acceptance(self, transaction_id: str, submissions: list[Exchange]) -> None:
+        """One valid submission suffices, because nodes forward it and its id stays `pending`."""
+        is_justified = any(
+            self.model.keys.is_authorized_after(header, decode_submission(submission))
+            for submission in submissions
+            if not has_admitted_nothing(submission)
+            for header in self.model.headers[self.select_heights(submission)]
+        )
+        template = "{} is pending, but its key was invalid at every submission"
+        self.report.require(Promise.RECONFIGURATION, is_justified, template, transaction_id)
 
     def check_finality(self, transaction_id: str, decision: Exchange, subject: str) -> None:
         """Requires that a lookup never takes back what the same process reported as final."""
