@@ -115,7 +115,8 @@ fn an_empty_writer_skips_blocks_only_if_the_operator_allows_it() {
     start_node(&devnet, "f0");
     wait_until("the writer names the remedy", || {
         assert_eq!(devnet.get_height("f0"), 0);
-        (devnet.read_file("net/nodes/f0/node.log")).contains("set archive.read_only")
+        (devnet.read_file("net/nodes/f0/node.log"))
+            .contains("directory away and set archive.read_only")
     });
     devnet.run_verb("kill f0");
     devnet.edit_config("f0", |config| {

@@ -103,7 +103,7 @@ pub(crate) fn select_catch_up_source(
     // A node that is unreachable can have the blocks, so only the operator can accept a gap.
     if last_height + 1 < first_height {
         return Err(LocalFault::Archive(format!(
-            "it ends at block {last_height}, and no reachable peer has a block before {first_height}; start a node that has the blocks in between, or, if they are lost, set archive.read_only until this node has caught up"
+            "it ends at block {last_height}, and no reachable peer has a block before {first_height}; start a node that has the blocks in between, or, if they are lost, move this node's data directory away and set archive.read_only until it has caught up"
         )));
     }
     let next_height = history.get_final_height()?.unwrap_or(0) + 1;
