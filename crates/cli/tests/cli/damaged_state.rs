@@ -72,10 +72,11 @@ fn unreadable_evidence_or_a_missing_chain_id_stops_the_node() {
         devnet.write_file(&format!("net/nodes/p0/data/{name}"), "");
         let node = devnet.spawn_command("node --config net/nodes/p0/config.toml");
         wait_until("the node fails or becomes ready", || {
-            ["error:", "the node is ready"]
+            [expected, "the node is ready"]
                 .iter()
                 .any(|text| node.read_stderr().contains(text))
         });
-        assert!(node.read_stderr().contains(expected));
+        assert!(!node.read_stderr().contains("the node is ready"));
+        node.wait_for_exit().expect_failure(expected);
     }
 }

@@ -134,6 +134,7 @@ fn chain_is_not_created_or_resumed_over_known_final_blocks() {
         |verb| devnet.run_command(&format!("chain {verb} --config net/nodes/p0/config.toml"));
     let get_node_path = |name| devnet.get_path("net/nodes/p0").join(name);
     // A producer whose chain an earlier release created records it at its start.
+    devnet.wait_for_height("p0", 1);
     devnet.run_verb("kill p0");
     std::fs::remove_file(get_node_path("producer.key.chains")).unwrap();
     devnet.run_verb("up --detach");
@@ -191,11 +192,13 @@ fn chain_resumes_from_a_copy_whose_journal_is_ahead_of_its_blocks() {
     wait_until("p0 answers", || {
         get_json(&devnet.get_url("p0"), "/v1/status").is_ok()
     });
-    let height = devnet.get_height("p0");
     devnet.run_verb("kill p0");
-    devnet.run_json(&format!(
-        "chain resume --config net/nodes/p0/config.toml --height {height}"
-    ));
+    // The journal can finalize a stored block after the API has started, so ask the stopped node.
+    let resume = "chain resume --config net/nodes/p0/config.toml --height";
+    let refusal = devnet.run_command(&format!("{resume} 0")).stderr;
+    let (_, suffix) = refusal.split_once("ends at block ").unwrap();
+    let height: u64 = suffix.split_once(',').unwrap().0.parse().unwrap();
+    devnet.run_json(&format!("{resume} {height}"));
     devnet.run_verb("start p0");
     devnet.wait_for_height("p0", height + 2);
 }

@@ -104,7 +104,11 @@ fn corrupt_record_of_an_emptied_disk_does_not_make_it_intact() {
     let [first_path, second_path] =
         RECORD_FILES.map(|name| cluster.directories[0].path().join(name));
     cluster.start_producer(0);
-    wait_until("the record's files exist", || second_path.exists());
+    wait_until("the record's files have their headers", || {
+        [&first_path, &second_path]
+            .iter()
+            .all(|path| path.metadata().is_ok_and(|metadata| metadata.len() > 0))
+    });
     cluster.processes.clear();
     edit_file(&first_path, |bytes| bytes[0] ^= 1);
     assert_disk_is_lost(&mut cluster);
