@@ -42,14 +42,27 @@ impl HistoryStore {
         if removal == Ok(true) || (link.archive.is_writable() && self.upload_next_pack(link)?) {
             return Ok(true);
         }
-        let Some(height) = link.damaged_heights.lock().first().copied() else {
-            return removal;
+        // A failed repair must not stop the others, because it can need the next pack's first header.
+        let (mut min_height, mut first_error) = (0, None);
+        let find_damaged_height = |min_height: u64| {
+            link.damaged_heights
+                .lock()
+                .range(min_height..)
+                .next()
+                .copied()
         };
-        if self.get_catalog().packs.heights.contains(&height) {
-            self.secure_pack(link, height, true)?;
+        while let Some(height) = find_damaged_height(min_height) {
+            if self.get_catalog().packs.heights.contains(&height)
+                && let Err(error) = self.secure_pack(link, height, true)
+            {
+                first_error.get_or_insert(error);
+                min_height = height + 1;
+                continue;
+            }
+            link.damaged_heights.lock().remove(&height);
+            return Ok(true);
         }
-        link.damaged_heights.lock().remove(&height);
-        Ok(true)
+        first_error.map_or(removal, |error| Err(error.into()))
     }
 
     fn remove_archived_pack(&self, link: &ArchiveLink) -> std::result::Result<bool, LocalFault> {

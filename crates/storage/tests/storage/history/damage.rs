@@ -81,14 +81,20 @@ fn a_damaged_local_pack_is_repaired_from_the_archive() {
 fn a_read_only_node_repairs_a_pack_after_a_failed_read() {
     let (objects, chain) = (Arc::<MemoryStore>::default(), create_chain(40));
     archive_history(&create_node(&objects, &chain)).unwrap();
-    let (file_system, _) = create_writer(&objects, &chain);
-    flip_local_bit(&file_system, 8, 500);
-    let archive = Some(Archive::new(objects, Hash::ZERO, false));
-    let store =
-        HistoryStore::open_with_archive(Arc::new(file_system), create_config(), archive).unwrap();
-    store.read_block(9).unwrap_err();
-    archive_history(&store).unwrap();
-    compare_with_chain(&store, &chain).unwrap();
+    // Without its file header, a pack can be repaired only after the next one.
+    for (heights, offset) in [(&[8][..], 500), (&[8, 12], 20)] {
+        let (file_system, _) = create_writer(&objects, &chain);
+        for height in heights {
+            flip_local_bit(&file_system, *height, offset);
+        }
+        let archive = Some(Archive::new(objects.clone(), Hash::ZERO, false));
+        let store =
+            HistoryStore::open_with_archive(Arc::new(file_system), create_config(), archive)
+                .unwrap();
+        store.read_block(9).unwrap_err();
+        archive_history(&store).unwrap();
+        compare_with_chain(&store, &chain).unwrap();
+    }
 }
 
 #[test]
