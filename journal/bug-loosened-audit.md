@@ -21,5 +21,6 @@ key can expire after the admission, and the id then stays `pending` on each node
 **Cost.** None for the node.
 
 **Tests.** `test_follower_may_lose_only_a_block_that_it_confirmed_on_a_socket` and
-`test_expired_session_key_is_pending_only_after_a_valid_submission` fail with the earlier checker. One record each of
-`scripts/audit run` and `recover`, at 100 transactions a second, passes both checks.
+`test_expired_session_key_is_pending_only_after_a_valid_submission` fail with the earlier checker. Five records at
+100 transactions a second pass both checks: two of `scripts/audit run`, and one each of `recover`, `outage` and the
+faults of consensus files.
