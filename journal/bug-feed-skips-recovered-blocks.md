@@ -10,9 +10,9 @@ the end of a history cursor. A node that lacks the block answers `branch_abandon
 id it could say so only on reaching that height, which takes as long as the lost period. The slot lets it answer
 at its first new block. A stale node answers `not_ready`, since its own branch can be the abandoned one.
 
-**Cost.** An event id is not a number. A node of release 0.3.0 refuses the longer ids and cursors as
-`malformed`. Resuming at a block that is not cached reads one header. A client that resumes with `from_height`
-is not protected.
+**Cost.** From protocol version 4, an event id is not a number. [Before
+that](bug-long-cursor-fails-in-upgrade.md), only `after` protects a client. Resuming at a block that is not
+cached reads one header. A client that resumes with `from_height` is not protected.
 
 **Test.** `feed_resumes_only_after_a_block_of_the_live_branch`, `positions_name_the_last_sent_or_skipped_block`,
 `history_cursor_keeps_the_height_and_the_branch_of_the_first_page`.

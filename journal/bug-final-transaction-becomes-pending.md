@@ -10,6 +10,6 @@ and the older state could also refuse the resend.
 otherwise fails with `not_ready`. Admission's refusal of a certified id is ignored. If the read queue is full, a
 final transaction is `final` with an error in place of its receipt.
 
-**Cost.** The other transactions of such a batch are admitted only once that block is applied.
+**Cost.** This first [held back the rest of a batch](bug-resend-withholds-batch.md).
 
 **Test.** `certified_receipt_reaches_a_socket_first_and_never_becomes_pending_again`.

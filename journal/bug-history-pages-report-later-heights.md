@@ -6,6 +6,6 @@
 
 **Fix.** The cursor carries the first page's block, and every page reports its height.
 
-**Cost.** Longer cursors, which a node of release 0.3.0 refuses.
+**Cost.** Longer cursors. The fix [needs protocol version 4](bug-long-cursor-fails-in-upgrade.md).
 
 **Test.** `history_cursor_keeps_the_height_and_the_branch_of_the_first_page`.

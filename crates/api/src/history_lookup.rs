@@ -179,7 +179,7 @@ fn search_history(
 }
 
 /// The result is never `refused`, because the transaction can have run.
-pub fn describe_failed_lookup(
+fn describe_failed_lookup(
     state: &ChainState,
     id: TransactionId,
     error: ApiError,

@@ -1,6 +1,7 @@
 //! What the network layer needs from the node.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use meterchain_types::{EpochConfig, FinalBlock, SignedHeader, SignedTransaction};
@@ -16,6 +17,8 @@ pub struct LocalStatus {
     pub is_ready: bool,
     /// Whether the node votes in `epoch`, which makes it a root of the relay tree.
     pub is_producer: bool,
+    /// How late a producer gets blocks, which it reports as the delay of its path.
+    pub quorum_delay: Duration,
 }
 
 /// The verified content of a snapshot manifest.

@@ -25,7 +25,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::extract::Query;
 use crate::payload::append_json;
 use crate::request_scope::RequestScope;
-use crate::subscription::{Step, Subscription, check_height_range};
+use crate::subscription::{ResumePosition, Step, Subscription, check_height_range};
 
 pub const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 const STATUS_INTERVAL: Duration = Duration::from_secs(5);
@@ -79,6 +79,8 @@ struct EventStream {
     /// When a `status` event is due.
     status_time: Instant,
     has_failed: bool,
+    /// Whether an id names a block, and not only its height.
+    has_block_ids: bool,
 }
 
 /// One server-sent `block` event per final block, with the matching receipts
@@ -121,6 +123,7 @@ pub async fn stream_blocks(
         (None, None) => Duration::ZERO,
         _ => STATUS_INTERVAL,
     };
+    let has_block_ids = after.is_some() || scope.head.allows_block_references();
     let (height, caller, inbox) = (scope.get_height(), scope.into_caller(), Arc::default());
     let events = EventStream {
         subscription: Subscription::start(caller.clone(), Arc::clone(&inbox), request, height)?,
@@ -128,6 +131,7 @@ pub async fn stream_blocks(
         inbox,
         status_time: Instant::now() + status_delay,
         has_failed: false,
+        has_block_ids,
     };
     let chunks = stream::unfold(events, async |mut events| {
         let chunk = events.create_chunk().await?;
@@ -144,11 +148,24 @@ pub async fn stream_blocks(
     Ok((headers, Body::from_stream(chunks)))
 }
 
+/// Writes an event up to its data.
+fn write_event_start(text: &mut Vec<u8>, name: &str, position: ResumePosition, has_block_id: bool) {
+    let _ = writeln!(text, "event: {name}");
+    if let Some(block) = position.after.filter(|_| has_block_id) {
+        let _ = writeln!(text, "id: {block}");
+    } else if let Some(height) = position.next_height.checked_sub(1) {
+        let _ = writeln!(text, "id: {height}");
+    }
+    text.extend_from_slice(b"data: ");
+}
+
 impl EventStream {
     /// Returns the next part of the stream, or `None` at its end.
     async fn create_chunk(&mut self) -> Option<Vec<u8>> {
-        let write_prefix = |text: &mut Vec<u8>, block| {
-            let _ = write!(text, "event: block\nid: {block}\ndata: ");
+        self.has_block_ids |= self.caller.context.get_head().allows_block_references();
+        let has_block_ids = self.has_block_ids;
+        let write_prefix = |text: &mut Vec<u8>, block: BlockReference| {
+            write_event_start(text, "block", block.into(), has_block_ids);
         };
         while !self.has_failed && !self.subscription.has_ended() {
             // No event is ahead of the applied state, so the client's next request finds its effects.
@@ -193,14 +210,8 @@ impl EventStream {
     /// Its id makes a client that reconnects resume after the skipped blocks.
     fn create_status_event(&mut self, max_height: u64) -> Vec<u8> {
         self.subscription.skip_unmarked_blocks(max_height);
-        let mut event = b"event: status\n".to_vec();
-        let position = self.subscription.update_resume_position();
-        if let Some(block) = position.after {
-            let _ = writeln!(event, "id: {block}");
-        } else if let Some(height) = position.next_height.checked_sub(1) {
-            let _ = writeln!(event, "id: {height}");
-        }
-        event.extend_from_slice(b"data: ");
+        let (mut event, position) = (Vec::new(), self.subscription.update_resume_position());
+        write_event_start(&mut event, "status", position, self.has_block_ids);
         append_json(&mut event, &self.caller.context.get_head().get_freshness());
         event.extend_from_slice(b"\n\n");
         event

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use ahash::HashMap;
+use ahash::{HashMap, HashSet};
 use axum::body::Body;
 use axum::http::Uri;
 use axum::response::Response;
@@ -25,7 +25,6 @@ use crate::consistency::{REFUSAL_HEIGHT, wait_for_head};
 use crate::drain::WAIT_GRACE_PERIOD;
 use crate::error::{ApiError, ApiResult};
 use crate::extract::{Path, Query, parse_query};
-use crate::history_lookup::describe_failed_lookup;
 use crate::limits::{Lease, Resource};
 use crate::payload::Payload;
 use crate::request_body::RequestBody;
@@ -156,11 +155,19 @@ impl<'a> ResultSet<'a> {
     }
 
     /// Reports the undecided transactions that are final, with `error` in place of their receipts.
-    fn report_missing_receipts(&mut self, error: &ApiError) {
+    fn report_missing_receipts(
+        &mut self,
+        certified_ids: &HashSet<TransactionId>,
+        error: &ApiError,
+    ) {
         let state = &self.caller.context.get_head().chain_state;
-        for (id, indexes) in (self.undecided.iter()).filter(|(id, _)| state.history.contains(id)) {
+        let is_final = |id| certified_ids.contains(id) || state.history.contains(id);
+        for (id, indexes) in self.undecided.iter().filter(|(id, _)| is_final(*id)) {
             for index in indexes {
-                self.results[*index] = describe_failed_lookup(state, *id, error.clone());
+                self.results[*index] = TransactionResult {
+                    error: Some((*error.body).clone()),
+                    ..create_result(Some(*id), TransactionStatus::Final)
+                };
             }
         }
     }
@@ -247,9 +254,18 @@ pub async fn answer_submission(caller: Caller, uri: Uri, body: RequestBody) -> A
     let deadline = options.compute_deadline()?;
     let (mut results, transactions) = decode_submission(&caller, &body)?;
     let lease = (caller.connection).acquire_lease(Resource::Bytes, results.len() * RESULT_BYTES);
-    // Once it has admitted anything, the request cannot fail.
-    if let Some(height) =
-        find_latest_certified_height(&caller, transactions.iter().map(SignedTransaction::id))
+    let applied_height = caller.context.get_head().chain_state.header.height;
+    let certified_ids: HashSet<_> = (transactions.iter().map(SignedTransaction::id))
+        .filter(|id| {
+            caller
+                .context
+                .find_certified_height(id, applied_height)
+                .is_some()
+        })
+        .collect();
+    // With nothing to admit, the request may fail, so that the client gets its receipts elsewhere.
+    if (transactions.iter()).all(|transaction| certified_ids.contains(&transaction.id()))
+        && let Some(height) = find_latest_certified_height(&caller, certified_ids.iter().copied())
     {
         Box::pin(wait_for_certified_block(&caller, height, deadline)).await?;
     }
@@ -268,7 +284,7 @@ pub async fn answer_submission(caller: Caller, uri: Uri, body: RequestBody) -> A
     }
     let mut set = ResultSet::new(&caller, &options, results);
     if let Err(error) = set.decide_results(deadline).await {
-        set.report_missing_receipts(&error);
+        set.report_missing_receipts(&certified_ids, &error);
     }
     let results = set.results;
     let has_refusal = (results.iter()).any(|result| result.status == TransactionStatus::Refused);

@@ -1,10 +1,10 @@
 //! Positions and caches when a recovery has given heights to other blocks.
 
 use meterchain_testkit::TestChain;
-use meterchain_types::FinalBlock;
+use meterchain_types::{FinalBlock, Rules};
 use serde_json::json;
 
-use crate::server::{TestServer, get_error, run_test};
+use crate::server::{TestServer, create_config, get_error, run_test, run_with_chain};
 use crate::stream::read_blocks;
 
 fn format_reference(block: &FinalBlock) -> String {
@@ -37,6 +37,18 @@ async fn resume_feed(server: &TestServer, block: &FinalBlock) -> String {
             "block" => return message["block"]["height"].to_string(),
             _ => return message["error"]["code"].as_str().unwrap().to_owned(),
         }
+    }
+}
+
+/// Checks the id of a stream's first `status`, and that of the latest block, which has `height`.
+async fn check_event_ids(server: &TestServer, height: u64, expected_id: &str) {
+    for (query, event) in [("", "status"), (&format!("from_height={height}"), "block")] {
+        let response = server
+            .build_get(&format!("/v1/stream?{query}"))
+            .send()
+            .await;
+        let chunk = response.unwrap().chunk().await.unwrap().unwrap();
+        assert!(chunk.starts_with(format!("event: {event}\nid: {expected_id}\n").as_bytes()));
     }
 }
 
@@ -96,14 +108,7 @@ fn positions_name_the_last_sent_or_skipped_block() {
             socket.get_status().await["subscriptions"][0]["after"],
             reference
         );
-        for (query, event) in [("", "status"), ("from_height=3", "block")] {
-            let response = server
-                .build_get(&format!("/v1/stream?{query}"))
-                .send()
-                .await;
-            let chunk = response.unwrap().chunk().await.unwrap().unwrap();
-            assert!(chunk.starts_with(format!("event: {event}\nid: {reference}\n").as_bytes()));
-        }
+        check_event_ids(&server, 3, &reference).await;
     });
 }
 
@@ -173,4 +178,23 @@ fn history_cursor_keeps_the_height_and_the_branch_of_the_first_page() {
             }
         }
     });
+}
+
+#[test]
+fn event_ids_and_cursors_suit_release_0_3_while_it_can_follow_the_chain() {
+    let chain = TestChain::with_rules(Rules::V3);
+    run_with_chain(
+        create_config(),
+        Default::default(),
+        chain,
+        async |mut server| {
+            let batch = ["player0"; 2].map(|sender| server.chain.sign_roll(sender));
+            server.finalize_block(&batch);
+            let page = server
+                .get_json("/v1/accounts/player0/history?limit=1")
+                .await;
+            assert_eq!(page["next_cursor"].as_str().unwrap().split('-').count(), 2);
+            check_event_ids(&server, 1, "1").await;
+        },
+    );
 }

@@ -82,6 +82,15 @@ pub fn run_with_mempool_config(
             genesis.accounts[7].used_us,
         ) = (172_800, 172_800);
     });
+    run_with_chain(config, mempool_config, chain, test);
+}
+
+pub fn run_with_chain(
+    config: ApiConfig,
+    mempool_config: MempoolConfig,
+    chain: TestChain,
+    test: impl AsyncFnOnce(TestServer),
+) {
     let disk = Arc::new(FaultyDisk::default());
     let history = HistoryStore::open(disk.clone(), HistoryConfig::default()).unwrap();
     let block = Block::new((*chain.head.header).clone(), Vec::new());

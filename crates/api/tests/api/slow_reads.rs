@@ -93,3 +93,20 @@ fn failed_lookup_withholds_no_other_result() {
         }
     });
 }
+
+#[test]
+fn resend_from_an_unapplied_block_does_not_hold_back_its_batch() {
+    run_test(async |mut server| {
+        let mut socket = server.open_socket("").await;
+        let batch = ["player0", "player1"].map(|sender| server.chain.sign_roll(sender));
+        server.certify_block(&batch[..1]);
+        socket.submit_transaction(&batch[0]).await;
+        socket.receive_message("result").await;
+        let results = server.submit_batch("", &batch).await.unwrap();
+        assert_eq!(
+            [&results[0]["status"], &results[1]["status"]],
+            ["final", "pending"]
+        );
+        assert_eq!(results[0]["error"]["code"], "not_ready");
+    });
+}

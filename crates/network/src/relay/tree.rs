@@ -57,6 +57,7 @@ pub(crate) struct Tree {
     limits: NetworkLimits,
     status: watch::Sender<NetworkStatus>,
     is_producer: bool,
+    quorum_delay: Duration,
     accepts_children: bool,
     parent: Option<Parent>,
     parent_generation: u64,
@@ -89,6 +90,7 @@ impl Tree {
             limits,
             status,
             is_producer: false,
+            quorum_delay: Duration::ZERO,
             accepts_children: false,
             parent: None,
             parent_generation: 0,
@@ -114,6 +116,7 @@ impl Tree {
             self.inbound_shortcuts.clear();
         }
         self.is_producer = local.is_producer;
+        self.quorum_delay = local.quorum_delay;
         self.accepts_children = local.is_ready && sync_status < SyncStatus::Behind;
         self.announce_changes();
     }
@@ -149,7 +152,9 @@ impl Tree {
     }
 
     pub(crate) fn create_pong(&self, time_us: u64) -> Message {
-        let path_delay = self.get_route().map_or(Duration::ZERO, |route| route.delay);
+        let path_delay = self
+            .get_route()
+            .map_or(self.quorum_delay, |route| route.delay);
         let root_address = self
             .parent
             .as_ref()

@@ -181,6 +181,7 @@ impl Cluster {
             chain: self.chain.clone(),
             history,
             local: watch::Sender::new(LocalStatus {
+                quorum_delay: Duration::ZERO,
                 header: blocks[0].block.header.clone(),
                 epoch: self.chain.lock().genesis_epoch.clone(),
                 is_ready: is_producer,

@@ -275,3 +275,19 @@ fn transactions_reach_the_producer_and_the_queue_is_bounded() {
         assert_eq!(cluster.nodes[0].host.state.lock().transactions.len(), 31);
     });
 }
+
+#[test]
+fn delay_of_a_producer_reaches_its_followers() {
+    run_simulation(async |mut cluster| {
+        build_line(&mut cluster, 2).await;
+        for delay_seconds in [8, 0] {
+            let delay = Duration::from_secs(delay_seconds);
+            (cluster.nodes[0].host.local).send_modify(|local| local.quorum_delay = delay);
+            cluster.run_slots(4).await;
+            assert_eq!(
+                cluster.nodes[2].get_status().path_delay.as_secs(),
+                delay_seconds
+            );
+        }
+    });
+}

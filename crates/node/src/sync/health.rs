@@ -2,12 +2,18 @@
 //!
 //! Time is counted in blocks, so that neither a pause nor a halted chain changes a verdict.
 
+use std::time::Duration;
+
 use meterchain_network::SyncStatus;
 
 /// A node whose lag stays small while the chain grows by this many blocks keeps up.
 const STEADY_BLOCK_COUNT: u64 = 6;
 /// A producer is isolated once it has applied this many blocks without connections to a quorum.
 const ISOLATED_BLOCK_COUNT: u64 = 6;
+/// A shorter round trip to a quorum is ordinary distance, and must not affect the choice of parents.
+const MIN_REPORTED_DELAY: Duration = Duration::from_secs(1);
+/// What an isolated producer reports, since it cannot tell how late its blocks are.
+const ISOLATED_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct LagTracker {
@@ -50,9 +56,32 @@ impl IsolationTracker {
     }
 }
 
+/// Returns the delay that a producer with `round_trip` to a quorum reports to its followers.
+pub(super) fn select_reported_delay(round_trip: Option<Duration>, is_isolated: bool) -> Duration {
+    match round_trip {
+        _ if is_isolated => ISOLATED_DELAY,
+        Some(delay) if delay >= MIN_REPORTED_DELAY => delay,
+        _ => Duration::ZERO,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn producer_reports_only_an_unusual_delay() {
+        let delays_ms = [
+            (Some(300), false),
+            (Some(8_000), false),
+            (None, false),
+            (None, true),
+        ]
+        .map(|(delay_ms, is_isolated)| {
+            select_reported_delay(delay_ms.map(Duration::from_millis), is_isolated).as_millis()
+        });
+        assert_eq!(delays_ms, [0, 8_000, 0, 60_000]);
+    }
 
     #[test]
     fn lag_ends_at_the_newest_block_or_once_it_has_stayed_small() {

@@ -12,7 +12,7 @@ use meterchain_types::{LocalFault, PublicKey, SLOT_DURATION_US};
 use tokio::sync::watch;
 use tracing::{info, warn};
 
-use super::health::{IsolationTracker, LagTracker};
+use super::health::{IsolationTracker, LagTracker, select_reported_delay};
 use crate::peers::Mesh;
 use crate::progress::Progress;
 use crate::resources::NodeListener;
@@ -96,6 +96,7 @@ impl StatusPublisher {
                 self.history.set_packing_deferred(is_lagging);
             }
             status.is_ready = is_ready;
+            status.quorum_delay = select_reported_delay(round_trip, is_isolated);
             self.local_status.send_if_modified(|previous| {
                 let is_modified =
                     (previous.header.height, previous.is_ready) != (status.header.height, is_ready);
@@ -162,6 +163,7 @@ pub(crate) fn create_local_status(
         header: state.header.clone(),
         epoch: state.epoch.clone(),
         is_ready: false,
+        quorum_delay: Duration::ZERO,
         is_producer: producer_key.is_some_and(|key| state.epoch.find_producer(&key).is_some()),
     }
 }
