@@ -371,7 +371,7 @@ export class Client {
         timeoutMs: this.#computeTimeoutMs(call.lifetimeSeconds),
         onRefusal: (refusal) => this.#planner.recordRefusal(plan, refusal),
         awaitsExpiry: (refusal) => isEstimate && isEstimateRefusal(plan, refusal),
-        isReplaced: (outcome) => isEstimate && needsReplacement(plan, outcome),
+        isReplaced: isEstimate ? (outcome) => needsReplacement(plan, outcome) : undefined,
       });
       if (!(outcome instanceof MeterchainError)) this.#planner.recordReceipt(plan, outcome);
       else if (outcome.code === "abi_mismatch") throw new AbiError(outcome.message, { cause: outcome });

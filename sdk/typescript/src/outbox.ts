@@ -1,6 +1,6 @@
 /** Stores each signed transaction until its outcome is known, so that a reload or a second tab never repeats it. */
 
-import { type MeterchainError, PendingTransactionError, UnknownOutcomeError } from "./errors.js";
+import { ExecutionError, type MeterchainError, PendingTransactionError, UnknownOutcomeError } from "./errors.js";
 import type { Receipt, SignedTransaction } from "./models.js";
 import { pollSubmission, Submission, type SubmissionOptions, submitUntilDecided } from "./submission.js";
 import { TabClaims } from "./tab-claims.js";
@@ -15,16 +15,24 @@ import type { Transport } from "./transport.js";
 const EXCLUSIVE_MS = 3_000;
 const POLL_INTERVAL_MS = 1_000;
 const RESEND_TIMEOUT_MS = 4_000;
+/** A tab that has not replaced its failed transaction after this long may be closed or frozen, and loses that right. */
+const REPLACEMENT_TIMEOUT_MS = 5_000;
+const STORAGE_POLL_INTERVAL_MS = 100;
+/** Covers the time that a write to `localStorage` takes to reach another tab, and that of its answer. */
+const STORAGE_ROUND_TRIP_MS = 1_000;
 
 type Outcome = Receipt | MeterchainError;
 
 /** The `performance.now()` from which each transaction that was found in a storage may be sent, if it is still there. */
 const resendTimes = new WeakMap<SignedTransaction, number>();
 
-/** Stores and submits a transaction. Watchers get no outcome for which `isReplaced` is true, because a replacement follows. */
+/**
+ * Stores and submits a transaction. Watchers get no outcome for which `isReplaced` is true, because a replacement
+ * follows. A transaction without `isReplaced` is never replaced.
+ */
 export type Submitter = (
   transaction: SignedTransaction,
-  options: SubmissionOptions & { timeoutMs: number; isReplaced?: (outcome: Outcome) => boolean },
+  options: SubmissionOptions & { timeoutMs: number; isReplaced: ((outcome: Outcome) => boolean) | undefined },
 ) => Promise<Outcome>;
 
 export interface TransactionWatcher {
@@ -71,6 +79,7 @@ export class Outbox {
     try {
       const chainId = await getChainId();
       await this.#collectDuplicates(chainId, intentHash);
+      let replaced: { id: string; outcome: Outcome } | undefined;
       return await call(chainId, async (transaction, options) => {
         const { clientId } = this.#store;
         const claimed = await this.#claims?.acquireClaim({ ...transaction, intentHash, clientId });
@@ -78,9 +87,20 @@ export class Outbox {
           this.#listDuplicates(chainId, intentHash)[0] ??
           this.#store.findFinishedDuplicate(chainId, callId) ??
           claimed;
-        if (!duplicate) return this.#storeAndSubmit(chainId, callId, transaction, options);
-        void this.#claims?.releaseClaim(transaction.id);
-        throw new PendingTransactionError(this.#scheduleResend(duplicate));
+        let error: Error | undefined;
+        if (duplicate) error = new PendingTransactionError(this.#scheduleResend(duplicate));
+        // Another client has reported that failure as the outcome of this call.
+        else if (replaced && !this.#store.mayReplace(callId, replaced.id))
+          error = "outcome" in replaced.outcome ? new ExecutionError(replaced.outcome, true) : replaced.outcome;
+        if (error) {
+          void this.#claims?.releaseClaim(transaction.id);
+          throw error;
+        }
+        if (replaced) this.#store.addReplacement(replaced.id, transaction);
+        if (options.isReplaced) this.#store.markAsReplaceable(callId, transaction.id);
+        const outcome = await this.#storeAndSubmit(chainId, callId, transaction, options);
+        replaced = { id: transaction.id, outcome };
+        return outcome;
       });
     } finally {
       this.#store.removeCall(callId);
@@ -136,8 +156,26 @@ export class Outbox {
       submitUntilDecided(this.#transport, batch, timeoutMs),
       ...[...deferred].map(submitLater),
     ]);
-    for (const submission of submissions) this.#finishSubmission(submission);
-    return submissions.map((submission) => submission.getOutcome());
+    const collectOutcome = async (submission: Submission): Promise<Outcome[]> => {
+      const replacement = await this.#waitForReplacement(submission);
+      this.#finishSubmission(submission, replacement !== undefined);
+      if (!replacement) return [submission.getOutcome()];
+      return this.submitBatch([this.#scheduleResend(replacement)], deadline - performance.now());
+    };
+    return (await Promise.all(submissions.map(collectOutcome))).flat();
+  }
+
+  /** Returns the replacement of `submission`. If that has failed and there is none, none can follow. */
+  async #waitForReplacement({ transaction: { id }, result }: Submission): Promise<SignedTransaction | undefined> {
+    const deadline = performance.now() + REPLACEMENT_TIMEOUT_MS;
+    while (result && !mayHaveExecuted(result) && !this.#store.findReplacement(id)) {
+      const callId = this.#store.findReplacingCall(id);
+      if (callId === undefined) break;
+      const hasTimedOut = performance.now() >= deadline;
+      if (hasTimedOut) this.#store.forbidReplacement(callId);
+      await sleep(hasTimedOut ? STORAGE_ROUND_TRIP_MS : STORAGE_POLL_INTERVAL_MS);
+    }
+    return this.#store.findReplacement(id);
   }
 
   async watchTransactions(chainId: string, watcher: TransactionWatcher): Promise<void> {
@@ -199,7 +237,7 @@ export class Outbox {
           // It stays stored, so that the next identical call learns of it.
           this.#store.markAsPruned(transaction.id);
           this.#notifyListeners(transaction.id, submission.result);
-        } else this.#finishSubmission(submission);
+        } else this.#finishSubmission(submission, (await this.#waitForReplacement(submission)) !== undefined);
         // Another tab has removed it. If a current node does not know it, that was after a refusal.
         if (submission.result || (!isStored && submission.isUnknownToNode)) return;
       }

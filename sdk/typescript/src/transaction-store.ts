@@ -9,12 +9,16 @@ import { decodeTransaction, type Transaction } from "./transaction.js";
 
 /** `ID` holds `CHAIN_ID TRANSACTION CALL_ID`, and then `pruned` if no node knows its outcome. */
 const PENDING_PREFIX = "meterchain/pending/";
-/** A call id, `INTENT_HASH/CLIENT_ID/NUMBER`, holds the `Date.now()` at which that call began. */
+/** A call id, `INTENT_HASH/CLIENT_ID/NUMBER`, holds a `Date.now()` of that call, and then the id of a transaction that it may replace. */
 const CALL_PREFIX = "meterchain/call/";
 /** The same key holds `CHAIN_ID ID TRANSACTION` of another client's identical transaction that ended during the call. */
 const DUPLICATE_PREFIX = "meterchain/duplicate/";
+/** The id of a replaced transaction holds `TIME ID TRANSACTION` of its replacement. */
+const REPLACEMENT_PREFIX = "meterchain/replacement/";
 /** An older call belongs to a tab that was closed. */
 const MAX_CALL_AGE_MS = 86_400_000;
+/** A tenth of the characters that browsers allow in `localStorage`. */
+const MAX_REPLACEMENTS_LENGTH = 500_000;
 
 export type Intent = Pick<Transaction, "sender" | "contract" | "action" | "args">;
 
@@ -41,7 +45,7 @@ export class TransactionStore {
     const callId = `${intentHash}/${this.clientId}/${this.#callCount++}`;
     if (!this.#isShared) return callId;
     for (const otherId of this.#listIds(CALL_PREFIX))
-      if (Date.now() - Number(this.#storage[CALL_PREFIX + otherId]) > MAX_CALL_AGE_MS)
+      if (Date.now() - Number(this.#readFields(CALL_PREFIX + otherId)[0]) > MAX_CALL_AGE_MS)
         this.removeCall(otherId);
     this.#storage[CALL_PREFIX + callId] = String(Date.now());
     return callId;
@@ -56,6 +60,45 @@ export class TransactionStore {
   findFinishedDuplicate(chainId: string, callId: string): SignedTransaction | undefined {
     const [storedChainId, id, transaction] = this.#readFields(DUPLICATE_PREFIX + callId);
     return storedChainId === chainId && id && transaction ? { id, transaction } : undefined;
+  }
+
+  /** Announces that the call may replace the transaction `id`, whose failure is then not the call's outcome. */
+  markAsReplaceable(callId: string, id: string): void {
+    if (this.#isShared) this.#storage[CALL_PREFIX + callId] = `${Date.now()} ${id}`;
+  }
+
+  /** Returns the id of the call that may still replace the transaction `id`. */
+  findReplacingCall(id: string): string | undefined {
+    return this.#listIds(CALL_PREFIX).find((callId) => this.mayReplace(callId, id));
+  }
+
+  forbidReplacement(callId: string): void {
+    if (CALL_PREFIX + callId in this.#storage) this.#storage[CALL_PREFIX + callId] = String(Date.now());
+  }
+
+  mayReplace(callId: string, id: string): boolean {
+    return !this.#isShared || this.#readFields(CALL_PREFIX + callId)[1] === id;
+  }
+
+  /** Links `replacedId` to its replacement, and removes the oldest links beyond the limits. */
+  addReplacement(replacedId: string, { id, transaction }: SignedTransaction): void {
+    if (!this.#isShared) return;
+    const links = this.#listIds(REPLACEMENT_PREFIX).map((otherId) => {
+      const key = REPLACEMENT_PREFIX + otherId;
+      return { key, ageMs: Date.now() - Number(this.#readFields(key)[0]) };
+    });
+    let totalLength = 0;
+    for (const { key, ageMs } of links.sort((left, right) => left.ageMs - right.ageMs)) {
+      totalLength += key.length + String(this.#storage[key]).length;
+      if (ageMs > MAX_CALL_AGE_MS || totalLength > MAX_REPLACEMENTS_LENGTH)
+        Reflect.deleteProperty(this.#storage, key);
+    }
+    this.#storage[REPLACEMENT_PREFIX + replacedId] = `${Date.now()} ${id} ${transaction}`;
+  }
+
+  findReplacement(replacedId: string): SignedTransaction | undefined {
+    const [, id, transaction] = this.#readFields(REPLACEMENT_PREFIX + replacedId);
+    return id && transaction ? { id, transaction } : undefined;
   }
 
   addTransaction(chainId: string, callId: string, { id, transaction }: SignedTransaction): void {

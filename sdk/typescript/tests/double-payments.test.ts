@@ -111,6 +111,68 @@ describe("a second tab", () => {
   );
 });
 
+describe.each([
+  ["expires", { status: "expired" }, "expired"],
+  [
+    "exceeds its limit",
+    { status: "final", receipt: { ...EXECUTED.receipt, outcome: "failed", error_code: "cpu_exceeded" } },
+    "cpu_exceeded",
+  ],
+])("if the first tab's estimated transaction %s", (_, failure, code) => {
+  /** Starts a repeated call, whose replacement takes `signingMs` to sign, and the same call in a second tab. */
+  async function startCalls(signingMs: number) {
+    const node = new ScriptedNode({ protocolVersion: 2, result: EXECUTED, allowancesUs: { alice: 5_000 } });
+    const storage = {};
+    const [firstTab, secondTab] = [await connectTab(node, { storage }), await connectTab(node, { storage })];
+    await firstTab.play();
+    node.result = { status: "pending" };
+    node.submissions.length = 0;
+    const keys = PLAYER.keys.map((key) => ({
+      publicKey: key.publicKey,
+      async signMessage(message: Uint8Array) {
+        if (node.submissions.length > 0) await new Promise((resolve) => setTimeout(resolve, signingMs));
+        return key.signMessage(message);
+      },
+    }));
+    const firstCall = firstTab.play({ ...PLAYER, keys }).catch((error: unknown) => error);
+    await vi.advanceTimersByTimeAsync(100);
+    const { transaction } = (await getOutcome(secondTab.play())) as PendingTransactionError;
+    const failTransaction = () => {
+      node.result = EXECUTED;
+      node.results.set(transaction.id, failure).set(transaction.transaction, failure);
+    };
+    return { node, storage, firstCall, transaction, failTransaction, client: secondTab.client };
+  }
+
+  test.each([0, 600_000])("a second tab that asks after %i ms gets the replacement's receipt", async (delayMs) => {
+    const { node, firstCall, transaction, failTransaction, client } = await startCalls(2_000);
+    failTransaction();
+    await vi.advanceTimersByTimeAsync(delayMs);
+    expect(await getOutcome(client.submitTransaction(transaction))).toEqual(EXECUTED.receipt);
+    expect(await getOutcome(firstCall)).toEqual(EXECUTED.receipt);
+    expect(new Set(node.submissions).size).toBe(2);
+  });
+
+  test("a second tab's watcher gets only the replacement's receipt", async () => {
+    const { node, failTransaction, client } = await startCalls(2_000);
+    const tab = watchTransactions(client);
+    failTransaction();
+    node.result = { status: "pending" };
+    await vi.advanceTimersByTimeAsync(10_000);
+    node.result = EXECUTED;
+    await vi.advanceTimersByTimeAsync(10_000);
+    expect(tab).toEqual({ pending: [], outcomes: [EXECUTED.receipt] });
+  });
+
+  test("a frozen first tab sends no replacement after a second tab has reported the failure", async () => {
+    const { node, storage, firstCall, transaction, failTransaction, client } = await startCalls(30_000);
+    failTransaction();
+    expect(await getOutcome(client.submitTransaction(transaction))).toMatchObject({ code });
+    expect(await getOutcome(firstCall)).toMatchObject({ code });
+    expect([new Set(node.submissions).size, storage]).toEqual([1, {}]);
+  });
+});
+
 describe("behind a proxy with two pruned followers and a complete one", () => {
   function createProxy() {
     const complete = new ScriptedNode({ result: EXECUTED });

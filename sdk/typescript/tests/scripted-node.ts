@@ -54,6 +54,8 @@ export class ScriptedNode {
   versions = [{ activation_slot: 0, abi: createAbi(["attack", "heal"]) }];
   /** The status of every transaction. One with only `error` fails the whole request. */
   result: object = { status: "pending" };
+  /** The exceptions to `result`, by a transaction's id for a read and by its bytes for a submission. */
+  readonly results = new Map<string | undefined, object>();
   /** Returns a body that replaces the usual one. */
   overrideBody: ((url: URL) => object | undefined) | undefined;
   readonly submissions: string[] = [];
@@ -84,6 +86,8 @@ export class ScriptedNode {
     if (pathname === "/v1/transactions") {
       this.submissions.push(...(JSON.parse(init.body as string) as { transactions: string[] }).transactions);
       this.onSubmission?.();
+      const result = this.results.get(this.submissions.at(-1));
+      if (result) return { results: [result] };
       const { max_cpu_us, expiry_slot } = decodeTransaction({ transaction: this.submissions.at(-1) ?? "" });
       if ((this.result === EXECUTED || this.result === REFUSED) && expiry_slot < height)
         return { results: [{ status: "expired" }] };
@@ -92,7 +96,7 @@ export class ScriptedNode {
       return "status" in this.result ? { results: [this.result] } : this.result;
     }
     if (pathname.startsWith("/v1/transactions/"))
-      return this.result === REFUSED ? { status: "unknown" } : this.result;
+      return this.results.get(pathname.split("/")[3]) ?? (this.result === REFUSED ? { status: "unknown" } : this.result);
     if (pathname.startsWith("/v1/blocks/")) return { height: ++this.height, transactions: [] };
     if (pathname.endsWith("/abi"))
       return versions.findLast((version) => version.activation_slot <= height)?.abi ?? {};
