@@ -405,7 +405,10 @@ export class Client {
     transactions: readonly SignedTransaction[],
     { timeoutMs = this.#computeTimeoutMs() } = {},
   ): Promise<(Receipt | MeterchainError)[]> {
-    return this.#outbox.submitBatch(transactions, timeoutMs);
+    const outcomes = await this.#outbox.submitBatch(transactions, timeoutMs);
+    for (const outcome of outcomes)
+      if (!(outcome instanceof MeterchainError)) this.#planner.recordCharge(outcome, outcome.charged_us);
+    return outcomes;
   }
 
   /**

@@ -9,6 +9,9 @@ import type { ChainParameters, Receipt, Simulation } from "./models.js";
 /** A limit must be this many times what a simulation predicts. */
 const HEADROOM_FACTOR = 2;
 const MAX_SAMPLE_COUNT = 16;
+/** The rate at which other tabs and devices are assumed to spend an allowance, in µs per ms. */
+const UNSEEN_SPENDING_RATE = 1;
+const MIN_ALLOWANCE_LIFETIME_MS = 60_000;
 
 /** The failures that a higher `max_cpu_us` can prevent. */
 const LIMIT_ERROR_CODES = ["cpu_exceeded", "resources_exceeded", "reservation_exceeded"];
@@ -21,33 +24,52 @@ interface Sample {
   suggestedUs: number;
 }
 
+/** What remains of the allowance that a node last reported for one sender and payer. All actions spend it. */
+export class AllowanceEstimate {
+  #availableUs: number;
+  readonly #readTime = performance.now();
+
+  constructor(availableUs: number) {
+    this.#availableUs = availableUs;
+  }
+
+  /** Returns 0 once others may have spent the half that a limit leaves, so that the next call reads it again. */
+  getAvailableUs(): number {
+    const lifetimeMs = Math.max(MIN_ALLOWANCE_LIFETIME_MS, this.#availableUs / 2 / UNSEEN_SPENDING_RATE);
+    return performance.now() - this.#readTime < lifetimeMs ? this.#availableUs : 0;
+  }
+
+  recordCharge(chargedUs: number): void {
+    this.#availableUs -= chargedUs;
+  }
+}
+
 /** What one sender's calls of one action have cost, under one deployment and with one payer. */
 export class CpuProfile {
   #samples: Sample[] = [];
   /** Set once a limit has proved unsafe. Every later call is simulated. */
   #isUnpredictable = false;
-  /** What remains of the allowance that a node last reported, or that a refusal implied. */
-  #availableUs = Infinity;
+  /** What remains of the share of the allowance that other pending calls left, according to a refusal. */
+  #unreservedUs = Infinity;
 
   /**
    * Returns a limit that covers a cost which grows in proportion to `sizes`, or undefined if the call needs a
    * simulation. A node reserves each pending limit from the allowance, so each of `pendingCount` calls halves it.
    */
-  estimateLimit(sizes: ArgumentSizes, pendingCount: number, parameters: ChainParameters): number | undefined {
+  estimateLimit(sizes: ArgumentSizes, availableUs: number, pendingCount: number, parameters: ChainParameters): number | undefined {
     if (this.#isUnpredictable) return undefined;
     const predictions = this.#samples.map(
       (sample) => sample.suggestedUs * computeGrowthFactor(sample.sizes, sizes),
     );
     const requiredUs = Math.min(...predictions) * HEADROOM_FACTOR;
-    const maximumUs = Math.min(parameters.max_transaction_cpu_us, this.#availableUs / 2);
+    const maximumUs = Math.min(parameters.max_transaction_cpu_us, availableUs / 2, this.#unreservedUs / 2);
     if (requiredUs <= maximumUs) return Math.ceil(Math.max(requiredUs, maximumUs / 2 ** pendingCount));
-    // The allowance may have refilled since then.
-    this.#availableUs = Infinity;
+    // The other calls may have ended since then.
+    this.#unreservedUs = Infinity;
     return undefined;
   }
 
-  recordSimulation(sizes: ArgumentSizes, simulation: Simulation, availableUs: number): void {
-    this.#availableUs = Math.min(this.#availableUs, availableUs);
+  recordSimulation(sizes: ArgumentSizes, simulation: Simulation): void {
     // A run that has drawn is never repeated, and only its reservation keeps a limit from failing it.
     this.#isUnpredictable ||= simulation.warnings.some(({ code }) => code === "reservation_overrun");
     if (simulation.outcome !== "executed") return;
@@ -56,14 +78,14 @@ export class CpuProfile {
   }
 
   recordReceipt(receipt: Receipt): void {
-    this.#availableUs -= receipt.charged_us;
+    this.#unreservedUs -= receipt.charged_us;
     this.#isUnpredictable ||= hasExceededLimit(receipt);
     // A simulation reports a repeated failure free of charge.
     if (receipt.outcome !== "executed") this.#samples = [];
   }
 
-  recordAllowance(availableUs: number): void {
-    this.#availableUs = availableUs;
+  recordUnreservedShare(unreservedUs: number): void {
+    this.#unreservedUs = unreservedUs;
   }
 }
 

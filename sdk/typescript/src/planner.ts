@@ -4,7 +4,7 @@ import { computeFingerprint } from "./abi/fingerprint.js";
 import { parseValue } from "./abi/parse.js";
 import { type Abi, createStructType, getDeclaration } from "./abi/schema.js";
 import type { Client } from "./client.js";
-import { CpuProfile, hasDraw, hasExceededLimit, measureArguments } from "./cpu-limits.js";
+import { AllowanceEstimate, CpuProfile, hasDraw, hasExceededLimit, measureArguments } from "./cpu-limits.js";
 import { checkEncoding, type Deployment, type DeploymentCache } from "./deployments.js";
 import { AbiError, ApiError, ExecutionError, MeterchainError } from "./errors.js";
 import type { SigningKey } from "./keys.js";
@@ -42,6 +42,8 @@ export interface Call extends SendOptions {
   action: Action;
 }
 
+type PayingAccounts = Pick<Transaction, "sender" | "sponsor">;
+
 export interface Plan {
   transaction: Transaction;
   profile: CpuProfile | undefined;
@@ -59,6 +61,7 @@ export class Planner {
   readonly #clock = new SlotClock();
   /** Each deployment has its own ABI object, so an upgrade discards the profiles. */
   readonly #profiles = new WeakMap<Abi, Map<string, CpuProfile>>();
+  readonly #allowances = new Map<string, AllowanceEstimate>();
   /** Only the fields that rarely change are read from this, and `protocol_version`, which never falls. */
   #chain: ChainInfo | undefined;
 
@@ -83,7 +86,7 @@ export class Planner {
   async requestPlan(call: Call, keys?: readonly SigningKey[]): Promise<Plan> {
     const pendingLimit = this.#requestLimit(call);
     const pendingAccounts =
-      keys || call.maxCpuUs === undefined ? loadAccounts(this.#client, call) : undefined;
+      keys || call.maxCpuUs === undefined ? this.#loadAllowance(call) : undefined;
     // A changed ABI explains a failed simulation, so its error takes precedence.
     void Promise.allSettled([pendingLimit, pendingAccounts]);
     const [chain, deployment] = await Promise.all([
@@ -99,12 +102,7 @@ export class Planner {
       await checkAdmission(this.#transport, chain, transaction, accounts.sender, keys);
       await checkAllowance(this.#client, transaction, accounts);
     }
-    if (deployment && simulation && accounts)
-      profile?.recordSimulation(
-        measureCall(deployment.abi, call.action),
-        simulation,
-        getReservableUs(accounts),
-      );
+    if (deployment && simulation) profile?.recordSimulation(measureCall(deployment.abi, call.action), simulation);
     return { transaction, profile };
   }
 
@@ -125,8 +123,9 @@ export class Planner {
       throw error;
     }
     const profile = this.#getProfile(deployment.abi, call);
+    const availableUs = this.#allowances.get(getAllowanceKey(call))?.getAvailableUs() ?? 0;
     const limitUs =
-      maxCpuUs ?? profile.estimateLimit(measureCall(deployment.abi, action), pendingCount, chain.parameters);
+      maxCpuUs ?? profile.estimateLimit(measureCall(deployment.abi, action), availableUs, pendingCount, chain.parameters);
     if (limitUs === undefined) return undefined;
     const mayNeedHigherLimit = maxCpuUs === undefined && limitUs < chain.parameters.max_transaction_cpu_us;
     return {
@@ -138,22 +137,39 @@ export class Planner {
     };
   }
 
-  recordReceipt({ profile }: Plan, receipt: Receipt): void {
+  recordReceipt({ profile, transaction }: Plan, receipt: Receipt): void {
     const parameters = this.#chain?.parameters;
     // A receipt can be of any age, as after a device has slept, so it only corrects a running clock.
     if (parameters && this.#clock.estimateFinalSlot(parameters) !== undefined)
       this.#clock.observeSlot(receipt.slot, parameters);
     profile?.recordReceipt(receipt);
+    this.recordCharge(transaction, receipt.charged_us);
+  }
+
+  recordCharge(accounts: PayingAccounts, chargedUs: number): void {
+    this.#allowances.get(getAllowanceKey(accounts))?.recordCharge(chargedUs);
   }
 
   recordRefusal({ profile, transaction }: Plan, { code, details }: ApiError): void {
-    if (code === "allowance_exceeded") profile?.recordAllowance(Number(details.available_us));
+    // The next call reads the allowance again.
+    if (code === "allowance_exceeded") this.#recordAllowance(transaction, 0);
     // Other pending calls, such as those of a sponsor's other players, need part of the allowance.
     if (code === "pending_limit")
-      profile?.recordAllowance(Number(transaction.max_cpu_us) / PENDING_LIMIT_DIVISOR);
+      profile?.recordUnreservedShare(Number(transaction.max_cpu_us) / PENDING_LIMIT_DIVISOR);
     // An epoch may have changed the parameters.
     if (code === "invalid_max_cpu") this.#chain = undefined;
     if (code === "abi_mismatch") this.#deployments.removeDeployment(transaction.contract);
+  }
+
+  async #loadAllowance(call: Call): Promise<CallAccounts> {
+    const accounts = await loadAccounts(this.#client, call);
+    this.#recordAllowance(call, getReservableUs(accounts));
+    return accounts;
+  }
+
+  #recordAllowance(accounts: PayingAccounts, availableUs: number): void {
+    if (this.#allowances.size >= MAX_PROFILE_COUNT) this.#allowances.clear();
+    this.#allowances.set(getAllowanceKey(accounts), new AllowanceEstimate(availableUs));
   }
 
   #getProfile(abi: Abi, { sender, action, sponsor = "" }: Call): CpuProfile {
@@ -228,6 +244,10 @@ function getReservableUs({ sender, sponsor }: CallAccounts): number {
     Number(sender.sponsored_cpu?.available_us ?? 0),
     Number(sponsor.cpu.available_us) / SPONSOR_SHARE_DIVISOR,
   );
+}
+
+function getAllowanceKey({ sender, sponsor = "" }: PayingAccounts): string {
+  return `${sender} ${sponsor}`;
 }
 
 function acceptsFingerprints(chain: ChainInfo): boolean {
