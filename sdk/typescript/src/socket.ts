@@ -24,17 +24,25 @@ export interface WebSocketLike {
 
 export type WebSocketConstructor = new (url: string) => WebSocketLike;
 
+/** A node's latest final block. */
+export interface Head {
+  height: number;
+  slot: number;
+}
+
 /** The height below which a subscription has no further block. */
 interface Progress {
   next_height: number;
   /** `HEIGHT-SLOT-ID` of the block before that height. */
   after?: string;
+  /** From the connection's latest `status`. */
+  head?: Head;
 }
 
 type Position = Progress & { subscription: number };
 
 type ServerMessage =
-  | { type: "status"; chain_id: string; height: number; age_ms: number; subscriptions: Position[] }
+  | ({ type: "status"; chain_id: string; age_ms: number; subscriptions: Position[] } & Head)
   | ({ type: "result"; id: string | null } & NodeResult)
   | ({ type: "subscribed" } & Position)
   | { type: "block"; subscription: number; block: BlockSummary }
@@ -76,6 +84,7 @@ export class NodeSocket {
   /** An upper bound of the link's round trip. */
   #handshakeMs: number | undefined;
   #minimumHeight = 0;
+  #head: Head = { height: 0, slot: 0 };
   #subscriptionCount = 0;
   #closeError: MeterchainError | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
@@ -195,7 +204,7 @@ export class NodeSocket {
     const wasProbing = this.#isProbing;
     this.#isProbing = false;
     if (wasProbing || message.type === "status" || message.type === "block") this.#restartTimer();
-    if (message.type === "subscribed") this.#queueItem(message.subscription, message);
+    if (message.type === "subscribed") this.#receiveSubscribed(message);
     if (message.type === "status") this.#receiveStatus(message);
     else if (message.type === "result") {
       if (message.status === "final" && "receipt" in message) this.#recordProgress(message.receipt.height);
@@ -214,9 +223,18 @@ export class NodeSocket {
     }
   }
 
-  #receiveStatus({ chain_id, height, age_ms, subscriptions }: ServerMessage & { type: "status" }): void {
+  #receiveSubscribed(position: Position): void {
+    this.#queueItem(position.subscription, { ...position, head: this.#head });
+    // Release 0.3.0 sends no `after`, so only a status ties an idle feed to its branch.
+    const isIdle = this.#subscriptions.get(position.subscription)?.expectsEveryBlock === false;
+    if (isIdle && !position.after && this.#head.height < position.next_height - 1)
+      this.#sendJson({ type: "get_status" });
+  }
+
+  #receiveStatus({ chain_id, height, slot, age_ms, subscriptions }: ServerMessage & { type: "status" }): void {
     this.#minimumHeight = Math.max(this.#minimumHeight, height);
-    for (const position of subscriptions) this.#queueItem(position.subscription, position);
+    const head = (this.#head = { height, slot });
+    for (const position of subscriptions) this.#queueItem(position.subscription, { ...position, head });
     if (this.#handshakeMs === undefined) {
       this.#handshakeMs = performance.now() - this.#startTime;
       this.#resolveOpening(chain_id);

@@ -6,7 +6,7 @@ import { ApiError, MeterchainError } from "./errors.js";
 import { ExhaustedNodes } from "./exhausted-nodes.js";
 import type { Block, BlockSummary, ErrorBody } from "./models.js";
 import type { NodeUrl, QueryParameters } from "./node-url.js";
-import type { NodeSocket, SubscriptionItem } from "./socket.js";
+import type { Head, NodeSocket, SubscriptionItem } from "./socket.js";
 import { sleep } from "./timers.js";
 import type { TopicValue } from "./topics.js";
 import {
@@ -55,6 +55,8 @@ export async function* streamBlocks<B extends BlockSummary>(
   let nextHeight = fromHeight;
   /** `HEIGHT-SLOT-ID` of the latest block that is known to precede `nextHeight`. */
   let after: string | undefined;
+  /** A height below `nextHeight`, and the latest slot that its block can have. A recovery's blocks have later ones. */
+  let slotBound: Head = { height: 0, slot: 0 };
   /** Set for the attempt after a node has refused `after`, which release 0.3.0 lacks. */
   let usesHeight = false;
   let failureCount = 0;
@@ -84,7 +86,7 @@ export async function* streamBlocks<B extends BlockSummary>(
     let shouldRetryAtOnce = false;
     usesHeight = false;
     try {
-      if (!sendsReference) await checkReference(transport, after);
+      if (!sendsReference) await checkReference(transport, after, slotBound);
       const items = socket
         ? socket.subscribe({ ...request, skip_empty: skipsEmpty }, signal)
         : readEventStream(
@@ -95,6 +97,8 @@ export async function* streamBlocks<B extends BlockSummary>(
         signal?.throwIfAborted();
         if ("next_height" in item) {
           if (item.next_height >= nextHeight) [nextHeight, after] = [item.next_height, item.after ?? after];
+          const height = Math.min(item.head?.height ?? 0, nextHeight - 1);
+          if (item.head && height > slotBound.height) slotBound = { height, slot: item.head.slot };
           continue;
         }
         transport.requireHeight(item.height, item.slot);
@@ -130,19 +134,19 @@ function parseReference(reference: string | undefined): { height: number; id: st
   return id === undefined ? undefined : { height: Number(height), id };
 }
 
-/** Throws `branch_abandoned` if the chain has another block at the height of `reference`. */
-async function checkReference(transport: Transport, reference: string | undefined): Promise<void> {
+/** Throws `branch_abandoned` if the chain has another block at the height of `reference` or, if that is higher, of `slotBound`. */
+async function checkReference(transport: Transport, reference: string | undefined, slotBound: Head): Promise<void> {
   const expected = parseReference(reference);
-  if (!expected) return;
-  const { height } = expected;
+  const height = Math.max(expected?.height ?? 0, slotBound.height);
+  if (height === 0) return;
   const request = { path: `v1/blocks/${height}`, query: { receipts: "none" } };
-  const { id } = await transport.requestAnyNode<BlockSummary>(request, IMMUTABLE).catch((error: unknown) => {
+  const block = await transport.requestAnyNode<BlockSummary>(request, IMMUTABLE).catch((error: unknown) => {
     // An idle feed's latest block can be far older than its position, which the nodes may still have.
-    if (error instanceof ApiError && error.code === "history_unavailable") return expected;
+    if (error instanceof ApiError && error.code === "history_unavailable") return undefined;
     throw error;
   });
-  if (id === expected.id) return;
-  const message = `a recovery has replaced block ${expected.id} at height ${height} with ${id}`;
+  if (!block || (height === expected?.height ? block.id === expected.id : block.slot <= slotBound.slot)) return;
+  const message = `a recovery has replaced the block at height ${height} with ${block.id}`;
   throw new ApiError({ code: "branch_abandoned", message, retryable: false, details: { height } });
 }
 
