@@ -131,10 +131,12 @@ struct AddressLimit {
     addresses: HashMap<IpAddr, AddressUsage>,
 }
 
+#[derive(Default)]
 struct AddressUsage {
     /// The accounts that were created, or may still be.
     names: HashSet<Name>,
-    max_account_count: u64,
+    /// How much of its daily limit the role had used at the address's first request.
+    initial_used_count: Option<u64>,
 }
 
 /// How many accounts an address may create in a period.
@@ -143,6 +145,7 @@ enum Quota {
     Fixed(u64),
     /// A whole site can share one address, so the default follows what the role has left.
     Shared {
+        daily_count: u64,
         available_count: u64,
     },
 }
@@ -160,22 +163,19 @@ impl AddressLimit {
         if now.duration_since(self.period_start) >= LIMIT_PERIOD {
             *self = Self::new(now);
         }
-        // `available_count` includes the creations that are not final yet, so the half is fixed at an
-        // address's first request. An address also stops at as many accounts as are left for everyone.
-        let [initial_limit, current_limit] = match quota {
-            Quota::Fixed(count) => [count; 2],
-            Quota::Shared { available_count } => {
-                [available_count / 2, available_count].map(|count| count.max(MIN_ADDRESS_LIMIT))
+        // `available_count` includes the creations that are not final yet, so the half counts the role's
+        // use at an address's first request. An address also stops at as many accounts as are left for everyone.
+        let usage = self.addresses.entry(address).or_default();
+        let max_account_count = match quota {
+            Quota::Fixed(count) => count,
+            Quota::Shared { daily_count, available_count } => {
+                let used_count = daily_count.saturating_sub(available_count);
+                let initial_used_count = *usage.initial_used_count.get_or_insert(used_count);
+                let half_count = daily_count.saturating_sub(initial_used_count) / 2;
+                half_count.min(available_count).max(MIN_ADDRESS_LIMIT)
             }
         };
-        let usage = self
-            .addresses
-            .entry(address)
-            .or_insert_with(|| AddressUsage {
-                names: HashSet::new(),
-                max_account_count: initial_limit,
-            });
-        if (usage.names.len() as u64) < usage.max_account_count.min(current_limit) {
+        if (usage.names.len() as u64) < max_account_count {
             usage.names.insert(name);
         }
         usage.names.contains(&name)
@@ -317,8 +317,8 @@ impl Service {
             return Ok(Quota::Fixed(account_count));
         }
         let role = network.get_account(self.sender).await?.role;
-        let available_count = role.map_or(0, |role| role.available_action_count);
-        Ok(Quota::Shared { available_count })
+        let (daily_count, available_count) = role.map_or((0, 0), |role| (role.rights.actions_per_day.into(), role.available_action_count));
+        Ok(Quota::Shared { daily_count, available_count })
     }
 
     /// Makes concurrent requests for `name` wait for one creation.
