@@ -138,6 +138,14 @@ test("one address gets half of the role's accounts, however many it requests at 
   expect(responses.filter(({ status }) => status === 200)).toHaveLength(15);
 });
 
+test("an address's limit follows a raised limit of the role", async () => {
+  const url = await startService("player15", 20);
+  expect((await requestAccount(url)).status).toBe(200);
+  await devnet.runCommand("account set-role player15 --create-accounts 5000000 --actions-per-day 30");
+  const responses = await Promise.all(Array.from({ length: 20 }, () => requestAccount(url)));
+  expect(responses.filter(({ status }) => status === 200)).toHaveLength(14);
+});
+
 test("concurrent requests for one key create and count one account", async () => {
   const url = await startService("player9", 30, "--accounts-per-hour", "2");
   const { publicKey } = SecretKey.generate();

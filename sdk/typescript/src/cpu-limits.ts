@@ -56,7 +56,12 @@ export class CpuProfile {
    * Returns a limit that covers a cost which grows in proportion to `sizes`, or undefined if the call needs a
    * simulation. A node reserves each pending limit from the allowance, so each of `pendingCount` calls halves it.
    */
-  estimateLimit(sizes: ArgumentSizes, availableUs: number, pendingCount: number, parameters: ChainParameters): number | undefined {
+  estimateLimit(
+    sizes: ArgumentSizes,
+    availableUs: number,
+    pendingCount: number,
+    parameters: ChainParameters,
+  ): number | undefined {
     if (this.#isUnpredictable) return undefined;
     const predictions = this.#samples.map(
       (sample) => sample.suggestedUs * computeGrowthFactor(sample.sizes, sizes),

@@ -1,6 +1,11 @@
 /** Stores each signed transaction until its outcome is known, so that a reload or a second tab never repeats it. */
 
-import { ExecutionError, type MeterchainError, PendingTransactionError, UnknownOutcomeError } from "./errors.js";
+import {
+  ExecutionError,
+  type MeterchainError,
+  PendingTransactionError,
+  UnknownOutcomeError,
+} from "./errors.js";
 import type { Receipt, SignedTransaction } from "./models.js";
 import { pollSubmission, Submission, type SubmissionOptions, submitUntilDecided } from "./submission.js";
 import { TabClaims } from "./tab-claims.js";
@@ -91,7 +96,8 @@ export class Outbox {
         if (duplicate) error = new PendingTransactionError(this.#scheduleResend(duplicate));
         // Another client has reported that failure as the outcome of this call.
         else if (replaced && !this.#store.mayReplace(callId, replaced.id))
-          error = "outcome" in replaced.outcome ? new ExecutionError(replaced.outcome, true) : replaced.outcome;
+          error =
+            "outcome" in replaced.outcome ? new ExecutionError(replaced.outcome, true) : replaced.outcome;
         if (error) {
           void this.#claims?.releaseClaim(transaction.id);
           throw error;
@@ -147,7 +153,8 @@ export class Outbox {
       do {
         const interval = sleep(POLL_INTERVAL_MS);
         await this.#advanceSubmission(submission, deadline - performance.now());
-        if (submission.result) return;
+        // A node that has refused a transaction cannot tell from its id that it has expired.
+        if (submission.result || this.#store.findReplacement(submission.transaction.id)) return;
         await interval;
       } while (performance.now() < deadline);
     };
@@ -166,7 +173,10 @@ export class Outbox {
   }
 
   /** Returns the replacement of `submission`. If that has failed and there is none, none can follow. */
-  async #waitForReplacement({ transaction: { id }, result }: Submission): Promise<SignedTransaction | undefined> {
+  async #waitForReplacement({
+    transaction: { id },
+    result,
+  }: Submission): Promise<SignedTransaction | undefined> {
     const deadline = performance.now() + REPLACEMENT_TIMEOUT_MS;
     while (result && !mayHaveExecuted(result) && !this.#store.findReplacement(id)) {
       const callId = this.#store.findReplacingCall(id);

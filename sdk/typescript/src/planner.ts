@@ -85,8 +85,7 @@ export class Planner {
    */
   async requestPlan(call: Call, keys?: readonly SigningKey[]): Promise<Plan> {
     const pendingLimit = this.#requestLimit(call);
-    const pendingAccounts =
-      keys || call.maxCpuUs === undefined ? this.#loadAllowance(call) : undefined;
+    const pendingAccounts = keys || call.maxCpuUs === undefined ? this.#loadAllowance(call) : undefined;
     // A changed ABI explains a failed simulation, so its error takes precedence.
     void Promise.allSettled([pendingLimit, pendingAccounts]);
     const [chain, deployment] = await Promise.all([
@@ -102,7 +101,8 @@ export class Planner {
       await checkAdmission(this.#transport, chain, transaction, accounts.sender, keys);
       await checkAllowance(this.#client, transaction, accounts);
     }
-    if (deployment && simulation) profile?.recordSimulation(measureCall(deployment.abi, call.action), simulation);
+    if (deployment && simulation)
+      profile?.recordSimulation(measureCall(deployment.abi, call.action), simulation);
     return { transaction, profile };
   }
 
@@ -125,7 +125,8 @@ export class Planner {
     const profile = this.#getProfile(deployment.abi, call);
     const availableUs = this.#allowances.get(getAllowanceKey(call))?.getAvailableUs() ?? 0;
     const limitUs =
-      maxCpuUs ?? profile.estimateLimit(measureCall(deployment.abi, action), availableUs, pendingCount, chain.parameters);
+      maxCpuUs ??
+      profile.estimateLimit(measureCall(deployment.abi, action), availableUs, pendingCount, chain.parameters);
     if (limitUs === undefined) return undefined;
     const mayNeedHigherLimit = maxCpuUs === undefined && limitUs < chain.parameters.max_transaction_cpu_us;
     return {

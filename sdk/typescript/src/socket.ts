@@ -231,7 +231,13 @@ export class NodeSocket {
       this.#sendJson({ type: "get_status" });
   }
 
-  #receiveStatus({ chain_id, height, slot, age_ms, subscriptions }: ServerMessage & { type: "status" }): void {
+  #receiveStatus({
+    chain_id,
+    height,
+    slot,
+    age_ms,
+    subscriptions,
+  }: ServerMessage & { type: "status" }): void {
     this.#minimumHeight = Math.max(this.#minimumHeight, height);
     const head = (this.#head = { height, slot });
     for (const position of subscriptions) this.#queueItem(position.subscription, { ...position, head });

@@ -135,7 +135,11 @@ function parseReference(reference: string | undefined): { height: number; id: st
 }
 
 /** Throws `branch_abandoned` if the chain has another block at the height of `reference` or, if that is higher, of `slotBound`. */
-async function checkReference(transport: Transport, reference: string | undefined, slotBound: Head): Promise<void> {
+async function checkReference(
+  transport: Transport,
+  reference: string | undefined,
+  slotBound: Head,
+): Promise<void> {
   const expected = parseReference(reference);
   const height = Math.max(expected?.height ?? 0, slotBound.height);
   if (height === 0) return;
@@ -145,7 +149,8 @@ async function checkReference(transport: Transport, reference: string | undefine
     if (error instanceof ApiError && error.code === "history_unavailable") return undefined;
     throw error;
   });
-  if (!block || (height === expected?.height ? block.id === expected.id : block.slot <= slotBound.slot)) return;
+  if (!block || (height === expected?.height ? block.id === expected.id : block.slot <= slotBound.slot))
+    return;
   const message = `a recovery has replaced the block at height ${height} with ${block.id}`;
   throw new ApiError({ code: "branch_abandoned", message, retryable: false, details: { height } });
 }

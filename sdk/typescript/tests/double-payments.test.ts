@@ -144,14 +144,20 @@ describe.each([
     return { node, storage, firstCall, transaction, failTransaction, client: secondTab.client };
   }
 
-  test.each([0, 600_000])("a second tab that asks after %i ms gets the replacement's receipt", async (delayMs) => {
-    const { node, firstCall, transaction, failTransaction, client } = await startCalls(2_000);
-    failTransaction();
-    await vi.advanceTimersByTimeAsync(delayMs);
-    expect(await getOutcome(client.submitTransaction(transaction))).toEqual(EXECUTED.receipt);
-    expect(await getOutcome(firstCall)).toEqual(EXECUTED.receipt);
-    expect(new Set(node.submissions).size).toBe(2);
-  });
+  test.each([0, 600_000])(
+    "a second tab that asks after %i ms gets the replacement's receipt",
+    async (delayMs) => {
+      const { node, firstCall, transaction, failTransaction, client } = await startCalls(2_000);
+      failTransaction();
+      await vi.advanceTimersByTimeAsync(delayMs);
+      if (delayMs > 0) node.results.set(transaction.id, { status: "unknown" });
+      const startTime = performance.now();
+      expect(await getOutcome(client.submitTransaction(transaction))).toEqual(EXECUTED.receipt);
+      expect(performance.now() - startTime).toBeLessThan(30_000);
+      expect(await getOutcome(firstCall)).toEqual(EXECUTED.receipt);
+      expect(new Set(node.submissions).size).toBe(2);
+    },
+  );
 
   test("a second tab's watcher gets only the replacement's receipt", async () => {
     const { node, failTransaction, client } = await startCalls(2_000);

@@ -40,14 +40,24 @@ test.each([
     }
 
     #sendStatus(height: number, subscriptions: object[]): void {
-      this.#sendToClient({ type: "status", chain_id: CHAIN_ID, height, slot: height, age_ms: 0, subscriptions });
+      this.#sendToClient({
+        type: "status",
+        chain_id: CHAIN_ID,
+        height,
+        slot: height,
+        age_ms: 0,
+        subscriptions,
+      });
     }
 
     #sendToClient(message: object): void {
       setTimeout(() => this.dispatchEvent(new MessageEvent("message", { data: JSON.stringify(message) })));
     }
   }
-  const feed = createClient([node], { WebSocket: OldSocket }).subscribeBlocks({ topic: "ann", fromHeight: 111 });
+  const feed = createClient([node], { WebSocket: OldSocket }).subscribeBlocks({
+    topic: "ann",
+    fromHeight: 111,
+  });
   const nextBlock = feed.next();
   await vi.advanceTimersByTimeAsync(1_000);
   sockets[0]?.close();

@@ -96,7 +96,10 @@ export class ScriptedNode {
       return "status" in this.result ? { results: [this.result] } : this.result;
     }
     if (pathname.startsWith("/v1/transactions/"))
-      return this.results.get(pathname.split("/")[3]) ?? (this.result === REFUSED ? { status: "unknown" } : this.result);
+      return (
+        this.results.get(pathname.split("/")[3]) ??
+        (this.result === REFUSED ? { status: "unknown" } : this.result)
+      );
     if (pathname.startsWith("/v1/blocks/")) return { height: ++this.height, transactions: [] };
     if (pathname.endsWith("/abi"))
       return versions.findLast((version) => version.activation_slot <= height)?.abi ?? {};

@@ -168,7 +168,10 @@ impl AddressLimit {
         let usage = self.addresses.entry(address).or_default();
         let max_account_count = match quota {
             Quota::Fixed(count) => count,
-            Quota::Shared { daily_count, available_count } => {
+            Quota::Shared {
+                daily_count,
+                available_count,
+            } => {
                 let used_count = daily_count.saturating_sub(available_count);
                 let initial_used_count = *usage.initial_used_count.get_or_insert(used_count);
                 let half_count = daily_count.saturating_sub(initial_used_count) / 2;
@@ -317,8 +320,16 @@ impl Service {
             return Ok(Quota::Fixed(account_count));
         }
         let role = network.get_account(self.sender).await?.role;
-        let (daily_count, available_count) = role.map_or((0, 0), |role| (role.rights.actions_per_day.into(), role.available_action_count));
-        Ok(Quota::Shared { daily_count, available_count })
+        let (daily_count, available_count) = role.map_or((0, 0), |role| {
+            (
+                role.rights.actions_per_day.into(),
+                role.available_action_count,
+            )
+        });
+        Ok(Quota::Shared {
+            daily_count,
+            available_count,
+        })
     }
 
     /// Makes concurrent requests for `name` wait for one creation.
