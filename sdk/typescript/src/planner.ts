@@ -151,7 +151,7 @@ export class Planner {
     this.#allowances.get(getAllowanceKey(accounts))?.recordCharge(chargedUs);
   }
 
-  recordRefusal({ profile, transaction }: Plan, { code, details }: ApiError): void {
+  recordRefusal({ profile, transaction }: Plan, { code }: ApiError): void {
     // The next call reads the allowance again.
     if (code === "allowance_exceeded") this.#recordAllowance(transaction, 0);
     // Other pending calls, such as those of a sponsor's other players, need part of the allowance.
