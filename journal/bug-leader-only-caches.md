@@ -11,9 +11,13 @@ follows a draw can be slow only after a loss.
 native code: while they compile after a start, beyond 1,024 contracts or 16 MiB of modules, or after an eviction. By
 reading, pages that a speculative losing path loads can also reveal its draw to an earlier call.
 
-**Attempts.** A leader cannot see its voters' caches. Counting each cold key as a disk read would limit every call
-to about 750 keys. Marking the pages that blocks have used would still admit such a call at the start of a slot,
-where any valid call must be able to finish. Neither was adopted.
+**Attempts.** A leader cannot see its voters' caches. A trial counted 250 µs of the leader's time for each cold key
+after the eighth. It passed the first test below, but a valid call of
+`waiting_for_the_disk_ends_only_a_run_with_many_cold_keys` then got no receipt. At that rate, a light losing path of
+about 260 cached keys would also end as `time_exceeded` on healthy nodes, and disks slower than the estimate would
+still lose the view. Marking the pages that blocks have used would still admit such a call at the start of a slot,
+where any valid call must be able to finish. Compiling more at a start only moves the limit, since 16 MiB of modules
+about fill the code cache. None was adopted.
 
 **Test.** `known_issue_light_run_reads_any_number_of_keys_that_its_leader_has_cached` and
 `known_issue_start_leaves_a_contract_of_a_large_chain_uncompiled` are expected to fail.

@@ -9,8 +9,10 @@ earlier simulation.
 
 **Cause.** A read pays for the depth of its path, which the writers of other keys choose.
 
-**Attempts.** None was implemented. Every node really walks that path, so a cap on the charge makes deep reads
-unpaid work. Ending the walk early changes lookups and proofs of absence, and still lets others add a node for each
-bit of the key. A game avoids it with hashed keys for players' text.
+**Attempts.** A trial charged at most one node for each bit of the key itself. The tester's charge then rose to 133
+instead of 904 µs, so the call still failed under its 29 µs, and every node still walked the rest of the path unpaid.
+It was not adopted. Ending the walk at the key's length changes lookups and proofs of absence, and still lets others
+add nine nodes for each byte of a nickname. Only hashing the keys removes their choice, and scans need the keys'
+order. A game avoids it with hashed keys for players' text.
 
 **Test.** `known_issue_long_keys_raise_the_charge_for_their_prefix` is expected to fail.

@@ -9,7 +9,7 @@ charged.
 
 **Fix.** A formatted message counts only by its first two words in the standard library, or if it comes from a
 registry or Git dependency. There `expect("overflow")` cannot be told from a message that quotes its input, and
-rejecting was preferred. A build for protocol version 1 formats no messages, so it still misses the checks of
+[rejecting was preferred](bug-dependency-panic-text.md). A build for protocol version 1 formats no messages, so it still misses the checks of
 `core::time`.
 
 **Cost.** A little code in each module. Contracts must be rebuilt.

@@ -9,9 +9,13 @@ Status: open.
 **Cause.** Resources after a draw can exceed `max_cpu_us`, and only the next call of the same sponsor and player
 collects the excess.
 
-**Attempts.** None was implemented, because each place to collect it breaks another rule. The call's own bill may
-not exceed `max_cpu_us`. Failing the call cancels its draw. Other players' bills would pay for this player. A
-sponsored player can have no allowance of its own. The sponsor's own `unpaid_us` is collected only if it sends calls
-itself.
+**Attempts.** The call's own bill may not exceed `max_cpu_us`, and failing the call cancels its draw. Three other
+ways to collect the excess were implemented and run against the tests of sponsors. None was adopted.
+
+| The excess goes to | Result |
+|---|---|
+| The sponsor's own `unpaid_us` | The test below still fails. Only a sponsor that sends calls pays, so even a returning player's excess goes unpaid |
+| The player's own `unpaid_us` | The test below passes, but a player without an allowance then never pays, so the excess of every call goes unpaid, not only that of the last |
+| The sponsor's window, at once | Nothing stays unpaid, but the sponsor is charged more than `max_cpu_us`, more than any receipt shows, and possibly more than its allowance |
 
 **Test.** `known_issue_player_that_leaves_a_sponsor_leaves_its_last_call_unpaid` is expected to fail.

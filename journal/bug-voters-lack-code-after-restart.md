@@ -12,7 +12,7 @@ replayed deployments are compiled too. Letting shared code expire was considered
 as the expiry takes, and delays each long call of a rarely used contract by a rotation. [A gap
 remains](bug-leader-only-caches.md).
 
-A node that installs a snapshot does the same, which has no test of its own.
+A node that installs a snapshot does the same (`node_compiles_the_contracts_of_a_snapshot_before_any_call`).
 
 **Cost.** Background compilation at each start.
 

@@ -12,5 +12,5 @@ cancels its own light task after 1 ms.
 
 **Cost.** One pass over the reads of each awaited task.
 
-**Test.** `only_a_commit_to_a_read_key_or_a_scan_invalidates_a_speculative_run` covers the validation. The race
-itself and the 1 ms limit have no deterministic test.
+**Test.** `only_a_commit_to_a_read_key_or_a_scan_invalidates_a_speculative_run` covers the validation. The limit
+has `committing_thread_cancels_its_light_task_after_a_millisecond`. The race itself has no deterministic test.

@@ -338,3 +338,99 @@ fn poll_briefly(poll_count: u32, mut condition: impl FnMut() -> bool) -> bool {
         }
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicU64;
+
+    use meterchain_metering::RunCost;
+    use meterchain_platform::{CpuClock, WorkerPool};
+    use meterchain_state::State;
+    use meterchain_testkit::{TestChain, create_genesis};
+    use meterchain_types::{Account, SignedTransaction};
+
+    use super::*;
+    use crate::execution::Environment;
+    use crate::open_block::OpenBlock;
+    use crate::{BlockError, Chain};
+
+    const SAFEPOINT_NS: u64 = 100_000;
+
+    /// Transactions that are estimated as light, and run for 100 ms of the batch's own clock.
+    #[derive(Clone)]
+    struct SlowBatch {
+        transactions: [SignedTransaction; 2],
+        time_ns: Arc<AtomicU64>,
+    }
+
+    impl CpuClock for SlowBatch {
+        fn thread_cpu_ns(&self) -> u64 {
+            self.monotonic_ns()
+        }
+
+        fn monotonic_ns(&self) -> u64 {
+            self.time_ns.load(Relaxed)
+        }
+    }
+
+    impl Batch for SlowBatch {
+        const HAS_SECRET_DRAWS: bool = false;
+
+        fn len(&self) -> usize {
+            self.transactions.len()
+        }
+
+        fn get_transaction(&self, index: usize) -> &SignedTransaction {
+            &self.transactions[index]
+        }
+
+        fn estimate_fuel(&self, _: usize) -> u64 {
+            0
+        }
+
+        fn run_with_source(
+            &self,
+            _: usize,
+            _: &Environment<'_>,
+            _: &mut TransactionState<'_>,
+            _: Account,
+            is_cancelled: &dyn Fn() -> bool,
+        ) -> Result<Attempt, BlockError> {
+            for _ in (0..1_000).take_while(|_| !is_cancelled()) {
+                self.time_ns.fetch_add(SAFEPOINT_NS, Relaxed);
+            }
+            Ok(Attempt {
+                result: Err(AbandonReason::Cancelled),
+                cost: RunCost::default(),
+            })
+        }
+    }
+
+    #[test]
+    fn committing_thread_cancels_its_light_task_after_a_millisecond() {
+        let genesis = create_genesis(1, 2);
+        let signer = TestChain::new(&genesis);
+        let batch = SlowBatch {
+            transactions: ["player0", "player1"].map(|sender| signer.sign_roll(sender)),
+            time_ns: Arc::default(),
+        };
+        let chain = Chain::new(genesis.compute_chain_id(), WorkerPool::inline())
+            .with_scheduling_clock(Arc::new(batch.clone()));
+        let (_, head) = chain.create_genesis(&genesis, State::empty()).unwrap();
+        let block = OpenBlock::new(&chain, &head, signer.get_next_context()).unwrap();
+        let schedule = Schedule::new(block.shared, batch.clone());
+        // A worker holds the first task until the committing thread has run the second.
+        let _status = schedule.tasks[0].status.lock();
+        assert!(
+            schedule
+                .close_task(0, &|| {
+                    matches!(
+                        schedule.tasks[1].status.try_lock().as_deref(),
+                        Some(TaskStatus::Unusable)
+                    )
+                })
+                .is_none()
+        );
+        assert_eq!(batch.monotonic_ns(), 1_100_000);
+    }
+}

@@ -167,6 +167,7 @@ impl CompileQueue {
                 contract.compile_us =
                     Some(SystemClock.monotonic_ns().saturating_sub(start_ns) / 1_000);
                 self.cache.insert_contract(contract);
+                tracing::debug!(code_hash = %key.code_hash, "compiled a module");
                 Ok(())
             }
             Err(error) => {

@@ -28,13 +28,21 @@ fn add_dependency(workspace: &Workspace, project: &str, line: &str) {
 
 /// Makes the project `game` depend on a crate with `source`.
 fn add_numbers_crate(workspace: &Workspace, source: &str) {
-    std::fs::create_dir_all(workspace.get_path("numbers/src")).unwrap();
+    add_crate(workspace, "numbers", source);
+}
+
+fn add_crate(workspace: &Workspace, directory: &str, source: &str) {
+    std::fs::create_dir_all(workspace.get_path(format!("{directory}/src"))).unwrap();
     workspace.write_file(
-        "numbers/Cargo.toml",
+        &format!("{directory}/Cargo.toml"),
         "[package]\nname = 'numbers'\nedition = '2024'\n",
     );
-    workspace.write_file("numbers/src/lib.rs", source);
-    add_dependency(workspace, "game", "numbers = { path = '../numbers' }");
+    workspace.write_file(&format!("{directory}/src/lib.rs"), source);
+    add_dependency(
+        workspace,
+        "game",
+        &format!("numbers = {{ path = '../{directory}' }}"),
+    );
 }
 
 /// Builds with Cargo alone, from the toolchain that `scripts/build-contracts` installs.
@@ -142,6 +150,42 @@ fn only_an_overflow_check_makes_a_panic_a_rejection() {
             add_numbers_crate(&devnet, "");
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a dependency's panic quotes a player's text")]
+fn known_issue_text_in_a_dependencys_panic_counts_as_an_overflow() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    devnet.run_json("contract new game");
+    // Cargo unpacks the crates of a registry under such a path.
+    add_crate(
+        &devnet,
+        "registry/src/numbers",
+        r#"pub fn decrement(value: u64) -> u64 { value.checked_sub(1).expect("counter overflow") }
+           pub fn find(name: &str) { panic!("counter {name}") }"#,
+    );
+    write_source(
+        &devnet,
+        "game",
+        "#[action] pub fn decrement(value: u64) -> u64 { numbers::decrement(value) }
+         #[action] pub fn find(name: Name) { numbers::find(name.as_str()) }",
+    );
+    run_offline(
+        &devnet,
+        "game",
+        "contract deploy --devnet ../net --account game",
+    )
+    .expect_success();
+    let [overflow, panic] = [
+        r#"game decrement {"value":0}"#,
+        r#"game find {"name":"overflow"}"#,
+    ]
+    .map(|call| simulate_call(&devnet, call)["error_code"].take());
+    assert_eq!(overflow, "arithmetic_overflow");
+    assert_eq!(
+        panic, "unreachable",
+        "known issue: a dependency's panic quotes a player's text"
+    );
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use serde_json::Value;
 
+use crate::contract::run_to_completion;
 use crate::support::{TestDevnet, wait_until};
 
 fn get_first_height(devnet: &TestDevnet, node_name: &str) -> u64 {
@@ -90,6 +91,36 @@ fn follower_behind_the_retention_of_its_peers_installs_a_snapshot() {
     devnet.run_verb("start f0");
     assert_node_agrees(&devnet, "f0", &signed);
     assert!(get_first_height(&devnet, "f0") > get_first_height(&devnet, "p0"));
+}
+
+#[test]
+fn node_compiles_the_contracts_of_a_snapshot_before_any_call() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 1");
+    devnet.wipe_node("f0");
+    devnet.edit_config("f0", |config| {
+        config.storage.snapshot_sync_min_height = Some(1)
+    });
+    // An empty custom section distinguishes the module from that of the genesis.
+    let code = [meterchain_testkit::ARCADE_CODE, b"\0\x02\x01x"].concat();
+    devnet.write_file("game.wasm", &code);
+    devnet.run_json("contract deploy --devnet net --account game --module game.wasm");
+    let deployment_height = devnet.get_height("p0");
+    devnet.wait_for_height("p0", deployment_height + 2);
+    let mut start = devnet.create_command("devnet start f0 --dir net");
+    run_to_completion(start.env("METERCHAIN_LOG", "meterchain=info,meterchain_vm=debug"))
+        .expect_success();
+    let expected = format!(
+        "compiled a module code_hash={}",
+        meterchain_types::Hash::of_bytes(&code)
+    );
+    wait_until("f0 has compiled the module", || {
+        devnet
+            .read_file("net/nodes/f0/node.log")
+            .contains(&expected)
+    });
+    devnet.wait_for_height("f0", deployment_height + 2);
+    // A replay of the deployment would compile the module too.
+    assert!(get_first_height(&devnet, "f0") >= deployment_height);
 }
 
 #[test]
