@@ -1,6 +1,6 @@
 //! The pooled transactions, their pending bills and the capacity limits.
 
-use std::collections::{BTreeMap, BTreeSet, hash_map};
+use std::collections::{BTreeMap, hash_map};
 
 use ahash::HashMap;
 use meterchain_types::{Authorization, Name, Refusal, SignedTransaction, TransactionId};
@@ -16,6 +16,8 @@ const NEARLY_FULL_DIVISOR: usize = 4;
 const SENDER_SHARE_DIVISOR: usize = 16;
 /// Admission fills at most this fraction of the pool with transactions outside the light lane.
 const OTHER_LANES_DIVISOR: usize = 2;
+/// The invalid transactions that are kept beside the pool have at most this fraction of its bytes.
+const INVALIDATED_BYTES_DIVISOR: usize = 4;
 
 /// The capacity of the mempool.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, documented::DocumentedFields)]
@@ -87,8 +89,10 @@ pub(crate) struct Entries {
     /// The authorizations of the latest valid copy of an entry that other keys have signed.
     spare_authorizations: HashMap<TransactionId, Vec<Authorization>>,
     /// The unexpired ids whose entries became invalid, in order of expiry. They stay pending, since
-    /// a copy at another node runs if the key is restored or the ban ends.
-    invalidated_ids: BTreeSet<TransactionId>,
+    /// they run if the key is restored or the ban ends. Each has its transaction, if that fitted.
+    invalidated_ids: BTreeMap<TransactionId, Option<SignedTransaction>>,
+    /// The size of the transactions in `invalidated_ids`.
+    invalidated_bytes: usize,
 }
 
 /// The entries and bytes of some part of the pool.
@@ -147,7 +151,7 @@ impl Entries {
 
     /// Returns whether `id` has an entry, or had one that became invalid.
     pub fn is_pending(&self, id: &TransactionId) -> bool {
-        self.contains(id) || self.invalidated_ids.contains(id)
+        self.contains(id) || self.invalidated_ids.contains_key(id)
     }
 
     /// Returns whether an entry or its spare copy has the id and the keys of `transaction`.
@@ -177,13 +181,35 @@ impl Entries {
         ))
     }
 
-    /// Removes an entry and keeps its `id`. Of more than `max_count` ids, the first to expire is dropped.
-    pub fn invalidate_entry(&mut self, id: &TransactionId, max_count: usize) {
+    /// Moves the entry `id`, if there is one, out of the pool. Of more than `max_transactions` such
+    /// ids, the first to expire is dropped.
+    pub fn invalidate_entry(&mut self, id: &TransactionId, config: &MempoolConfig) {
+        let Some(transaction) = self.get(id).cloned() else {
+            return;
+        };
         self.remove(id);
-        self.invalidated_ids.insert(*id);
-        if self.invalidated_ids.len() > max_count {
-            self.invalidated_ids.pop_first();
+        let total_bytes = self.invalidated_bytes + transaction.as_bytes().len();
+        let is_kept = total_bytes <= config.max_bytes / INVALIDATED_BYTES_DIVISOR;
+        if is_kept {
+            self.invalidated_bytes = total_bytes;
         }
+        (self.invalidated_ids).insert(*id, is_kept.then_some(transaction));
+        if self.invalidated_ids.len() > config.max_transactions
+            && let Some((&first_id, _)) = self.invalidated_ids.first_key_value()
+        {
+            self.remove_invalidated(&first_id);
+        }
+    }
+
+    fn remove_invalidated(&mut self, id: &TransactionId) {
+        if let Some(Some(transaction)) = self.invalidated_ids.remove(id) {
+            self.invalidated_bytes -= transaction.as_bytes().len();
+        }
+    }
+
+    /// Returns the kept transactions of the entries that became invalid.
+    pub fn iter_invalidated(&self) -> impl Iterator<Item = &SignedTransaction> {
+        self.invalidated_ids.values().flatten()
     }
 
     pub fn set_last_valid_slot(&mut self, id: &TransactionId, slot: u64) {
@@ -256,7 +282,7 @@ impl Entries {
         if self.contains(&transaction.id()) {
             return;
         }
-        self.invalidated_ids.remove(&transaction.id());
+        self.remove_invalidated(&transaction.id());
         self.totals.add_transaction(&transaction);
         self.bills.add_bill(&transaction);
         let sender_totals = self.sender_totals.entry(transaction.sender).or_default();
@@ -276,7 +302,7 @@ impl Entries {
     /// Removes the entry with the id `id`, if there is one, and releases its pending bill.
     pub fn remove(&mut self, id: &TransactionId) {
         let Some((_, _, Entry { transaction, .. })) = self.unlink_entry(id) else {
-            self.invalidated_ids.remove(id);
+            self.remove_invalidated(id);
             return;
         };
         self.spare_authorizations.remove(id);
@@ -316,7 +342,7 @@ impl Entries {
 
     /// Returns the pending ids that match `predicate`, in an unspecified order.
     pub fn find_ids(&self, predicate: impl Fn(&TransactionId) -> bool) -> Vec<TransactionId> {
-        (self.by_id.keys().chain(&self.invalidated_ids))
+        (self.by_id.keys().chain(self.invalidated_ids.keys()))
             .copied()
             .filter(predicate)
             .collect()

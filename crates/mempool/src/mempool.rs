@@ -150,12 +150,15 @@ impl Mempool {
         let mut replaced_count = 0;
         for results in revalidate_entries(state, entries).chunks(REMOVALS_PER_LOCK) {
             let mut pool = self.pool.write();
-            let max_count = pool.config.max_transactions;
+            let config = pool.config.clone();
             for (id, valid_copy) in results {
                 match valid_copy {
-                    None => pool.entries.invalidate_entry(id, max_count),
+                    None => pool.entries.invalidate_entry(id, &config),
                     Some((copy, slot)) if pool.entries.get(id) == Some(copy) => {
                         pool.entries.set_last_valid_slot(id, *slot);
+                    }
+                    // An entry that is valid again needs room in the pool.
+                    Some((copy, _)) if pool.check_limits(copy, StateLimits::default()).is_err() => {
                     }
                     Some((copy, slot)) => {
                         pool.entries.remove(id);

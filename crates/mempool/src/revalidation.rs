@@ -31,17 +31,24 @@ pub(crate) fn list_changed_accounts(block: &Block) -> HashSet<Name> {
 }
 
 /// Returns the entries of `changed_accounts`, or all without it, and those whose session has ended.
+/// That includes the invalid ones, which the change can have made valid again.
 pub(crate) fn list_affected_entries(
     entries: &Entries,
     state: &ChainState,
     changed_accounts: Option<HashSet<Name>>,
 ) -> Vec<Copies> {
-    let affected = entries.iter().filter(|(_, entry)| {
-        entry.last_valid_slot <= state.header.slot
-            || (changed_accounts.as_ref()).is_none_or(|accounts| accounts.contains(&entry.sender))
+    let is_changed = |sender: &Name| {
+        (changed_accounts.as_ref()).is_none_or(|accounts| accounts.contains(sender))
+    };
+    let affected = (entries.iter()).filter(|(_, entry)| {
+        entry.last_valid_slot <= state.header.slot || is_changed(&entry.sender)
     });
+    let has_changes = (changed_accounts.as_ref()).is_none_or(|accounts| !accounts.is_empty());
+    let invalidated = (entries.iter_invalidated().take_while(|_| has_changes))
+        .filter(|transaction| is_changed(&transaction.sender));
     affected
         .map(|(_, entry)| (entry.transaction.clone(), entries.get_spare_copy(&entry.id)))
+        .chain(invalidated.map(|transaction| (transaction.clone(), None)))
         .collect()
 }
 

@@ -3,7 +3,7 @@
 use std::slice::from_ref;
 
 use meterchain_crypto::derive_devnet_key;
-use meterchain_mempool::MempoolStatus;
+use meterchain_mempool::{MempoolConfig, MempoolStatus};
 use meterchain_types::{AccountKey, KeyScope, Name, SignedTransaction, SystemAction, Version};
 
 use crate::fixture::*;
@@ -112,4 +112,36 @@ fn call_that_is_resent_after_a_ban_has_ended_executes() {
     submit_pending(&node, from_ref(&copy));
     node.produce_block();
     assert_eq!(node.submit_batch(&[copy]), ["final"]);
+}
+
+#[test]
+fn calls_return_to_the_pool_when_a_ban_ends_unless_their_key_is_revoked() {
+    let (mut node, _) = create_session_node();
+    let expected = node.mempool.get_status();
+    for is_banned in [true, true, false] {
+        set_banned(&mut node, is_banned);
+    }
+    assert_eq!(node.mempool.get_status(), expected);
+    assert_eq!(node.select_all().len(), 2);
+    remove_session_key(&mut node);
+    for is_banned in [true, false] {
+        set_banned(&mut node, is_banned);
+    }
+    assert_eq!(node.mempool.get_status(), MempoolStatus::default());
+}
+
+#[test]
+fn invalid_calls_keep_at_most_a_quarter_of_the_pools_bytes() {
+    let config = MempoolConfig {
+        max_bytes: 6_000,
+        ..MempoolConfig::default()
+    };
+    let mut node = TestNode::new(config, 200);
+    let calls =
+        [(); 2].map(|()| node.sign_modified(LIMITED_PLAYER, |body| body.args = vec![0; 1_000]));
+    submit_pending(&node, &calls);
+    for (is_banned, expected_count) in [(true, 0), (false, 1), (true, 0), (false, 1)] {
+        set_banned(&mut node, is_banned);
+        assert_eq!(node.mempool.get_status().pending_count, expected_count);
+    }
 }
