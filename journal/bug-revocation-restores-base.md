@@ -12,8 +12,8 @@ limits, session keys and sponsorships had the same fault.
 Restrictions do not depend on it, so an owner cannot block a ban. A field in the account itself would have broken
 earlier clients' proofs.
 
-**Cost.** 16 bytes of state for each account with a revocation, and one more read for each account query. Any
-revocation, even of a session key, makes the account's pending grants stale.
+**Cost.** Up to 1 KiB of state for each account with a revocation, and one more read for each account query. Any
+revocation, except [that of a session key](bug-sign-out-fails-grant.md), makes the account's pending grants stale.
 
 **Test.** `pending_grant_is_stale_after_its_repetition_was_revoked`, `version_3_stores_no_revision`,
 `key-changes.test.ts`.

@@ -11,6 +11,7 @@ of a stolen key changed the keys in each block.
 recovery that keeps a key still fails if that key is removed meanwhile, because the chain cannot tell the owner's
 revocation from a thief's. `tx submit` compares all full keys of a prepared file, as in 0.3.0.
 
-**Cost.** A pending recovery to new keys overrides the owner's own later change.
+**Cost.** A pending recovery to new keys overrides the owner's own later change, unless that
+[revokes one of them](bug-recovery-reinstates-key.md).
 
 **Test.** `thief_cannot_make_a_recovery_to_new_keys_stale`, `key-changes.test.ts`.

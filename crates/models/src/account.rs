@@ -1,6 +1,6 @@
 //! Accounts and proofs.
 
-use meterchain_types::{AccountKey, Hash, Name, Role, Sponsorship, decimal};
+use meterchain_types::{AccountKey, Hash, Name, PublicKey, Role, Sponsorship, decimal};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
@@ -36,12 +36,19 @@ pub struct AccountInfo {
     /// The resource charges that earlier bills could not cover, which the next bills collect.
     #[serde(default)]
     pub unpaid_us: u64,
-    /// The number of actions since protocol version 4 that could take a key or a right from the account.
+    /// The number of actions since protocol version 4 that could take a full key or a right from the account.
     #[serde(default)]
     pub revocation_count: u64,
     /// How many of them were recoveries by another account.
     #[serde(default)]
     pub recovery_count: u64,
+    /// The number of its `remove_key` actions for session keys since protocol version 4.
+    #[serde(default)]
+    pub session_removal_count: u64,
+    /// The latest 32 full keys that it has lost since protocol version 4, newest first.
+    #[serde(default)]
+    #[schema(value_type = Vec<schema::Hash>, required = false)]
+    pub revoked_keys: Vec<PublicKey>,
     /// The rights that the operator has delegated to the account.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]

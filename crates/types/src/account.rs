@@ -206,12 +206,16 @@ impl BorshDeserialize for Account {
 
 /// The value under [`state_key::account_revision`](crate::state_key::account_revision). A
 /// revocation can restore an earlier [`Account`], but never an earlier revision.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct AccountRevision {
-    /// The number of actions that could take a key or a right from the account.
+    /// The number of actions that could take a full key or a right from the account.
     pub revocation_count: u64,
     /// The number of times that another account has replaced its keys.
     pub recovery_count: u64,
+    /// The number of `remove_key` actions for session keys.
+    pub session_removal_count: u64,
+    /// The latest 32 full keys that were removed, newest first. A key can occur repeatedly.
+    pub revoked_keys: Vec<PublicKey>,
 }
 
 /// One deployment of a contract.

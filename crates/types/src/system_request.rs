@@ -5,7 +5,7 @@ use serde::de::Error;
 use serde_json::{Value, json};
 
 use crate::{
-    Account, AccountKey, AccountRevision, ErrorCode, Hash, KeyScope, Name, Rules, SystemAction,
+    Account, AccountRevision, ErrorCode, Hash, KeyScope, Name, PublicKey, Rules, SystemAction,
     decode, encode,
 };
 
@@ -68,6 +68,7 @@ impl SystemRequest {
 }
 
 const BASE_FIELD: &str = "account_base";
+const MAX_REVOKED_KEYS: usize = 32;
 
 impl SystemAction {
     /// Returns the existing account that the action changes if `sender` sends it.
@@ -112,7 +113,7 @@ impl SystemAction {
     }
 
     /// Returns whether the action can take a key or a right from `account`, or keeps one from it.
-    pub fn is_revocation(&self, account: &Account) -> bool {
+    fn is_revocation(&self, account: &Account) -> bool {
         match self {
             Self::SetKeys { .. } | Self::RemoveKey { .. } => true,
             Self::SetRole { role, .. } => role.is_none() || account.role.is_some(),
@@ -123,44 +124,86 @@ impl SystemAction {
         }
     }
 
+    /// Returns the successor of `revision` once `sender` has run the action on `account`, or `None`
+    /// if it stays.
+    pub fn compute_next_revision(
+        &self,
+        sender: Name,
+        account: &Account,
+        mut revision: AccountRevision,
+    ) -> Option<AccountRevision> {
+        let removed_keys = (account.keys.iter())
+            .filter(|key| key.scope == KeyScope::Full)
+            .filter(|key| match self {
+                Self::SetKeys { keys, .. } => !keys.contains(key),
+                Self::RemoveKey { public_key } => key.public_key == *public_key,
+                _ => false,
+            });
+        let removed_keys = Vec::from_iter(removed_keys.map(|key| key.public_key));
+        let count = match self {
+            Self::RemoveKey { .. } if removed_keys.is_empty() => {
+                &mut revision.session_removal_count
+            }
+            _ if self.is_revocation(account) => &mut revision.revocation_count,
+            _ => return None,
+        };
+        *count = count.saturating_add(1);
+        revision.recovery_count =
+            (revision.recovery_count).saturating_add(self.is_recovery(sender).into());
+        revision.revoked_keys.splice(..0, removed_keys);
+        revision.revoked_keys.truncate(MAX_REVOKED_KEYS);
+        Some(revision)
+    }
+
     /// Returns the digest of the parts of `account` and its `revision` that the action of `sender`
     /// replaces or depends on.
     pub fn compute_account_base(
         &self,
         sender: Name,
         account: &Account,
-        revision: AccountRevision,
+        revision: &AccountRevision,
     ) -> Hash {
-        // Other session keys are added and expire without affecting the change.
-        let encode_existing_entries = |new_keys: &[AccountKey]| {
-            let is_listed =
-                |key: &&AccountKey| (new_keys.iter()).any(|new| new.public_key == key.public_key);
-            encode(&Vec::from_iter(account.keys.iter().filter(is_listed)))
+        let new_keys = match self {
+            Self::SetKeys { keys, .. } => keys.as_slice(),
+            Self::AddKey { key } => std::slice::from_ref(key),
+            _ => &[],
         };
+        let is_listed =
+            |public_key: &PublicKey| (new_keys.iter()).any(|key| key.public_key == *public_key);
         let replaced_value = match self {
             Self::SetAllowance { .. } => encode(&account.window.allowance_us),
             Self::SetQuota { .. } => encode(&account.storage_quota_bytes),
             Self::SetDeployPermission { .. } => encode(&account.can_deploy),
-            Self::SetKeys { keys, .. } => encode_existing_entries(keys),
-            Self::AddKey { key } => encode_existing_entries(&[*key]),
+            // Other session keys come and go without affecting the change.
+            Self::SetKeys { .. } | Self::AddKey { .. } => encode(&Vec::from_iter(
+                (account.keys.iter()).filter(|key| is_listed(&key.public_key)),
+            )),
             Self::SetRole { .. } => encode(&account.role.as_ref().map(|grant| grant.role)),
             Self::SetBanned { .. } => encode(&account.is_banned),
-            Self::SetSponsorship { .. } => {
-                encode(&(account.sponsorship, revision.revocation_count))
-            }
+            Self::SetSponsorship { sponsorship } => encode(&(
+                account.sponsorship,
+                sponsorship.map(|_| revision.revocation_count),
+            )),
             _ => Vec::new(),
         };
         let full_keys = (account.keys.iter()).filter(|key| key.scope == KeyScope::Full);
-        let authority = match self.is_recovery(sender) {
-            // The holder of a stolen key must not be able to make a recovery stale.
-            true => Some((0, Vec::new(), revision.recovery_count)),
-            false => (self.depends_on_keys(account)).then(|| {
-                (
-                    account.threshold,
-                    Vec::from_iter(full_keys),
-                    revision.revocation_count,
-                )
-            }),
+        let authority = if self.is_recovery(sender) {
+            // A thief who does not know the new keys must not be able to make a recovery stale.
+            let revoked_count = (revision.revoked_keys.iter())
+                .filter(|key| is_listed(key))
+                .count();
+            Some((
+                revoked_count.try_into().unwrap_or(u8::MAX),
+                Vec::new(),
+                revision.recovery_count,
+            ))
+        } else {
+            let mut count = revision.revocation_count;
+            if new_keys.iter().any(|key| key.scope != KeyScope::Full) {
+                count = count.saturating_add(revision.session_removal_count);
+            }
+            (self.depends_on_keys(account))
+                .then(|| (account.threshold, Vec::from_iter(full_keys), count))
         };
         Hash::of_parts(&[
             b"meterchain/account-base/v1",

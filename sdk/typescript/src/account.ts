@@ -121,9 +121,21 @@ export function createSetKeysAction(account: string, keys: AccountKey[], thresho
 export function attachAccountBase(
   { keyChange, ...action }: Action,
   sender: string,
-  current: Pick<Account, "name" | "keys" | "threshold" | "revocation_count" | "recovery_count">,
+  current: Pick<
+    Account,
+    | "name"
+    | "keys"
+    | "threshold"
+    | "revocation_count"
+    | "recovery_count"
+    | "session_removal_count"
+    | "revoked_keys"
+  >,
 ): Action {
   const newKeys = keyChange?.keys.map(({ public_key }) => public_key.toLowerCase());
+  const hasSessionKey = keyChange?.keys.some(({ scope }) => scope !== "full");
+  const removalCount = hasSessionKey ? (current.session_removal_count ?? 0) : 0;
+  const revokedKeys = (current.revoked_keys ?? []).filter((key) => newKeys?.includes(key));
   const content = {
     // A recovery does not depend on the keys that a thief can change.
     authority:
@@ -131,9 +143,9 @@ export function attachAccountBase(
         ? {
             threshold: current.threshold,
             keys: current.keys.filter(({ scope }) => scope === "full").map(convertKey),
-            count: BigInt(current.revocation_count ?? 0),
+            count: BigInt((current.revocation_count ?? 0) + removalCount),
           }
-        : { threshold: 0, keys: [], count: BigInt(current.recovery_count ?? 0) },
+        : { threshold: revokedKeys.length, keys: [], count: BigInt(current.recovery_count ?? 0) },
     replaced: current.keys.filter(({ public_key }) => newKeys?.includes(public_key)).map(convertKey),
   };
   const base = sha256(concatBytes(BASE_DOMAIN, encodeValue(BASE_TYPE, content, "account")));

@@ -46,11 +46,18 @@ export interface components {
       recovery_count?: number;
       /**
        * Format: uint64
-       * @description The number of actions since protocol version 4 that could take a key or a right from the account.
+       * @description The number of actions since protocol version 4 that could take a full key or a right from the account.
        */
       revocation_count?: number;
+      /** @description The latest 32 full keys that it has lost since protocol version 4, newest first. */
+      revoked_keys?: components["schemas"]["Hash"][];
       /** @description The rights that the operator has delegated to the account. */
       role?: components["schemas"]["RoleInfo"];
+      /**
+       * Format: uint64
+       * @description The number of its `remove_key` actions for session keys since protocol version 4.
+       */
+      session_removal_count?: number;
       /**
        * Format: uint64
        * @description That block's slot.

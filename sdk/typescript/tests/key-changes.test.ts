@@ -17,7 +17,7 @@ let devnet: Devnet;
 const generateKey = (): AccountKey => ({ public_key: SecretKey.generate().publicKey, scope: "full" });
 
 beforeAll(async () => {
-  devnet = await Devnet.start("--producers 1 --accounts 3");
+  devnet = await Devnet.start("--producers 1 --accounts 4");
   return () => devnet.stop();
 });
 
@@ -55,4 +55,26 @@ test("a thief's change of keys does not stop a recovery", async () => {
   await client.submitTransaction(recovery);
   await client.sendAction(operator, createSetKeysAction("player2", keys, 1));
   expect(await client.getAccount("player2")).toMatchObject({ keys, recovery_count: 2 });
+});
+
+test("a change that is signed after a revocation restores the key", async () => {
+  const client = new Client(devnet.urls);
+  const [operator, owner] = [
+    await client.getDevnetSigner("operator"),
+    await client.getDevnetSigner("player3"),
+  ];
+  const { keys, slot } = await client.getAccount("player3");
+  const sessionKey = {
+    ...generateKey(),
+    scope: { session: { contract: "arcade", expiry_slot: slot + 10_000 } },
+  };
+  for (const [signer, key] of [
+    [owner, sessionKey],
+    [operator, generateKey()],
+  ] as const) {
+    await client.sendAction(owner, createAddKeyAction(key));
+    await client.sendAction(owner, createRemoveKeyAction(key.public_key));
+    await client.sendAction(signer, createSetKeysAction("player3", [...keys, key], 1));
+    expect((await client.getAccount("player3")).keys).toEqual([...keys, key]);
+  }
 });

@@ -88,6 +88,8 @@ fn describe_account(
         unpaid_us: account.unpaid_us,
         revocation_count: revision.revocation_count,
         recovery_count: revision.recovery_count,
+        session_removal_count: revision.session_removal_count,
+        revoked_keys: revision.revoked_keys,
         role: role.transpose()?,
         sponsorship: account.sponsorship,
         sponsored_cpu: sponsored_cpu.transpose()?,

@@ -160,17 +160,15 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
             return Ok(());
         };
         let (account, is_recovery) = (self.load_account(&name)?, action.is_recovery(sender));
-        let mut revision = read_account_revision(self.host.state, &name)?;
+        let revision = read_account_revision(self.host.state, &name)?;
         if let Some(base) = base {
             let is_base_of =
-                |account: &Account| base == action.compute_account_base(sender, account, revision);
+                |account: &Account| base == action.compute_account_base(sender, account, &revision);
             // A recovery to new keys stays current even if a thief has added them meanwhile.
             let is_current = is_base_of(&account) || is_recovery && is_base_of(&Account::default());
             require_condition(is_current, ErrorCode::StaleAccountChange)?;
         }
-        if action.is_revocation(&account) {
-            revision.revocation_count = revision.revocation_count.saturating_add(1);
-            revision.recovery_count = revision.recovery_count.saturating_add(is_recovery.into());
+        if let Some(revision) = action.compute_next_revision(sender, &account, revision) {
             (self.host.state).write_record(&state_key::account_revision(&name), &revision)?;
         }
         Ok(())

@@ -17,7 +17,7 @@ fn prepare_change(chain: &TestChain, sender: &str, action: &SystemAction) -> Tra
     let revision = read_account_revision(&chain.head.state, &parse_name("player0")).unwrap();
     let request = SystemRequest {
         action: action.clone(),
-        base: Some(action.compute_account_base(parse_name(sender), &account, revision)),
+        base: Some(action.compute_account_base(parse_name(sender), &account, &revision)),
     };
     Transaction {
         args: request.encode_args(),
@@ -201,6 +201,53 @@ fn thief_cannot_make_a_recovery_to_new_keys_stale() {
         assert_eq!(
             run_overtaken(&chain, pending.clone(), "operator", &later),
             STALE
+        );
+    }
+}
+
+#[test]
+fn pending_recovery_reinstates_no_key_that_the_owner_has_added_and_revoked() {
+    let key = derive_full_key("leaked");
+    let public_key = key.public_key;
+    for revocation in [
+        RemoveKey { public_key },
+        create_key_change(derive_full_key("safe")),
+    ] {
+        let mut chain = TestChain::default();
+        let recovery = SetKeys {
+            account: parse_name("player0"),
+            keys: vec![key],
+            threshold: 1,
+        };
+        let pending = prepare_change(&chain, "operator", &recovery);
+        chain.run_system_action("player0", &AddKey { key });
+        assert_eq!(
+            run_overtaken(&chain, pending, "player0", &revocation),
+            STALE
+        );
+    }
+}
+
+#[test]
+fn removal_of_a_session_key_stops_no_grant_to_the_full_keys() {
+    let (mut chain, account) = (TestChain::default(), parse_name("player0"));
+    let key = create_session_key("session", "arcade", u64::MAX);
+    chain.run_system_action("player0", &AddKey { key });
+    let public_key = key.public_key;
+    for (sender, grant) in [
+        (
+            "operator",
+            SetAllowance {
+                account,
+                allowance_us: u64::MAX,
+            },
+        ),
+        ("player0", create_key_change(derive_full_key("new"))),
+    ] {
+        let pending = prepare_change(&chain, sender, &grant);
+        assert_eq!(
+            run_overtaken(&chain, pending, "player0", &RemoveKey { public_key }),
+            None
         );
     }
 }

@@ -556,6 +556,8 @@ fn formats_of_version_4_are_stable() {
     let revision = AccountRevision {
         revocation_count: 5,
         recovery_count: 3,
+        session_removal_count: 2,
+        revoked_keys: vec![key.public_key],
     };
     let entry = [
         &state_key::account_revision(&account)[..],
@@ -565,10 +567,10 @@ fn formats_of_version_4_are_stable() {
     assert_golden(
         "v4_recovery_base",
         action
-            .compute_account_base(Name::OPERATOR, &record, revision)
+            .compute_account_base(Name::OPERATOR, &record, &revision)
             .0,
     );
-    let base = Some(action.compute_account_base(account, &record, revision));
+    let base = Some(action.compute_account_base(account, &record, &revision));
     assert_golden("v4_set_keys", SystemRequest { action, base }.encode_args());
     assert_golden(
         "v4_owed_bytes_key",

@@ -39,8 +39,17 @@ pub async fn read_replaced_state(network: &Network, call: &Call) -> anyhow::Resu
         return Ok(ReplacedState::new());
     };
     if let Some(name) = action.get_changed_account(call.sender) {
-        let account = convert_account(network.get_account(name).await?);
-        return Ok(describe_account(&action, &account));
+        let account = network.get_account(name).await?;
+        let (revocation_count, account) = (account.revocation_count, convert_account(account));
+        let mut state = describe_account(&action, &account);
+        // It is always 0 before protocol version 4.
+        if revocation_count > 0
+            && action.depends_on_keys(&account)
+            && !action.is_recovery(call.sender)
+        {
+            state.insert("revocation_count".to_owned(), revocation_count.into());
+        }
+        return Ok(state);
     }
     Ok(match action {
         SystemAction::ScheduleEpoch { .. } | SystemAction::ChangeEpoch { .. } => {
@@ -80,10 +89,12 @@ pub async fn attach_account_base(network: &Network, mut call: Call) -> anyhow::R
         let revision = account.as_ref().map(|account| AccountRevision {
             revocation_count: account.revocation_count,
             recovery_count: account.recovery_count,
+            session_removal_count: account.session_removal_count,
+            revoked_keys: account.revoked_keys.clone(),
         });
         let account = account.map(convert_account).unwrap_or_default();
         let base =
-            Some(action.compute_account_base(call.sender, &account, revision.unwrap_or_default()));
+            Some(action.compute_account_base(call.sender, &account, &revision.unwrap_or_default()));
         call.args = SystemRequest { action, base }.encode_args();
     }
     Ok(call)

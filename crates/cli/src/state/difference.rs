@@ -106,13 +106,7 @@ pub fn decode_value(key: &[u8], value: &[u8]) -> Option<Value> {
         | state_key::OWED_BYTES_PREFIX => {
             json!(decode::<u64>(value).ok()?.to_string())
         }
-        state_key::ACCOUNT_REVISION_PREFIX => {
-            let AccountRevision {
-                revocation_count,
-                recovery_count,
-            } = decode(value).ok()?;
-            json!({ "revocation_count": revocation_count, "recovery_count": recovery_count })
-        }
+        state_key::ACCOUNT_REVISION_PREFIX => json!(decode::<AccountRevision>(value).ok()?),
         state_key::EPOCH_PREFIX => json!(decode::<EpochConfig>(value).ok()?),
         _ => return None,
     })

@@ -152,3 +152,12 @@ fn signed_change_of_keys_or_rights_does_not_undo_a_later_recovery() {
         }
     }
 }
+
+#[test]
+fn prepared_grant_is_not_sent_after_a_revocation() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 1");
+    let run = |command: &str| devnet.run_command(&format!("{command} --devnet net"));
+    run("account allow-deploy player0 --prepare grant.json").expect_success();
+    run("account set-allowance player0 1000").expect_success();
+    run("tx submit grant.json").expect_failure("stale: revocation_count");
+}
