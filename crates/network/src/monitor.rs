@@ -26,6 +26,8 @@ const SEARCH_PROBE_COUNT: u32 = 24;
 const REDELIVERY_TICKS: u64 = 16;
 /// A producer probes in each of its first ticks, which makes its address known.
 const ANNOUNCEMENT_TICKS: u64 = 8;
+/// The mean time between the handshakes by which a producer's child makes itself known to followers.
+const ANNOUNCEMENT_INTERVAL_TICKS: u32 = 6;
 /// After this time without a new block, probes start at once and back off exponentially.
 const STALL_TICKS: u32 = 2;
 /// After this time without a new block, a producer probes peers of any role in every tick. The only
@@ -113,6 +115,15 @@ pub(crate) async fn probe_peers<E: Runtime>(context: E, shared: Arc<Shared>) {
                 Some(1) => FIRST_LEVEL_PROBE_INTERVAL_TICKS,
                 _ => PROBE_INTERVAL_TICKS,
             });
+        // A producer's child probes only producers, so deeper followers would rarely learn of it.
+        if !is_due && status.depth == Some(1) && shared.draw_one_in(ANNOUNCEMENT_INTERVAL_TICKS) {
+            let address = (shared.addresses.lock()).choose_address(Role::Follower, |_| false);
+            if let Some(address) = address {
+                let _ =
+                    run_with_timeout(&context, TICK, Peer::connect(&context, &shared, &address))
+                        .await;
+            }
+        }
         // A node without a path is searching for a parent, or its ancestor is.
         let Some(depth) = status.depth.filter(|_| is_due) else {
             continue;
