@@ -126,13 +126,16 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [as-deployed-measurements](as-deployed-measurements.md): Measurements of release 0.2.0 through followers. Most are **superseded** by the next entry.
 - [measurements-on-real-networks](measurements-on-real-networks.md): Measurements with a connection per player, slow validators, and a link limit that could not lift.
 - [unreproduced-reports](unreproduced-reports.md): Earlier reports that led to no change.
+- [limits-of-the-brief](limits-of-the-brief.md): Where the manual qualifies the brief.
+- [changed-tests-review](changed-tests-review.md): Review of the tests and promises that changed after 0.3.0.
+- [cost-of-fixes](cost-of-fixes.md): What the fixes of 0.4.0 cost on the main path.
 
 ## Open bugs
 
 - [accepted-calls-expire-in-overload](bug-accepted-calls-expire-in-overload.md): Under overload, the pool accepts calls that expire before a block has room for them.
 - [changed-archive-index](bug-changed-archive-index.md): Someone who can write to the archive can hide transactions from lookups.
 - [clocks-without-agreed-time](bug-clocks-without-agreed-time.md): Clocks that never agreed stall the chain, and undoing a step of all clocks halts it.
-- [deployment-owes-compilation](bug-deployment-owes-compilation.md): A deployment whose limit omits its compilation is admitted, fails and is billed.
+- [dependency-panic-text](bug-dependency-panic-text.md): A player's text in a dependency's panic can count as an overflow.
 - [duplicate-key-unseen](bug-duplicate-key-unseen.md): A second node with a producer's key can vote while the first one's votes are in no certificate.
 - [earlier-protocol-versions](bug-earlier-protocol-versions.md): Chains on protocol versions 1 to 3 keep the faults of their rules.
 - [excess-sockets-evict-each-other](bug-excess-sockets-evict-each-other.md): Players beyond a follower's connection limit evict each other.
@@ -145,6 +148,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [missed-slot-reconnects-clients](bug-missed-slot-reconnects-clients.md): One missed slot makes the TypeScript clients that wait for a block reconnect.
 - [mistyped-player-key](bug-mistyped-player-key.md): About one in 16 mistyped players' keys is accepted.
 - [nginx-frozen-follower](bug-nginx-frozen-follower.md): Behind nginx, HTTP requests wait at a frozen follower.
+- [outdated-limit-waits-for-expiry](bug-outdated-limit-waits-for-expiry.md): A repeated call waits for its expiry after an unseen fall of its allowance.
 - [overtaken-read](bug-overtaken-read.md): A slow read can return older state than the client has returned meanwhile.
 - [probe-accepts-wrong-host](bug-probe-accepts-wrong-host.md): `epoch schedule` takes any host that accepts connections on the right port for the producer.
 - [producer-ends-drawn-run](bug-producer-ends-drawn-run.md): A dishonest producer can end any run as `time_exceeded` after its draw.
@@ -180,6 +184,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [backup-of-stale-node](bug-backup-of-stale-node.md): A backup of a stale node gave no warning.
 - [batch-hides-refusal-height](bug-batch-hides-refusal-height.md): The response to a batch did not say which state had refused a transaction.
 - [bench-reconnects-without-backoff](bug-bench-reconnects-without-backoff.md): `bench` reconnected without backoff.
+- [call-dropped-after-unban](bug-call-dropped-after-unban.md): A call that a ban had removed stayed pending after the ban, and expired.
 - [callee-uses-reservation](bug-callee-uses-reservation.md): Under protocol versions 1 and 2, a callee could use up the reservation of a draw.
 - [capacity-lowers-cpu-limit](bug-capacity-lowers-cpu-limit.md): `--capacity` lowered `max_transaction_cpu_us` silently and for good.
 - [changed-pack-is-served](bug-changed-pack-is-served.md): An archived pack with recomputed checksums was served with another root and draw.
@@ -202,8 +207,10 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [cubic-finalization](bug-cubic-finalization.md): Finalizing a long run of notarized blocks took cubic time.
 - [damaged-abandoned-pack](bug-damaged-abandoned-pack.md): A damaged pack of an abandoned branch stopped the recovery and all archiving.
 - [damaged-local-pack-stops-archiving](bug-damaged-local-pack-stops-archiving.md): One damaged local pack stopped all archiving and pruning.
+- [damaged-pack-blocks-repairs](bug-damaged-pack-blocks-repairs.md): A local pack that could not be repaired stopped the repair of all later ones.
 - [deep-keys-cancel-loss](bug-deep-keys-cancel-loss.md): A player who deepened its own keys turned every loss into `time_exceeded`.
 - [delayed-node-is-fresh](bug-delayed-node-is-fresh.md): A follower whose links delayed all blocks by 8 to 12 s reported itself as fresh.
+- [deployment-owes-compilation](bug-deployment-owes-compilation.md): A deployment whose limit omitted its compilation was admitted, failed and was billed.
 - [division-overflow-charged](bug-division-overflow-charged.md): A division that overflowed was charged.
 - [duplicate-key-joins-mesh](bug-duplicate-key-joins-mesh.md): A second node with a producer's key took the connections of restarted peers.
 - [empty-journal-section-drops-votes](bug-empty-journal-section-drops-votes.md): A crash at the start of a journal section let the next commit prune votes that were never copied.
@@ -223,6 +230,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [final-transaction-becomes-pending](bug-final-transaction-becomes-pending.md): A resent transaction was `pending` on the node that had reported it as final.
 - [final-transaction-counted-twice](bug-final-transaction-counted-twice.md): A final transaction counted as a charge and as a pending bill, so the player's next move was refused.
 - [fingerprint-omitted-after-error](bug-fingerprint-omitted-after-error.md): After one failed request, `tx sign` and `contract call` omitted the ABI fingerprint.
+- [follower-of-delayed-producer-is-fresh](bug-follower-of-delayed-producer-is-fresh.md): The follower of a delayed producer reported 8 s old state as fresh.
 - [follower-ready-below-late-parent](bug-follower-ready-below-late-parent.md): A follower that started below a stale parent became fresh on old state.
 - [foreign-file-erases-votes](bug-foreign-file-erases-votes.md): A foreign file made a producer delete its journal while its disk counted as intact.
 - [forwarded-calls-wait-for-expiry](bug-forwarded-calls-wait-for-expiry.md): Calls that a follower accepted just before a pause got no answer until they expired.
@@ -260,7 +268,9 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [late-resume-marks-live-archive](bug-late-resume-marks-live-archive.md): A late `chain resume` marked the running chain's archive as abandoned for good.
 - [leader-declines-before-requesting-parent](bug-leader-declines-before-requesting-parent.md): A leader whose parent block was withheld declined its turn before it had asked for that block.
 - [list-becomes-map](bug-list-becomes-map.md): `contract deploy` accepted a change from a list with repeated keys to a map.
+- [long-cursor-fails-in-upgrade](bug-long-cursor-fails-in-upgrade.md): During the upgrade from 0.3.0, paged histories and totals failed behind a proxy.
 - [long-run-blocks-catch-up](bug-long-run-blocks-catch-up.md): One certificate could finalize more blocks than fit in a catch-up response.
+- [loosened-audit](bug-loosened-audit.md): The audit did not hold followers to their receipts, and accepted `pending` for an expired key.
 - [lost-pack-hides-older-packs](bug-lost-pack-hides-older-packs.md): One lost or damaged archived pack hid all older ones.
 - [missing-chain-id-is-rewritten](bug-missing-chain-id-is-rewritten.md): A data directory without its chain id was adopted by any genesis.
 - [module-charge-within-reservation](bug-module-charge-within-reservation.md): A run ended as `resources_exceeded` within its reservation.
@@ -282,9 +292,11 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [pruned-follower-behind-proxy](bug-pruned-follower-behind-proxy.md): Behind a proxy, one restored follower made the client discard purchases and end feeds.
 - [quorum-margin-counts-non-voters](bug-quorum-margin-counts-non-voters.md): `quorum_margin` counted producers that could not vote.
 - [read-only-node-prunes-unarchived](bug-read-only-node-prunes-unarchived.md): A node with a read-only archive pruned blocks that the archive lacked.
+- [recovery-reinstates-key](bug-recovery-reinstates-key.md): A pending recovery reinstated a key that the owner had added and revoked.
 - [regular-players-wait-behind-burst](bug-regular-players-wait-behind-burst.md): At a follower, regular players waited behind the whole burst of other accounts.
 - [renamed-topic-blocks-searches](bug-renamed-topic-blocks-searches.md): Renaming a topic field made every earlier range unsearchable.
 - [repeated-post-pays-twice](bug-repeated-post-pays-twice.md): One call paid twice when the browser repeated its POST.
+- [resend-withholds-batch](bug-resend-withholds-batch.md): One resent transaction made a late follower refuse a whole batch.
 - [resent-line-reported-unexecuted](bug-resent-line-reported-unexecuted.md): A repeated `tx send` reported "did not execute" for a payment that then executed.
 - [restore-counts-skipped-blocks](bug-restore-counts-skipped-blocks.md): A restore from the archive counted the blocks that its snapshot skipped.
 - [restored-snapshot-does-not-spread](bug-restored-snapshot-does-not-spread.md): A halted network could not be recovered from a snapshot on one node.
@@ -293,6 +305,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [resumed-feeds-repeat-reads](bug-resumed-feeds-repeat-reads.md): Feeds that resumed together each read the same stored blocks.
 - [retried-call-not-exported](bug-retried-call-not-exported.md): An export showed a retried payment only as failed.
 - [return-to-abandoned-branch](bug-return-to-abandoned-branch.md): A recovery that returned to an abandoned branch left the other one valid in the archive.
+- [revocation-restores-base](bug-revocation-restores-base.md): A pending grant undid a revocation that had restored the account.
 - [revoked-copy-hides-valid-copy](bug-revoked-copy-hides-valid-copy.md): A pending copy with a revoked key hid a validly signed copy of the same transaction.
 - [row-without-key-parts](bug-row-without-key-parts.md): `getRow` failed for a table whose key is `()`.
 - [rust-socket-send-deadlock](bug-rust-socket-send-deadlock.md): The Rust client's socket deadlocked on a send.
@@ -301,17 +314,22 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [search-ignores-dropped-deployments](bug-search-ignores-dropped-deployments.md): After 1,024 deployments, searches by topic silently omitted older events.
 - [search-ignores-removed-topic](bug-search-ignores-removed-topic.md): After a topic was removed, totals and exports omitted events and succeeded.
 - [second-chain-create](bug-second-chain-create.md): `chain create` on emptied producers replaced final blocks.
+- [second-tab-after-replacement](bug-second-tab-after-replacement.md): A second tab paid again after the first tab had replaced its transaction.
 - [second-tab-during-planning](bug-second-tab-during-planning.md): A second tab paid again if its call was still being planned while the first executed.
 - [second-tab-resends-refused](bug-second-tab-resends-refused.md): A second tab that followed the guide sent a transaction that the first had reported as refused.
 - [seed-dropped](bug-seed-dropped.md): A seed that once led to the node itself was never dialled again.
+- [shallow-vacancy-stays-unknown](bug-shallow-vacancy-stays-unknown.md): A deep follower could take minutes to learn of a shallower vacancy.
+- [sign-out-fails-grant](bug-sign-out-fails-grant.md): A player's sign-out made a prepared grant fail on the chain.
 - [sign-up-burst](bug-sign-up-burst.md): One address took every sign-up with concurrent requests.
 - [sign-up-counts-repeats](bug-sign-up-counts-repeats.md): A repeated sign-up request used up its address's limit.
 - [sign-up-dead-after-recovery](bug-sign-up-dead-after-recovery.md): After a recovery, the sign-up service answered 503 until the chain regained its height.
 - [sign-up-drops-credentials](bug-sign-up-drops-credentials.md): The sign-up service and `contract serve` forwarded requests without their URL's credentials.
 - [sign-up-frozen-node](bug-sign-up-frozen-node.md): The sign-up service waited for a frozen node.
 - [sign-up-idle-connections](bug-sign-up-idle-connections.md): The sign-up service kept silent connections for ever.
+- [sign-up-ignores-raised-limit](bug-sign-up-ignores-raised-limit.md): Sign-up refused an address for up to an hour after the role's limit was raised.
 - [sign-up-statuses](bug-sign-up-statuses.md): Sign-up answered invalid requests with undocumented statuses.
 - [signed-deployment-unchecked](bug-signed-deployment-unchecked.md): `tx sign` signed a deployment without the upgrade check.
+- [signed-key-change-has-no-base](bug-signed-key-change-has-no-base.md): `tx sign` did not tie a change of keys to the account's state.
 - [silent-seeds-confirm-archive](bug-silent-seeds-confirm-archive.md): An empty node imported an abandoned branch when no seed answered or one S3 request failed.
 - [simulated-limit-omits-signatures](bug-simulated-limit-omits-signatures.md): A transaction with surplus signatures was refused as `invalid_max_cpu`.
 - [simultaneous-tabs-pay-twice](bug-simultaneous-tabs-pay-twice.md): Two tabs that made an identical call within 10 ms both paid.
@@ -325,13 +343,16 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [socket-origin-ignores-scheme](bug-socket-origin-ignores-scheme.md): A page without TLS counted as the same origin as a socket with TLS.
 - [sponsor-throttles-players](bug-sponsor-throttles-players.md): A sponsor or a contract's upgrade could get players throttled for ten minutes.
 - [staged-snapshot-pins-state](bug-staged-snapshot-pins-state.md): A snapshot that was staged but never installed kept every later state file.
+- [stale-allowance-estimate](bug-stale-allowance-estimate.md): A repeated call took 61 s once other actions had spent half of the allowance.
 - [stale-simulation-is-malformed](bug-stale-simulation-is-malformed.md): A stale node refused a valid simulation as `malformed`, by an outdated ABI.
 - [start-clock-disables-native-code](bug-start-clock-disables-native-code.md): A producer whose clock was ahead at its start interpreted contracts as a leader.
 - [state-ahead-of-block-log](bug-state-ahead-of-block-log.md): A file copy of a running node exited at every start.
 - [systemd-unit-paths](bug-systemd-unit-paths.md): `config systemd` wrote a path that systemd ignores.
 - [table-export-loses-renamed-field](bug-table-export-loses-renamed-field.md): A table export at mixed heights wrote nulls for a renamed field.
 - [table-export-mixes-branches](bug-table-export-mixes-branches.md): A table export that resumed after a recovery mixed two branches.
+- [thief-blocks-recovery](bug-thief-blocks-recovery.md): A thief made every recovery fail by changing the account's keys.
 - [thin-link-backlog-persists](bug-thin-link-backlog-persists.md): On thin links, a pause of 2 s left a backlog for as long as the load lasted.
+- [topic-feed-on-old-nodes](bug-topic-feed-on-old-nodes.md): On nodes of release 0.3.0, a topic feed skipped the events after a recovery.
 - [truncated-journal-counts-as-intact](bug-truncated-journal-counts-as-intact.md): A journal that was truncated, deleted or damaged in a page counted as intact.
 - [typescript-absent-topics](bug-typescript-absent-topics.md): `getEvents` with a topic returned nothing for a 0.2.0 node's receipt.
 - [typescript-client-accepts-abandoned-blocks](bug-typescript-client-accepts-abandoned-blocks.md): The TypeScript client returned abandoned blocks and histories from a stale node.
@@ -355,5 +376,6 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [watcher-drops-outcome](bug-watcher-drops-outcome.md): Another tab's watcher dropped an executed purchase without reporting it.
 - [watcher-ends-in-outage](bug-watcher-ends-in-outage.md): Watchers and subscriptions that started during an outage failed for good.
 - [weakened-scheduler-tests](bug-weakened-scheduler-tests.md): Two scheduler tests and two simulations had been weakened after they failed.
+- [writer-remedy-keeps-blocks](bug-writer-remedy-keeps-blocks.md): The documented remedy for a writer whose next blocks are lost left it waiting.
 - [writer-restart-ignores-archive](bug-writer-restart-ignores-archive.md): A restart did not help a writer whose next block every peer had pruned.
 - [writer-snapshot-deletes-blocks](bug-writer-snapshot-deletes-blocks.md): An archive writer deleted unarchived blocks when it installed a peer's snapshot.
