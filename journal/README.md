@@ -136,6 +136,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [changed-archive-index](bug-changed-archive-index.md): Someone who can write to the archive can hide transactions from lookups.
 - [clocks-without-agreed-time](bug-clocks-without-agreed-time.md): Clocks that never agreed stall the chain, and undoing a step of all clocks halts it.
 - [dependency-panic-text](bug-dependency-panic-text.md): A player's text in a dependency's panic can count as an overflow.
+- [deployment-expires-on-thin-links](bug-deployment-expires-on-thin-links.md): On thin links, a large deployment expires where 0.3.0 completed it.
 - [duplicate-key-unseen](bug-duplicate-key-unseen.md): A second node with a producer's key can vote while the first one's votes are in no certificate.
 - [earlier-protocol-versions](bug-earlier-protocol-versions.md): Chains on protocol versions 1 to 3 keep the faults of their rules.
 - [excess-sockets-evict-each-other](bug-excess-sockets-evict-each-other.md): Players beyond a follower's connection limit evict each other.
@@ -162,6 +163,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [slow-disk-cancels-loss](bug-slow-disk-cancels-loss.md): A slow disk can end only the losing path as `time_exceeded`.
 - [slow-draw-delays-long-calls](bug-slow-draw-delays-long-calls.md): Between distant producers, a slow draw delays the long calls of other little-used actions.
 - [stall-accumulates-candidates](bug-stall-accumulates-candidates.md): The block log grows for as long as views advance without a final block.
+- [thin-link-backlog-persists](bug-thin-link-backlog-persists.md): On thin links, a pause of 2 s left a backlog for as long as the load lasted.
 - [undetected-overflow](bug-undetected-overflow.md): Some arithmetic wraps, and an action outlasts the overflow of its call after a draw.
 - [unpaid-with-each-sponsor](bug-unpaid-with-each-sponsor.md): A player can leave the resources of one call unpaid with each sponsor.
 - [volume-snapshots-replace-blocks](bug-volume-snapshots-replace-blocks.md): Final blocks can be replaced after `f + 1` producers restore volume snapshots.
@@ -282,6 +284,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [oversized-message-resets-socket](bug-oversized-message-resets-socket.md): The sender of an oversized socket message got a reset instead of close code 1009.
 - [owed-calls-fill-quota](bug-owed-calls-fill-quota.md): One player's owed calls stopped every player's draws.
 - [own-directory-locked](bug-own-directory-locked.md): After an import from the archive, a node sometimes found its own directory locked.
+- [pacing-caps-distant-links](bug-pacing-caps-distant-links.md): Paced streams made calls expire on distant links.
 - [pack-exceeds-s3-upload-limit](bug-pack-exceeds-s3-upload-limit.md): A pack above 5 GiB could not be uploaded to S3.
 - [pages-read-admin-address](bug-pages-read-admin-address.md): `api.cors_origins` let pages read metrics and snapshots on the admin address.
 - [panic-classification](bug-panic-classification.md): The SDK took a player's text for an overflow, and missed those of `core`.
@@ -351,7 +354,6 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [table-export-loses-renamed-field](bug-table-export-loses-renamed-field.md): A table export at mixed heights wrote nulls for a renamed field.
 - [table-export-mixes-branches](bug-table-export-mixes-branches.md): A table export that resumed after a recovery mixed two branches.
 - [thief-blocks-recovery](bug-thief-blocks-recovery.md): A thief made every recovery fail by changing the account's keys.
-- [thin-link-backlog-persists](bug-thin-link-backlog-persists.md): On thin links, a pause of 2 s left a backlog for as long as the load lasted.
 - [topic-feed-on-old-nodes](bug-topic-feed-on-old-nodes.md): On nodes of release 0.3.0, a topic feed skipped the events after a recovery.
 - [truncated-journal-counts-as-intact](bug-truncated-journal-counts-as-intact.md): A journal that was truncated, deleted or damaged in a page counted as intact.
 - [typescript-absent-topics](bug-typescript-absent-topics.md): `getEvents` with a topic returned nothing for a 0.2.0 node's receipt.

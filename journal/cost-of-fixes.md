@@ -16,5 +16,6 @@ Every transaction executed, no slot was missed, and the roots matched. The proce
 was 432, 395 and 394 s before, and 452, 387 and 420 s after.
 
 At the brief's load, each pair is 1 to 5 ms slower. The other differences are within the spread of the runs.
-Loopback hides the cost of paced streams, and a state in memory that of the limits on dry runs. Nothing was measured
+641fc55 still had [paced streams](bug-pacing-caps-distant-links.md), whose cost loopback hid. A state in memory hides
+that of the limits on dry runs. Nothing was measured
 on separate machines, across regions or on a large state, so the manual labels those figures as 0.3.0's.

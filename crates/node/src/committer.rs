@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use meterchain_chain::ChainState;
-use meterchain_leader::capacity::RecentBlock;
 use meterchain_mempool::Mempool;
 use meterchain_network::LocalStatus;
 use meterchain_platform::{WallClock, report_progress};
@@ -61,11 +60,9 @@ impl Committer {
                 self.history.store_candidate(&block)?;
                 self.ledger.send(LedgerMessage::CandidateStored(block.id()));
                 let elapsed = self.feedback.timers.get_uptime() - start_time;
-                let (slot, byte_count) = (block.header.slot, get_encoded_length(&block));
-                let mut capacity = self.feedback.capacity.lock();
-                capacity.storage.record_stored_block(elapsed, || byte_count);
-                let byte_count = byte_count as u64;
-                capacity.recent_block = RecentBlock { slot, byte_count };
+                let mut storage = self.feedback.capacity.lock().storage;
+                storage.record_stored_block(elapsed, || get_encoded_length(&block));
+                self.feedback.capacity.lock().storage = storage;
             }
             Commit::Final(blocks) => self.commit_final(blocks)?,
             Commit::Snapshot { snapshot, reply } => {

@@ -83,6 +83,22 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(
+        expected = "known issue: one lost view keeps a deployment from the next leaders"
+    )]
+    fn known_issue_deployment_reaches_the_next_leaders_after_one_lost_view() {
+        let mut limit = LargeEntryLimit::default();
+        limit.record_transfer(250_000);
+        limit.record_lost_view();
+        // A command's transaction expires after this many slots.
+        (0..120).for_each(|_| limit.record_notarization());
+        assert!(
+            limit.get_max_forwarded_bytes() >= 250_000,
+            "known issue: one lost view keeps a deployment from the next leaders"
+        );
+    }
+
+    #[test]
     fn backoff_doubles_with_each_loss_and_ends_after_the_probation() {
         let mut limit = LargeEntryLimit::default();
         let backoff_counts = [(); 5].map(|()| {

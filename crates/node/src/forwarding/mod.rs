@@ -14,6 +14,6 @@ pub(crate) use sender::Forwarder;
 pub(crate) use source::TransactionSource;
 
 /// How many transactions of its backlog a producer may forward in a round before the leader grants more.
-const INITIAL_CREDIT: u64 = 256;
+const INITIAL_CREDIT: u64 = 512;
 /// The maximum number of transactions in one message.
 const BATCH_TRANSACTION_COUNT: usize = 256;

@@ -52,9 +52,7 @@ pub(crate) struct Forwarder {
     offers: Offers,
     heavy_quota: HeavyQuota,
     head_height: u64,
-    /// The limit for the transactions that were admitted before the leader became the target.
-    initial_limit: u64,
-    /// The limit for all transactions that the leader has granted.
+    /// The leader's limit for the transactions that were admitted before it became the target.
     credit_limit: u64,
     /// How many of the pool's transactions were final when the target changed.
     included_count: u64,
@@ -85,7 +83,6 @@ impl Forwarder {
             heavy_quota: HeavyQuota::new(),
             head_height: 0,
             credit_limit: 0,
-            initial_limit: 0,
             included_count: 0,
             earlier_admitted_count: 0,
             resends: None,
@@ -145,7 +142,7 @@ impl Forwarder {
 
     /// Admission bounds the rate of new transactions, so they need no round trip for credit.
     fn get_light_limit(&self, admitted_count: u64) -> u64 {
-        (self.initial_limit + (admitted_count - self.earlier_admitted_count)).max(self.credit_limit)
+        (self.credit_limit).saturating_add(admitted_count - self.earlier_admitted_count)
     }
 
     fn handle_message(&mut self, peer: Name, bytes: &[u8]) {
@@ -217,11 +214,10 @@ impl Forwarder {
         if target != self.target {
             self.target = target;
             self.offers = Offers::new(u64::MAX);
-            // Up to half of what a block takes from this node arrives while the leader changes.
+            // What recent blocks took from this node needs no round trip for credit.
             let included_count = self.mempool.get_included_count();
             let previous_count = std::mem::replace(&mut self.included_count, included_count);
-            self.initial_limit = INITIAL_CREDIT + (included_count - previous_count) / 2;
-            self.credit_limit = 0;
+            self.credit_limit = INITIAL_CREDIT + (included_count - previous_count);
             self.earlier_admitted_count = admitted_count;
             self.resends = None;
             self.unsent.clear();

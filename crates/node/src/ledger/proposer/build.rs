@@ -26,7 +26,6 @@ const MAX_PENDING_BYTES: usize = 64 << 20;
 
 pub(in crate::ledger) struct Build {
     round: Round,
-    slot: u64,
     parent_height: u64,
     fuel_per_slot: u64,
     builder: BlockBuilder,
@@ -41,10 +40,8 @@ pub(in crate::ledger) struct Build {
     totals: Step,
     /// The time spent in the builder's execution.
     execution_time: Duration,
-    /// What has last held back a step since the draft.
-    wait_reason: Option<BlockLimit>,
-    /// The size of the entries at which the links end the current step.
-    step_end_bytes: u64,
+    /// Whether the quorum's lag has held back a step since the draft.
+    has_waited: bool,
     /// Whether the last step ended with transactions waiting.
     has_backlog: bool,
     /// When a step last left none.
@@ -89,7 +86,6 @@ impl Build {
         ));
         Ok(Self {
             round,
-            slot,
             limits: SizeLimits::new(builder.get_usage()),
             parent_height: parent.header.height,
             fuel_per_slot: parent.epoch.parameters.fuel_per_slot,
@@ -107,8 +103,7 @@ impl Build {
             hashing: HashingSchedule::default(),
             totals: Step::default(),
             execution_time: Duration::ZERO,
-            wait_reason: None,
-            step_end_bytes: 0,
+            has_waited: false,
             has_backlog: false,
             drain_time: Uptime::ZERO,
             is_closed: false,
@@ -133,33 +128,25 @@ impl Build {
     pub fn publish(&mut self) {
         (self.feedback.capacity.lock()).publish_stream(self.timers.get_uptime());
         self.stream.release_chunks();
-        self.wait_reason = None;
+        self.has_waited = false;
     }
 
     /// Executes and streams transactions for a bounded time. Returns when the next step is due.
     pub fn execute_step(&mut self, seal_time: Uptime) -> Result<Uptime, LocalFault> {
         let start_time = self.timers.get_uptime();
         let time_until_seal = seal_time.saturating_sub(start_time);
-        let (allowance, free_bytes) = {
+        let allowance = {
             let capacity = self.feedback.capacity.lock();
             self.limits.update(&capacity);
-            (
-                capacity.get_allowance(start_time, time_until_seal),
-                capacity.count_free_link_bytes(self.slot, start_time, time_until_seal),
-            )
+            capacity.get_allowance(start_time, time_until_seal)
         };
         let end_time = match allowance {
             Allowance::Execute(time) => start_time + time.min(time_until_seal.max(STEP_TIME / 2)),
             Allowance::Wait(time) => {
-                self.wait_reason = Some(BlockLimit::Replay);
+                self.has_waited = true;
                 return Ok(start_time + time);
             }
         };
-        if free_bytes == 0 {
-            self.wait_reason = Some(BlockLimit::Link);
-            return Ok(start_time + STEP_TIME / 4);
-        }
-        self.step_end_bytes = self.totals.byte_count.saturating_add(free_bytes);
         self.has_backlog = false;
         if !self.is_full()
             && (self.limits).is_ahead_of_pace(self.builder.get_usage(), time_until_seal)
@@ -173,8 +160,7 @@ impl Build {
             && (self.execute_batch(seal_time, end_time)?
                 || self.has_waiting_arrivals() && self.source.collect_arrivals())
         {
-            self.has_backlog = self.timers.get_uptime() >= end_time
-                || self.limits.get_used_bytes(self.builder.get_usage()) >= self.step_end_bytes;
+            self.has_backlog = self.timers.get_uptime() >= end_time;
         }
         let entries = &self.builder.get_entries()[self.totals.entry_count as usize..];
         self.stream.send_entries(entries);
@@ -259,7 +245,6 @@ impl Build {
             emit_event(NodeEvent::TransactionsExecuted { count: 1 });
             self.limits.find_reached(usage).is_some()
                 || self.limits.is_ahead_of_pace(usage, time_until_seal)
-                || self.limits.get_used_bytes(usage) >= self.step_end_bytes
                 || self.timers.get_uptime() >= end_time
         })?;
         // The closure runs between transactions, so it has not counted the last one.
@@ -290,7 +275,8 @@ impl Build {
         let limit = match self.find_size_limit() {
             Some(limit) => limit,
             None if self.timers.get_uptime() < self.drain_time + SEAL_LAG => BlockLimit::Traffic,
-            None => self.wait_reason.unwrap_or(BlockLimit::Execution),
+            None if self.has_waited => BlockLimit::Replay,
+            None => BlockLimit::Execution,
         };
         self.stream.announce_root();
         let (block, state) = self.builder.seal()?;
