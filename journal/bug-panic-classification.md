@@ -7,9 +7,8 @@ charged.
 
 **Cause.** With `std`, any message with the word counted. Without it, only the compiler's constant messages did.
 
-**Fix.** A formatted message counts only by its first two words in the standard library, or if it comes from a
-registry or Git dependency. There `expect("overflow")` cannot be told from a message that quotes its input, and
-[rejecting was preferred](bug-dependency-panic-text.md). A build for protocol version 1 formats no messages, so it still misses the checks of
+**Fix.** Without `std`, a formatted message counts only by its first two words in the standard library. With it, the
+word counts [only in a constant](bug-dependency-panic-text.md). A build for protocol version 1 formats no messages, so it still misses the checks of
 `core::time`.
 
 **Cost.** A little code in each module. Contracts must be rebuilt.

@@ -38,6 +38,7 @@ fn is_formatted_overflow(info: &core::panic::PanicInfo) -> bool {
 
 /// Returns whether a panic in `file` is an overflow check of the standard library. Only the first
 /// two words of `message` count, because later ones can quote a player's text.
+#[cfg(meterchain_sdk_only)]
 fn is_library_overflow(file: &str, message: &str) -> bool {
     let mut words = message.as_bytes().split(|byte| *byte == b' ').take(2);
     (file.starts_with("/rustc/") || file.starts_with("library/"))
@@ -50,17 +51,66 @@ fn is_library_overflow(file: &str, message: &str) -> bool {
 pub fn install_hook() {
     std::panic::set_hook(alloc::boxed::Box::new(|info| {
         let message = info.payload_as_str().unwrap_or_default();
-        let file = info.location().map_or("", Location::file);
-        // Dependencies word their own checks, and `expect` formats even a constant. A formatted
-        // message from the author's own crates can hold a player's text.
-        let is_trusted = info.payload().is::<&'static str>()
-            || ["/registry/src/", "/git/checkouts/"]
-                .iter()
-                .any(|directory| file.contains(directory));
-        let is_overflow = is_library_overflow(file, message)
-            || is_trusted && message.contains("overflow") && message != CAPACITY_OVERFLOW;
+        // Dependencies word their own checks differently from the compiler.
+        let is_overflow = message.contains("overflow")
+            && message != CAPACITY_OVERFLOW
+            && (info.payload().downcast_ref())
+                .and_then(find_unformatted_message)
+                .is_none_or(has_constant_overflow);
         report_panic(info.location(), &message, is_overflow)
     }));
+}
+
+/// Returns the message from which `std` has formatted `payload`, which must be the hook's.
+///
+/// No public interface has it, and neither the text nor the location of a panic tells
+/// `expect("overflow")` from a quoted argument.
+#[cfg(not(meterchain_sdk_only))]
+fn find_unformatted_message(
+    payload: &alloc::string::String,
+) -> Option<&core::panic::PanicMessage<'_>> {
+    /// The fields of `FormatStringPayload` in `std::panicking`, which owns `payload`.
+    struct FormatStringPayload<'a> {
+        inner: &'a core::panic::PanicMessage<'a>,
+        string: Option<alloc::string::String>,
+    }
+    /// The message is in the same stack frame, which makes a change of `std` detectable.
+    const MAX_FRAME_BYTES: usize = 256;
+
+    let payload_address = core::ptr::from_ref(payload).expose_provenance();
+    let field_address = payload_address + core::mem::offset_of!(FormatStringPayload<'_>, inner)
+        - core::mem::offset_of!(FormatStringPayload<'_>, string);
+    // SAFETY: the address is aligned and in the module's linear memory, all of which is readable.
+    let address =
+        unsafe { core::ptr::with_exposed_provenance::<usize>(field_address).read_volatile() };
+    // SAFETY: the panic handler's frame outlives the hook. The hook never returns, so even a wrong
+    // address could change only the error code of a call that has already failed.
+    (address.abs_diff(payload_address) < MAX_FRAME_BYTES)
+        .then(|| unsafe { &*core::ptr::with_exposed_provenance(address) })
+}
+
+/// Returns whether a part of `message` from the module's data section has the word `overflow`. A
+/// player's text is on the stack or the heap.
+#[cfg(not(meterchain_sdk_only))]
+fn has_constant_overflow(message: &core::panic::PanicMessage<'_>) -> bool {
+    unsafe extern "C" {
+        /// The bounds of the static data, defined by the linker.
+        static __global_base: u8;
+        static __data_end: u8;
+    }
+
+    struct Classifier(bool);
+
+    impl core::fmt::Write for Classifier {
+        fn write_str(&mut self, text: &str) -> core::fmt::Result {
+            let static_data = &raw const __global_base..&raw const __data_end;
+            self.0 |= static_data.contains(&text.as_ptr()) && text.contains("overflow");
+            Ok(())
+        }
+    }
+
+    let mut classifier = Classifier(false);
+    core::fmt::write(&mut classifier, format_args!("{message}")).is_ok() && classifier.0
 }
 
 #[inline(always)]

@@ -153,22 +153,36 @@ fn only_an_overflow_check_makes_a_panic_a_rejection() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a dependency's panic quotes a player's text")]
-fn known_issue_text_in_a_dependencys_panic_counts_as_an_overflow() {
+fn only_constant_text_makes_a_dependencys_panic_an_overflow() {
     let devnet = TestDevnet::start("--producers 1 --accounts 1");
     devnet.run_json("contract new game");
     // Cargo unpacks the crates of a registry under such a path.
     add_crate(
         &devnet,
         "registry/src/numbers",
-        r#"pub fn decrement(value: u64) -> u64 { value.checked_sub(1).expect("counter overflow") }
-           pub fn find(name: &str) { panic!("counter {name}") }"#,
+        r#"pub fn subtract_one(value: u8) -> u8 { value.checked_sub(1).expect("counter overflow") }
+           #[track_caller] pub fn decrement(mode: u8, value: u8) -> u8 {
+               match mode {
+                   0 => subtract_one(value),
+                   1 => value.checked_sub(1).expect("overflow"),
+                   2 => panic!("{value} - 1 overflows"),
+                   _ => { assert_ne!(value, 0, "counter overflow"); value }
+               }
+           }
+           pub fn find(mode: u8, name: &str) {
+               match mode {
+                   0 => panic!("counter {name}"),
+                   1 => None.expect(name),
+                   2 => Err(name.to_owned()).unwrap(),
+                   _ => assert_eq!(name, "counter"),
+               }
+           }"#,
     );
     write_source(
         &devnet,
         "game",
-        "#[action] pub fn decrement(value: u64) -> u64 { numbers::decrement(value) }
-         #[action] pub fn find(name: Name) { numbers::find(name.as_str()) }",
+        "#[action] pub fn decrement(mode: u8, value: u8) -> u8 { numbers::decrement(mode, value) }
+         #[action] pub fn find(mode: u8, name: Name) { numbers::find(mode, name.as_str()) }",
     );
     run_offline(
         &devnet,
@@ -176,16 +190,14 @@ fn known_issue_text_in_a_dependencys_panic_counts_as_an_overflow() {
         "contract deploy --devnet ../net --account game",
     )
     .expect_success();
-    let [overflow, panic] = [
-        r#"game decrement {"value":0}"#,
-        r#"game find {"name":"overflow"}"#,
-    ]
-    .map(|call| simulate_call(&devnet, call)["error_code"].take());
-    assert_eq!(overflow, "arithmetic_overflow");
-    assert_eq!(
-        panic, "unreachable",
-        "known issue: a dependency's panic quotes a player's text"
-    );
+    let codes = [0, 1, 2, 3].map(|mode| {
+        [
+            format!(r#"game decrement {{"mode":{mode},"value":0}}"#),
+            format!(r#"game find {{"mode":{mode},"name":"overflow"}}"#),
+        ]
+        .map(|call| simulate_call(&devnet, &call)["error_code"].take())
+    });
+    assert_eq!(codes, [["arithmetic_overflow", "unreachable"]; 4]);
 }
 
 #[test]
