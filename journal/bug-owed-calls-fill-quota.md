@@ -9,8 +9,8 @@
 **Fix.** Protocol version 4 counts them for each debtor and sender, and stops only that sender's draws above 32 KiB.
 A limit for each sender within the quota would still let a few accounts fill it.
 
-**Cost.** A protocol version, and one more state read at each first draw, which was not measured. No quota covers
-these records.
+**Cost.** A protocol version, and one more state read at each first draw, which was not measured. The sum needs
+[a limit of its own](bug-owed-calls-without-bound.md).
 
 **Test.** `owed_calls_stop_only_the_draws_of_their_sender`,
 `calls_from_before_and_after_version_4_free_what_they_counted`.

@@ -77,6 +77,12 @@ pub fn read_owed_bytes(
     Ok(read_record(state, &state_key::owed_bytes(debtor, sender))?.unwrap_or(0))
 }
 
+/// Returns the sum of [`read_owed_bytes`] over all senders.
+pub fn read_total_owed_bytes(state: &impl StateReader, debtor: &Name) -> Result<u64, LocalFault> {
+    let read_total = |key: &[u8]| read_record(state, key);
+    Ok(with_name_key(state_key::TOTAL_OWED_BYTES_PREFIX, debtor, read_total)?.unwrap_or(0))
+}
+
 /// Returns the height at which the operator cancelled the call `id`, if it did.
 pub fn read_cancellation_height(
     state: &impl StateReader,

@@ -29,6 +29,8 @@ pub const CANCELLED_CALL_PREFIX: u8 = 10;
 pub const OWED_BYTES_PREFIX: u8 = 11;
 /// The first byte of [`account_revision`] keys.
 pub const ACCOUNT_REVISION_PREFIX: u8 = 12;
+/// The first byte of [`total_owed_bytes`] keys.
+pub const TOTAL_OWED_BYTES_PREFIX: u8 = 13;
 
 /// Calls `visit` with the key that consists of `prefix` and `name`, without allocating.
 pub fn with_name_key<T>(prefix: u8, name: &Name, visit: impl FnOnce(&[u8]) -> T) -> T {
@@ -103,4 +105,9 @@ pub fn owed_bytes(debtor: &Name, sender: &Name) -> Bytes {
 /// The key of an [`AccountRevision`](crate::AccountRevision).
 pub fn account_revision(name: &Name) -> Bytes {
     with_name_key(ACCOUNT_REVISION_PREFIX, name, Bytes::copy_from_slice)
+}
+
+/// The key of the sum of the [`owed_bytes`] of `debtor`, a positive Borsh `u64`.
+pub fn total_owed_bytes(debtor: &Name) -> Bytes {
+    with_name_key(TOTAL_OWED_BYTES_PREFIX, debtor, Bytes::copy_from_slice)
 }

@@ -9,7 +9,9 @@ use meterchain_types::{
 use meterchain_vm::{Call, Execution, Halt, Host};
 
 use super::host::TransactionHost;
-use crate::records::{compute_row_bytes, read_owed_bytes, read_owed_call};
+use crate::records::{
+    compute_row_bytes, read_owed_bytes, read_owed_call, read_storage_quota, read_total_owed_bytes,
+};
 
 impl<S: InputSource> TransactionHost<'_, '_, S> {
     /// Stores each failed call of `transaction`.
@@ -72,11 +74,26 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
         Ok((self.state).write_record(&state_key::cancelled_call(id), &self.environment.height)?)
     }
 
-    /// Fails a first draw of a sender whose owed calls have passed their limit.
+    /// Fails a first draw if the owed calls of its sender, or those of all senders, exceed their limit.
     pub fn check_owed_bytes(&self) -> Result<(), Halt> {
-        if let Some(max_bytes) = self.environment.rules.max_owed_bytes
-            && !self.storage_deltas.has_drawn()
-            && read_owed_bytes(self.state, &self.contract, &self.sender)? > max_bytes
+        let limits = self.environment.rules.owed_call_limits;
+        let Some(limits) = limits.filter(|_| !self.storage_deltas.has_drawn()) else {
+            return Ok(());
+        };
+        let total_bytes = read_total_owed_bytes(self.state, &self.contract)?;
+        if total_bytes <= limits.sender_bytes {
+            return Ok(());
+        }
+        let quota_bytes = read_storage_quota(self.state, &self.contract)?.unwrap_or(0);
+        let debtor_limit = quota_bytes.max(limits.min_debtor_bytes);
+        // Each account gets only one action's calls into the second half, so few cannot fill it.
+        let sender_limit = if total_bytes > debtor_limit / 2 {
+            0
+        } else {
+            limits.sender_bytes
+        };
+        if total_bytes > debtor_limit
+            || read_owed_bytes(self.state, &self.contract, &self.sender)? > sender_limit
         {
             return Err(ErrorCode::QuotaExceeded.into());
         }
@@ -90,24 +107,41 @@ impl<S: InputSource> TransactionHost<'_, '_, S> {
         value: Option<&[u8]>,
     ) -> Result<(), Halt> {
         let id = self.state.intern_key(key)?;
-        if self.environment.rules.max_owed_bytes.is_none() {
+        if self.environment.rules.owed_call_limits.is_none() {
             return self.replace_counted_value(&record.debtor, id, key, value);
         }
         self.state.replace_value(id, value)?;
         let record_bytes = compute_row_bytes(key, get_encoded_length(record));
         let owed_bytes = read_owed_bytes(self.state, &record.debtor, &record.sender)?;
-        let total_bytes = record_bytes
+        let balance_bytes: i64 = record_bytes
             .and_then(|record_bytes| match value {
                 Some(_) => owed_bytes.checked_add(record_bytes)?.try_into().ok(),
                 None => owed_bytes.checked_signed_diff(record_bytes),
             })
             .ok_or(ErrorCode::ArithmeticOverflow)?;
-        let total_key = state_key::owed_bytes(&record.debtor, &record.sender);
-        if total_bytes > 0 {
-            return Ok((self.state).write_record(&total_key, &total_bytes.unsigned_abs())?);
+        if balance_bytes < 0 {
+            // The debtor's storage usage holds the bytes of the calls from earlier protocol versions.
+            self.storage_deltas
+                .total
+                .insert(record.debtor, balance_bytes);
         }
-        // The debtor's storage usage holds the bytes of the calls from earlier protocol versions.
-        self.storage_deltas.total.insert(record.debtor, total_bytes);
-        Ok(self.state.remove_value(&total_key)?)
+        let sender_bytes = balance_bytes.max(0).unsigned_abs();
+        let total_bytes = (read_total_owed_bytes(self.state, &record.debtor)?)
+            .checked_add(sender_bytes)
+            .and_then(|sum| sum.checked_sub(owed_bytes))
+            .ok_or(ErrorCode::ArithmeticOverflow)?;
+        for (key, byte_count) in [
+            (
+                state_key::owed_bytes(&record.debtor, &record.sender),
+                sender_bytes,
+            ),
+            (state_key::total_owed_bytes(&record.debtor), total_bytes),
+        ] {
+            match byte_count {
+                0 => self.state.remove_value(&key)?,
+                _ => self.state.write_record(&key, &byte_count)?,
+            }
+        }
+        Ok(())
     }
 }

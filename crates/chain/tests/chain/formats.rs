@@ -576,5 +576,9 @@ fn formats_of_version_4_are_stable() {
         "v4_owed_bytes_key",
         state_key::owed_bytes(&parse_name("arcade"), &account),
     );
+    assert_eq!(
+        state_key::total_owed_bytes(&parse_name("arcade")),
+        b"\x0d\x06arcade"[..]
+    );
     assert_eq!(encode(&ErrorCode::StaleAccountChange), [36]);
 }

@@ -5,7 +5,7 @@ use meterchain_chain::records::{
     read_storage_usage,
 };
 use meterchain_testkit::Step::{self, *};
-use meterchain_testkit::{TestChain, compile_probe, parse_name};
+use meterchain_testkit::{TestChain, compile_probe, derive_full_key, parse_name};
 use meterchain_types::*;
 
 use crate::support::*;
@@ -303,26 +303,28 @@ fn r10_covers_every_field_of_a_call() {
     }
 }
 
+/// Its action `play` takes the number of calls to queue, and the length of their arguments.
+const QUEUEING_GAME: &str = r#"(module
+    (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
+    (import "meterchain" "reserve_fuel" (func $reserve_fuel (param i64)))
+    (import "meterchain" "draw_random" (func $draw_random (param i32 i32)))
+    (import "meterchain" "call_contract" (func $call (param i32 i32 i32 i32 i32 i32) (result i32)))
+    (memory 1)
+    (data (i32.const 100) "missing")
+    (func (export "play") (local $count i32)
+        (drop (call $read_args (i32.const 0) (i32.const 8)))
+        (call $reserve_fuel (i64.const 30000000))
+        (call $draw_random (i32.const 8) (i32.const 1))
+        (loop $next
+            (drop (call $call (i32.const 100) (i32.const 7) (i32.const 100) (i32.const 7)
+                (i32.const 0) (i32.load (i32.const 4))))
+            (local.set $count (i32.add (local.get $count) (i32.const 1)))
+            (br_if $next (i32.lt_u (local.get $count) (i32.load (i32.const 0)))))))"#;
+
 #[test]
 fn an_action_queues_128_calls_with_64_kib_of_arguments() {
     let mut chain = TestChain::default();
-    let game = r#"(module
-        (import "meterchain" "read_args" (func $read_args (param i32 i32) (result i32)))
-        (import "meterchain" "reserve_fuel" (func $reserve_fuel (param i64)))
-        (import "meterchain" "draw_random" (func $draw_random (param i32 i32)))
-        (import "meterchain" "call_contract" (func $call (param i32 i32 i32 i32 i32 i32) (result i32)))
-        (memory 1)
-        (data (i32.const 100) "missing")
-        (func (export "play") (local $count i32)
-            (drop (call $read_args (i32.const 0) (i32.const 8)))
-            (call $reserve_fuel (i64.const 30000000))
-            (call $draw_random (i32.const 8) (i32.const 1))
-            (loop $next
-                (drop (call $call (i32.const 100) (i32.const 7) (i32.const 100) (i32.const 7)
-                    (i32.const 0) (i32.load (i32.const 4))))
-                (local.set $count (i32.add (local.get $count) (i32.const 1)))
-                (br_if $next (i32.lt_u (local.get $count) (i32.load (i32.const 0)))))))"#;
-    deploy_module(&mut chain, "probe", game);
+    deploy_module(&mut chain, "probe", QUEUEING_GAME);
     for (call_count, byte_count, expected) in [(128_u32, 512_u32, 128), (129, 0, 0), (128, 513, 0)]
     {
         let args = encode(&(call_count, byte_count));
@@ -389,5 +391,53 @@ fn calls_from_before_and_after_version_4_free_what_they_counted() {
             [None; 2]
         );
         assert_eq!(get_counted_bytes(&chain), expected);
+    }
+}
+
+#[test]
+fn owed_calls_of_all_senders_stay_within_the_debtors_limit() {
+    // One action with `large_args` takes its sender above 32 KiB.
+    let (small_args, large_args) = (encode(&(1_u32, 0_u32)), encode(&(128_u32, 512_u32)));
+    for (quota_bytes, limit_bytes) in [(100_000, 1 << 20), (3 << 19, 3 << 19)] {
+        let mut chain = TestChain::with_genesis(|genesis| {
+            let template = genesis.accounts[0].clone();
+            genesis.accounts.extend((0..20).map(|index| GenesisAccount {
+                name: parse_name(&format!("guest{index}")),
+                keys: vec![derive_full_key(&format!("guest{index}"))],
+                ..template.clone()
+            }));
+        });
+        deploy_module(&mut chain, "probe", QUEUEING_GAME);
+        let quota = SystemAction::SetQuota {
+            account: parse_name("probe"),
+            storage_quota_bytes: quota_bytes,
+        };
+        chain.run_system_action("operator", &quota);
+        let play_game = |chain: &mut TestChain, sender: &str, args: &[u8]| {
+            let transaction = Transaction {
+                max_cpu_us: 100_000,
+                ..chain.create_transaction(sender, "probe", "play", args.to_vec())
+            };
+            chain.run_transaction(transaction).error_code
+        };
+        assert_eq!(play_game(&mut chain, "player1", &small_args), None);
+        assert_eq!(play_game(&mut chain, "player0", &large_args), None);
+        let sender_bytes = get_counted_bytes(&chain)[1];
+        let mut total_bytes = sender_bytes;
+        for index in 0..20 {
+            let codes = [
+                play_game(&mut chain.clone(), "player1", &small_args),
+                play_game(&mut chain, &format!("guest{index}"), &large_args),
+            ];
+            let expected = [limit_bytes / 2, limit_bytes]
+                .map(|max_bytes| (total_bytes > max_bytes).then_some(ErrorCode::QuotaExceeded));
+            assert_eq!(codes, expected, "{total_bytes} of {limit_bytes} bytes");
+            total_bytes += if codes[1].is_none() { sender_bytes } else { 0 };
+        }
+        assert!(total_bytes > limit_bytes);
+        for (id, _) in list_owed_calls(&chain.head.state, None, 129).unwrap() {
+            chain.run_system_action("operator", &SystemAction::CancelCall { id });
+        }
+        assert_eq!(play_game(&mut chain, "player2", &small_args), None);
     }
 }

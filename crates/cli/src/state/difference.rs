@@ -49,6 +49,7 @@ pub fn parse_key(key: &[u8]) -> Option<(&'static str, String, &[u8])> {
         state_key::SPONSORED_USAGE_PREFIX => "sponsored_usage",
         state_key::SPONSORED_UNPAID_PREFIX => "sponsored_unpaid",
         state_key::OWED_BYTES_PREFIX => "owed_bytes",
+        state_key::TOTAL_OWED_BYTES_PREFIX => "total_owed_bytes",
         state_key::ACCOUNT_REVISION_PREFIX => "account_revision",
         state_key::OWED_CALL_PREFIX => return Some(("owed_call", hex::encode(rest), &[])),
         state_key::CANCELLED_CALL_PREFIX => {
@@ -103,7 +104,8 @@ pub fn decode_value(key: &[u8], value: &[u8]) -> Option<Value> {
         }
         state_key::STORAGE_USAGE_PREFIX
         | state_key::SPONSORED_UNPAID_PREFIX
-        | state_key::OWED_BYTES_PREFIX => {
+        | state_key::OWED_BYTES_PREFIX
+        | state_key::TOTAL_OWED_BYTES_PREFIX => {
             json!(decode::<u64>(value).ok()?.to_string())
         }
         state_key::ACCOUNT_REVISION_PREFIX => json!(decode::<AccountRevision>(value).ok()?),

@@ -38,6 +38,15 @@ impl TieredPrice {
     }
 }
 
+/// The sizes of owed calls above which a first draw fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OwedCallLimits {
+    /// The limit for one sender, while the debtor owes at most half of its own limit. Above, it is 0.
+    pub sender_bytes: u64,
+    /// The limit for all senders is the debtor's storage quota, but at least this.
+    pub min_debtor_bytes: u64,
+}
+
 /// The prices and limits of the resources that the CPU meter does not see.
 #[derive(Debug, PartialEq, Eq, Serialize)]
 pub struct ResourceRules {

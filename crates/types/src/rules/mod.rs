@@ -4,7 +4,7 @@ mod billing;
 mod commitment;
 mod engine;
 
-pub use self::billing::{ResourceRules, TieredPrice};
+pub use self::billing::{OwedCallLimits, ResourceRules, TieredPrice};
 pub use self::commitment::Commitment;
 pub use self::engine::{
     EngineRules, FuelCost, FuelSchedule, InstructionPrices, ProtectedFuel, TimeRules,
@@ -48,9 +48,8 @@ pub struct Rules {
     /// Whether an overflowing division or conversion is `arithmetic_overflow`, and `cpu_exceeded`
     /// cannot replace that code.
     pub rejects_every_overflow: bool,
-    /// If present, owed calls count against no storage quota. Instead, a sender cannot draw in a
-    /// contract while its owed calls there have more bytes than this.
-    pub max_owed_bytes: Option<u64>,
+    /// If present, owed calls count against these limits instead of their debtor's storage usage.
+    pub owed_call_limits: Option<OwedCallLimits>,
     /// Whether a deployment that fails because `max_cpu_us` does not cover its compilation owes that.
     pub charges_uncovered_compilation: bool,
     /// Whether a reservation defers the charge for a module before a draw, as it does after one.
@@ -74,7 +73,7 @@ impl Rules {
         has_slot_in_resumed_seed: false,
         has_account_bases: false,
         rejects_every_overflow: false,
-        max_owed_bytes: None,
+        owed_call_limits: None,
         charges_uncovered_compilation: true,
         defers_module_charges: false,
     };
@@ -95,7 +94,7 @@ impl Rules {
         has_slot_in_resumed_seed: false,
         has_account_bases: false,
         rejects_every_overflow: false,
-        max_owed_bytes: None,
+        owed_call_limits: None,
         charges_uncovered_compilation: true,
         defers_module_charges: false,
     };
@@ -119,7 +118,10 @@ impl Rules {
         version: 4,
         has_account_bases: true,
         rejects_every_overflow: true,
-        max_owed_bytes: Some(32 << 10),
+        owed_call_limits: Some(OwedCallLimits {
+            sender_bytes: 32 << 10,
+            min_debtor_bytes: 1 << 20,
+        }),
         charges_uncovered_compilation: false,
         defers_module_charges: true,
         resources: Some(ResourceRules::V3),
