@@ -14,6 +14,7 @@ use meterchain_types::{
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::contract::finish_deployment;
 use crate::files::{create_new_file, read_json_file};
 use crate::options::Network;
 use crate::output::Output;
@@ -198,12 +199,14 @@ impl PreparedTransaction {
                     public_key,
                     signature,
                 });
+        let call = Call::from_transaction(&self.body);
         submit_transaction(
             client,
             SignedTransaction::new(self.body, authorizations.collect()),
             output,
         )
-        .await
+        .await?;
+        finish_deployment(network, &call, is_forced || self.is_forced).await
     }
 
     /// Drops the signatures of keys that the sender does not have, if enough remain.

@@ -23,6 +23,7 @@ use crate::receipt::{describe_error, submit_transaction};
 use crate::time::FutureTime;
 
 /// An action with encoded arguments.
+#[derive(Clone)]
 pub struct Call {
     pub sender: Name,
     pub contract: Name,

@@ -80,7 +80,11 @@ impl CallOptions {
             return print_json(&network.mark_staleness(call.simulate(&network.client).await?));
         }
         self.submit
-            .execute_call(&network, call, Checks::default(), output)
-            .await
+            .execute_call(&network, call.clone(), Checks::default(), output)
+            .await?;
+        match self.submit.prepare {
+            Some(_) => Ok(()),
+            None => super::finish_deployment(&network, &call, false).await,
+        }
     }
 }

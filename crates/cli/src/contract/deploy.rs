@@ -8,7 +8,7 @@ use meterchain_client::{Client, DEFAULT_LIFETIME_SLOTS, TransactionResult};
 use meterchain_crypto::{derive_devnet_key, sign_transaction};
 use meterchain_types::{AccountKey, Hash, Name, Rules, SLOT_DURATION_US, SystemAction, decimal};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::draw_paths::check_draw_paths;
 use super::module::read_module;
@@ -61,7 +61,6 @@ impl DeployOptions {
             .or(file_name)
             .context("the module's name is not an account name; pass --account NAME")?;
         let code = read_module(&path)?;
-        let code_hash = Hash::of_bytes(&code);
         let is_sent = self.submit.prepare.is_none();
         if let Some(rules) = Rules::find(chain.protocol_version) {
             meterchain_vm::validate_module(rules, &code).with_context(|| {
@@ -88,10 +87,7 @@ impl DeployOptions {
             )
             .await?;
         if is_sent {
-            wait_until_active(&network.client, account, code_hash).await?;
-            // The previous code has run until now.
-            (check_call(&network, &Call::system(account, &action), self.force).await)
-                .context("the deployment is active, but checking it again failed")?;
+            finish_deployment(&network, &Call::system(account, &action), self.force).await?;
         }
         Ok(())
     }
@@ -163,15 +159,24 @@ async fn run_operator_actions(network: &Network, actions: &[SystemAction]) -> Re
     Ok(())
 }
 
+/// If `call` is a deployment, which must be final, waits for its activation and checks it again,
+/// because the previous code has run until then.
+pub async fn finish_deployment(network: &Network, call: &Call, is_forced: bool) -> Result<()> {
+    if let Some(SystemAction::Deploy { code }) = call.decode_system_action() {
+        wait_until_active(&network.client, call.sender, Hash::of_bytes(&code)).await?;
+        (check_call(network, call, is_forced).await)
+            .context("the deployment is active, but checking it again failed")?;
+    }
+    Ok(())
+}
+
 async fn wait_until_active(client: &Client, contract: Name, code_hash: Hash) -> Result<()> {
     let delay_slots = client.get_chain().await?.parameters.deployment_delay_slots;
     let delay = Duration::from_micros(delay_slots.saturating_mul(SLOT_DURATION_US));
     tracing::info!("waiting {delay:?} until the code of {contract} is active");
     let poll_contract = async {
-        while client
-            .get_json::<Value>(&format!("/v1/contracts/{contract}"))
-            .await?["code_hash"]
-            != json!(code_hash)
+        while (client.find_contract(contract).await?).and_then(|deployed| deployed.code_hash)
+            != Some(code_hash)
         {
             tokio::time::sleep(POLL_INTERVAL).await;
         }

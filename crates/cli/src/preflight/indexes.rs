@@ -87,6 +87,12 @@ pub(super) async fn list_index_defects(
             *defect += " (if it is no index, rebuild with the SDK of a new project)";
         }
     }
+    let updated_names = if module.is_some() {
+        &index_names[..]
+    } else {
+        &[]
+    };
+    defects.extend(tables.list_detached_indexes(next, updated_names).await?);
     index_names.retain(|name| has_gap(history, name));
     let describe_gap = |name| format!("index {name}: a version without it may have changed rows");
     Ok(defects
@@ -111,8 +117,14 @@ pub(super) async fn list_map_defects(
     for (name, value_type) in &map_types {
         if active_types.get(name) != Some(value_type) && tables.find_abi(name).is_some() {
             let check_row = |row: &Value| {
-                Ok(has_repeated_key(value_type, &row["value"])
-                    .then(|| format!("the row {} of {name}", row["key"])))
+                let is_hex = row["value_hex"].is_string();
+                let remark = if is_hex {
+                    " has no JSON form, so only --force skips it"
+                } else {
+                    ""
+                };
+                Ok((is_hex || has_repeated_key(value_type, &row["value"]))
+                    .then(|| format!("the row {} of {name}{remark}", row["key"])))
             };
             defects.extend(tables.scan_rows(name, check_row).await?);
         }
@@ -269,7 +281,38 @@ impl<'a> StoredTables<'a> {
         ))
     }
 
-    /// Describes the first row for which `export` computes an entry that is not stored.
+    /// Describes each index of the active module that `next` declares with its table, although it is
+    /// not among the `index_names` that the new module updates.
+    async fn list_detached_indexes(
+        &self,
+        next: &Abi,
+        index_names: &[String],
+    ) -> Result<Vec<String>> {
+        let Some(active) = self.active else {
+            return Ok(Vec::new());
+        };
+        let code = (active.download_code(self.client, self.deployed.name)).await?;
+        let mut defects = Vec::new();
+        for export in list_index_exports(&code) {
+            let (table_name, entries) =
+                LocalModule::new(self.deployed.name, &code)?.compute_entries(export, None)?;
+            for (name, _) in entries {
+                let is_declared = next
+                    .get_table(&name)
+                    .and(next.get_table(&table_name))
+                    .is_ok();
+                if is_declared && !index_names.contains(&name) {
+                    defects.push(format!(
+                        "index {name}: it keeps #[table], but writes to {table_name} would not update it; pass it to `IndexedTable::new`, or remove it"
+                    ));
+                }
+            }
+        }
+        Ok(defects)
+    }
+
+    /// Describes the first row for which `export` computes an entry that is not stored, or else an
+    /// index with entries that belong to no row.
     async fn find_defect(
         &mut self,
         module: &mut LocalModule,
@@ -305,7 +348,9 @@ impl<'a> StoredTables<'a> {
             };
             self.scan_rows(name, insert_entry).await?;
         }
+        let mut row_count = 0;
         let check_row = |row: &Value| {
+            row_count += 1;
             let raw_row = encode_row(abi, table_name, row);
             for entry in module.compute_entries(export, raw_row.clone())?.1 {
                 let (name, Some(key)) = &entry else { continue };
@@ -319,7 +364,12 @@ impl<'a> StoredTables<'a> {
             }
             Ok(None)
         };
-        let defect = self.scan_rows(table_name, check_row).await?;
+        let defect = self.scan_rows(table_name, check_row).await?.or_else(|| {
+            let (name, _) = (stored_entries.iter()).find(|(_, keys)| keys.len() > row_count)?;
+            Some(format!(
+                "index {name}: it has more entries than {table_name} has rows"
+            ))
+        });
         let active_entries = compute_active_entries(None)?;
         let new_index = index_names.iter().find(|name| {
             !stored_entries.contains_key(name)
@@ -329,7 +379,15 @@ impl<'a> StoredTables<'a> {
     }
 }
 
-/// Returns `None` for a row that does not match the ABI, which has no JSON form.
+/// Returns `None` for a row whose key does not match the ABI.
 fn encode_row(abi: &Abi, table_name: &str, row: &Value) -> Option<RawRow> {
-    abi.encode_row(table_name, &row["key"], &row["value"]).ok()
+    let Some(value_hex) = row["value_hex"].as_str() else {
+        return abi.encode_row(table_name, &row["key"], &row["value"]).ok();
+    };
+    let key = abi
+        .get_table(table_name)
+        .ok()?
+        .encode_key(&row["key"])
+        .ok()?;
+    Some((key, hex::decode(value_hex).ok()?))
 }

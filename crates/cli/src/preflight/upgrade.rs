@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use meterchain_abi::{Abi, Event, Incompatibility, Table};
-use meterchain_client::{Client, ContractInfo};
-use meterchain_types::Name;
+use meterchain_abi::{Abi, Action, Event, Incompatibility, Table};
+use meterchain_client::{Client, ContractInfo, OwedCall};
+use meterchain_types::{Hash, Name};
 
 use super::indexes::{list_index_defects, list_map_defects};
 use crate::options::Network;
@@ -17,6 +17,7 @@ pub(super) struct Deployment {
     pub abi: Option<Abi>,
     pub is_pending: bool,
     activation_slot: u64,
+    code_hash: Hash,
 }
 
 impl Deployment {
@@ -92,7 +93,51 @@ pub async fn check_upgrade(network: &Network, contract: Name, code: &[u8]) -> Re
         lines.is_empty(),
         "after the upgrade of {contract}, an index would not list all rows of its table:{lines}\nto build an index, give it an unused name, deploy with --force, and write each row of its table again"
     );
+    let lines = format_lines(list_unreadable_calls(client, contract, &history, &next, code).await?);
+    ensure!(
+        lines.is_empty(),
+        "after the upgrade of {contract}, owed calls could not succeed:{lines}\nkeep the arguments of each action until `tx retry` or `tx cancel-owed` has settled its calls, or use --force"
+    );
     Ok(())
+}
+
+/// Describes the owed calls whose arguments the module before `code` decodes, but `next` does not.
+async fn list_unreadable_calls(
+    client: &Client,
+    contract: Name,
+    history: &[Deployment],
+    next: &Abi,
+    code: &[u8],
+) -> Result<Vec<String>> {
+    let code_hash = Hash::of_bytes(code);
+    let mut activated = history.iter().filter(|deployment| !deployment.is_pending);
+    let deployments = [
+        activated.clone().next(),
+        activated.find(|deployment| deployment.code_hash != code_hash),
+    ];
+    let [Some(active), Some(previous)] = deployments.map(|deployment| deployment?.abi.as_ref())
+    else {
+        return Ok(Vec::new());
+    };
+    let is_kept = |action: &Action| {
+        (next.get_action(&action.name)).is_ok_and(|next| action.is_readable_by(next))
+    };
+    if previous.actions().iter().all(is_kept) {
+        return Ok(Vec::new());
+    }
+    let describe_call = |OwedCall { call, debtor, .. }| {
+        let action = call.action.as_str();
+        let args = match &call.args {
+            Some(args) => (active.encode_args(action, &serde_json::to_value(args).ok()?)).ok()?,
+            None => hex::decode(call.args_hex.as_ref()?).ok()?,
+        };
+        (previous.decode_args(action, &args).is_ok() && next.decode_args(action, &args).is_err())
+            .then(|| format!("{debtor} owes a call of {action}"))
+    };
+    Ok((client.list_owed_calls(None, None).await?.into_iter())
+        .filter(|owed| owed.call.contract == contract)
+        .filter_map(describe_call)
+        .collect())
 }
 
 /// Compares each event with the versions that [`list_changes`] does. Only a module has the topics.
@@ -155,6 +200,7 @@ async fn load_history(
             abi,
             is_pending,
             activation_slot: version.activation_slot,
+            code_hash: version.code_hash,
         });
     }
     Ok(history)

@@ -68,22 +68,44 @@ fn new_index_of_an_empty_table_needs_a_paused_contract() {
     deploy_source(&devnet, &source, "").expect_success();
 }
 
-#[test]
-fn row_that_precedes_the_activation_is_checked_afterwards() {
+/// Deploys an empty indexed table, and builds a module with another function for its index.
+fn build_changed_index() -> TestDevnet {
     let devnet = start_contract_devnet("");
     deploy_source(&devnet, &declare_index("#[table]", "*price"), "").expect_success();
     write_source(&devnet, "quest", &declare_index("#[table]", "*price / 2"));
     run_offline(&devnet, "quest", "contract build").expect_success();
-    run_intercepted(
-        &devnet,
-        "contract deploy --module quest/quest.wasm",
-        |path| {
-            if path == "/v1/simulate" {
-                fill_rows(&devnet, 8, 9);
-            }
-            Reply::Forward(devnet.get_url("p0"))
-        },
-    )
+    devnet
+}
+
+#[test]
+fn row_that_precedes_the_activation_is_checked_afterwards() {
+    let devnet = build_changed_index();
+    let command = "contract deploy --module quest/quest.wasm";
+    assert_late_row_is_reported(&devnet, command, "/v1/simulate");
+}
+
+#[test]
+fn row_that_precedes_the_activation_of_a_prepared_deployment_is_checked_afterwards() {
+    let devnet = build_changed_index();
+    let key = devnet.run_json("key generate quest.key")["public_key"].take();
+    let key = key.as_str().unwrap();
+    devnet.run_json(&format!(
+        "account recover quest --public-key {key} --devnet net"
+    ));
+    devnet
+        .run_json("contract deploy --module quest/quest.wasm --devnet net --prepare upgrade.json");
+    devnet.run_json("tx cosign upgrade.json --key-file quest.key");
+    assert_late_row_is_reported(&devnet, "tx submit upgrade.json", "/v1/transactions");
+}
+
+/// Runs `command`, and writes a row before each of its requests whose path starts with `path_prefix`.
+fn assert_late_row_is_reported(devnet: &TestDevnet, command: &str, path_prefix: &str) {
+    run_intercepted(devnet, command, |path| {
+        if path.starts_with(path_prefix) {
+            fill_rows(devnet, 8, 9);
+        }
+        Reply::Forward(devnet.get_url("p0"))
+    })
     .expect_failure("the deployment is active")
     .expect_failure(MISSING_ENTRY);
 }
@@ -214,4 +236,90 @@ fn new_set_is_not_taken_for_an_index() {
     fill_rows(&devnet, 8, 9);
     let set = r#"#[table] const PAIRS: Table<(u32, u32), ()> = Table::new("pairs");"#;
     deploy_source(&devnet, &(source + set), "").expect_success();
+}
+
+#[test]
+fn declared_index_stays_attached_to_its_table() {
+    let devnet = start_contract_devnet("");
+    let attached =
+        declare_index("#[table]", "*price") + "#[action] pub fn clear() { PRICES.remove(&8) }";
+    let detached = attached.replace("&[&INDEX]", "&[]");
+    deploy_source(&devnet, &attached, "").expect_success();
+    fill_rows(&devnet, 8, 9);
+    let detachment = deploy_source(&devnet, &detached, "--prepare upgrade.json");
+    deploy_source(&devnet, &detached, "--force").expect_success();
+    devnet.run_json("contract call --devnet net --sender player0 quest clear");
+    let attachment = deploy_source(&devnet, &attached, "");
+    assert_eq!([detachment.exit_code, attachment.exit_code], [Some(1); 2]);
+    detachment.expect_failure("index by_price: it keeps #[table]");
+    attachment.expect_failure("index by_price: it has more entries than prices has rows");
+}
+
+#[test]
+fn row_without_a_json_form_is_checked() {
+    let devnet = start_contract_devnet("");
+    // Each flag is one byte, and more than the 128 bytes of JSON that the API returns for it.
+    let create_source = |rank: &str, counts: &str| {
+        format!(
+            r#"extern crate alloc;
+            #[derive(Data)] struct Inner {{ FIELD: bool }}
+            #[derive(Data)] struct Lower {{ FIELD: Inner }}
+            #[derive(Data)] struct Upper {{ FIELD: Lower }}
+            #[derive(Data)] struct Flag {{ FIELD: Upper }}
+            type Row = (Vec<Flag>, {counts});
+            #[table] const FLAGS: IndexedTable<u32, Row> = IndexedTable::new("flags", &[&INDEX]);
+            #[table] const INDEX: Index<u32, Row, u32> = Index::new("by_price", |id, _| {rank});
+            #[action] pub fn fill(start: u32, end: u32) {{
+                let flags = (start..end).map(|_| Flag {{ FIELD: Upper {{ FIELD: Lower {{ FIELD: Inner {{ FIELD: true }} }} }} }});
+                FLAGS.set(&8, &(flags.collect(), [(1, 1), (1, 2)].into()))
+            }}"#
+        )
+        .replace("FIELD", &"f".repeat(32))
+    };
+    let (list, map) = ("Vec<(u8, u8)>", "alloc::collections::BTreeMap<u8, u8>");
+    deploy_source(&devnet, &create_source("*id", list), "").expect_success();
+    fill_rows(&devnet, 0, 1_000);
+    let page = devnet.get_json("p0", "/v1/contracts/quest/tables/flags/rows");
+    assert!(page["rows"][0]["value_hex"].is_string());
+    let [index_change, map_change] = [create_source("*id / 2", list), create_source("*id", map)]
+        .map(|source| {
+            let options = format!("--prepare {}.json", source.len());
+            deploy_source(&devnet, &source, &options)
+        });
+    assert_eq!([index_change.exit_code, map_change.exit_code], [Some(1); 2]);
+    index_change.expect_failure(MISSING_ENTRY);
+    map_change.expect_failure("the row 8 of flags");
+    deploy_source(&devnet, &create_source("9.min(*id)", list), "").expect_success();
+}
+
+#[test]
+fn upgrade_keeps_the_actions_of_owed_calls() {
+    let devnet = start_contract_devnet("");
+    let game = r#"#[action] pub fn play() {
+        reserve_fuel(500_000).next_u64();
+        Call::<()>::new("pay").with_argument(&5_u8).send_to(&Name::new("quest"));
+    }"#;
+    let create_source =
+        |signature| format!("#[action] pub fn {signature} {{ assert!(amount < 5) }}");
+    let original = create_source("pay(amount: u8)");
+    let extended = create_source("pay(amount: u8, bonus: u8)");
+    deploy_source(&devnet, game, "--account game").expect_success();
+    deploy_source(&devnet, &original, "").expect_success();
+    deploy_source(&devnet, &extended, "--prepare upgrade.json").expect_success();
+    let defect = "game owes a call of pay";
+    let command = "contract deploy --module quest/quest.wasm";
+    run_intercepted(&devnet, command, |path| {
+        if path == "/v1/simulate" {
+            devnet.run_json("contract call --devnet net --sender player0 game play");
+        }
+        Reply::Forward(devnet.get_url("p0"))
+    })
+    .expect_failure("the deployment is active")
+    .expect_failure(defect);
+
+    deploy_source(&devnet, &original, "--force").expect_success();
+    for source in [extended, create_source("pay_prize(amount: u8)")] {
+        deploy_source(&devnet, &source, "").expect_failure(defect);
+    }
+    deploy_source(&devnet, &original.replace("< 5", "< 6"), "").expect_success();
 }
