@@ -19,7 +19,7 @@ use crate::clock_offset::read_monotonic_us;
 use crate::gate::state::SharedGate;
 use crate::mesh::{ChannelSender, MeshReceiver};
 use crate::status::HEARTBEAT_MS;
-use crate::turns::Turns;
+use crate::turns::{Turns, request_extensions};
 use crate::{Application, ConsensusStatus, Event};
 
 /// A message on the control channel.
@@ -73,6 +73,11 @@ pub enum Body {
     },
     /// Accompanies each heartbeat while the sender polls, catches up or has stopped applying blocks.
     NotVoting,
+    /// Asks the voters to keep waiting for a block that the leader's disk has delayed.
+    Extension {
+        /// The view that the sender leads.
+        view: u64,
+    },
 }
 
 /// What a producer knows about the epoch. Only the certificates can be verified.
@@ -142,9 +147,11 @@ impl<A: Application> ControlActor<A> {
         let interval = Duration::from_millis(HEARTBEAT_MS);
         let read_clock_us = || read_monotonic_us(&context);
         let mut timer = Box::pin(context.sleep(interval));
+        let mut extensions = Box::pin(request_extensions(self.turns.clone(), self.sender.clone()));
         loop {
             tokio::select! {
                 biased;
+                never = &mut extensions => never,
                 () = &mut timer => {
                     let wall_time_us = self.clocks.wall.now_us();
                     self.sender.send(&Recipients::All, Body::Heartbeat { wall_time_us });
@@ -222,6 +229,12 @@ impl<A: Application> ControlActor<A> {
                     let elapsed = Duration::from_millis(elapsed_ms.into());
                     self.turns
                         .update(|monitor, now| monitor.record_beacon(sender, view, elapsed, now));
+                }
+            }
+            Body::Extension { view } => {
+                if let Some(sender) = self.participants.position(&key) {
+                    self.turns
+                        .update(|monitor, now| monitor.record_extension(sender, view, now));
                 }
             }
             Body::PollRequest { nonce } => {

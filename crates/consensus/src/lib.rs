@@ -38,7 +38,7 @@ pub use journal_store::is_journal_partition;
 pub use mesh::{Channel, MAX_MESSAGE_BYTES, MeshReceiver, MeshSender};
 pub use status::{ConsensusStatus, GateState};
 pub use steady_context::SteadyContext;
-pub use turns::{ProducerReport, SkipReason};
+pub use turns::{BuildTracker, ProducerReport, SkipReason};
 
 /// The runtime services that consensus uses.
 pub trait RuntimeContext:

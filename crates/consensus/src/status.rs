@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use crate::clock_offset::{AgreedTime, CorrectedClock, PeerClock, read_monotonic_us};
 use crate::turns::{TurnMonitor, Turns};
-use crate::{ConsensusConfig, ProducerReport};
+use crate::{BuildTracker, ConsensusConfig, ProducerReport};
 
 /// The interval between heartbeats. Silence is counted in these ticks and not by a clock, so a
 /// process that was paused does not conclude that all of its peers are dead.
@@ -188,10 +188,30 @@ impl ConsensusStatus {
     /// Makes this producer decline its next turns, because its block of `view` was far smaller than
     /// other leaders' although transactions were waiting.
     pub fn report_small_block(&self, view: u64) {
-        let turns = self.state.lock().turns.clone();
-        if let Some((_, turns)) = turns {
+        if let Some(turns) = self.get_turns() {
             turns.update(|monitor, _| monitor.record_small_block(view));
         }
+    }
+
+    /// Returns the tracker that extends `view` while this producer's block waits for the disk.
+    pub fn track_build(&self, view: u64) -> BuildTracker {
+        let turns = self.get_turns();
+        BuildTracker { turns, view }
+    }
+
+    /// Runs `replay`. A view that has a proposal does not time out on this producer meanwhile.
+    pub fn track_replay<T>(&self, replay: impl FnOnce() -> T) -> T {
+        let Some(turns) = self.get_turns() else {
+            return replay();
+        };
+        turns.update(|monitor, now| monitor.set_replaying(true, now));
+        let result = replay();
+        turns.update(|monitor, now| monitor.set_replaying(false, now));
+        result
+    }
+
+    fn get_turns(&self) -> Option<Turns> {
+        Some(self.state.lock().turns.as_ref()?.1.clone())
     }
 
     fn inspect_producers<T>(&self, inspect: impl Fn(&TurnMonitor, usize) -> T) -> Vec<(Name, T)> {

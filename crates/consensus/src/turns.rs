@@ -1,9 +1,11 @@
 //! Ends the turns of degraded leaders early, so that the next leader can still fill the slot.
 //!
 //! [`monitor`] decides. The decision reaches the engine as an early expiry of its own view timer,
-//! which is always safe, because Simplex makes no assumption about when a timer fires.
+//! which is always safe, because Simplex makes no assumption about when a timer fires. For the
+//! same reason, an [`extension`] can postpone that timer.
 
 mod beacon;
+mod extension;
 mod monitor;
 mod reputation;
 #[cfg(test)]
@@ -20,6 +22,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 pub(crate) use self::beacon::BeaconSender;
+pub use self::extension::BuildTracker;
+pub(crate) use self::extension::request_extensions;
 pub(crate) use self::monitor::{Expiry, TurnMonitor};
 pub use self::reputation::{ProducerReport, SkipReason};
 use crate::control::{Body, ControlSender};
@@ -30,6 +34,7 @@ use crate::layered_context::ContextLayer;
 pub(crate) struct Turns {
     monitor: Arc<Mutex<TurnMonitor>>,
     expiry_changes: Arc<Notify>,
+    disk_waits: Arc<Notify>,
     read_clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
     sleep_until: Arc<dyn Fn(SystemTime) -> BoxFuture<'static, ()> + Send + Sync>,
 }
@@ -41,6 +46,7 @@ impl Turns {
         Self {
             monitor: Arc::new(Mutex::new(monitor)),
             expiry_changes: Arc::default(),
+            disk_waits: Arc::default(),
             read_clock: Arc::new(move || clock.current()),
             sleep_until: Arc::new(move |time| sleeping_clock.sleep_until(time).boxed()),
         }
@@ -60,11 +66,11 @@ impl Turns {
         result
     }
 
-    /// Returns at `deadline`, or as soon as the monitor ends the current view.
+    /// Returns at `deadline`, unless the monitor ends the current view earlier or extends it.
     async fn wait_for_timeout(self, control: ControlSender, deadline: SystemTime) {
         loop {
-            let expiry = self.monitor.lock().get_expiry();
             let now = (self.read_clock)();
+            let (expiry, deadline) = self.monitor.lock().extend_timeouts(deadline, now);
             match expiry {
                 Some(Expiry {
                     time,

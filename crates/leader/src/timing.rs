@@ -76,6 +76,10 @@ pub const COSTLY_VIEW_DURATION: Duration = SLOT.saturating_sub(LATE_VOTE_DELAY);
 pub const LEADER_TIMEOUT: Duration = scale_slot(1_700);
 /// The same if the proposal is not certified.
 pub const CERTIFICATION_TIMEOUT: Duration = scale_slot(3_000);
+/// A view lasts at least this long after its leader's request for more time, and after a late replay.
+pub const EXTENSION_TIME: Duration = scale_slot(2_000);
+/// No extension makes a view last longer than this.
+pub const MAX_EXTENDED_VIEW_TIME: Duration = scale_slot(24_000);
 
 /// Returns whether the sum of `parts` is at most `whole`.
 const fn is_sum_within(mut parts: &[Duration], whole: Duration) -> bool {

@@ -23,9 +23,14 @@ const INTERPRETED_FUEL_PER_US: u64 = 125;
 const MAX_REPEATED_NS: u64 = 16_000_000;
 /// A run that the rules forbid to end with a receipt is abandoned this long after its limit.
 pub const LAST_RESORT_DELAY_US: u64 = 64_000;
-/// The action that has drawn can pass its limit by this much: through waits for the disk, and
-/// through [`LAST_RESORT_DELAY_US`] under rules that have it.
+/// A run that has drawn can pass its limit by this much without an extension of its view.
 pub const MAX_DRAW_OVERRUN_US: u64 = 128_000;
+/// One outcome of a draw can read more rows than another, so this much waiting for the disk after
+/// a draw counts against no limit.
+pub const MAX_DRAW_WAIT_US: u64 = 4_000_000;
+/// Beyond [`MAX_DRAW_OVERRUN_US`], only this many state accesses can wait in that way, which keeps a
+/// contract from delaying a block for seconds on a healthy disk.
+const MAX_DRAW_WAIT_COUNT: u32 = 512;
 
 /// What one run may use. Times are those of [`CpuClock::work_ns`], plus the deferred work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,6 +87,8 @@ pub struct RunCost {
     pub elapsed_ns: u64,
     /// The estimated time to hash and to store the run's writes.
     pub deferred_ns: u64,
+    /// The part of `elapsed_ns` in which the run waited for the disk.
+    pub waited_ns: u64,
     /// The disk reads that a run with a [`AbandonReason::PageMiss`] has started.
     pub started_read_count: u64,
     /// Whether a run with limits has drawn.
@@ -116,14 +123,14 @@ struct Limits {
     checked_ns: u64,
     /// The time with a paused meter, which goes to code that is not loaded or not compiled.
     paused_ns: u64,
-    /// The longest interval between two checks after the draw, with a running meter.
+    /// The longest interval between two checks after the draw, with a running meter and without
+    /// an exempt wait.
     longest_stall_ns: u64,
-    /// [`CpuClock::waited_ns`] at the latest check.
+    /// [`RunCost::waited_ns`] at the latest check.
     waited_ns: u64,
-    /// The waits of the action after its draw, except that in the longest interval.
+    /// The intervals after the draw that are exempt because they waited for the disk.
     draw_wait_ns: u64,
-    /// The wait in the longest interval.
-    stall_wait_ns: u64,
+    draw_wait_count: u32,
     /// Whether the action has returned, so that the player's code can be running.
     is_in_deferred_calls: bool,
     /// The time that loading code can take without a checkpoint: before the draw for the game's own
@@ -152,42 +159,37 @@ impl Limits {
         self.is_meter_paused && fuel / INTERPRETED_FUEL_PER_US > self.max_run_us
     }
 
-    fn record_time(&mut self, cost: RunCost, waited_ns: u64) {
-        let wait_ns = waited_ns.saturating_sub(std::mem::replace(&mut self.waited_ns, waited_ns));
+    fn record_time(&mut self, cost: RunCost) {
+        let has_waited = cost.waited_ns > std::mem::replace(&mut self.waited_ns, cost.waited_ns);
         let run_ns = cost.elapsed_ns.saturating_sub(cost.deferred_ns);
         let interval_ns = run_ns.saturating_sub(std::mem::replace(&mut self.checked_ns, run_ns));
-        if self.is_meter_paused {
+        if cost.has_drawn && has_waited && self.is_next_wait_exempt() {
+            self.draw_wait_ns = self.draw_wait_ns.saturating_add(interval_ns);
+            self.draw_wait_count = self.draw_wait_count.saturating_add(1);
+        } else if self.is_meter_paused {
             self.paused_ns = self.paused_ns.saturating_add(interval_ns);
         } else if cost.has_drawn {
-            let mut wait_ns = if self.is_in_deferred_calls {
-                0
-            } else {
-                wait_ns
-            };
-            if interval_ns > self.longest_stall_ns {
-                self.longest_stall_ns = interval_ns;
-                std::mem::swap(&mut wait_ns, &mut self.stall_wait_ns);
-            }
-            self.draw_wait_ns = self.draw_wait_ns.saturating_add(wait_ns);
+            self.longest_stall_ns = self.longest_stall_ns.max(interval_ns);
         }
     }
 
-    /// Returns the time that the limit after a draw gains, because one outcome can read more rows
-    /// from a slow disk than another.
-    fn compute_wait_exemption_us(&self) -> u64 {
-        (self.draw_wait_ns / 1_000).min(match self.protected_fuel {
-            0 => MAX_DRAW_OVERRUN_US,
-            _ => MAX_DRAW_OVERRUN_US - LAST_RESORT_DELAY_US,
-        })
+    fn is_next_wait_exempt(&self) -> bool {
+        let max_wait_us = match self.draw_wait_count < MAX_DRAW_WAIT_COUNT {
+            true => MAX_DRAW_WAIT_US,
+            false => MAX_DRAW_OVERRUN_US,
+        };
+        // Under rules that protect no fuel, ending a call after a draw leaves the draw standing.
+        (!self.is_in_deferred_calls || self.protected_fuel > 0)
+            && self.draw_wait_ns / 1_000 < max_wait_us
     }
 
     /// Returns whether the run must end as `time_exceeded` at the next checkpoint that permits it.
     fn check_cost(&self, cost: RunCost) -> Result<bool, AbandonReason> {
-        // One stall, such as a disk read behind a sync, must not cancel a draw.
-        let elapsed_us = cost.elapsed_ns.saturating_sub(self.longest_stall_ns) / 1_000;
+        // One stall, such as a page fault, must not cancel a draw.
+        let exempt_ns = self.longest_stall_ns.saturating_add(self.draw_wait_ns);
+        let elapsed_us = cost.elapsed_ns.saturating_sub(exempt_ns) / 1_000;
         if cost.has_drawn {
-            let limit_us =
-                (self.trial.draw_elapsed_us).saturating_add(self.compute_wait_exemption_us());
+            let limit_us = self.trial.draw_elapsed_us;
             let is_last_resort = self.protected_fuel > 0
                 && !self.is_stoppable
                 && elapsed_us > limit_us.saturating_add(LAST_RESORT_DELAY_US);
@@ -220,6 +222,8 @@ pub struct Watchdog<'a> {
     is_cancelled: &'a dyn Fn() -> bool,
     /// The clock, and its reading at the start.
     stopwatch: Option<(&'a dyn CpuClock, u64)>,
+    /// [`CpuClock::waited_ns`] at the start.
+    start_waited_ns: u64,
     limits: Option<Limits>,
     cost: RunCost,
     kind: Option<RunKind>,
@@ -232,6 +236,7 @@ impl<'a> Watchdog<'a> {
         Self {
             is_cancelled,
             stopwatch: None,
+            start_waited_ns: 0,
             limits: None,
             cost: RunCost::default(),
             kind: None,
@@ -242,6 +247,7 @@ impl<'a> Watchdog<'a> {
     /// Starts measuring the run, without limiting it.
     pub fn start_stopwatch(&mut self, clock: &'a dyn CpuClock) {
         self.stopwatch = Some((clock, clock.work_ns()));
+        self.start_waited_ns = clock.waited_ns();
     }
 
     /// Starts measuring the run, and limits it to `trial` and to the longest valid run.
@@ -266,9 +272,9 @@ impl<'a> Watchdog<'a> {
             checked_ns: 0,
             paused_ns: 0,
             longest_stall_ns: 0,
-            waited_ns: clock.waited_ns(),
+            waited_ns: 0,
             draw_wait_ns: 0,
-            stall_wait_ns: 0,
+            draw_wait_count: 0,
             is_in_deferred_calls: false,
             expected_load_ns: 0,
         });
@@ -296,10 +302,14 @@ impl<'a> Watchdog<'a> {
 
     /// Returns the cost of the run so far.
     pub fn measure_cost(&self) -> RunCost {
-        let run_ns = (self.stopwatch).map_or(0, |(clock, start_ns)| {
-            clock.work_ns().saturating_sub(start_ns)
+        let (run_ns, waited_ns) = (self.stopwatch).map_or((0, 0), |(clock, start_ns)| {
+            (
+                clock.work_ns().saturating_sub(start_ns),
+                clock.waited_ns().saturating_sub(self.start_waited_ns),
+            )
         });
         RunCost {
+            waited_ns,
             elapsed_ns: run_ns.saturating_add(self.cost.deferred_ns),
             ..self.cost
         }
@@ -310,7 +320,7 @@ impl<'a> Watchdog<'a> {
         self.limits.as_ref()?;
         self.cost = self.measure_cost();
         let limits = self.limits.as_mut()?;
-        limits.record_time(self.cost, self.stopwatch?.0.waited_ns());
+        limits.record_time(self.cost);
         Some(limits)
     }
 

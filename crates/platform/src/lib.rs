@@ -19,5 +19,7 @@ pub use observer::{NodeEvent, ObserverGuard, SignedVote, emit_event, observe_eve
 pub use peer_filter::{AllowAllPeers, PeerFilter};
 pub use process::{ProcessUsage, has_large_address_space, make_process_expendable};
 pub use thread_priority::lower_thread_priority;
-pub use work_clock::{DiskPolicy, measure_wait, replace_disk_policy, wait_for_disk};
+pub use work_clock::{
+    DiskPolicy, measure_wait, observe_disk_waits, replace_disk_policy, wait_for_disk,
+};
 pub use worker_pool::{Job, WorkerPool};

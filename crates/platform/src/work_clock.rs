@@ -3,7 +3,7 @@
 //! Wall time would blame a transaction for the scheduler of the operating system, and CPU time
 //! would hide its disk reads.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use crate::{CpuClock, SystemClock};
 
@@ -16,6 +16,7 @@ thread_local! {
     static CLOCK: Cell<WorkClock> = const { Cell::new(WorkClock::ZERO) };
     static WAITED_NS: Cell<u64> = const { Cell::new(0) };
     static DISK_POLICY: Cell<DiskPolicy> = const { Cell::new(DiskPolicy::Wait) };
+    static DISK_OBSERVER: RefCell<Option<Box<dyn Fn()>>> = const { RefCell::new(None) };
 }
 
 #[derive(Clone, Copy)]
@@ -67,6 +68,7 @@ pub(crate) fn read_waited_ns() -> u64 {
 /// Calls `wait`, which blocks on the disk or on another thread, and counts its duration in
 /// [`CpuClock::work_ns`].
 pub fn measure_wait<T>(wait: impl FnOnce() -> T) -> T {
+    DISK_OBSERVER.with_borrow(|observer| observer.iter().for_each(|observe| observe()));
     let start_ns = SystemClock.monotonic_ns();
     let result = wait();
     WAITED_NS.set(WAITED_NS.get() + SystemClock.monotonic_ns().saturating_sub(start_ns));
@@ -87,6 +89,14 @@ pub enum DiskPolicy {
 /// Sets the calling thread's policy and returns the previous one.
 pub fn replace_disk_policy(policy: DiskPolicy) -> DiskPolicy {
     DISK_POLICY.replace(policy)
+}
+
+/// Runs `work`, and calls `observer` before each of its waits for the disk on the calling thread.
+pub fn observe_disk_waits<T>(observer: impl Fn() + 'static, work: impl FnOnce() -> T) -> T {
+    let outer = DISK_OBSERVER.replace(Some(Box::new(observer)));
+    let result = work();
+    DISK_OBSERVER.set(outer);
+    result
 }
 
 /// Calls `read` within [`measure_wait`], or returns `None` if the [`DiskPolicy`] forbids waiting.

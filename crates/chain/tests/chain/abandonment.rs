@@ -410,10 +410,11 @@ fn game_draws_only_if_translating_its_own_code_fits() {
     }
 }
 
-/// A machine that waits 25 ms for its disk before each reading from `first_wait_index` on.
+/// A machine that waits `wait_ms` for its disk before each reading from `first_wait_index` on.
 struct SlowDiskClock {
     read_count: AtomicU64,
     first_wait_index: u64,
+    wait_ms: u64,
 }
 
 impl CpuClock for SlowDiskClock {
@@ -427,23 +428,26 @@ impl CpuClock for SlowDiskClock {
     }
 
     fn waited_ns(&self) -> u64 {
-        (self.read_count.load(Ordering::Relaxed)).saturating_sub(self.first_wait_index) * 25_000_000
+        (self.read_count.load(Ordering::Relaxed)).saturating_sub(self.first_wait_index)
+            * self.wait_ms
+            * 1_000_000
     }
 }
 
 /// Returns the error code of a light run that waits `wait_count` times after its draw.
-fn draw_on_slow_disk(wait_count: u64) -> Option<ErrorCode> {
+fn draw_on_slow_disk(rules: &'static Rules, wait_count: u64, wait_ms: u64) -> Option<ErrorCode> {
     let script = [
-        &[Reserve(2_000_000), Draw(1)][..],
-        &[GetRow(1); 40],
+        &[Reserve(6_000_000), Draw(1)][..],
+        &[GetRow(1); 600],
         &[Loop(20_000)],
     ]
     .concat();
     let run_script = |first_wait_index| {
-        let mut chain = TestChain::default();
+        let mut chain = TestChain::with_rules(rules);
         let clock = Arc::new(SlowDiskClock {
             read_count: 0.into(),
             first_wait_index,
+            wait_ms,
         });
         chain.clocks.cpu = clock.clone();
         let transactions = [sign_script(&chain, &script, 20_000)];
@@ -459,16 +463,21 @@ fn draw_on_slow_disk(wait_count: u64) -> Option<ErrorCode> {
 }
 
 #[test]
-fn a_few_slow_reads_do_not_cancel_a_draw() {
-    assert_eq!(draw_on_slow_disk(8), None);
+fn slow_reads_do_not_cancel_a_draw() {
+    for rules in Rules::ALL {
+        for (wait_count, wait_ms) in [(8, 25), (30, 25), (25, 150), (500, 5)] {
+            assert_eq!(draw_on_slow_disk(rules, wait_count, wait_ms), None);
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a slow disk cancels a draw")]
-fn known_issue_many_slow_reads_cancel_a_draw() {
-    assert_eq!(
-        draw_on_slow_disk(30),
-        None,
-        "known issue: a slow disk cancels a draw"
+#[should_panic(expected = "known issue: seconds of reads cancel a draw")]
+fn known_issue_reads_beyond_the_longest_extension_cancel_a_draw() {
+    let codes = [(40, 150), (590, 5)]
+        .map(|(wait_count, wait_ms)| draw_on_slow_disk(Rules::LATEST, wait_count, wait_ms));
+    assert!(
+        codes.contains(&None),
+        "known issue: seconds of reads cancel a draw"
     );
 }

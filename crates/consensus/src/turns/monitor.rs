@@ -9,9 +9,13 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use meterchain_crypto::get_quorum;
-use meterchain_leader::timing::{BEACON_AGE_MARGIN, COSTLY_VIEW_DURATION, LATE_VOTE_DELAY};
+use meterchain_leader::timing::{
+    BEACON_AGE_MARGIN, CERTIFICATION_TIMEOUT, COSTLY_VIEW_DURATION, EXTENSION_TIME,
+    LATE_VOTE_DELAY, LEADER_TIMEOUT, MAX_EXTENDED_VIEW_TIME, SLOT,
+};
 use meterchain_types::EpochConfig;
 
+use super::extension::BuildDelay;
 use super::reputation::{ProducerReport, Reputation, SkipReason};
 
 /// Messages are kept for this many views on either side of the current one.
@@ -57,6 +61,11 @@ struct Turn {
     max_beacon_age: Duration,
     probe: Option<Probe>,
     expiry_reason: Option<SkipReason>,
+    has_proposal: bool,
+    /// The leader's latest request for more time.
+    extension_time: Option<SystemTime>,
+    /// When this producer's own work last kept it from voting, after [`LEADER_TIMEOUT`].
+    work_time: Option<SystemTime>,
 }
 
 pub(crate) struct TurnMonitor {
@@ -71,6 +80,8 @@ pub(crate) struct TurnMonitor {
     expiry_count: usize,
     /// Every view up to this one ends at once.
     last_skipped_view: u64,
+    is_replaying: bool,
+    build_delay: Option<BuildDelay>,
 }
 
 impl TurnMonitor {
@@ -84,6 +95,8 @@ impl TurnMonitor {
             turn: None,
             expiry_count: 0,
             last_skipped_view: 0,
+            is_replaying: false,
+            build_delay: None,
             epoch,
             own_index,
             fault_bound,
@@ -105,6 +118,9 @@ impl TurnMonitor {
         };
         self.views.retain(|&other, _| other + VIEW_WINDOW >= view);
         self.rate_votes(now);
+        if let Some(turn) = self.turn.take() {
+            self.rate_duration(&turn);
+        }
         // After `f` attempts the engine's timeouts apply, so a network that is slow as a whole advances.
         let may_expire = self.expiry_count < self.fault_bound;
         let is_reachable = |index: usize| self.is_reachable[index];
@@ -122,6 +138,9 @@ impl TurnMonitor {
             max_beacon_age: Duration::ZERO,
             probe: None,
             expiry_reason: None,
+            has_proposal: false,
+            extension_time: None,
+            work_time: None,
         });
     }
 
@@ -150,9 +169,100 @@ impl TurnMonitor {
         }
     }
 
+    /// Records a request of `sender` for more time in `view`.
+    pub fn record_extension(&mut self, sender: usize, view: u64, now: SystemTime) {
+        if let Some(turn) = &mut self.turn
+            && (turn.view, turn.leader) == (view, sender)
+        {
+            turn.extension_time = Some(now);
+            // The requests replace the beacons, whose short limit would end long turns more often.
+            turn.beacon_time = None;
+        }
+    }
+
+    /// Records that this producer's block for `view` starts to wait for the disk.
+    pub(super) fn record_disk_wait(&mut self, view: u64, now: SystemTime) {
+        self.build_delay.take_if(|delay| delay.view != view);
+        (self.build_delay.get_or_insert(BuildDelay::new(view, now))).record_wait(now);
+    }
+
+    pub(super) fn get_build_delay(&mut self, view: u64) -> Option<&mut BuildDelay> {
+        self.build_delay.as_mut().filter(|delay| delay.view == view)
+    }
+
+    /// Returns the view, if any, for which this producer requests more time `now`. Returns `None`
+    /// if no request is due before another disk wait.
+    pub(super) fn poll_extension(&mut self, now: SystemTime) -> Option<Option<u64>> {
+        let delay = self.build_delay.as_mut()?;
+        let request = delay.poll_request(now)?.then_some(delay.view);
+        if let Some(view) = request {
+            self.record_extension(self.own_index, view, now);
+            // A draft keeps this producer from voting for its parent.
+            self.record_work(now);
+        }
+        Some(request)
+    }
+
+    pub fn set_replaying(&mut self, is_replaying: bool, now: SystemTime) {
+        self.is_replaying = is_replaying;
+        self.record_work(now);
+    }
+
+    fn record_work(&mut self, now: SystemTime) {
+        if let Some(turn) = &mut self.turn
+            && turn.has_proposal
+            && (turn.entry_time + LEADER_TIMEOUT..turn.get_latest_end()).contains(&now)
+        {
+            turn.work_time = Some(now);
+        }
+    }
+
+    /// Returns [`Self::get_expiry`] and the engine's `deadline`, as extensions postpone them.
+    ///
+    /// This producer's own work outweighs its peers' votes to nullify. If a notarization needs one
+    /// of the voters that still replay, so does a nullification, and the block survives.
+    pub fn extend_timeouts(
+        &mut self,
+        deadline: SystemTime,
+        now: SystemTime,
+    ) -> (Option<Expiry>, SystemTime) {
+        if self.is_replaying {
+            self.record_work(now);
+        }
+        let Some(turn) = &self.turn else {
+            return (None, deadline);
+        };
+        let extend = |time: SystemTime, cause_time: Option<SystemTime>| {
+            cause_time.map_or(time, |cause_time| {
+                time.max(turn.get_latest_end().min(cause_time + EXTENSION_TIME))
+            })
+        };
+        let expiry = self.get_expiry().map(|expiry| Expiry {
+            time: extend(expiry.time, turn.work_time),
+            ..expiry
+        });
+        (
+            expiry,
+            extend(deadline, turn.work_time.max(turn.extension_time)),
+        )
+    }
+
+    /// Skips the leader of `turn` for one rotation per slot of its extension, so that `f` leaders
+    /// that prolong their views take only a part of the time.
+    fn rate_duration(&mut self, turn: &Turn) {
+        if let Some(end_time) = turn.work_time.max(turn.extension_time)
+            && let Ok(delay) = (end_time.min(turn.get_latest_end()))
+                .duration_since(turn.entry_time + CERTIFICATION_TIMEOUT)
+        {
+            let rotation_count = delay.div_duration_f64(SLOT) as u64;
+            (self.reputation).record_delay(turn.leader, turn.view, rotation_count);
+        }
+    }
+
     /// Records that the proposal of `view` has arrived, after which its leader is not needed.
     pub fn record_proposal(&mut self, view: u64, now: SystemTime) {
         if let Some(turn) = self.turn.as_mut().filter(|turn| turn.view == view) {
+            turn.has_proposal = true;
             turn.measure_beacon_age(now);
             if turn.beacon_time.take().is_some() {
                 self.reputation
@@ -224,6 +334,7 @@ impl TurnMonitor {
         if is_costly && turn.may_expire && record.notarization_time.is_none() {
             self.reputation.record_failure(turn.leader, view);
         }
+        self.rate_duration(&turn);
         Some((turn.leader, reason))
     }
 
@@ -356,6 +467,10 @@ impl TurnMonitor {
 }
 
 impl Turn {
+    fn get_latest_end(&self) -> SystemTime {
+        self.entry_time + MAX_EXTENDED_VIEW_TIME
+    }
+
     fn measure_beacon_age(&mut self, now: SystemTime) {
         let age = self
             .beacon_time

@@ -23,7 +23,7 @@ pub enum SkipReason {
     Unreachable,
     /// Its votes for more than `f` blocks of the last rotation were late or missing.
     LateVotes,
-    /// It is waiting out the backoff after a turn that failed late or made too small a block.
+    /// It is waiting out the backoff after a turn that failed late, took seconds or made too small a block.
     FailedTurns,
     /// Its beacons stopped or were delayed during the turn.
     Silent,
@@ -100,6 +100,13 @@ impl Reputation {
             .saturating_pow(record.failure_count)
             .min(MAX_BACKOFF_ROTATIONS);
         record.retry_view = view + rotation_count * rotation_length;
+    }
+
+    /// Skips the turns of `leader` for `rotation_count` rotations after `view`, which it has prolonged.
+    pub fn record_delay(&mut self, leader: usize, view: u64, rotation_count: u64) {
+        let retry_view = view + rotation_count * self.get_rotation_length();
+        let record = &mut self.records[leader];
+        record.retry_view = record.retry_view.max(retry_view);
     }
 
     /// Returns the highest beacon age of any leader but the worst `f`.

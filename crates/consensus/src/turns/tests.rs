@@ -217,3 +217,59 @@ fn producer_declines_one_turn_after_a_small_block_and_three_after_the_next() {
         }
     }
 }
+
+#[test]
+fn only_the_leaders_requests_extend_a_view_and_only_up_to_the_limit() {
+    let mut fixture = Fixture::new();
+    let (entry_time, view) = (fixture.now, fixture.view);
+    let get_time = |time_ms| entry_time + Duration::from_millis(time_ms);
+    for (sender, time_ms, expected_ms) in [(1, 400, 850), (0, 400, 1_400), (0, 11_900, 12_000)] {
+        (fixture.monitor).record_extension(sender, view, get_time(time_ms));
+        let (expiry, deadline) =
+            (fixture.monitor).extend_timeouts(get_time(850), get_time(time_ms));
+        assert_eq!(
+            (expiry.is_none(), deadline),
+            (sender == 0, get_time(expected_ms))
+        );
+    }
+}
+
+#[test]
+fn leader_that_extends_its_view_loses_a_turn_for_each_slot() {
+    let mut fixture = Fixture::new();
+    fixture.now += Duration::from_millis(4_000);
+    (fixture.monitor).record_extension(0, fixture.view, fixture.now);
+    fixture.finalize_view(&[]);
+    assert_eq!(fixture.count_turns(8, |_| Vec::new())[..2], [4, 8]);
+}
+
+#[test]
+fn only_a_late_replay_of_a_proposal_outweighs_the_peers_votes() {
+    for (has_proposal, end_ms, expected_ms) in [
+        (true, 600, 0),
+        (false, 3_000, 0),
+        (true, 3_000, 4_000),
+        (true, 11_500, 12_000),
+    ] {
+        let Fixture {
+            mut monitor,
+            now,
+            view,
+        } = Fixture::new();
+        let get_time = |time_ms| now + Duration::from_millis(time_ms);
+        monitor.set_replaying(true, now);
+        if has_proposal {
+            monitor.record_proposal(view, get_time(500));
+        }
+        (0..7).for_each(|signer| monitor.record_nullify_vote(signer, view));
+        for is_replaying in [true, false] {
+            let (expiry, _) = monitor.extend_timeouts(get_time(1_500), get_time(end_ms));
+            assert_eq!(
+                expiry.unwrap().time,
+                get_time(expected_ms),
+                "{is_replaying}"
+            );
+            monitor.set_replaying(false, get_time(end_ms));
+        }
+    }
+}

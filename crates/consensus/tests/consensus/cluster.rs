@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use meterchain_consensus::{
-    Application, ChainStatus, Consensus, ConsensusConfig, EpochStart, Event, SteadyContext,
-    Timeouts, ViewContext, authorize_voting,
+    Application, ChainStatus, Consensus, ConsensusConfig, ConsensusStatus, EpochStart, Event,
+    SteadyContext, Timeouts, ViewContext, authorize_voting,
 };
 use meterchain_crypto::{ProducerKeys, verify_certificate};
-use meterchain_platform::{Clocks, PeerFilter};
+use meterchain_platform::{Clocks, PeerFilter, wait_for_disk};
 use meterchain_types::{Certificate, EpochConfig, Hash, Name, Parameters, Producer, Version};
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -83,6 +83,23 @@ fn create_reply<T>(value: T) -> oneshot::Receiver<T> {
     receiver
 }
 
+/// Replies with the result of `work`, which runs on its own thread.
+fn spawn_reply<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> oneshot::Receiver<T> {
+    let (sender, receiver) = oneshot::channel();
+    std::thread::spawn(|| drop(sender.send(work())));
+    receiver
+}
+
+/// Returns `value` after reads that together outlast the engine's timeouts.
+fn read_slow_disk<T>(value: T) -> T {
+    for _ in 0..9 {
+        wait_for_disk(|| std::thread::sleep(Duration::from_millis(200)));
+    }
+    value
+}
+
 /// What outlives a producer's process and disk.
 #[derive(Default)]
 pub struct Record {
@@ -90,6 +107,10 @@ pub struct Record {
     pub proposals: Vec<(u64, u64)>,
     pub equivocations: Vec<Name>,
     pub is_isolated: bool,
+    /// If set, each build is slow, and is reported there.
+    pub slow_build_status: Option<ConsensusStatus>,
+    /// The same for each replay.
+    pub slow_replay_status: Option<ConsensusStatus>,
 }
 
 #[derive(Clone)]
@@ -118,12 +139,20 @@ impl Application for TestApplication {
             Hash::of_value("block", &(context.epoch, context.view, context.parent_id));
         block_id.0[0] =
             u8::from(context.view >= BOUNDARY_VIEW && context.epoch + 1 < self.epochs.len() as u64);
-        create_reply(block_id)
+        match self.record.lock().slow_build_status.clone() {
+            Some(status) => spawn_reply(move || {
+                (status.track_build(context.view)).track_step(|| read_slow_disk(block_id))
+            }),
+            None => create_reply(block_id),
+        }
     }
 
     fn verify(&self, context: ViewContext, _block_id: Hash) -> oneshot::Receiver<bool> {
         assert!(context.parent_view == 0 || !is_boundary(&context.parent_id));
-        create_reply(true)
+        match self.record.lock().slow_replay_status.clone() {
+            Some(status) => spawn_reply(move || status.track_replay(|| read_slow_disk(true))),
+            None => create_reply(true),
+        }
     }
 
     fn certify(&self, _epoch: u64, _view: u64, _block_id: Hash) -> oneshot::Receiver<bool> {

@@ -3,6 +3,7 @@
 
 mod accounts;
 mod lane;
+mod slow_draws;
 mod throttle;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ pub use self::lane::Lane;
 pub(crate) use self::lane::{
     FUEL_PER_NS, MAX_LIGHT_COST_NS, compute_byte_cost_ns, compute_cost_ns,
 };
+use self::slow_draws::SlowDraws;
 use self::throttle::Throttle;
 use crate::fair_queue::Estimate;
 
@@ -33,6 +35,7 @@ pub struct CostLedger(Arc<RwLock<Costs>>);
 /// The contents of a [`CostLedger`].
 pub struct Costs {
     pub(crate) accounts: Accounts,
+    pub(crate) slow_draws: SlowDraws,
     throttle: Throttle,
     slot: u64,
     producer_count: u64,
@@ -43,6 +46,7 @@ impl CostLedger {
     pub fn new(epoch: &EpochConfig) -> Self {
         Self(Arc::new(RwLock::new(Costs {
             accounts: Accounts::default(),
+            slow_draws: SlowDraws::default(),
             throttle: Throttle::new(epoch),
             slot: 0,
             producer_count: epoch.producers.len() as u64,
@@ -64,6 +68,7 @@ impl CostLedger {
         if block.header.height.is_multiple_of(DECAY_PERIOD) {
             costs.accounts.apply_decay();
         }
+        costs.slow_draws.apply_block();
         costs.throttle.apply_final(block, epoch);
         (costs.slot, costs.producer_count) = (block.header.slot, epoch.producers.len() as u64);
     }
@@ -85,6 +90,9 @@ impl ReplayObserver for CostLedger {
                 is_paid: entry.receipt.outcome() != Outcome::Rejected,
                 ..Charge::default()
             };
+            if charge.has_drawn {
+                costs.slow_draws.record_run(&entry.transaction, *run_cost);
+            }
             costs.record_run(&entry.transaction, charge);
         }
     }

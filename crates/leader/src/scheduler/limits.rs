@@ -5,11 +5,12 @@
 use std::time::Duration;
 
 use meterchain_chain::TrialLimit;
-use meterchain_metering::MAX_DRAW_OVERRUN_US;
+use meterchain_metering::{MAX_DRAW_OVERRUN_US, MAX_DRAW_WAIT_US};
 
 use crate::cost::{FUEL_PER_NS, MAX_LIGHT_COST_NS, SLOW_RUN_NS, Trust};
 use crate::timing::{
-    CERTIFICATION_TIMEOUT, LEADER_TIMEOUT, MAX_BUILD_TIME, MAX_LAG, STEP_TIME, STORE_TIME,
+    CERTIFICATION_TIMEOUT, LEADER_TIMEOUT, MAX_BUILD_TIME, MAX_EXTENDED_VIEW_TIME, MAX_LAG, SLOT,
+    STEP_TIME, STORE_TIME,
 };
 
 /// Heavy runs must have been replayed by the voters this long before the seal.
@@ -25,6 +26,9 @@ pub(super) const UNLIMITED_TIME_UNTIL_SEAL: Duration = Duration::from_millis(400
 const TRUSTED_TIME_UNTIL_SEAL: Duration =
     Duration::from_nanos(2 * SLOW_RUN_NS).saturating_sub(SEAL_MARGIN);
 
+/// A block takes no further run once those that have drawn have waited this long for the disk.
+pub(super) const MAX_BLOCK_DRAW_WAIT: Duration = SLOT;
+
 /// What the accounts expect of a heavy run.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Reputation {
@@ -39,6 +43,9 @@ const _: () = {
     assert!(MAX_BUILD_TIME.as_micros() + overrun_us < LEADER_TIMEOUT.as_micros());
     let voter_us = MAX_LAG.as_micros() + 2 * overrun_us + STORE_TIME.as_micros();
     assert!(LEADER_TIMEOUT.as_micros() + voter_us < CERTIFICATION_TIMEOUT.as_micros());
+    // An extended view covers the waits of the leader, and then those of voters with equal disks.
+    let wait_us = MAX_BLOCK_DRAW_WAIT.as_micros() + MAX_DRAW_WAIT_US as u128;
+    assert!(CERTIFICATION_TIMEOUT.as_micros() + 2 * wait_us < MAX_EXTENDED_VIEW_TIME.as_micros());
 };
 
 /// The limit of a light run, at any time up to the seal.

@@ -15,8 +15,8 @@ use meterchain_types::Name;
 pub use self::batch::{Batch, Candidate, ExecutedBatch};
 use self::batch::{Item, Run};
 use self::limits::{
-    Reputation, UNLIMITED_TIME_UNTIL_SEAL, compute_heavy_limit, has_time_for_suspect,
-    may_await_parent,
+    MAX_BLOCK_DRAW_WAIT, Reputation, UNLIMITED_TIME_UNTIL_SEAL, compute_heavy_limit,
+    has_time_for_suspect, may_await_parent,
 };
 use self::parking::{MAX_PARK_COUNT, ParkingLot};
 use crate::cost::{
@@ -123,6 +123,8 @@ pub struct Scheduler {
     is_out_of_fuel: bool,
     /// The fuel of the heavy runs in the block.
     heavy_fuel: u64,
+    /// The time for which runs that have drawn waited for the disk.
+    draw_wait_time: Duration,
     is_awaiting_parent: bool,
     /// Whether this block had a final parent while every heavy run could get unlimited time.
     has_started_early: bool,
@@ -137,6 +139,9 @@ struct Queues {
 
 impl Queues {
     fn push_candidate(&mut self, costs: &Costs, lane: Lane, candidate: Candidate) {
+        if costs.slow_draws.is_postponed(&candidate.transaction) {
+            return;
+        }
         let forecast = costs.accounts.get_forecast(&candidate.transaction);
         let queue = match lane {
             Lane::Light if forecast.standing == Standing::Proven => Queue::Proven,
@@ -174,6 +179,7 @@ impl Scheduler {
             rejected_senders: HashMap::default(),
             is_out_of_fuel: false,
             heavy_fuel: 0,
+            draw_wait_time: Duration::ZERO,
             is_awaiting_parent: false,
             has_started_early: false,
         }
@@ -227,6 +233,9 @@ impl Scheduler {
         self.is_awaiting_parent = !room.is_parent_final && may_await_parent(room.time_until_seal);
         self.has_started_early |=
             room.is_parent_final && room.time_until_seal >= UNLIMITED_TIME_UNTIL_SEAL;
+        if self.draw_wait_time >= MAX_BLOCK_DRAW_WAIT {
+            return None;
+        }
         if let Some(batch) = self.take_parked_batch(room) {
             return Some(batch);
         }
@@ -423,6 +432,10 @@ impl Scheduler {
         );
         items.correct_cost(&transaction.sender, item.estimate_ns, cost_ns);
         self.used_ns[batch.share as usize] += cost_ns;
+        if run.report.cost.has_drawn {
+            self.draw_wait_time += Duration::from_nanos(run.report.cost.waited_ns);
+            costs.slow_draws.record_run(transaction, run.report.cost);
+        }
         if is_light && batch.share != Share::Excess && cost_ns >= MIN_RECORDED_NS {
             self.long_runs_ns += cost_ns;
         }

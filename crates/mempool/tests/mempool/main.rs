@@ -8,5 +8,6 @@ mod fixture;
 mod overload;
 mod scheduling;
 mod selection;
+mod slow_draws;
 mod starvation;
 mod throttle;

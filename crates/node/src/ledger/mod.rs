@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meterchain_chain::{BlockError, BlockReplayer, Chain, ChainState, VerifiedEntries};
-use meterchain_consensus::{Channel, Event, SkipReason};
+use meterchain_consensus::{BuildTracker, Channel, Event, SkipReason};
 use meterchain_leader::timing::Now;
 use meterchain_mempool::Mempool;
 use meterchain_network::{Network, NetworkStatus};
@@ -98,6 +98,14 @@ impl LedgerServices {
         }
     }
 
+    /// Runs `replay`, for which a producer extends the current view.
+    fn track_replay<T>(&self, replay: impl FnOnce() -> T) -> T {
+        match &self.mesh {
+            Some(mesh) => mesh.status.track_replay(replay),
+            None => replay(),
+        }
+    }
+
     fn create_header_reader(&self) -> impl HeaderReader {
         |height| self.history.read_header(height)
     }
@@ -116,7 +124,7 @@ pub(crate) struct Ledger {
     proposer: Proposer,
     block_sync: BlockSync,
     replays: Replays,
-    build: Option<Build>,
+    build: Option<(Build, BuildTracker)>,
     views: ViewTracker,
 }
 
@@ -322,25 +330,25 @@ impl Ledger {
                         .expect("only a producer with a valid parent starts a build");
                     let mut build = Build::start(&self.services, mesh, parent, plan)?;
                     build.limit_pending_bytes(&self.fork_choice, &plan.view.parent_id);
-                    if let Some(draft) = self.build.take() {
+                    if let Some((draft, _)) = self.build.take() {
                         build.inherit_transactions(draft);
                     }
-                    self.build = Some(build);
+                    self.build = Some((build, mesh.status.track_build(plan.view.view)));
                 }
                 ProposerAction::Publish(plan) => {
                     debug!(view = plan.view.view, slot = plan.slot, "started a block");
-                    self.build.as_mut().expect(HAS_BUILD).publish();
+                    self.build.as_mut().expect(HAS_BUILD).0.publish();
                 }
                 ProposerAction::Step { seal_time } => {
-                    let build = self.build.as_mut().expect(HAS_BUILD);
-                    let time = build.execute_step(seal_time)?;
+                    let (build, tracker) = self.build.as_mut().expect(HAS_BUILD);
+                    let time = tracker.track_step(|| build.execute_step(seal_time))?;
                     let now = self.services.timers.get_uptime();
                     (self.proposer).finish_step(time, now, || build.is_behind());
                     break;
                 }
                 ProposerAction::Seal(reply) => {
-                    let build = self.build.take().expect(HAS_BUILD);
-                    let (block, state) = build.seal(&self.services)?;
+                    let (build, tracker) = self.build.take().expect(HAS_BUILD);
+                    let (block, state) = tracker.track_step(|| build.seal(&self.services))?;
                     let _ = reply.send(block.id());
                     self.accept_block(block, state).await;
                     return Ok(true);
@@ -377,7 +385,9 @@ impl Ledger {
             let round = Round::of_header(header);
             let is_abandoned = self.views.watch_replay(round, &*self.services.clocks.cpu);
             let is_cancelled = || !task.is_required && is_abandoned();
-            (self.replays).replay_block(&task.block, &task.parent, &is_cancelled)?
+            self.services.track_replay(|| {
+                (self.replays).replay_block(&task.block, &task.parent, &is_cancelled)
+            })?
         };
         match result {
             ReplayResult::Valid(state) => {
@@ -414,7 +424,8 @@ impl Ledger {
         };
         let is_cancelled = self.views.watch_replay(round, &*self.services.clocks.cpu);
         let start_time = self.services.timers.get_uptime();
-        if let Some((chunk, billed_us)) = self.replays.replay_chunk(round, parent, &is_cancelled)? {
+        let replay_chunk = || self.replays.replay_chunk(round, parent, &is_cancelled);
+        if let Some((chunk, billed_us)) = self.services.track_replay(replay_chunk)? {
             let elapsed = self.services.timers.get_uptime() - start_time;
             (self.services.feedback.capacity.lock().replay_rate).record_replay(elapsed, billed_us);
             self.report_replay(round, chunk);

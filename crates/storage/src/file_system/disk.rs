@@ -118,7 +118,8 @@ impl File for fs::File {
                 Ok(false)
             }
             // Not every file system supports the flag.
-            Err(_) => self.read_exact_at(buffer, offset).map(|()| true),
+            Err(_) => meterchain_platform::measure_wait(|| self.read_exact_at(buffer, offset))
+                .map(|()| true),
         }
     }
 

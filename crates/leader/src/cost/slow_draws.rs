@@ -1,0 +1,77 @@
+//! Limits the share of real time for which slow draws make blocks late.
+//!
+//! A run that has drawn may wait for the disk for seconds, because ending it would cancel its draw.
+//! Its action's next calls then wait before they run, which no outcome of theirs can influence.
+
+use ahash::HashMap;
+use meterchain_chain::RunCost;
+use meterchain_metering::MAX_DRAW_OVERRUN_US;
+use meterchain_types::{Name, Transaction};
+
+use super::{ActionKey, get_action_key};
+use crate::timing::SLOT;
+
+const SLOT_NS: u64 = SLOT.as_nanos() as u64;
+/// An action counts as slow for this many blocks after its latest slow draw.
+const SLOW_BLOCK_COUNT: u64 = 256;
+
+/// The delay that each account has caused. Each final block repays `REPAID_NS` of it.
+#[derive(Default)]
+struct Debts<const REPAID_NS: u64, const MAX_NS: u64>(HashMap<Name, u64>);
+
+impl<const REPAID_NS: u64, const MAX_NS: u64> Debts<REPAID_NS, MAX_NS> {
+    fn add_delay(&mut self, name: Name, delay_ns: u64) {
+        *self.0.entry(name).or_default() += delay_ns;
+    }
+
+    fn is_exceeded(&self, name: &Name) -> bool {
+        self.0.get(name).is_some_and(|debt_ns| *debt_ns > MAX_NS)
+    }
+
+    fn apply_block(&mut self) {
+        reduce_values(&mut self.0, REPAID_NS);
+    }
+}
+
+/// Subtracts `amount` from each of `values`, and removes those that reach 0.
+fn reduce_values<K>(values: &mut HashMap<K, u64>, amount: u64) {
+    values.retain(|_, value| {
+        *value = value.saturating_sub(amount);
+        *value > 0
+    });
+}
+
+/// Each entry took over [`MAX_DRAW_OVERRUN_US`] of real time, which bounds their number.
+#[derive(Default)]
+pub(crate) struct SlowDraws {
+    /// The blocks for which each action still counts as slow.
+    actions: HashMap<ActionKey, u64>,
+    /// One sender can use an eighth of its contract's share.
+    senders: Debts<{ SLOT_NS / 16 }, SLOT_NS>,
+    contracts: Debts<{ SLOT_NS / 2 }, { 4 * SLOT_NS }>,
+}
+
+impl SlowDraws {
+    /// Books a run of `transaction` that has drawn.
+    pub fn record_run(&mut self, transaction: &Transaction, cost: RunCost) {
+        if cost.waited_ns > MAX_DRAW_OVERRUN_US * 1_000 {
+            (self.actions).insert(get_action_key(transaction), SLOW_BLOCK_COUNT);
+            self.senders.add_delay(transaction.sender, cost.waited_ns);
+            (self.contracts).add_delay(transaction.contract, cost.waited_ns);
+        }
+    }
+
+    /// Returns whether `transaction` must wait for a later block.
+    pub fn is_postponed(&self, transaction: &Transaction) -> bool {
+        (self.senders.is_exceeded(&transaction.sender)
+            || self.contracts.is_exceeded(&transaction.contract))
+            && self.actions.contains_key(&get_action_key(transaction))
+    }
+
+    /// Counts one final block.
+    pub fn apply_block(&mut self) {
+        reduce_values(&mut self.actions, 1);
+        self.senders.apply_block();
+        self.contracts.apply_block();
+    }
+}

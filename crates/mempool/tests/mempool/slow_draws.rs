@@ -1,0 +1,65 @@
+//! Draws that wait long for the disk stand, and take a limited share of the chain's time.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use meterchain_chain::{ReplayObserver, RunCost};
+use meterchain_mempool::MempoolConfig;
+use meterchain_platform::CpuClock;
+
+use crate::fixture::*;
+
+/// Each reading follows a wait of 15 ms for the disk, except the first few of a block.
+#[derive(Default)]
+struct SlowDiskClock(AtomicU64);
+
+impl CpuClock for SlowDiskClock {
+    fn thread_cpu_ns(&self) -> u64 {
+        0
+    }
+
+    fn work_ns(&self) -> u64 {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        self.waited_ns()
+    }
+
+    fn waited_ns(&self) -> u64 {
+        self.0.load(Ordering::Relaxed).saturating_sub(10) * 15_000_000
+    }
+}
+
+#[test]
+fn slow_draws_stand_and_make_only_some_blocks_late() {
+    let mut node = TestNode::new(MempoolConfig::default(), 6_000);
+    submit_pending(&node, &node.sign_unlimited(0..40, "small_draw"));
+    let mut late_count = 0;
+    for _ in 0..40 {
+        node.clocks.cpu = Arc::new(SlowDiskClock::default());
+        let (block, turn) = node.produce_block_with(&[]);
+        assert!((block.entries.iter()).all(|entry| entry.receipt.error_code.is_none()));
+        late_count += usize::from(turn.busy_time > Duration::from_millis(700));
+    }
+    assert!((10..=16).contains(&late_count), "{late_count}");
+}
+
+#[test]
+fn replayed_slow_draw_postpones_only_its_senders_calls_of_that_action() {
+    let mut node = TestNode::new(MempoolConfig::default(), 6_000);
+    submit_pending(&node, &node.sign_unlimited([0], "small_draw"));
+    let cost = RunCost {
+        waited_ns: 1_000_000_000,
+        ..RunCost::default()
+    };
+    let block = node.produce_block();
+    (node.mempool.get_cost_ledger()).record_runs(&block.entries, &[cost]);
+    let calls = [
+        node.sign_unlimited([0, 1], "small_draw"),
+        node.sign_calls([0], "play"),
+    ]
+    .concat();
+    submit_pending(&node, &calls);
+    node.produce_block();
+    assert_eq!(node.submit_batch(&calls), ["pending", "final", "final"]);
+    assert_eq!(node.count_expired(&[]), 0);
+}
