@@ -10,6 +10,7 @@ every difference only to test whether it was empty.
 **Fix.** The comparison stops at the first difference and formats nothing. The leader counts 30 ns for each byte
 that a voter with empty caches would parse, until an entry of the block has made that check.
 
-**Cost.** An action whose ABIs exceed about 65 kB needs the heavy lane for its first call in each block.
+**Cost.** Once a block has needed [about 2 MB of ABIs](bug-abi-estimate-limits-throughput.md), the first call of another contract
+with over 65 kB of them needs the heavy lane.
 
 **Test.** `leader_counts_a_cached_comparison_once_in_each_block`.

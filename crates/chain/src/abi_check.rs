@@ -12,9 +12,7 @@ use std::sync::Arc;
 
 use meterchain_abi::{Abi, Action};
 use meterchain_state::StateReader;
-use meterchain_types::{
-    AbiFingerprint, BlockEntry, ErrorCode, Hash, LocalFault, Name, Transaction,
-};
+use meterchain_types::{AbiFingerprint, Hash, LocalFault, Name, Transaction};
 use meterchain_vm::limits::MAX_EXPORTS;
 use parking_lot::RwLock;
 
@@ -24,6 +22,9 @@ use crate::records::{read_active_deployment, read_code, read_latest_versions};
 const MAX_SEARCHED_VERSIONS: usize = 8;
 /// The time to parse and to fingerprint or compare one byte of the slowest kind of ABI.
 const PARSE_NS_PER_BYTE: u64 = 30;
+/// This much parsing in a block counts against no run. Its voters have nearly always cached the
+/// results, and the first caller of a contract is no more its cause than the others.
+const BLOCK_PARSE_NS: u64 = 64_000_000;
 
 /// An entry is a function of its key alone, so all chains of a process share a cache. Nothing is
 /// evicted, or requests could force a parse each. An entry has at most [`MAX_EXPORTS`] items.
@@ -102,59 +103,89 @@ pub(crate) fn has_matching_abi(
     compare_abi(state, transaction, slot, |_| ())
 }
 
-/// The combinations of contract, action and fingerprint that the entries of a block have checked.
-#[derive(Clone, Default)]
-pub(crate) struct CheckedAbis(Arc<RwLock<BTreeSet<CheckKey>>>);
-
+/// An entry of [`FINGERPRINTS`] or, with a second hash, of [`COMPATIBILITY`].
+type CacheKey = (Hash, Option<Hash>);
 type CheckKey = (AbiFingerprint, Name, Name);
 
-fn get_check_key(transaction: &Transaction) -> Option<CheckKey> {
-    let fingerprint = transaction.options.abi_fingerprint?;
-    Some((fingerprint, transaction.contract, transaction.action))
+/// What a voter with empty caches has computed for the entries of a block.
+#[derive(Clone, Default)]
+pub(crate) struct CheckedAbis(Arc<RwLock<Checks>>);
+
+#[derive(Default)]
+struct Checks {
+    check_keys: BTreeSet<CheckKey>,
+    cache_keys: BTreeSet<CacheKey>,
+    parse_ns: u64,
 }
 
 impl CheckedAbis {
     fn find_new_key(&self, transaction: &Transaction) -> Option<CheckKey> {
-        get_check_key(transaction).filter(|key| !self.0.read().contains(key))
+        let fingerprint = transaction.options.abi_fingerprint?;
+        let key = (fingerprint, transaction.contract, transaction.action);
+        (!self.0.read().check_keys.contains(&key)).then_some(key)
     }
 
-    pub fn record_entry(&self, entry: &BlockEntry) {
-        if entry.receipt.error_code != Some(ErrorCode::AllowanceExceeded)
-            && let Some(key) = self.find_new_key(&entry.transaction)
-        {
-            self.0.write().insert(key);
+    /// Records that the block has an entry which has checked the fingerprint of `transaction`.
+    pub fn record_check(
+        &self,
+        state: &impl StateReader,
+        transaction: &Transaction,
+        slot: u64,
+    ) -> Result<(), LocalFault> {
+        if let Some(key) = self.find_new_key(transaction) {
+            let (cache_keys, parse_ns) = self.list_misses(state, transaction, slot)?;
+            let mut checks = self.0.write();
+            checks.check_keys.insert(key);
+            checks.cache_keys.extend(cache_keys);
+            checks.parse_ns = checks.parse_ns.saturating_add(parse_ns);
         }
+        Ok(())
     }
 
-    /// Returns the time of [`has_matching_abi`] on a voter that has replayed only this block.
+    /// Returns the time of [`has_matching_abi`] on a voter that has replayed only this block, less
+    /// what is left of [`BLOCK_PARSE_NS`].
     pub fn estimate_check_ns(
         &self,
         state: &impl StateReader,
         transaction: &Transaction,
         slot: u64,
     ) -> Result<u64, LocalFault> {
-        let mut code_hashes = Vec::new();
-        if self.find_new_key(transaction).is_some() {
-            compare_abi(state, transaction, slot, |hash| code_hashes.push(hash))?;
+        if self.find_new_key(transaction).is_none() {
+            return Ok(0);
         }
-        code_hashes
-            .into_iter()
-            .try_fold(0_u64, |total_ns, code_hash| {
-                let parse_ns = load_cached(&PARSE_TIMES_NS, code_hash, || {
-                    let byte_count = Abi::count_section_bytes(&read_code(state, &code_hash)?);
-                    Ok([byte_count.saturating_mul(PARSE_NS_PER_BYTE)].into())
-                })?;
-                Ok(total_ns.saturating_add(parse_ns[0]))
-            })
+        let (_, parse_ns) = self.list_misses(state, transaction, slot)?;
+        Ok(parse_ns.saturating_sub(BLOCK_PARSE_NS.saturating_sub(self.0.read().parse_ns)))
+    }
+
+    /// Returns the cache entries that `transaction` adds, and the time to compute them.
+    fn list_misses(
+        &self,
+        state: &impl StateReader,
+        transaction: &Transaction,
+        slot: u64,
+    ) -> Result<(BTreeSet<CacheKey>, u64), LocalFault> {
+        let (mut keys, mut total_ns) = (BTreeSet::new(), 0_u64);
+        compare_abi(state, transaction, slot, |key| keys.extend([key]))?;
+        keys.retain(|key| !self.0.read().cache_keys.contains(key));
+        for code_hash in
+            (keys.iter()).flat_map(|&(first, second)| second.into_iter().chain([first]))
+        {
+            let parse_ns = load_cached(&PARSE_TIMES_NS, code_hash, || {
+                let byte_count = Abi::count_section_bytes(&read_code(state, &code_hash)?);
+                Ok([byte_count.saturating_mul(PARSE_NS_PER_BYTE)].into())
+            })?;
+            total_ns = total_ns.saturating_add(parse_ns[0]);
+        }
+        Ok((keys, total_ns))
     }
 }
 
-/// Calls `visit_module` for each time that a process with empty caches parses a module.
+/// Calls `visit_key` for each cache entry that it uses.
 fn compare_abi(
     state: &impl StateReader,
     transaction: &Transaction,
     slot: u64,
-    mut visit_module: impl FnMut(Hash),
+    mut visit_key: impl FnMut(CacheKey),
 ) -> Result<bool, LocalFault> {
     let (contract, action_name) = (&transaction.contract, &transaction.action);
     let Some(fingerprint) = transaction.options.abi_fingerprint else {
@@ -165,7 +196,7 @@ fn compare_abi(
         return Ok(true);
     };
     let active_hash = deployment.code_hash;
-    visit_module(active_hash);
+    visit_key((active_hash, None));
     let Some((_, active_fingerprint)) = find_action(state, active_hash, action_name)? else {
         return Ok(false);
     };
@@ -173,12 +204,11 @@ fn compare_abi(
         return Ok(true);
     }
     for version in read_latest_versions(state, contract, MAX_SEARCHED_VERSIONS)? {
-        visit_module(version.code_hash);
+        visit_key((version.code_hash, None));
         if let Some((index, known)) = find_action(state, version.code_hash, action_name)?
             && known == fingerprint
         {
-            visit_module(version.code_hash);
-            visit_module(active_hash);
+            visit_key((version.code_hash, Some(active_hash)));
             return Ok(load_compatibility(state, version.code_hash, active_hash)?[index]);
         }
     }

@@ -357,8 +357,17 @@ impl BlockBuilder {
                         Ok(output) => self.append_output(transaction, output, cost),
                         Err(reason) => RunStatus::Abandoned(reason),
                     };
+                    let shared = &self.block.shared;
+                    if status == RunStatus::Included
+                        && error_code != Some(ErrorCode::AllowanceExceeded)
+                    {
+                        (self.checked_abis).record_check(
+                            &shared.get_state(),
+                            transaction,
+                            shared.context.slot,
+                        )?;
+                    }
                     if status == RunStatus::Abandoned(AbandonReason::RealTimeStop) {
-                        let shared = &self.block.shared;
                         (shared.chain.stopped_runs).record_run(transaction, shared.context.slot);
                     }
                     runs.push(RunReport {
@@ -429,7 +438,6 @@ impl BlockBuilder {
                     .saturating_add(extra_count.unwrap_or(usize::MAX));
                 self.block
                     .append_entry(&entry, output.writes, output.code_uses);
-                self.checked_abis.record_entry(&entry);
                 self.entries.push(entry);
                 self.is_full = budget.cold_keys == 0;
                 RunStatus::Included

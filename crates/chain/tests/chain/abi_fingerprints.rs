@@ -3,7 +3,9 @@
 use meterchain_abi::Abi;
 use meterchain_chain::{AbandonReason, RunStatus, TrialLimit};
 use meterchain_testkit::TestChain;
-use meterchain_types::{AbiFingerprint, ErrorCode, Outcome, SystemAction, Transaction};
+use meterchain_types::{
+    AbiFingerprint, ErrorCode, GenesisContract, Outcome, SystemAction, Transaction,
+};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -98,35 +100,59 @@ fn only_a_compatible_upgrade_accepts_earlier_transactions() {
     }
 }
 
-#[test]
-fn leader_counts_a_cached_comparison_once_in_each_block() {
-    let args = json!([{ "name": "items", "type": { "tuple": vec!["u8"; 20_000] } }]);
-    let code = create_module(&args, "first");
-    let fingerprint = Abi::from_wasm(&code)
-        .unwrap()
-        .get_action("act")
-        .unwrap()
-        .compute_fingerprint();
-    let chain = TestChain::with_genesis(|genesis| genesis.contracts[1].code = code);
+/// Runs each of `calls`, a contract's index, an action and a time limit, in one block. Each of five
+/// contracts has an ABI whose parsing is estimated at 15 ms.
+fn run_on_large_abis(calls: &[(usize, &str, u64)]) -> Vec<RunStatus> {
+    let args = json!([{ "name": "items", "type": { "tuple": vec!["u8"; 100_000] } }]);
+    let modules = [0, 1, 2, 3, 4].map(|index| create_module(&args, &format!("other{index}")));
+    let abi = Abi::from_wasm(&modules[0]).unwrap();
+    let fingerprint = abi.get_action("act").unwrap().compute_fingerprint();
+    let chain = TestChain::with_genesis(|genesis| {
+        for account in &mut genesis.accounts {
+            account.storage_quota_bytes = 1 << 30;
+        }
+        for (index, code) in modules.into_iter().enumerate() {
+            genesis.contracts.push(GenesisContract {
+                name: format!("player{index}").parse().unwrap(),
+                code,
+                rows: Vec::new(),
+            });
+        }
+    });
     let mut builder = chain.start_block();
-    let statuses = [2_000, 2_000, u64::MAX, 2_000].map(|elapsed_us| {
-        let mut call = chain.create_transaction("player0", "probe", "act", Vec::new());
+    Vec::from_iter(calls.iter().map(|&(index, action, elapsed_us)| {
+        let mut call =
+            chain.create_transaction("player0", &format!("player{index}"), action, Vec::new());
         call.options.abi_fingerprint = Some(AbiFingerprint(fingerprint));
         let calls = [chain.sign_transaction(call)];
-        chain.head.check_admission(&calls[0]).unwrap().unwrap();
+        // Admission fills this process's caches.
+        assert_eq!(
+            chain.head.check_admission(&calls[0]).unwrap().is_ok(),
+            action == "act"
+        );
         let trial = TrialLimit {
             elapsed_us,
             ..TrialLimit::NONE
         };
-        builder
-            .execute_batch(&calls, trial, |_| false)
-            .unwrap()
-            .runs[0]
-            .status
-    });
+        let report = builder.execute_batch(&calls, trial, |_| false);
+        report.unwrap().runs[0].status
+    }))
+}
+
+#[test]
+fn leader_counts_a_cached_comparison_once_in_each_block() {
+    let first_calls = [0, 1, 2, 3].map(|index| (index, "act", u64::MAX));
+    let later_calls = [2_000, 2_000, u64::MAX, 2_000].map(|elapsed_us| (4, "act", elapsed_us));
+    let statuses = run_on_large_abis(&[first_calls, later_calls].concat());
     let (abandoned, included) = (
         RunStatus::Abandoned(AbandonReason::TrialTime),
         RunStatus::Included,
     );
-    assert_eq!(statuses, [abandoned, abandoned, included, included]);
+    assert_eq!(statuses[4..], [abandoned, abandoned, included, included]);
+}
+
+#[test]
+fn calls_of_many_actions_of_a_large_abi_are_light() {
+    let calls = ["act", "a", "b", "c", "d", "e"].map(|action| (0, action, 2_000));
+    assert_eq!(run_on_large_abis(&calls), [RunStatus::Included; 6]);
 }
