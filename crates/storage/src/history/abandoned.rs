@@ -63,7 +63,9 @@ impl ArchiveLink {
 
     fn write_revision(&self, mark: Mark, revision: u32) -> Result<()> {
         let key = get_mark_key(mark, revision);
-        (self.archive.write_empty_object(&key)).map_err(HistoryError::wrap_io("upload", &key))
+        (self.archive.write_empty_object(&key)).map_err(HistoryError::wrap_io("upload", &key))?;
+        tracing::warn!("added {key} to the archive");
+        Ok(())
     }
 
     /// Saves `pack`, whose blocks from `height` on are abandoned, and reads the copy back.
@@ -135,7 +137,31 @@ impl HistoryStore {
         self.set_branch_live(true);
         let next_height = self.get_catalog().get_heights().end.max(1);
         let abandon_blocks = || {
-            let (marked, mut block_count) = (link.list_abandoned_packs()?, 0);
+            let marked = link.list_abandoned_packs()?;
+            // A partial pack and the one at its key can have the same blocks.
+            let mut block_counts = BTreeMap::new();
+            let mut abandon_pack = |pack: &Pack, last_id| -> Result<bool> {
+                let heights = &pack.header.heights;
+                let first_height = match self.find_abandoned_height(pack)? {
+                    Some(height) => height,
+                    None if heights.end > next_height => next_height.max(heights.start),
+                    None => return Ok(false),
+                };
+                let block_count: &mut u64 = block_counts.entry(heights.end).or_default();
+                *block_count = (heights.end - first_height).max(*block_count);
+                if (marked.get(&last_id)).is_some_and(|height| *height <= first_height) {
+                    return Ok(true);
+                }
+                if !link.archive.is_writable() {
+                    return Err(HistoryError::Archive(format!(
+                        "it has block {first_height}, which this node cannot mark as abandoned with archive.read_only; run the command first on a node that writes to the archive"
+                    )));
+                }
+                link.save_abandoned_pack(pack, first_height).map(|()| true)
+            };
+            for pack in self.open_partial_packs(link, 0..u64::MAX, ReadPattern::Sparse)? {
+                abandon_pack(&pack, pack.read_last_id()?)?;
+            }
             for heights in self.list_archived_packs(link)?.into_iter().rev() {
                 let pack = self.open_archived_pack(link, heights.start);
                 let (last_id, pack) = match pack.and_then(|pack| Ok((pack.read_last_id()?, pack))) {
@@ -143,25 +169,12 @@ impl HistoryStore {
                     Err(error) if error.is_corruption() => continue,
                     result => result?,
                 };
-                let first_height = match self.find_abandoned_height(&pack)? {
-                    Some(height) => height,
-                    None if heights.end > next_height => next_height.max(pack.header.heights.start),
-                    // The branch that an earlier recovery chose can have replaced older packs.
-                    None if marked.contains_key(&last_id) => continue,
-                    None => break,
-                };
-                block_count += heights.end - first_height;
-                if (marked.get(&last_id)).is_some_and(|height| *height <= first_height) {
-                    continue;
+                // The branch that an earlier recovery chose can have replaced older packs.
+                if !abandon_pack(&pack, last_id)? && !marked.contains_key(&last_id) {
+                    break;
                 }
-                if !link.archive.is_writable() {
-                    return Err(HistoryError::Archive(format!(
-                        "it has block {first_height}, which this node cannot mark as abandoned with archive.read_only; run the command first on a node that writes to the archive"
-                    )));
-                }
-                link.save_abandoned_pack(&pack, first_height)?;
             }
-            Ok(block_count)
+            Ok(block_counts.values().sum::<u64>())
         };
         Ok(abandon_blocks().map_err(|error| link.report_error(error))?)
     }

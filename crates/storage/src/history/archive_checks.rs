@@ -67,7 +67,7 @@ impl HistoryStore {
             };
             return difference.map_or(Ok(heights.end), |height| Err(report_difference(height)));
         }
-        let copy = self.open_pack_for_scan(link, height)?;
+        let (copy, _) = self.open_pack_for_scan(link, height)?;
         let end_height = heights.end.min(catalog.get_heights().end);
         for height in height..end_height {
             let local = self.read_logged_block(height)?.map(|local| local.block);

@@ -1,10 +1,13 @@
 //! Selects the archive's blocks and snapshots that a node may import or pass on.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use bytes::Bytes;
 use meterchain_types::{FinalBlock, Hash, LocalFault, decode};
 
 use super::HistoryStore;
-use super::archive_link::{ArchiveLink, PACK_PREFIX, get_key};
+use super::archive_link::{ArchiveLink, PACK_PREFIX, PARTIAL_PREFIX, get_key};
 use super::error::{self, HistoryError};
 use super::pack::Pack;
 use crate::archive::ReadPattern;
@@ -35,13 +38,11 @@ impl HistoryStore {
             let mut follow_branch = || {
                 let abandoned = link.list_abandoned_packs()?;
                 loop {
-                    let pack = self.open_archived_pack(link, height + 1)?;
-                    let heights = &pack.header.heights;
-                    let end_height = abandoned.get(&pack.read_last_id()?);
-                    let end_height = *end_height.unwrap_or(&heights.end);
-                    if !(heights.start..end_height).contains(&(height + 1)) {
+                    let pack =
+                        self.open_live_pack(link, &abandoned, height + 1, ReadPattern::Sparse);
+                    let Some((pack, end_height)) = pack? else {
                         return Ok(());
-                    }
+                    };
                     if pack.read_header(height + 1)?.0.parent_id != id {
                         return Err(HistoryError::Archive(format!(
                             "block {} in {} is not a child of block {id}, so the two are of different branches",
@@ -74,21 +75,26 @@ impl HistoryStore {
         };
         let find_height = || {
             let abandoned = link.list_abandoned_packs()?;
-            for heights in self.list_archived_packs(link)?.into_iter().rev() {
-                let read_live_heights = || -> error::Result<_> {
-                    let pack = self.open_archived_pack(link, heights.start)?;
-                    let end_height = abandoned.get(&pack.read_last_id()?);
-                    Ok(pack.header.heights.start..*end_height.unwrap_or(&heights.end))
-                };
-                let mut live_heights = match read_live_heights() {
-                    Err(error) if error.is_corruption() => heights,
-                    live_heights => live_heights?,
-                };
-                if let Some(height) = live_heights.next_back() {
-                    return Ok(Some(height));
+            let mut last_height = None;
+            for pack in self.open_partial_packs(link, 0..u64::MAX, ReadPattern::Sparse)? {
+                let height = pack.header.heights.start;
+                match self.open_live_pack(link, &abandoned, height, ReadPattern::Sparse) {
+                    Err(error) if error.is_corruption() => {}
+                    live => last_height = last_height.max(live?.map(|(_, end)| end - 1)),
                 }
             }
-            Ok(None)
+            for heights in self.list_archived_packs(link)?.into_iter().rev() {
+                let pack = self.open_archived_pack(link, heights.start);
+                let mut live_heights =
+                    match pack.and_then(|pack| find_live_heights(&pack, &abandoned)) {
+                        Err(error) if error.is_corruption() => heights,
+                        live_heights => live_heights?,
+                    };
+                if let height @ Some(_) = live_heights.next_back() {
+                    return Ok(last_height.max(height));
+                }
+            }
+            Ok(last_height)
         };
         Ok(find_height().map_err(|error| link.report_error(error))?)
     }
@@ -99,11 +105,9 @@ impl HistoryStore {
             return Ok(None);
         };
         let find_id = || {
-            let pack = self.open_archived_pack(link, height)?;
-            let end_height = link.list_abandoned_packs()?.remove(&pack.read_last_id()?);
-            let heights = pack.header.heights.start..end_height.unwrap_or(u64::MAX);
-            (heights.contains(&height))
-                .then(|| Ok(pack.read_header(height)?.0.id()))
+            let abandoned = link.list_abandoned_packs()?;
+            (self.open_live_pack(link, &abandoned, height, ReadPattern::Sparse)?)
+                .map(|(pack, _)| Ok(pack.read_header(height)?.0.id()))
                 .transpose()
         };
         match find_id() {
@@ -121,28 +125,77 @@ impl HistoryStore {
     ) -> Result<(), E> {
         while let Some(link) = self.0.archive.as_ref().filter(|_| height <= last_height) {
             let report_error = |error| LocalFault::from(link.report_error(error));
-            let heights = self.get_pack_heights(height);
-            let pack = (self.open_pack_for_scan(link, height)).map_err(report_error)?;
-            for height in height..heights.end.min(last_height + 1) {
+            let (pack, end_height) =
+                (self.open_pack_for_scan(link, height)).map_err(report_error)?;
+            for height in height..end_height.min(last_height + 1) {
                 visit(pack.read_block(height).map_err(report_error)?)?;
             }
-            height = heights.end;
+            height = end_height;
         }
         Ok(())
     }
 
-    /// Opens the archive's pack of `height`, which may be of any branch, for reading it in sequence.
+    /// Opens a pack of `height` for reading it in sequence up to the returned height. It is of an
+    /// abandoned branch only if the archive has no other.
     pub(super) fn open_pack_for_scan(
         &self,
         link: &ArchiveLink,
         height: u64,
-    ) -> error::Result<Pack> {
+    ) -> error::Result<(Pack, u64)> {
+        let (abandoned, pattern) = (link.list_abandoned_packs()?, ReadPattern::Sequential);
+        if let Some(live) = self.open_live_pack(link, &abandoned, height, pattern)? {
+            return Ok(live);
+        }
         let heights = self.get_pack_heights(height);
-        link.open_pack(
-            &get_key(PACK_PREFIX, heights.start),
-            &heights,
-            ReadPattern::Sequential,
-        )
+        let pack = link.open_pack(&get_key(PACK_PREFIX, heights.start), &heights, pattern)?;
+        Ok((pack, heights.end))
+    }
+
+    /// Opens the pack whose block at `height` is not abandoned, and returns where such blocks end.
+    fn open_live_pack(
+        &self,
+        link: &ArchiveLink,
+        abandoned: &BTreeMap<Hash, u64>,
+        height: u64,
+        pattern: ReadPattern,
+    ) -> error::Result<Option<(Pack, u64)>> {
+        let heights = self.get_pack_heights(height);
+        let open_pack = || -> error::Result<_> {
+            let pack = link.open_pack(&get_key(PACK_PREFIX, heights.start), &heights, pattern)?;
+            Ok((find_live_heights(&pack, abandoned)?, pack))
+        };
+        let abandoned_id = match open_pack() {
+            Ok((live, pack)) if live.contains(&height) => return Ok(Some((pack, live.end))),
+            // Such a mark does not tell whether the blocks before that pack's first are abandoned too.
+            Ok((live, pack)) if live.start == live.end => pack.read_last_id().map(Some),
+            Err(error) if !error.is_corruption() => return Err(error),
+            result => result.map(|_| None),
+        };
+        for pack in self.open_partial_packs(link, heights.start..height + 1, pattern)? {
+            let (live, last_id) = (find_live_heights(&pack, abandoned)?, pack.read_last_id()?);
+            if live.contains(&height) && !matches!(abandoned_id, Ok(Some(id)) if id == last_id) {
+                return Ok(Some((pack, live.end)));
+            }
+        }
+        abandoned_id.map(|_| None)
+    }
+
+    /// Opens the packs in `partial-blocks/` that start within `first_heights`, except damaged ones.
+    pub(super) fn open_partial_packs(
+        &self,
+        link: &ArchiveLink,
+        first_heights: Range<u64>,
+        pattern: ReadPattern,
+    ) -> error::Result<Vec<Pack>> {
+        let heights = link.list_heights(PARTIAL_PREFIX, usize::MAX)?.into_iter();
+        (heights.filter(|height| first_heights.contains(height)))
+            .map(|height| {
+                let key = get_key(PARTIAL_PREFIX, height);
+                let pack = link.open_pack(&key, &self.get_pack_heights(height), pattern)?;
+                pack.read_last_id().map(|_| pack)
+            })
+            .filter(|pack| !pack.as_ref().is_err_and(HistoryError::is_corruption))
+            .collect()
     }
 
     /// Returns the archive's latest manifest up to `max_height` whose block is in this node's chain,
@@ -173,4 +226,9 @@ impl HistoryStore {
         }
         Ok(None)
     }
+}
+
+fn find_live_heights(pack: &Pack, abandoned: &BTreeMap<Hash, u64>) -> error::Result<Range<u64>> {
+    let (heights, end_height) = (&pack.header.heights, abandoned.get(&pack.read_last_id()?));
+    Ok(heights.start..*end_height.unwrap_or(&heights.end))
 }

@@ -45,6 +45,8 @@ pub(super) struct ArchiveLink {
     linked_height: AtomicU64,
     /// The last pack of each range of missing or damaged ones that linking has skipped.
     gap_heights: Mutex<BTreeSet<u64>>,
+    /// Held while a pack is read whole to verify its indexes, which bounds the memory for that.
+    pub index_verification: Mutex<()>,
     /// Only linked packs.
     pub packs: PackCache,
 }
@@ -65,6 +67,7 @@ impl ArchiveLink {
             is_branch_live: AtomicBool::new(false),
             linked_height: AtomicU64::new(u64::MAX),
             gap_heights: Mutex::default(),
+            index_verification: Mutex::default(),
             packs: PackCache::default(),
         }
     }

@@ -75,6 +75,10 @@ impl HistoryStore {
             // The copy is verified again before the removal, which can be days after the upload.
             self.secure_pack(link, height, true)?;
             (link.uploaded_height).fetch_max(end_height, Ordering::Relaxed);
+            // Without the digests, the first search verifies the copy's indexes.
+            (self.open_local_pack(height))
+                .and_then(|pack| self.record_local_indexes(&pack))
+                .ok();
             let _maintenance = self.0.maintenance.lock();
             if self.get_catalog().packs.heights.start == height {
                 self.remove_oldest_pack()?;

@@ -28,6 +28,7 @@ mod retention;
 mod search;
 mod segment;
 mod tags;
+mod verified_indexes;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

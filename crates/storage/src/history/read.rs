@@ -9,11 +9,13 @@ use meterchain_types::{
 };
 
 use super::HistoryStore;
-use super::block_index::{BlockRow, Posting, Table};
+use super::block_index::{BlockRow, Posting};
 use super::catalog::HistoryStart;
 use super::error::{self, HistoryError};
+use super::pack::{Pack, PackIndex};
 use super::record::RecordFile;
 use super::segment::Segment;
+use super::verified_indexes::IndexSearch;
 
 /// A final transaction with its receipt and its position in the chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -148,7 +150,16 @@ impl HistoryStore {
             (Some(log_start), Some(start)) if !log_start.covers_slot(lifetime_start) => {
                 let height =
                     self.find_pack_by_slot(start.height..log_start.height, lifetime_start)?;
-                Ok(self.find_packed_transaction(id, height..log_start.height)?)
+                let heights = height..log_start.height;
+                // A match is verified by its block, so only an absence needs verified indexes.
+                let find_ordinals = |pack: &Pack| pack.find_ordinals(PackIndex::ById, &id.0);
+                let stored = self.find_packed_transaction(id, heights.clone(), find_ordinals)?;
+                if stored.is_some() || !self.is_only_in_archive(height) {
+                    return Ok(stored);
+                }
+                Ok(self.find_packed_transaction(id, heights, |pack| {
+                    IndexSearch::new(self, pack, None).find_ordinals(PackIndex::ById, &id.0)
+                })?)
             }
             _ => Ok(stored),
         }
@@ -219,10 +230,11 @@ impl HistoryStore {
         &self,
         id: &TransactionId,
         mut heights: Range<u64>,
+        find_ordinals: impl Fn(&Pack) -> error::Result<Option<Vec<u32>>>,
     ) -> error::Result<Option<StoredTransaction>> {
         while !heights.is_empty() {
             let result = self.read_pack(heights.start, |pack| {
-                for ordinal in pack.find_ordinals(Table::ById, &id.0)? {
+                for ordinal in find_ordinals(pack)?.into_iter().flatten() {
                     let (_, stored) = pack.read_transaction(ordinal)?;
                     if stored.entry.transaction.id() == *id {
                         return Ok((Some(stored), true));

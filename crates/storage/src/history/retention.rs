@@ -8,7 +8,6 @@ use meterchain_types::{
     Certificate, FinalBlock, Hash, LocalFault, MAX_LIFETIME_SLOTS, SignedHeader, TransactionId,
 };
 
-use super::HistoryStore;
 use super::base::Base;
 use super::catalog::Catalog;
 use super::error::{self, HistoryError};
@@ -17,9 +16,17 @@ use super::log::{SegmentLog, check_certificate, get_log_name};
 use super::pack_ids::{PACK_IDS_FILE_NAME, PackIds};
 use super::pack_range::{PackRange, get_pack_name};
 use super::segment::Segment;
+use super::{HistoryConfig, HistoryStore};
 
 /// A pruning node keeps this multiple of `min_free_bytes` free, so that it prunes instead of stopping.
 const FREE_SPACE_FACTOR: u64 = 4;
+
+impl HistoryConfig {
+    /// Returns the disk space that a pruning node keeps free.
+    pub fn get_target_free_bytes(&self) -> u64 {
+        self.min_free_bytes.saturating_mul(FREE_SPACE_FACTOR)
+    }
+}
 
 impl HistoryStore {
     /// Atomically replaces the history with one that starts at the snapshot block `first_block`.
@@ -234,9 +241,7 @@ impl HistoryStore {
         };
         let available_bytes = (self.0.file_system.get_available_bytes())
             .map_err(HistoryError::wrap_io("stat", "."))?;
-        let missing_bytes = (self.0.config.min_free_bytes)
-            .saturating_mul(FREE_SPACE_FACTOR)
-            .saturating_sub(available_bytes);
+        let missing_bytes = (self.0.config.get_target_free_bytes()).saturating_sub(available_bytes);
         let stored_bytes = self.get_catalog().get_stored_bytes();
         Ok(stored_bytes
             .saturating_sub(retention_bytes)

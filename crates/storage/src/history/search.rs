@@ -8,12 +8,12 @@ use std::str::FromStr;
 use meterchain_types::{LocalFault, Name, Outcome, get_encoded_length};
 
 use super::HistoryStore;
-use super::block_index::Table;
 use super::catalog::{Catalog, HistoryStart};
 use super::error::{HistoryError, Result};
-use super::pack::Pack;
+use super::pack::{Pack, PackIndex};
 use super::read::{StoredTransaction, read_transaction};
 use super::tags::{TopicSource, get_sponsor_tag};
+use super::verified_indexes::IndexSearch;
 
 /// The cost of one indexed entry or local index, relative to an entry that is read in sequence.
 const READ_COST: usize = 16;
@@ -262,15 +262,18 @@ impl Scan<'_> {
         Ok(Continue(()))
     }
 
-    fn search_pack(&mut self, pack: &Pack, pack_cost: usize) -> Flow {
+    fn search_pack(&mut self, history: &HistoryStore, pack: &Pack, pack_cost: usize) -> Flow {
+        let mut indexes = IndexSearch::new(history, pack, self.tag.as_ref().map(|_| self.source));
         let tagged = match &self.tag {
-            Some(tag) => pack.find_tagged_ordinals(tag)?,
+            Some(tag) => indexes.find_ordinals(PackIndex::ByTag, tag)?,
             None => Some(Vec::new()),
         };
         let (ordinals, entry_cost) = match tagged {
             Some(mut ordinals) => {
                 if let Some(sender) = self.sender {
-                    ordinals.extend(pack.find_ordinals(Table::BySender, sender.as_bytes())?);
+                    let by_sender =
+                        indexes.find_ordinals(PackIndex::BySender, sender.as_bytes())?;
+                    ordinals.extend(by_sender.into_iter().flatten());
                 }
                 ordinals.sort_unstable();
                 ordinals.dedup();
@@ -288,7 +291,8 @@ impl Scan<'_> {
                 }
             }
         }
-        Ok(self.finish_range(HistoryStart::of_pack(pack), pack_cost))
+        let cost = pack_cost + indexes.verified_entry_count;
+        Ok(self.finish_range(HistoryStart::of_pack(pack), cost))
     }
 }
 
@@ -355,7 +359,7 @@ impl HistoryStore {
                     true => ARCHIVED_PACK_COST,
                     false => READ_COST,
                 };
-                flow = self.read_pack(height, |pack| scan.search_pack(pack, pack_cost))?;
+                flow = self.read_pack(height, |pack| scan.search_pack(self, pack, pack_cost))?;
             }
             if flow != Some(Continue(())) {
                 break;

@@ -4,6 +4,7 @@
 //! index among all entries of the pack. `docs/internals/storage.md` describes the format.
 
 mod chunk;
+mod index_digest;
 mod verification;
 mod writer;
 
@@ -17,9 +18,10 @@ use meterchain_types::{
 use parking_lot::Mutex;
 
 use self::chunk::{MaskedEntry, Predictor, decode_chunk};
+pub(super) use self::index_digest::{IndexDigests, PackIndex};
 use self::verification::VerifiedContent;
 pub(super) use self::writer::{append_tags, write_pack};
-use super::block_index::{Table, compute_key};
+use super::block_index::compute_key;
 use super::error::{HistoryError, Result};
 use super::read::StoredTransaction;
 use super::record::{RecordFile, RecordLocation};
@@ -30,6 +32,11 @@ const KEY_BYTES: u32 = size_of::<PublicKey>() as u32;
 
 fn get_bucket(key: u32) -> u32 {
     key >> (u32::BITS - BUCKET_BITS)
+}
+
+fn select_ordinals(postings: Vec<(u32, u32)>, key: u32) -> Vec<u32> {
+    let matches = postings.into_iter().filter(|posting| posting.0 == key);
+    matches.map(|(_, ordinal)| ordinal).collect()
 }
 
 /// The first record. Its encoding has a fixed size.
@@ -166,20 +173,21 @@ impl Pack {
         Ok((block.predictor.slot, ids.collect::<Result<_>>()?))
     }
 
-    /// Returns the ascending ordinals of the entries whose id or sender may be `value`.
-    pub fn find_ordinals(&self, table: Table, value: &[u8]) -> Result<Vec<u32>> {
-        let location = match table {
-            Table::ById => self.header.by_id,
-            Table::BySender => self.header.by_sender,
+    /// Returns the ordinals of the entries that may have `value`, or `None` if the pack lacks `index`.
+    pub fn find_ordinals(&self, index: PackIndex, value: &[u8]) -> Result<Option<Vec<u32>>> {
+        let (key, Some(location)) = (compute_key(value), self.locate_index(index)?) else {
+            return Ok(None);
         };
-        self.search_index(location, value)
+        let postings = self.read_postings(location, get_bucket(key)..get_bucket(key) + 1)?;
+        Ok(Some(select_ordinals(postings, key)))
     }
 
-    /// Returns the ascending ordinals of the entries that may have `tag`, or `None` without an index.
-    pub fn find_tagged_ordinals(&self, tag: &[u8]) -> Result<Option<Vec<u32>>> {
-        (self.locate_tags()?)
-            .map(|[index, _]| self.search_index(index, tag))
-            .transpose()
+    fn locate_index(&self, index: PackIndex) -> Result<Option<RecordLocation>> {
+        Ok(match index {
+            PackIndex::ById => Some(self.header.by_id),
+            PackIndex::BySender => Some(self.header.by_sender),
+            PackIndex::ByTag => self.locate_tags()?.map(|[index, _]| index),
+        })
     }
 
     fn locate_tags(&self) -> Result<Option<[RecordLocation; 2]>> {
@@ -196,13 +204,14 @@ impl Pack {
         load_once(&self.tags, locate_records).copied()
     }
 
-    fn search_index(&self, location: RecordLocation, value: &[u8]) -> Result<Vec<u32>> {
-        let key = compute_key(value);
-        let start = 4 * get_bucket(key);
-        let bucket = self.file.read_value(location, start..start + 8)?;
-        let postings: Vec<(u32, u32)> = self.file.read_array(location, bucket, 8)?;
-        let matches = postings.into_iter().filter(|posting| posting.0 == key);
-        Ok(matches.map(|(_, ordinal)| ordinal).collect())
+    fn read_postings(
+        &self,
+        location: RecordLocation,
+        buckets: Range<u32>,
+    ) -> Result<Vec<(u32, u32)>> {
+        let offsets: Vec<u32> =
+            (self.file).read_array(location, 4 * buckets.start..4 * (buckets.end + 1), 4)?;
+        (self.file).read_array(location, offsets[0]..offsets[buckets.len()], 8)
     }
 
     /// Returns the height and the slot of the block that holds `ordinal`.
@@ -216,8 +225,10 @@ impl Pack {
     /// Returns the offset of the entry `ordinal` within its encoded block, and the entry.
     pub fn read_transaction(&self, ordinal: u32) -> Result<(u32, StoredTransaction)> {
         let (height, slot) = self.locate_entry(ordinal)?;
-        let (offset, entry) = self.read_entry(self.locate_block(height)?, ordinal)?;
-        self.verify_entry(height, ordinal, &entry)?;
+        let (offset, entry) = match self.is_verifying() {
+            true => self.read_verified_entry(height, ordinal)?,
+            false => self.read_entry(self.locate_block(height)?, ordinal)?,
+        };
         Ok((
             offset,
             StoredTransaction {

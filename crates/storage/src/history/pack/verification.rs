@@ -1,7 +1,11 @@
 //! Checks the content of a pack against the id of its last block. Checksums alone do not reveal a
 //! change by someone who can write to the archive.
 
-use meterchain_types::{BlockEntry, Certificate, FinalBlock, SignedHeader};
+use std::sync::Arc;
+
+use meterchain_types::{
+    Block, BlockEntry, Certificate, FinalBlock, SignedHeader, get_encoded_length,
+};
 use parking_lot::Mutex;
 
 use super::Pack;
@@ -11,7 +15,13 @@ use crate::history::error::Result;
 /// What a pack has verified. It stays in memory, because the file can change afterwards.
 pub(super) struct VerifiedContent {
     pub headers: Vec<(SignedHeader, Option<Certificate>)>,
-    last_block: Mutex<Option<FinalBlock>>,
+    last_block: Mutex<Option<Arc<VerifiedBlock>>>,
+}
+
+struct VerifiedBlock {
+    block: Block,
+    /// The start of each entry within the encoded block.
+    offsets: Vec<u32>,
 }
 
 impl Pack {
@@ -23,6 +33,10 @@ impl Pack {
             last_block: Mutex::default(),
         });
         Ok(self)
+    }
+
+    pub fn is_verifying(&self) -> bool {
+        self.verified.is_some()
     }
 
     /// Reads every record, and checks every block against the id of the last one.
@@ -42,31 +56,44 @@ impl Pack {
 
     /// With verification enabled, fails unless the entries of `block` match its header.
     pub(super) fn verify_body(&self, block: &FinalBlock) -> Result<()> {
-        if let Some(verified) = &self.verified {
-            if !block.block.has_matching_body() {
-                let height = block.block.header.height;
-                let reason = format!("the entries of block {height} do not match its header");
-                return Err(self.report_corruption(reason));
-            }
-            *verified.last_block.lock() = Some(block.clone());
+        if self.is_verifying() && !block.block.has_matching_body() {
+            let height = block.block.header.height;
+            let reason = format!("the entries of block {height} do not match its header");
+            return Err(self.report_corruption(reason));
         }
         Ok(())
     }
 
-    /// With verification enabled, fails unless the block at `height` has `entry` at `ordinal`.
-    pub(super) fn verify_entry(&self, height: u64, ordinal: u32, entry: &BlockEntry) -> Result<()> {
-        if self.verified.is_none() {
-            return Ok(());
-        }
-        let block = (self.get_cached_block(height)).map_or_else(|| self.read_block(height), Ok)?;
-        let index = ordinal.wrapping_sub(self.locate_block(height)?.ordinals.start);
-        match block.block.entries.get(index as usize) == Some(entry) {
-            true => Ok(()),
-            false => Err(self.report_corruption(format!("block {height} lacks entry {ordinal}"))),
+    /// Returns the offset and the entry `ordinal` of the verified block at `height`. A changed stored
+    /// offset would make a paged search skip the entry.
+    pub(super) fn read_verified_entry(
+        &self,
+        height: u64,
+        ordinal: u32,
+    ) -> Result<(u32, BlockEntry)> {
+        let cached = self.get_cached_block(height);
+        let verified = cached.map_or_else(|| self.load_verified_block(height), Ok)?;
+        let index = ordinal.wrapping_sub(self.locate_block(height)?.ordinals.start) as usize;
+        match verified.block.entries.get(index) {
+            Some(entry) => Ok((verified.offsets[index], entry.clone())),
+            None => Err(self.report_corruption(format!("block {height} lacks entry {ordinal}"))),
         }
     }
 
-    fn get_cached_block(&self, height: u64) -> Option<FinalBlock> {
+    fn load_verified_block(&self, height: u64) -> Result<Arc<VerifiedBlock>> {
+        let block = self.read_block(height)?.block;
+        let mut offsets = vec![(get_encoded_length(&block.header) + size_of::<u32>()) as u32];
+        for (index, entry) in block.entries.iter().enumerate() {
+            offsets.push(offsets[index] + get_encoded_length(entry) as u32);
+        }
+        let block = Arc::new(VerifiedBlock { block, offsets });
+        if let Some(verified) = &self.verified {
+            *verified.last_block.lock() = Some(block.clone());
+        }
+        Ok(block)
+    }
+
+    fn get_cached_block(&self, height: u64) -> Option<Arc<VerifiedBlock>> {
         let block = self.verified.as_ref()?.last_block.lock().clone();
         block.filter(|block| block.block.header.height == height)
     }

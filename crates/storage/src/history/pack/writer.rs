@@ -78,14 +78,14 @@ pub fn append_tags(pack: &Pack, source: &dyn TopicSource) -> Result<u64> {
     Ok(length - offset)
 }
 
-struct TagWriter<'a> {
+pub(super) struct TagWriter<'a> {
     source: &'a dyn TopicSource,
     next_ordinal: u32,
-    postings: Vec<(u32, u32)>,
+    pub postings: Vec<(u32, u32)>,
 }
 
 impl<'a> TagWriter<'a> {
-    fn new(source: &'a dyn TopicSource) -> Self {
+    pub fn new(source: &'a dyn TopicSource) -> Self {
         Self {
             source,
             next_ordinal: 0,
@@ -93,7 +93,7 @@ impl<'a> TagWriter<'a> {
         }
     }
 
-    fn add_block(&mut self, block: &Block) -> Result<()> {
+    pub fn add_block(&mut self, block: &Block) -> Result<()> {
         for entry in block.entries.iter() {
             let keys = list_tag_keys(self.source, block.header.slot, entry)?;
             (self.postings).extend(keys.into_iter().map(|key| (key, self.next_ordinal)));

@@ -294,3 +294,43 @@ fn a_damaged_abandoned_pack_stops_neither_a_recovery_nor_archiving() {
     archive_history(&writer).unwrap();
     expect_whole_chain(&writer, &chain);
 }
+
+/// Returns an archive whose pack at height 8 starts at 11, with a partial pack that starts at 9.
+fn create_partial_archive(chain: &[FinalBlock]) -> Arc<MemoryStore> {
+    let objects = Arc::default();
+    for height in [11, 9] {
+        archive_history(&create_late_writer(&objects, chain, height)).unwrap();
+    }
+    objects
+}
+
+#[test]
+fn an_import_uses_partial_packs() {
+    let chain = create_chain(24);
+    let reader = create_reader(&create_partial_archive(&chain), &chain[..=8], 3);
+    let branch = reader.follow_archived_branch(8, chain[8].block.id());
+    assert_eq!(branch.unwrap().last_height, 23);
+    assert_eq!(reader.find_archived_id(9), Ok(Some(chain[9].block.id())));
+    let mut blocks = Vec::new();
+    let result = reader.visit_archived_blocks::<meterchain_types::LocalFault>(9, 23, |block| {
+        blocks.push(block);
+        Ok(())
+    });
+    assert_eq!((result, &blocks[..]), (Ok(()), &chain[9..]));
+}
+
+#[test]
+fn a_recovery_marks_partial_packs() {
+    let chain = create_chain(24);
+    for (kept_count, expected_count, expected_height) in [(7, 15, None), (10, 14, Some(9))] {
+        let objects = create_partial_archive(&chain);
+        let writer = create_node(&objects, &chain[..kept_count]);
+        assert_eq!(writer.abandon_archived_blocks(), Ok(expected_count));
+        assert_eq!(writer.find_last_archived_height(), Ok(expected_height));
+        assert_eq!(writer.find_archived_id(10), Ok(None));
+        // Release 0.3.0 marks only the pack at the key.
+        let mark = format!("abandoned/{:012}", kept_count.max(9));
+        objects.objects.lock().retain(|key, _| !key.contains(&mark));
+        assert_eq!(writer.find_archived_id(10), Ok(None));
+    }
+}

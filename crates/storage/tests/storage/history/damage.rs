@@ -34,7 +34,7 @@ fn flip_local_bit(file_system: &MemoryFileSystem, height: u64, offset: usize) {
 }
 
 /// Applies `edit` to each record of an archived pack, and recomputes the checksums.
-fn forge_pack(objects: &MemoryStore, height: u64, edit: impl Fn(&mut [u8])) {
+pub fn forge_pack(objects: &MemoryStore, height: u64, edit: impl Fn(&mut [u8])) {
     let mut objects = objects.objects.lock();
     let mut rest = &mut objects.get_mut(&get_pack_key(height)).unwrap()[..];
     while let Some((header, tail)) = rest.split_at_mut_checked(9) {
@@ -159,26 +159,6 @@ fn a_changed_pack_with_valid_checksums_is_not_served_and_is_repaired() {
         archive_history(&create_node(&objects, &chain)).unwrap();
         expect_whole_chain(&reader, &chain);
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: a changed index hides transactions")]
-fn known_issue_a_changed_index_hides_transactions() {
-    const BUCKET_TABLE_BYTES: usize = 4 * 1025;
-    let (objects, chain) = (Arc::<MemoryStore>::default(), create_chain(40));
-    archive_history(&create_node(&objects, &chain)).unwrap();
-    forge_pack(&objects, 8, |payload| {
-        if payload.starts_with(&(BUCKET_TABLE_BYTES as u32).to_le_bytes()) {
-            payload[BUCKET_TABLE_BYTES..].fill(0);
-        }
-    });
-    let id = chain[9].block.entries[0].transaction.id();
-    let result = create_reader(&objects, &chain, 34).find_transaction(&id);
-    assert_ne!(
-        result,
-        Ok(None),
-        "known issue: a changed index hides transactions"
-    );
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod archive;
 mod branches;
+mod changed_indexes;
 mod damage;
 mod deletion;
 mod fixture;

@@ -19,7 +19,7 @@ fn create_event(name: &str, topics: String) -> Event {
 }
 
 /// Transaction `salt` may have a sponsor, a rejection or a call after its draw, and has up to two events that name players and numbers.
-fn create_tagged_chain(block_count: u64) -> Vec<FinalBlock> {
+pub fn create_tagged_chain(block_count: u64) -> Vec<FinalBlock> {
     let mut chain = Vec::new();
     for FinalBlock { block, .. } in create_chain(block_count) {
         let mut entries = block.entries.to_vec();
@@ -66,7 +66,7 @@ fn search_all_pages(store: &HistoryStore, filter: &HistoryFilter) -> Vec<StoredT
     }
 }
 
-fn compare_searches(store: &HistoryStore, chain: &[FinalBlock]) {
+pub fn compare_searches(store: &HistoryStore, chain: &[FinalBlock]) {
     let (mut rng, mut match_count) = (ChaCha8Rng::seed_from_u64(3), 0);
     for _ in 0..60 {
         let start_height = rng.random_range(0..chain.len() as u64 / 2);
