@@ -54,6 +54,12 @@ impl Api {
         });
     }
 
+    /// Restricts blocks and history to the admin address, because the node's branch may be abandoned.
+    pub fn report_conflict(&self) {
+        self.0
+            .update_head(|head| (head.has_conflict, head.has_caught_up) = (true, false));
+    }
+
     /// Sets the longest time that blocks take from the producers into this node's state, by its
     /// round trips and its lag. `None` means that it is unknown.
     pub fn set_max_delay(&self, max_delay: Option<Duration>) {

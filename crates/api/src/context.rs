@@ -77,6 +77,7 @@ impl Context {
             head: watch::Sender::new(Arc::new(FinalHead {
                 chain_state,
                 has_caught_up: false,
+                has_conflict: false,
                 is_lagging: false,
                 is_isolated: false,
                 generation: 0,

@@ -97,6 +97,12 @@ impl Dispatcher {
         // A socket has a parameter of its own, because browsers cannot set its headers.
         let path = request.uri().path();
         requirements.allows_stale |= !path.starts_with("/v1/") || path == SOCKET_PATH;
+        // Commands identify a node, and learn that it is not ready, from these paths.
+        let is_chain_data =
+            path.starts_with("/v1/") && !["/v1/status", "/v1/chain", SOCKET_PATH].contains(&path);
+        if is_chain_data && !self.connection.is_admin && self.context.get_head().has_conflict {
+            requirements.allows_stale = false;
+        }
         if !requirements.allows_stale {
             self.context.get_head().check_fresh()?;
         }

@@ -18,6 +18,8 @@ pub struct FinalHead {
     pub chain_state: ChainState,
     /// Whether the node has caught up since its start, and still applies blocks.
     pub has_caught_up: bool,
+    /// Whether the node has seen conflicting certificates, so that its branch may be abandoned.
+    pub has_conflict: bool,
     /// Whether peers are several final blocks ahead.
     pub is_lagging: bool,
     /// Whether the node is a producer that cannot send transactions to a quorum.

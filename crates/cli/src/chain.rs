@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use meterchain_metering::compute_resume_gap;
-use meterchain_node::{DataDirectory, NodeConfig, load_genesis};
+use meterchain_node::{DataDirectory, NodeConfig, SeedAnswer, load_genesis};
 use meterchain_platform::Clocks;
 use serde_json::json;
 
@@ -63,18 +63,20 @@ fn authorize_producer(
     let chain_id = genesis.compute_chain_id();
     let directory = DataDirectory::open(&config.data_directory, &chain_id)?;
     let (history, _) = directory.open_stores(&config)?;
+    directory.finalize_certified_candidates(&history)?;
     let final_height = history.get_final_height()?.unwrap_or(0);
     ensure!(
         final_height == height,
         "{} ends at block {final_height}, expected block {height}",
         config.data_directory.display()
     );
-    for header in directory.fetch_seed_headers(&config, &genesis, u64::MAX)? {
-        ensure!(
-            header.height <= height,
-            "a seed knows the final block {}, which a chain from block {height} would replace; start this node without the command, and it catches up. To abandon that block, first stop every node",
-            header.height
-        );
+    for answer in directory.fetch_seed_headers(&config, &genesis, u64::MAX)? {
+        if let SeedAnswer::Block(seed_height, _) = answer {
+            ensure!(
+                seed_height <= height,
+                "a seed knows the final block {seed_height}, which a chain from block {height} would replace; start this node without the command, and it catches up. To abandon that block, first stop every node"
+            );
+        }
     }
     if resume_height.is_none() {
         let archived_height = (history.find_last_archived_height())
@@ -114,7 +116,7 @@ fn authorize_producer(
     }
     if abandoned_count > 0 {
         text += &format!(
-            "\nthe archive has {abandoned_count} later final blocks, which are now abandoned; to keep them, start no node, delete the objects that this command added to the archive's abandoned/, run `meterchain blocks import --from-archive`, and repeat this command with the new height"
+            "\nthe archive has {abandoned_count} later final blocks, which are now abandoned; to keep them, start no node, delete from the archive's abandoned/ only the objects that this command has logged, run `meterchain blocks import --from-archive`, and repeat this command with the new height"
         );
     }
     output.print_result(

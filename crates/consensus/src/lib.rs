@@ -32,6 +32,7 @@ use tokio::sync::watch;
 
 pub use application::{Application, Event, ViewContext};
 pub use config::{ConsensusConfig, Timeouts};
+pub use gate::journal::read_journal_certificates;
 pub use gate::journal_end::has_journal_end;
 pub use gate::record::{RECORD_PARTITION, authorize_voting, read_voting_record};
 pub use journal_store::is_journal_partition;

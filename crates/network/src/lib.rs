@@ -31,6 +31,6 @@ pub use error::StartError;
 pub use handle::{Network, start};
 pub use host::{Host, LocalStatus, SnapshotInfo, SnapshotRejected};
 pub use runtime::Runtime;
-pub use seed_query::fetch_seed_headers;
+pub use seed_query::{SeedAnswer, fetch_seed_headers};
 pub use status::{NetworkStatus, SnapshotProgress, SyncProgress};
 pub use sync::SyncStatus;

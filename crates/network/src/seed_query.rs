@@ -1,11 +1,10 @@
 //! Asks the seeds for a block before the network layer starts, so that a node can tell which
 //! branch they follow.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use meterchain_types::{SignedHeader, Version};
+use meterchain_types::{Hash, Version};
 
 use crate::error::PeerError;
 use crate::message::{Hello, Message};
@@ -15,13 +14,21 @@ use crate::{NetworkConfig, Runtime};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Returns, for each seed that answers, its final header at `height`, or its last one if that is
-/// lower. The headers are not verified.
+/// What a seed says about one height. It is not verified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SeedAnswer {
+    /// The height and the id of its final block there, or of its last one if that is lower.
+    Block(u64, Hash),
+    /// Its chain is longer, but it does not store that block.
+    NotStored,
+}
+
+/// Returns the answer about `height` of each seed that gives one.
 pub async fn fetch_seed_headers<E: Runtime>(
     context: &E,
     config: &NetworkConfig,
     height: u64,
-) -> Vec<Arc<SignedHeader>> {
+) -> Vec<SeedAnswer> {
     let queries = config.seed_addresses.iter().map(async |address| {
         let query = fetch_header(context, config, address, height);
         (run_with_timeout(context, QUERY_TIMEOUT, query)
@@ -37,7 +44,7 @@ async fn fetch_header<E: Runtime>(
     config: &NetworkConfig,
     address: &str,
     height: u64,
-) -> Result<Arc<SignedHeader>, PeerError> {
+) -> Result<SeedAnswer, PeerError> {
     let (mut reader, mut writer) = open_connection(context, config, address).await?;
     let hello = Hello {
         version: Version,
@@ -55,16 +62,25 @@ async fn fetch_header<E: Runtime>(
     let (status, _) = read_status(context, &mut reader).await?;
     let last_header = status.certified.ok_or(PeerError::Declined)?.header;
     if last_header.height <= height {
-        return Ok(last_header);
+        return Ok(SeedAnswer::Block(last_header.height, last_header.id()));
+    }
+    // The oldest stored block also names its parent.
+    let stored_height = height.max(status.first_height);
+    if stored_height > height.saturating_add(1).min(status.stored_height) {
+        return Ok(SeedAnswer::NotStored);
     }
     let request = Message::GetBlocks {
-        first_height: height,
-        last_height: height,
+        first_height: stored_height,
+        last_height: stored_height,
     };
     writer.write_frame(context, request.to_frame()).await?;
     match (reader.read_message(context, config.limits.max_frame_bytes, RESPONSE_TIMEOUT)).await? {
         Message::Blocks(blocks) => (blocks.into_iter().map(|block| block.block.header))
-            .find(|header| header.height == height)
+            .find(|header| header.height == stored_height)
+            .map(|header| match stored_height == height {
+                true => SeedAnswer::Block(height, header.id()),
+                false => SeedAnswer::Block(height, header.parent_id),
+            })
             .ok_or(PeerError::Unexpected("the requested block")),
         _ => Err(PeerError::Declined),
     }

@@ -212,6 +212,10 @@ impl NodeConfig {
     ) -> NetworkConfig {
         // After a recovery from a snapshot, no peer can give an empty producer the first blocks.
         let snapshot_policy = match self.get_snapshot_policy(final_height) {
+            // The host then restarts the writer to import from its archive, or names the missing blocks.
+            SnapshotPolicy::Never if self.get_retention_bytes().is_some() => {
+                SnapshotPolicy::WhenPruned
+            }
             SnapshotPolicy::Never if !self.storage.archive => SnapshotPolicy::WhenEmptyAndPruned,
             policy => policy,
         };

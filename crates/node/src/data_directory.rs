@@ -8,12 +8,12 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use commonware_runtime::{Runner, tokio as runtime};
 use meterchain_consensus::{RECORD_PARTITION, has_journal_end};
-use meterchain_network::fetch_seed_headers;
+use meterchain_network::{SeedAnswer, fetch_seed_headers};
 use meterchain_platform::AllowAllPeers;
 use meterchain_storage::snapshot::resume_installation;
 use meterchain_storage::{DiskFileSystem, HistoryConfig, HistoryStore, StateConfig, StateStore};
 use meterchain_transport::NetworkKeys;
-use meterchain_types::{Genesis, Hash, LocalFault, SignedHeader};
+use meterchain_types::{Genesis, Hash, LocalFault};
 
 use crate::network_keys::read_network_keys;
 use crate::{NodeConfig, copy_detection};
@@ -143,11 +143,7 @@ impl DataDirectory {
         &self,
         task: impl FnOnce(runtime::Context) -> F + Send,
     ) -> T {
-        let config = runtime::Config::new().with_storage_directory(self.get_consensus_path());
-        // The runtime cannot start on a thread of another runtime.
-        let run_task = || runtime::Runner::new(config).start(task);
-        let result = std::thread::scope(|scope| scope.spawn(run_task).join());
-        result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        run_with_storage(&self.get_consensus_path(), task)
     }
 
     /// Calls [`fetch_seed_headers`] for a node that is not running.
@@ -156,7 +152,7 @@ impl DataDirectory {
         config: &NodeConfig,
         genesis: &Genesis,
         height: u64,
-    ) -> anyhow::Result<Vec<Arc<SignedHeader>>> {
+    ) -> anyhow::Result<Vec<SeedAnswer>> {
         let keys = read_network_keys(&config.relay.network_key_file, genesis.is_devnet)?;
         let (keys, peer_filter) = (NetworkKeys::new(&keys), Arc::new(AllowAllPeers));
         let config = config.create_network_config(self.chain_id, keys, peer_filter, 0);
@@ -209,6 +205,18 @@ impl DataDirectory {
     pub fn get_evidence_path(&self) -> PathBuf {
         self.path.join("evidence")
     }
+}
+
+/// Runs `task` on a temporary runtime, whose storage is `storage_directory`.
+pub(crate) fn run_with_storage<T: Send, F: Future<Output = T>>(
+    storage_directory: &Path,
+    task: impl FnOnce(runtime::Context) -> F + Send,
+) -> T {
+    let config = runtime::Config::new().with_storage_directory(storage_directory);
+    // The runtime cannot start on a thread of another runtime.
+    let run_task = || runtime::Runner::new(config).start(task);
+    let result = std::thread::scope(|scope| scope.spawn(run_task).join());
+    result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 fn lock_directory(path: &Path, chain_id: &Hash) -> anyhow::Result<File> {

@@ -59,6 +59,7 @@ pub use evidence::{Evidence, ReplayOutcome};
 pub use fault_controls::{FaultControls, HardwareLimits};
 pub use files::{load_genesis, read_key_file, read_text_file, write_key_file};
 pub use import::{BlockImporter, run_on_worker_stack};
+pub use meterchain_network::SeedAnswer;
 pub use metrics::NodeMetrics;
 pub use node::Node;
 pub use preflight::{check_config, check_key_is_private};

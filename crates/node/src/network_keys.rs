@@ -1,5 +1,6 @@
 //! Reads the network keys, and follows changes to their file.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -34,20 +35,40 @@ pub(crate) fn watch_network_keys(path: PathBuf, is_devnet: bool) -> anyhow::Resu
     let keys = NetworkKeys::new(&seeds);
     let (watched_keys, mut last_result) = (keys.clone(), Ok(seeds));
     let reload_keys = move || {
+        let result = read_network_keys(&path, is_devnet).map_err(|error| format!("{error:#}"));
+        match &result {
+            _ if result == last_result => {}
+            Ok(seeds) => {
+                watched_keys.replace_keys(seeds);
+                info!(key_count = seeds.len(), "reloaded the network keys");
+            }
+            Err(error) => warn!("keeping the previous network keys: {error}"),
+        }
+        last_result = result;
+    };
+    start_reload_thread(reload_keys)?;
+    Ok(keys)
+}
+
+/// A panic ends only one attempt, because a removed key would otherwise stay in force unnoticed.
+fn start_reload_thread(mut reload_keys: impl FnMut() + Send + 'static) -> std::io::Result<()> {
+    let run = move || {
         loop {
             std::thread::sleep(RELOAD_INTERVAL);
-            let result = read_network_keys(&path, is_devnet).map_err(|error| format!("{error:#}"));
-            match &result {
-                _ if result == last_result => {}
-                Ok(seeds) => {
-                    watched_keys.replace_keys(seeds);
-                    info!(key_count = seeds.len(), "reloaded the network keys");
-                }
-                Err(error) => warn!("keeping the previous network keys: {error}"),
-            }
-            last_result = result;
+            catch_unwind(AssertUnwindSafe(&mut reload_keys)).ok();
         }
     };
-    (std::thread::Builder::new().name("network_keys".to_owned())).spawn(reload_keys)?;
-    Ok(keys)
+    (std::thread::Builder::new().name("network_keys".to_owned()))
+        .spawn(run)
+        .map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn reloading_continues_after_a_panic() {
+        let (sender, attempts) = std::sync::mpsc::channel();
+        super::start_reload_thread(move || assert!(sender.send(()).is_err())).unwrap();
+        assert_eq!(attempts.iter().take(2).count(), 2);
+    }
 }

@@ -15,7 +15,7 @@ use crate::mailbox::LedgerMailbox;
 use crate::metrics::NodeMetrics;
 use crate::recovery::{RecoveredChain, recover_chain};
 use crate::resources::{NodeListener, NodeResources};
-use crate::snapshots::{SnapshotRequests, SnapshotServer};
+use crate::snapshots::{SnapshotRequests, SnapshotServer, compute_required_free_bytes};
 use crate::stream::StreamFeedback;
 use crate::task_set::TaskSet;
 use crate::timer::TimerSource;
@@ -117,7 +117,7 @@ impl Node {
     ) -> anyhow::Result<()> {
         let consensus_config = self.create_consensus_config();
         let network_config = self.create_network_config();
-        let min_free_bytes = self.config.storage.min_free_bytes.unwrap_or(0);
+        let min_free_bytes = compute_required_free_bytes(&self.config);
         let (mailbox, messages) = LedgerMailbox::new();
         let mut wiring = Wiring {
             context: &context,

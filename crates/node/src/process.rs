@@ -48,6 +48,10 @@ impl NodeListener for Api {
         Api::set_ready(self, is_ready);
     }
 
+    fn report_conflict(&self) {
+        Api::report_conflict(self);
+    }
+
     fn set_lagging(&self, is_lagging: bool) {
         Api::set_lagging(self, is_lagging);
     }

@@ -22,6 +22,9 @@ pub trait NodeListener: Send + Sync {
     /// Takes `true` once the node has caught up, and `false` if it stops applying blocks.
     fn set_ready(&self, is_ready: bool);
 
+    /// Called once the node has seen conflicting certificates.
+    fn report_conflict(&self) {}
+
     /// Takes `true` when the node falls several final blocks behind, and `false` when it recovers.
     fn set_lagging(&self, _is_lagging: bool) {}
 

@@ -6,9 +6,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use meterchain_consensus::{
-    RECORD_PARTITION, authorize_voting, is_journal_partition, read_voting_record,
+    RECORD_PARTITION, SteadyContext, authorize_voting, is_journal_partition,
+    read_journal_certificates, read_voting_record,
 };
+use meterchain_storage::HistoryStore;
+use meterchain_types::{Certificate, FinalBlock};
 
+use crate::data_directory::run_with_storage;
 use crate::{DataDirectory, copy_detection};
 
 impl DataDirectory {
@@ -53,6 +57,50 @@ impl DataDirectory {
             File::open(path.with_file_name(""))?.sync_all()
         };
         append_id().with_context(|| format!("cannot add the line {chain_id} to {}", path.display()))
+    }
+
+    /// Makes final each candidate in `history` that a certificate in the journal proves. A crash can
+    /// leave a certificate only there, and [`Self::resume_chain`] deletes it.
+    pub fn finalize_certified_candidates(&self, history: &HistoryStore) -> anyhow::Result<()> {
+        let final_header = history.read_header(history.get_final_height()?.unwrap_or(0))?;
+        let (Some(header), false) = (final_header, history.list_candidate_ids()?.is_empty()) else {
+            return Ok(());
+        };
+        let mut final_id = header.id();
+        let epoch = header.epoch + u64::from(header.next_epoch.is_some());
+        let certificates =
+            (self.read_certificates(epoch)).context("cannot read the consensus journal")?;
+        for certificate in certificates {
+            let (mut block_id, mut blocks) = (certificate.block_id, Vec::new());
+            while let Some(block) = history.read_candidate(&block_id)? {
+                block_id = block.header.parent_id;
+                let certificate = blocks.is_empty().then(|| certificate.clone());
+                blocks.push(FinalBlock { block, certificate });
+            }
+            if block_id == final_id {
+                blocks.reverse();
+                history.append_final(&blocks)?;
+                final_id = certificate.block_id;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_certificates(&self, epoch: u64) -> anyhow::Result<Vec<Certificate>> {
+        let copy = tempfile::tempdir_in(self.get_path())?;
+        let copy_path = copy.path();
+        for name in self.list_journal_names()? {
+            fs::create_dir(copy_path.join(&name))?;
+            for entry in fs::read_dir(self.get_consensus_path().join(&name))? {
+                let entry = entry?;
+                if entry.file_type()?.is_file() {
+                    fs::copy(entry.path(), copy_path.join(&name).join(entry.file_name()))?;
+                }
+            }
+        }
+        Ok(run_with_storage(copy_path, |context| async move {
+            read_journal_certificates(&SteadyContext::new(context, copy_path), epoch).await
+        })?)
     }
 
     /// Lets the producer vote from `epoch` on, for no block up to the view `skip_through`.

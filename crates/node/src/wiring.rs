@@ -387,6 +387,7 @@ impl<E: RuntimeContext> Wiring<'_, E> {
             inputs,
             self.resources.evidence_directory.clone(),
             self.status.has_diverged.clone(),
+            self.listener.clone(),
         );
         self.tasks
             .spawn_monitored("ledger", &self.metrics.activities.execution, task);
@@ -412,12 +413,14 @@ async fn run_ledger(
     inputs: LedgerInputs,
     evidence_directory: Option<PathBuf>,
     has_diverged: watch::Sender<bool>,
+    listener: Arc<dyn NodeListener>,
 ) -> anyhow::Result<()> {
     if let Some(directory) = &evidence_directory
         && let Some(path) = find_conflict_evidence(directory)
             .map_err(|error| anyhow!("cannot read {}: {error}", directory.display()))?
     {
         has_diverged.send_replace(true);
+        listener.report_conflict();
         error!(path = %path.display(), "this node has seen conflicting certificates and applies no blocks; move the evidence away to continue on this node's branch");
         drop((ledger, inputs));
         return future::pending().await;
@@ -439,6 +442,7 @@ async fn run_ledger(
             divergence.save_evidence(&chain, &directory)?
         }
         LedgerStop::Conflict(conflict) => {
+            listener.report_conflict();
             conflict.save_evidence(&report_cause(anyhow!("{conflict}"))?)?
         }
     };

@@ -164,6 +164,7 @@ impl Tree<'_> {
                     reference.location, reference.summary.hash
                 ))
             })
+            .inspect_err(|fault| self.get_pager().report_wrong_page(fault))
     }
 
     fn decode_index_node(self, input: &mut &[u8]) -> Option<Node> {

@@ -22,6 +22,9 @@ pub trait PageReader: Send + Sync {
     fn try_read_page(&self, location: &Location) -> Result<Option<Vec<u8>>, LocalFault> {
         self.read_page(location).map(Some)
     }
+
+    /// Takes the `fault` of a page that has a valid checksum and other contents than expected.
+    fn report_wrong_page(&self, _fault: &LocalFault) {}
 }
 
 /// A stored subtree. It owns its loaded nodes, so a page that no state uses is freed at once.
@@ -121,6 +124,10 @@ impl Pager {
         leases.retain(|lease| lease.strong_count() > 0);
         (leases.iter().filter_map(Weak::upgrade))
             .fold(SegmentIds::NONE, |oldest, ids| oldest.select_older(*ids))
+    }
+
+    pub(crate) fn report_wrong_page(&self, fault: &LocalFault) {
+        self.reader.report_wrong_page(fault);
     }
 
     pub(crate) fn read_bytes(&self, location: &Location) -> Result<Vec<u8>, LocalFault> {

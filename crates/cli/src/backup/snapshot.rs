@@ -93,7 +93,10 @@ async fn export_snapshot(
     let mut writer = FrameWriter::new(file.open_handle()?, FrameFormat::Snapshot)?;
     writer.append_frame(&encode(&source.manifest))?;
     for index in 0..source.manifest.count_parts() {
-        writer.append_frame(&source.read_part(index).await?)?;
+        let part = source.read_part(index).await?;
+        (source.manifest.check_exported_part(index, &part))
+            .with_context(|| format!("the node sent an invalid snapshot part {index}"))?;
+        writer.append_frame(&part)?;
     }
     writer.finish()?;
     file.commit()?;

@@ -17,6 +17,8 @@ use crate::options::NetworkOptions;
 /// A node of storage format 1 writes the whole snapshot before it returns the manifest.
 const MANIFEST_TIMEOUT: Duration = Duration::from_secs(3_600);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_PART_RETRIES: usize = 10;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Warns and returns true if the final block of `status` may be far behind the chain's.
 pub fn warn_if_stale(status: &NodeStatus) -> bool {
@@ -107,11 +109,17 @@ impl SnapshotSource {
         Ok(match &self.location {
             Location::File(frames) => frames.read_frame(index + 1)?,
             Location::Node(node, path) => {
-                node.get_bytes(&format!(
-                    "{path}/{}/parts/{index}",
-                    self.manifest.header().height
-                ))
-                .await?
+                let path = format!("{path}/{}/parts/{index}", self.manifest.header().height);
+                for _ in 0..MAX_PART_RETRIES {
+                    match node.get_bytes(&path).await {
+                        Err(error) if error.is_transient() => {
+                            tracing::warn!("requesting snapshot part {index} again: {error}");
+                            tokio::time::sleep(RETRY_DELAY).await;
+                        }
+                        result => return Ok(result?),
+                    }
+                }
+                node.get_bytes(&path).await?
             }
         })
     }

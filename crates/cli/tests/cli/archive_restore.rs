@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use meterchain_storage::archive::ArchiveConfig;
 
+use crate::intercepted_requests::{Reply, run_intercepted};
 use crate::support::{TestDevnet, Workspace, get_json, wait_until};
 
 const WRITER: &str = "--config net/nodes/f0/config.toml";
@@ -94,11 +95,23 @@ fn restore_producer_from_snapshot(devnet: &TestDevnet, height: u64) {
 
 #[test]
 fn an_empty_writer_imports_the_archive_after_an_outage_at_its_start() {
+    import_after_an_outage(create_devnet(), 0);
+}
+
+#[test]
+fn a_running_writer_whose_peers_lack_its_next_block_imports_the_archive() {
     let devnet = create_devnet();
+    let height =
+        devnet.run_json(&format!("blocks import {WRITER} 10.blocks"))["final_height"].take();
+    import_after_an_outage(devnet, height.as_u64().unwrap());
+}
+
+/// Starts the writer at `height` while only the absent archive has its next block.
+fn import_after_an_outage(devnet: TestDevnet, height: u64) {
     restore_producer_from_snapshot(&devnet, ARCHIVED_HEIGHT);
     let [present, absent] = ["archive", "unmounted"].map(|name| devnet.get_path(name));
     std::fs::rename(&present, &absent).unwrap();
-    assert_eq!(start_node(&devnet, "f0"), 0);
+    assert_eq!(start_node(&devnet, "f0"), height);
     std::fs::rename(&absent, &present).unwrap();
     devnet.wait_for_height("f0", ARCHIVED_HEIGHT + 1);
     let log = devnet.read_file("net/nodes/f0/node.log");
@@ -199,4 +212,67 @@ fn a_node_passes_on_a_snapshot_while_the_chain_is_halted() {
     devnet.run_json("snapshot export --devnet net --output copy.snapshot");
     let read_file = |name| std::fs::read(devnet.get_path(name)).unwrap();
     assert!(read_file("copy.snapshot") == read_file("original.snapshot"));
+}
+
+#[test]
+fn a_seed_confirms_the_parent_of_its_first_block_and_no_earlier_one() {
+    for distance in [1, 50] {
+        let devnet = create_devnet();
+        restore_producer_from_snapshot(&devnet, ARCHIVED_HEIGHT + distance);
+        let import = format!("blocks import {READER} --from-archive");
+        if distance == 1 {
+            assert!(start_node(&devnet, "f0") >= ARCHIVED_HEIGHT);
+        } else {
+            (devnet.run_command(&import)).expect_failure("no seed stores block 383");
+            devnet.edit_config("f1", |config| config.relay.seeds.clear());
+        }
+        assert_eq!(devnet.run_json(&import)["imported_count"], ARCHIVED_HEIGHT);
+    }
+}
+
+#[test]
+fn chain_commands_protect_the_archived_blocks_and_name_what_they_abandon() {
+    let devnet = create_devnet();
+    devnet.wipe_node("p0");
+    devnet.edit_config("p0", |config| {
+        config.archive = devnet.load_config("f0").archive
+    });
+    let producer = "--config net/nodes/p0/config.toml";
+    (devnet.run_command(&format!("chain create {producer}")))
+        .expect_failure("the archive has the final block 383");
+
+    let output = devnet.run_command(&format!("chain resume {producer} --height 0"));
+    assert!(
+        output
+            .stdout
+            .contains("only the objects that this command has logged")
+    );
+    let chain_directory = get_pack_path(&devnet, 0).with_file_name("..");
+    for key in output
+        .stderr
+        .split_whitespace()
+        .filter(|word| word.starts_with("abandoned/"))
+    {
+        std::fs::remove_file(chain_directory.join(key)).unwrap();
+    }
+    devnet.run_json(&format!("blocks import {producer} --from-archive"));
+    let result = devnet.run_json(&format!(
+        "chain resume {producer} --height {ARCHIVED_HEIGHT}"
+    ));
+    assert_eq!(result["abandoned_block_count"], 0);
+}
+
+#[test]
+fn a_snapshot_export_repeats_a_failed_part_and_refuses_an_invalid_one() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 10");
+    let export_snapshot = |first_reply| {
+        let mut first_reply = Some(first_reply);
+        run_intercepted(&devnet, "snapshot export --output state.snapshot", |path| {
+            (first_reply.take_if(|_| path.ends_with("/parts/0")))
+                .unwrap_or_else(|| Reply::Forward(devnet.get_url("p0")))
+        })
+    };
+    export_snapshot(Reply::Json("damaged".into())).expect_failure("invalid snapshot part 0");
+    export_snapshot(Reply::Status(502)).expect_success();
+    devnet.run_json("snapshot verify --genesis net/genesis.json state.snapshot");
 }

@@ -80,3 +80,23 @@ fn unreadable_evidence_or_a_missing_chain_id_stops_the_node() {
         node.wait_for_exit().expect_failure(expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a live copy of a pruned node does not start")]
+fn known_issue_pruned_copy_whose_state_is_ahead_of_its_blocks_starts() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 10");
+    devnet.wipe_node("f0");
+    devnet.run_json("snapshot export --devnet net --output state.snapshot");
+    devnet.run_json("snapshot import --config net/nodes/f0/config.toml state.snapshot");
+    devnet.run_verb("start f0");
+    restore_uneven_copy(&devnet, "f0", "state");
+    let node = devnet.spawn_command("node --config net/nodes/f0/config.toml");
+    let has_failed = || node.read_stderr().contains("cannot rebuild the state");
+    wait_until("the node fails or becomes ready", || {
+        has_failed() || node.read_stderr().contains("the node is ready")
+    });
+    assert!(
+        !has_failed(),
+        "known issue: a live copy of a pruned node does not start"
+    );
+}

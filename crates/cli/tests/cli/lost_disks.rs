@@ -1,7 +1,9 @@
 //! Emptied and restored data directories never replace a final block.
 
 use std::process::Command;
+use std::sync::Arc;
 
+use meterchain_storage::{DiskFileSystem, HistoryConfig, HistoryStore};
 use serde_json::Value;
 
 use crate::support::{TestDevnet, get_json, is_ready, wait_until};
@@ -121,10 +123,17 @@ fn conflicting_certificates_stop_a_node_with_evidence_and_across_a_restart() {
     );
     assert!(std::fs::read_dir(record.path()).unwrap().count() > 0);
     assert!(!is_ready(&devnet.get_url("f0")));
+    let assert_no_block_is_served = || {
+        let error = get_json(&devnet.get_url("f0"), "/v1/blocks/1").unwrap_err();
+        assert_eq!(error.code(), Some("not_ready"));
+        assert!(devnet.get_height("f0") >= 4);
+    };
+    assert_no_block_is_served();
 
     devnet.run_verb("kill p0 f0");
     devnet.run_verb("start f0");
     wait_for_log(&devnet, "f0", "this node has seen conflicting certificates");
+    assert_no_block_is_served();
 }
 
 #[test]
@@ -224,4 +233,42 @@ fn copy_taken_after_chain_resume_or_without_its_stamp_counts_as_lost() {
         let log = devnet.read_file("net/nodes/p0/node.log");
         assert!(log.contains("the data directory is a copy"));
     }
+}
+
+#[test]
+fn chain_resume_keeps_blocks_whose_certificates_are_only_in_the_journal() {
+    let devnet = TestDevnet::start("--producers 1 --accounts 10");
+    let open_history = |path: &str| {
+        let files = DiskFileSystem::open(devnet.get_path(path)).unwrap();
+        HistoryStore::open(Arc::new(files), HistoryConfig::default()).unwrap()
+    };
+    devnet.wait_for_height("p0", 6);
+    devnet.run_verb("kill p0");
+    let history_path = "net/nodes/p0/data/history";
+    std::fs::rename(devnet.get_path(history_path), devnet.get_path("original")).unwrap();
+    let (original, history) = (open_history("original"), open_history(history_path));
+    // A certificate reaches the journal's file with the next vote.
+    let blocks = (0..original.get_final_height().unwrap().unwrap())
+        .map(|height| original.read_block(height).unwrap().unwrap());
+    let blocks = Vec::from_iter(blocks);
+    history.append_final(&blocks[..1]).unwrap();
+    for block in &blocks[1..] {
+        history.store_candidate(&block.block).unwrap();
+    }
+    drop(history);
+    let height = blocks
+        .iter()
+        .rposition(|block| block.certificate.is_some())
+        .unwrap();
+
+    let resume = "chain resume --config net/nodes/p0/config.toml --height";
+    (devnet.run_command(&format!("{resume} 0")))
+        .expect_failure(&format!("ends at block {height},"));
+    devnet.run_json(&format!("{resume} {height}"));
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", height as u64 + 1);
+    assert_eq!(
+        get_block_id(&devnet, "p0", height as u64),
+        blocks[height].block.id().to_string()
+    );
 }

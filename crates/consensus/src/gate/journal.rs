@@ -11,9 +11,11 @@ use commonware_runtime::{Error as RuntimeError, ReadOptions, Storage};
 use commonware_storage::journal::Error as JournalError;
 use commonware_storage::journal::segmented::variable::{Config, Journal};
 use commonware_utils::{NZU16, NZUsize};
+use meterchain_types::Certificate;
 
 use super::journal_end::remove_journal_end;
 use super::record::VotingRecord;
+use super::state::SharedGate;
 use crate::journal_store::{JournalStore, get_partitions};
 use crate::layered_context::LayeredContext;
 use crate::scheme::{GatedScheme, ViewCertificate, export_certificate};
@@ -67,9 +69,18 @@ pub(crate) async fn load_journal<E: RuntimeContext>(
     record: &VotingRecord,
     application: &impl Application,
 ) -> Result<JournalStore<E>, ConsensusError> {
-    let mut has_deleted = false;
+    let (mut has_deleted, max_signer_count) = (false, scheme.certificate_codec_config());
+    let report_finalization = |certificate| application.report(Event::Finalized(certificate));
     loop {
-        match replay_journal(context, epoch, scheme, application).await {
+        match replay_journal(
+            context,
+            epoch,
+            &scheme.gate,
+            max_signer_count,
+            report_finalization,
+        )
+        .await
+        {
             Ok(store) => return Ok(store),
             Err(JournalError::Runtime(error)) if !is_corruption(&error) => return Err(error.into()),
             Err(error) if has_deleted => {
@@ -85,13 +96,33 @@ pub(crate) async fn load_journal<E: RuntimeContext>(
     }
 }
 
+/// Returns the finality certificates in the journal of `epoch`, up to any damage. It changes the
+/// storage of `context`, which must therefore be a copy.
+pub async fn read_journal_certificates(
+    context: &impl RuntimeContext,
+    epoch: u64,
+) -> Result<Vec<Certificate>, ConsensusError> {
+    let mut certificates = Vec::new();
+    let max_signer_count = GatedScheme::certificate_codec_config_unbounded();
+    let (gate, add_certificate) = (SharedGate::default(), |certificate| {
+        certificates.push(certificate)
+    });
+    match replay_journal(context, epoch, &gate, max_signer_count, add_certificate).await {
+        Ok(_) => {}
+        Err(JournalError::Runtime(error)) if !is_corruption(&error) => return Err(error.into()),
+        Err(error) => tracing::warn!(epoch, %error, "the consensus journal is damaged"),
+    }
+    Ok(certificates)
+}
+
 async fn replay_journal<E: RuntimeContext>(
     context: &E,
     epoch: u64,
-    scheme: &GatedScheme,
-    application: &impl Application,
+    gate: &SharedGate,
+    max_signer_count: usize,
+    mut report_finalization: impl FnMut(Certificate),
 ) -> Result<JournalStore<E>, JournalError> {
-    let store = JournalStore::open(context, epoch, scheme.gate.clone()).await?;
+    let store = JournalStore::open(context, epoch, gate.clone()).await?;
     let context = LayeredContext {
         inner: context.child("journal"),
         layer: store.clone(),
@@ -99,7 +130,7 @@ async fn replay_journal<E: RuntimeContext>(
     let config = Config {
         partition: PARTITION.to_owned(),
         compression: None,
-        codec_config: scheme.certificate_codec_config(),
+        codec_config: max_signer_count,
         page_cache: create_page_cache(),
         write_buffer: BUFFER_BYTES,
     };
@@ -110,7 +141,7 @@ async fn replay_journal<E: RuntimeContext>(
     while let Some(item) = replay.next().await {
         let (_, _, _, artifact) = item?;
         let view = artifact.view().get();
-        let mut gate = scheme.gate.lock();
+        let mut gate = gate.lock();
         match artifact {
             Artifact::Notarize(_) => gate.notarize_view = gate.notarize_view.max(view),
             Artifact::Certification(_, true) => gate.current_view = gate.current_view.max(view + 1),
@@ -121,7 +152,7 @@ async fn replay_journal<E: RuntimeContext>(
                 gate.record_certificate(ViewCertificate::Nullification(value))
             }
             Artifact::Finalization(value) => {
-                application.report(Event::Finalized(export_certificate(&value)));
+                report_finalization(export_certificate(&value));
                 gate.record_certificate(ViewCertificate::Finalization(value))
             }
             Artifact::Certification(_, false) | Artifact::Nullify(_) | Artifact::Finalize(_) => {}

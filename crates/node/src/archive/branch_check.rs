@@ -2,20 +2,19 @@
 //! without marking them, and a node that imported them would stop the producers with their certificates.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
+use meterchain_network::SeedAnswer;
 use meterchain_storage::HistoryStore;
-use meterchain_types::SignedHeader;
 use tracing::warn;
 
 /// How long a node waits for the first answer, because its seeds may be starting too.
 const SEED_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// Returns each answering seed's header at a height, or its last one if that is lower.
-pub(super) type SeedQuery<'a> = &'a dyn Fn(u64) -> anyhow::Result<Vec<Arc<SignedHeader>>>;
+/// Returns the seeds' answers about a height.
+pub(super) type SeedQuery<'a> = &'a dyn Fn(u64) -> anyhow::Result<Vec<SeedAnswer>>;
 
 pub(super) struct BranchCheck<'a> {
     history: HistoryStore,
@@ -42,11 +41,16 @@ impl<'a> BranchCheck<'a> {
         }
     }
 
-    fn fetch_headers(&mut self, height: u64) -> anyhow::Result<Vec<Arc<SignedHeader>>> {
+    fn fetch_headers(&mut self, height: u64) -> anyhow::Result<Vec<SeedAnswer>> {
         let deadline = *self.deadline.get_or_insert(Instant::now() + SEED_TIMEOUT);
         loop {
             let headers = (self.query_seeds)(height)?;
-            if !headers.is_empty() || !self.needs_confirmation || Instant::now() >= deadline {
+            if headers
+                .iter()
+                .any(|answer| *answer != SeedAnswer::NotStored)
+                || !self.needs_confirmation
+                || Instant::now() >= deadline
+            {
                 return Ok(headers);
             }
             std::thread::sleep(RETRY_DELAY);
@@ -58,28 +62,30 @@ impl<'a> BranchCheck<'a> {
         if let Some(height) = self.confirmed_heights.get(&last_height) {
             return Ok(*height);
         }
-        let mut confirmed_height = if self.needs_confirmation {
-            0
-        } else {
-            last_height
-        };
-        for header in self.fetch_headers(last_height)? {
-            match self.history.find_archived_id(header.height)? {
+        let (answers, mut confirmed_height) = (self.fetch_headers(last_height)?, 0);
+        for answer in &answers {
+            let SeedAnswer::Block(height, seed_id) = *answer else {
+                continue;
+            };
+            match self.history.find_archived_id(height)? {
                 None => {}
-                Some(id) if id == header.id() => {
-                    confirmed_height = confirmed_height.max(header.height)
-                }
+                Some(id) if id == seed_id => confirmed_height = confirmed_height.max(height),
                 // The seeds that agree with the archive can be of the abandoned branch themselves.
                 Some(_) if self.needs_confirmation => {
                     confirmed_height = 0;
                     break;
                 }
                 Some(id) => bail!(
-                    "block {} has id {id} in the archive and {} at a seed, so one of them is of an abandoned branch; to restore the archive's branch, stop that seed",
-                    header.height,
-                    header.id()
+                    "block {height} has id {id} in the archive and {seed_id} at a seed, so one of them is of an abandoned branch; to restore the archive's branch, stop that seed"
                 ),
             }
+        }
+        if !self.needs_confirmation {
+            ensure!(
+                confirmed_height == last_height || !answers.contains(&SeedAnswer::NotStored),
+                "a seed's chain is longer than the archive's, but no seed stores block {last_height}, so that can be of an abandoned branch; add a node that stores it to relay.seeds or, if no recovery has abandoned archived blocks, empty relay.seeds for this import"
+            );
+            confirmed_height = last_height;
         }
         if confirmed_height < last_height {
             warn!(

@@ -116,6 +116,13 @@ pub(crate) fn select_catch_up_source(
             "it has neither block {next_height} nor a snapshot for this node yet"
         )));
     }
+    // A node on another branch would restart forever.
+    if let Some(header) = history
+        .read_header(next_height - 1)?
+        .filter(|_| next_height > 1)
+    {
+        history.follow_archived_branch(header.height, header.id())?;
+    }
     Ok(CatchUpSource::Archive)
 }
 

@@ -1,6 +1,6 @@
 //! Writes snapshots to the archive, from which replays and empty nodes start.
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use meterchain_api::SnapshotQuery;
 use meterchain_storage::HistoryStore;
@@ -67,6 +67,9 @@ impl SnapshotArchiver {
         }
         for index in 0..manifest.count_parts() as u32 {
             let part = self.query_server(SnapshotQuery::Part { height, index })?;
+            (manifest.check_exported_part(index as usize, &part))
+                .inspect_err(|_| self.archive.record_error())
+                .context("this node's state is corrupt")?;
             (self.archive).write_snapshot_object(height, Some(index), part)?;
         }
         (self.archive).write_snapshot_object(height, None, encoded_manifest)?;

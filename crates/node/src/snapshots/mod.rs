@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 
 pub(crate) use self::importer::SnapshotImporter;
 pub use self::server::SnapshotServer;
-pub(crate) use self::server::{SnapshotRequests, SnapshotWriter};
+pub(crate) use self::server::{SnapshotRequests, SnapshotWriter, compute_required_free_bytes};
 
 type Job = Box<dyn FnOnce() + Send>;
 

@@ -10,13 +10,14 @@ use commonware_runtime::{Clock, Spawner};
 use meterchain_api::SnapshotQuery;
 use meterchain_chain::ChainState;
 use meterchain_storage::snapshot::SnapshotExport;
-use meterchain_storage::{FileSystem, HistoryStore};
+use meterchain_storage::{FileSystem, HistoryConfig, HistoryStore};
 use meterchain_types::{Hash, encode};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tracing::{info, warn};
 
 use super::JobRunner;
+use crate::NodeConfig;
 
 const MAX_SNAPSHOT_COUNT: usize = 4;
 const MAX_WAITING_REQUESTS: usize = 256;
@@ -39,9 +40,22 @@ const MAX_AGE_TICKS: u32 = 360;
 const DEBT_FACTOR: u32 = 4;
 /// Above this debt, requests are refused. Delaying them would miss the heights that they ask for.
 const MAX_DEBT: Duration = Duration::from_secs(300);
-/// With less disk space than this above the reserve, the node holds no snapshot.
+/// The disk space above the reserve that a snapshot needs, unless the node prunes.
 const SPARE_BYTES: u64 = 1 << 30;
 const FAILURE_MESSAGE: &str = "cannot take a snapshot; the node's log has the cause";
+
+/// Returns the free disk space below which a node holds no snapshot. A node that prunes for lack of
+/// space stays near its pruning target, so the result is one reserve below that.
+pub(crate) fn compute_required_free_bytes(config: &NodeConfig) -> u64 {
+    let configured_bytes = config.storage.min_free_bytes;
+    let required_bytes = configured_bytes.unwrap_or(0).saturating_add(SPARE_BYTES);
+    let mut history = HistoryConfig::default();
+    history.min_free_bytes = configured_bytes.unwrap_or(history.min_free_bytes);
+    match config.get_retention_bytes() {
+        Some(_) => required_bytes.min(history.get_target_free_bytes() - history.min_free_bytes),
+        None => required_bytes,
+    }
+}
 
 pub(crate) struct Snapshot {
     pub height: u64,
@@ -168,6 +182,7 @@ pub(crate) struct SnapshotWriter {
     pub chain_id: Hash,
     pub history: HistoryStore,
     pub files: Arc<dyn FileSystem>,
+    /// See [`compute_required_free_bytes`].
     pub min_free_bytes: u64,
     pub final_state: watch::Receiver<ChainState>,
 }
@@ -287,7 +302,7 @@ impl SnapshotWriter {
 
     fn check_disk_space(&self) -> anyhow::Result<()> {
         let available_bytes = self.files.get_available_bytes()?;
-        let required_bytes = self.min_free_bytes.saturating_add(SPARE_BYTES);
+        let required_bytes = self.min_free_bytes;
         ensure!(
             available_bytes >= required_bytes,
             "the disk has {available_bytes} free bytes, expected at least {required_bytes}"
@@ -316,5 +331,26 @@ impl SnapshotWriter {
         );
         self.server.add_lease(snapshot.clone());
         Ok(snapshot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn node_that_prunes_for_disk_space_has_enough_for_a_snapshot() {
+        let text = "name = 'f0'\ngenesis_file = 'g'\ndata_directory = 'd'\nrelay.listen_address = '127.0.0.1:1'";
+        let mut config: NodeConfig = toml::from_str(text).unwrap();
+        let history = HistoryConfig::default();
+        for min_free_bytes in [None, Some(history.min_free_bytes)] {
+            config.storage.min_free_bytes = min_free_bytes;
+            // One segment can be written between two prunings.
+            let free_bytes = history.get_target_free_bytes() - history.segment_bytes;
+            let required_bytes = compute_required_free_bytes(&config);
+            assert!((2 * history.min_free_bytes..=free_bytes).contains(&required_bytes));
+        }
+        config.storage.archive = true;
+        assert!(compute_required_free_bytes(&config) > SPARE_BYTES);
     }
 }

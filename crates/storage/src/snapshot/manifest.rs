@@ -85,6 +85,15 @@ impl Manifest {
         subtree.verify_records(commitment, &records)?;
         Ok(records)
     }
+
+    /// Verifies the part at `index` if it is a state part. A node serves those without hashing them, so
+    /// a backup has to.
+    pub fn check_exported_part(&self, index: usize, part: &Bytes) -> Result<(), InvalidSnapshot> {
+        if index < self.subtrees.len() {
+            self.verify_state_part(index, part)?;
+        }
+        Ok(())
+    }
 }
 
 /// The inverse of [`Manifest::verify_state_part`]. Only records in key order compress well.

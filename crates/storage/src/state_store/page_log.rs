@@ -167,6 +167,10 @@ impl PageReader for Segments {
         self.decode_stored_page(location, &self.read_stored_page(location)?)
     }
 
+    fn report_wrong_page(&self, fault: &LocalFault) {
+        self.report_fault(fault.clone());
+    }
+
     fn try_read_page(&self, location: &Location) -> Result<Option<Vec<u8>>, LocalFault> {
         let (file, mut stored) = (self.get_file(location)?, vec![0; location.length as usize]);
         let is_read = (file.try_read_at(location.offset.into(), &mut stored))

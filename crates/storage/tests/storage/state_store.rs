@@ -303,3 +303,38 @@ fn damaged_or_missing_file_gives_a_fault_or_the_right_state() {
     }
     assert!(fault_count >= 9, "{fault_count}");
 }
+
+#[test]
+fn page_with_a_valid_checksum_and_the_wrong_hash_is_reported() {
+    let [files, other_files] = [b"first", b"other"].map(|value| {
+        let files = MemoryFileSystem::default();
+        let store = open_store(&files).unwrap();
+        let writes = WriteSet::from_iter([(Bytes::from("key"), Some(value.to_vec().into()))]);
+        let state = store.get_empty_state().with_commitment(Commitment::Ordered);
+        let state = state.unwrap().apply(writes, &WorkerPool::inline()).unwrap();
+        store.finalize(&create_header(0, state.root()), &state);
+        store.checkpoint().unwrap();
+        files
+    });
+    let config = StateConfig {
+        cache_bytes: 0,
+        ..SMALL_CONFIG
+    };
+    let store = StateStore::open_with_config(Arc::new(files.clone()), config).unwrap();
+    let (sender, faults) = std::sync::mpsc::channel();
+    store.observe_read_faults(move |fault| sender.send(fault.to_string()).unwrap());
+    for name in files
+        .list_files()
+        .unwrap()
+        .iter()
+        .filter(|name| name.ends_with(".pages"))
+    {
+        let source = other_files.open_file(name).unwrap();
+        let mut bytes = vec![0; source.get_length().unwrap() as usize];
+        source.read_at(0, &mut bytes).unwrap();
+        files.open_file(name).unwrap().write_at(0, &bytes).unwrap();
+    }
+    let (_, state) = store.load_checkpoint().unwrap().unwrap();
+    state.scan(b"", None, 1).unwrap_err();
+    assert!(faults.try_recv().unwrap().contains("expected hash"));
+}
