@@ -173,6 +173,23 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
     }
   });
 
+  test("a purchase stays pending if a crash has lost its entry in localStorage", async () => {
+    const { account, proxy, page } = await startGame();
+    proxy.droppedRequests = /v1\/transactions/;
+    proxy.paths.length = 0;
+    await clickButton(page, "Open a pack");
+    await expect.poll(() => proxy.paths.some((path) => path.endsWith("/v1/transactions"))).toBe(true);
+    await page.evaluate(() => {
+      for (const key of Object.keys(localStorage))
+        if (/^meterchain\/(pending|call)\//.test(key)) localStorage.removeItem(key);
+    });
+    await page.reload();
+    await page.getByText("Your purchase is pending").waitFor();
+    proxy.droppedRequests = undefined;
+    await expectText(getField(page, "Items")).toBe("5");
+    expect(await listActions(account)).toEqual(["open_pack"]);
+  });
+
   test("without a quorum, the page is stale and settles its purchase afterwards", async () => {
     const cluster = await Devnet.start("--producers 2 --accounts 1");
     onTestFinished(() => cluster.stop());

@@ -77,13 +77,15 @@ const BASE_TYPE = createStructType("AccountBase", [
 ]);
 
 export function decodeAccount(bytes: Uint8Array): AccountRecord {
-  const { version, allowance_us, scaled_usage, last_charged_slot, keys, ...fields } =
+  const { base, is_banned } =
     bytes[0] === EXTENDED_VERSION
-      ? decodeValue(EXTENDED_ACCOUNT_TYPE, bytes).base
-      : decodeValue(ACCOUNT_TYPE, bytes);
+      ? decodeValue(EXTENDED_ACCOUNT_TYPE, bytes)
+      : { base: decodeValue(ACCOUNT_TYPE, bytes), is_banned: false };
+  const { version, allowance_us, scaled_usage, last_charged_slot, keys, ...fields } = base;
   checkVersion("account", version);
   return {
     ...fields,
+    ...(is_banned && { is_banned }),
     cpu: { allowance_us, scaled_usage, last_charged_slot: Number(last_charged_slot) },
     keys: keys.map(({ public_key, session }) => ({
       public_key: hex.encode(public_key),

@@ -35,6 +35,7 @@ import { Outbox, type Submitter, type TransactionWatcher } from "./outbox.js";
 import {
   type Call,
   countSlots,
+  createSimulationRequest,
   DEFAULT_LIFETIME_SECONDS,
   isEstimateRefusal,
   needsReplacement,
@@ -44,7 +45,13 @@ import {
 } from "./planner.js";
 import { type StateRootSource, verifyAccountProof } from "./proof.js";
 import { hasHexField, reloadReceipt } from "./receipts.js";
-import { type ReceiptFilter, streamBlocks, type SubscriptionOptions } from "./subscription.js";
+import type { Head } from "./socket.js";
+import {
+  createBranchError,
+  type ReceiptFilter,
+  streamBlocks,
+  type SubscriptionOptions,
+} from "./subscription.js";
 import { formatTopic, type TopicValue } from "./topics.js";
 import { BYTES_32, signTransaction } from "./transaction.js";
 import {
@@ -56,6 +63,7 @@ import {
   isNodeSpecific,
   isPermanent,
   Transport,
+  UNORDERED,
 } from "./transport.js";
 
 const FIRST_ACCOUNT_BASE_PROTOCOL_VERSION = 4;
@@ -127,7 +135,7 @@ export class Client {
       { path: `v1/transactions/${id}` },
       { isImmutable: ({ status }) => status === "final" || status === "expired" },
     );
-    if (result.status === "final") this.#transport.requireHeight(result.receipt.height, result.receipt.slot);
+    if (result.status === "final") await this.#transport.acceptBlock(result.receipt);
     return result;
   }
 
@@ -168,13 +176,17 @@ export class Client {
 
   /** Returns the account as decoded from bytes that are proven against the root from `getStateRoot`. */
   async getProvenAccount(name: string, getStateRoot: StateRootSource): Promise<AccountRecord> {
-    const { height, proof } = await this.#transport.requestAnyNode<{ height: number; proof: Proof }>({
-      path: getAccountPath(name),
-      query: { proof: true },
+    const request = { path: getAccountPath(name), query: { proof: true } };
+    const account = await this.#transport.order.runRead(async (reportHeight) => {
+      const { height, proof } = await this.#transport.requestAnyNode<{ height: number; proof: Proof }>(
+        request,
+        UNORDERED,
+      );
+      reportHeight(height);
+      return verifyAccountProof(await getStateRoot(height), name, proof);
     });
     return (
-      verifyAccountProof(await getStateRoot(height), name, proof) ??
-      Promise.reject(new MeterchainError("unknown_account", `account ${name} does not exist`))
+      account ?? Promise.reject(new MeterchainError("unknown_account", `account ${name} does not exist`))
     );
   }
 
@@ -198,13 +210,16 @@ export class Client {
         ...filter,
         cursor,
       });
-    let result = await requestPage(null);
-    while (result.next_cursor !== null) {
-      const page = await requestPage(result.next_cursor);
-      result = { ...page, height: result.height, totals: mergeTotals([...result.totals, ...page.totals]) };
-    }
-    await this.#checkRangeStart(result.first_height, filter.from);
-    return result;
+    return this.#transport.order.runRead(async (reportHeight) => {
+      let result = await requestPage(null);
+      reportHeight(result.height);
+      while (result.next_cursor !== null) {
+        const page = await requestPage(result.next_cursor);
+        result = { ...page, height: result.height, totals: mergeTotals([...result.totals, ...page.totals]) };
+      }
+      await this.#checkRangeStart(result.first_height, filter.from);
+      return result;
+    });
   }
 
   /** Throws unless the blocks from `first_height` cover the time `from`. A node of release 0.2.0 does not check that. */
@@ -315,14 +330,11 @@ export class Client {
   /** Runs `action` on the final state, with throw-away randomness, and stores nothing. */
   async simulateAction(
     sender: string,
-    { contract, action, args }: Action,
+    action: Action,
     { sponsor }: Pick<SendOptions, "sponsor"> = {},
   ): Promise<Simulation> {
-    const request = {
-      path: "v1/simulate",
-      body: { sender, contract, action, args, ...(sponsor !== undefined && { sponsor }) },
-    };
-    return this.#transport.requestAnyNode<Simulation>(request, CURRENT);
+    const request = createSimulationRequest({ sender, action, sponsor });
+    return this.#transport.requestAnyNode<Simulation>(request, { allowStale: false });
   }
 
   /**
@@ -447,11 +459,34 @@ export class Client {
     query: QueryParameters,
     options: SubscriptionOptions,
   ): AsyncGenerator<B> {
+    const { after, signal } = options;
+    if (after && ![after.height, after.slot].every(Number.isSafeInteger))
+      throw new RangeError(`after: expected the numbers height and slot, got ${formatJson(after)}`);
     const fromHeight =
       options.fromHeight ??
-      (await this.#retryRequest(() => this.#getReadyStatus(options.signal), options.signal)).final_height + 1;
+      (after?.height ?? (await this.#retryRequest(() => this.#getReadyStatus(signal), signal)).final_height) +
+        1;
     parseValue("u64", fromHeight, "fromHeight");
-    yield* streamBlocks<B>(this.#transport, query, { ...options, fromHeight });
+    const checkpoint = after && (await this.#retryRequest(() => this.#loadCheckpoint(after, signal), signal));
+    yield* streamBlocks<B>(this.#transport, query, { ...options, fromHeight }, checkpoint);
+  }
+
+  /** Returns the block at `height`. Throws `branch_abandoned` unless it has `slot`, which no recovery reuses. */
+  async #loadCheckpoint({ height, slot }: Head, signal: AbortSignal | undefined): Promise<BlockSummary> {
+    const request = { path: getBlockPath(height), query: { receipts: "none" }, signal };
+    const status = await this.#transport.requestAnyNode<Json<NodeStatus>>(
+      { path: "v1/status", signal },
+      UNORDERED,
+    );
+    if (status.final_height >= height || status.final_slot < slot) {
+      const block = await this.#transport.requestAnyNode<BlockSummary>(request, IMMUTABLE);
+      if (block.slot === slot) return block;
+    }
+    if (status.ready) throw createBranchError(height);
+    throw new MeterchainError(
+      "node_stale",
+      `a stale node lacks the block at height ${height} in slot ${slot}`,
+    );
   }
 
   /** Repeats `request` through an outage of any length, until `signal` aborts. */
@@ -468,13 +503,17 @@ export class Client {
   }
 
   async #readHistory(path: string, options: HistoryFilter & PageOptions): Promise<AccountHistory> {
-    const page = await requestHistoryPage<Json<AccountHistory>>(this.#transport, path, options);
-    const transactions = page.transactions.map((entry) => ({
-      ...entry,
-      scaled_usage_after: BigInt(entry.scaled_usage_after),
-      used_us_after: entry.used_us_after === null ? null : BigInt(entry.used_us_after),
-    }));
-    return { ...page, transactions: await this.#completeReceipts(transactions) };
+    return this.#transport.order.runRead(async (reportHeight) => {
+      const page = await requestHistoryPage<Json<AccountHistory>>(this.#transport, path, options);
+      // New blocks add only to the first page.
+      if (!options.cursor) reportHeight(page.height);
+      const transactions = page.transactions.map((entry) => ({
+        ...entry,
+        scaled_usage_after: BigInt(entry.scaled_usage_after),
+        used_us_after: entry.used_us_after === null ? null : BigInt(entry.used_us_after),
+      }));
+      return { ...page, transactions: await this.#completeReceipts(transactions) };
+    });
   }
 
   /** Reads by id the receipts that a node has left in hex because of its response's size. */
@@ -492,7 +531,7 @@ export class Client {
 
   async #readBlock<B extends BlockSummary>(request: ApiRequest): Promise<B> {
     const block = await this.#transport.requestAnyNode<B>(request, IMMUTABLE);
-    this.#transport.requireHeight(block.height, block.slot);
+    await this.#transport.acceptBlock(block);
     return block;
   }
 

@@ -24,7 +24,7 @@ import type { SendOptions } from "./planner.js";
 import { type StateRootSource, verifyRowProof } from "./proof.js";
 import type { SubscriptionOptions } from "./subscription.js";
 import { formatTopic, type TopicValue } from "./topics.js";
-import type { Transport } from "./transport.js";
+import { type Transport, UNORDERED } from "./transport.js";
 
 const MAX_PAGE_SIZE = 1_000;
 
@@ -189,12 +189,15 @@ export class Contract<A extends Abi = Abi> {
     getStateRoot: StateRootSource,
   ): Promise<RowValue<A, Name> | undefined> {
     const table = getDeclaration(this.abi, "tables", tableName);
-    const { height, proof } = await this.#requestRow(table, key, true);
-    // Unlike the node's JSON, proven bytes have no field names that would reveal an upgrade.
-    const { abi } = await this.#deployments.loadDeployment(this.name);
-    checkCompatibility(this.name, { ...abi, tables: [table] }, abi);
-    return verifyRowProof(await getStateRoot(height), this.name, table, key, proof) as
-      RowValue<A, Name> | undefined;
+    return this.#transport.order.runRead(async (reportHeight) => {
+      const { height, proof } = await this.#requestRow(table, key, true);
+      reportHeight(height);
+      // Unlike the node's JSON, proven bytes have no field names that would reveal an upgrade.
+      const { abi } = await this.#deployments.loadDeployment(this.name, UNORDERED);
+      checkCompatibility(this.name, { ...abi, tables: [table] }, abi);
+      return verifyRowProof(await getStateRoot(height), this.name, table, key, proof) as
+        RowValue<A, Name> | undefined;
+    });
   }
 
   /** Yields rows in key order. Each page of 1,000 is read at the then final height. */
@@ -221,7 +224,10 @@ export class Contract<A extends Abi = Abi> {
     type RowResponse = Partial<JsonRow> & { height: number; proof: Proof };
     const path = `${this.#getRowsPath(table)}/${encodeURIComponent(formatKeyParts(table, parseKeyParts(table, key, true)))}`;
     try {
-      return await this.#transport.requestAnyNode<RowResponse>({ path, query: { proof } });
+      return await this.#transport.requestAnyNode<RowResponse>(
+        { path, query: { proof } },
+        { isOrdered: !proof },
+      );
     } catch (error) {
       if (error instanceof ApiError && error.code === "unknown_row") return error.details as RowResponse;
       throw error;

@@ -27,7 +27,10 @@ export class DeploymentCache {
   }
 
   /** Returns the deployment of `contract` in the final slot. The ABI is fetched once for each version. */
-  async loadDeployment(contract: string, options: { allowStale?: boolean } = {}): Promise<Deployment> {
+  async loadDeployment(
+    contract: string,
+    options: { allowStale?: boolean; isOrdered?: boolean } = {},
+  ): Promise<Deployment> {
     const path = getContractPath(contract);
     const { height, slot, versions } = await this.#transport.requestAnyNode<Json<ContractInfo>>(
       { path },

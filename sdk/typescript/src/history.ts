@@ -2,7 +2,7 @@
 
 import type { ActionTotal } from "./models.js";
 import { formatTopic, type TopicValue } from "./topics.js";
-import { isUnsupported, type Transport } from "./transport.js";
+import { isUnsupported, type Transport, UNORDERED } from "./transport.js";
 
 export interface HistoryFilter {
   /** Only blocks at or after this time. */
@@ -35,7 +35,11 @@ export async function requestHistoryPage<T extends Page>(
   { limit, cursor, ...filter }: HistoryFilter & PageOptions,
 ): Promise<T> {
   const query = { limit, cursor, ...createFilterQuery(filter) };
-  const options = { getFirstHeight, needsNewNode: (filter.event ?? filter.topic) !== undefined };
+  const options = {
+    ...UNORDERED,
+    getFirstHeight,
+    needsNewNode: (filter.event ?? filter.topic) !== undefined,
+  };
   try {
     return await transport.requestAnyNode<T>({ path, query }, options);
   } catch (error) {

@@ -52,10 +52,10 @@ export type Account = Omit<Schemas["AccountInfo"], "proof">;
 export type UsageWindow = Pick<Account["cpu"], "allowance_us" | "scaled_usage" | "last_charged_slot">;
 export type Usage = Pick<Account["cpu"], "used_us" | "available_us">;
 
-/** The part of an account that is stored in the state, and that a proof covers. */
+/** The fields of an account that the client decodes from a proof. */
 export interface AccountRecord extends Pick<
   Account,
-  "keys" | "threshold" | "can_deploy" | "storage_quota_bytes"
+  "keys" | "threshold" | "can_deploy" | "is_banned" | "storage_quota_bytes"
 > {
   cpu: UsageWindow;
 }

@@ -1,16 +1,24 @@
 /** Stores each signed transaction until its outcome is known, so that a reload or a second tab never repeats it. */
 
 import {
+  ApiError,
   ExecutionError,
   type MeterchainError,
   PendingTransactionError,
   UnknownOutcomeError,
 } from "./errors.js";
 import type { Receipt, SignedTransaction } from "./models.js";
+import { OutboxBackup } from "./outbox-backup.js";
 import { pollSubmission, Submission, type SubmissionOptions, submitUntilDecided } from "./submission.js";
 import { TabClaims } from "./tab-claims.js";
 import { sleep } from "./timers.js";
-import { hashIntent, type Intent, type PendingTransaction, TransactionStore } from "./transaction-store.js";
+import {
+  hashIntent,
+  type Intent,
+  type PendingTransaction,
+  STORAGE_ROUND_TRIP_MS,
+  TransactionStore,
+} from "./transaction-store.js";
 import type { Transport } from "./transport.js";
 
 /**
@@ -23,8 +31,6 @@ const RESEND_TIMEOUT_MS = 4_000;
 /** A tab that has not replaced its failed transaction after this long may be closed or frozen, and loses that right. */
 const REPLACEMENT_TIMEOUT_MS = 5_000;
 const STORAGE_POLL_INTERVAL_MS = 100;
-/** Covers the time that a write to `localStorage` takes to reach another tab, and that of its answer. */
-const STORAGE_ROUND_TRIP_MS = 1_000;
 
 type Outcome = Receipt | MeterchainError;
 
@@ -59,6 +65,7 @@ export class Outbox {
   readonly #transport: Transport;
   readonly #store: TransactionStore;
   readonly #claims: TabClaims | undefined;
+  readonly #backup: OutboxBackup | undefined;
   /** The ids that a call is waiting for. */
   readonly #awaitedIds = new Set<string>();
   /** Called after each change that this client makes, with the id and the outcome of a removed transaction. */
@@ -67,7 +74,9 @@ export class Outbox {
   constructor(transport: Transport, storage = findLocalStorage()) {
     this.#transport = transport;
     this.#store = new TransactionStore(storage);
-    this.#claims = storage && storage === findLocalStorage() ? new TabClaims() : undefined;
+    if (!storage || storage !== findLocalStorage()) return;
+    this.#claims = new TabClaims();
+    this.#backup = new OutboxBackup(this.#store);
   }
 
   /**
@@ -83,6 +92,7 @@ export class Outbox {
     const callId = this.#store.registerCall(intentHash);
     try {
       const chainId = await getChainId();
+      await this.#backup?.restoreTransactions();
       await this.#collectDuplicates(chainId, intentHash);
       let replaced: { id: string; outcome: Outcome } | undefined;
       return await call(chainId, async (transaction, options) => {
@@ -118,7 +128,7 @@ export class Outbox {
     for (const duplicate of this.#listDuplicates(chainId, intentHash)) {
       const submission = new Submission(duplicate);
       await pollSubmission(this.#transport, submission, 0);
-      this.#finishSubmission(submission);
+      await this.#finishSubmission(submission);
       if (mayHaveExecuted(submission.getOutcome()))
         throw new PendingTransactionError(this.#scheduleResend(duplicate));
     }
@@ -134,12 +144,13 @@ export class Outbox {
     this.#awaitedIds.add(transaction.id);
     this.#notifyListeners();
     try {
+      await this.#backup?.addRecord({ ...transaction, chainId, callId });
       await submitUntilDecided(this.#transport, [submission], options.timeoutMs);
     } finally {
       this.#awaitedIds.delete(transaction.id);
     }
     const outcome = submission.getOutcome();
-    this.#finishSubmission(submission, options.isReplaced?.(outcome));
+    await this.#finishSubmission(submission, options.isReplaced?.(outcome));
     return outcome;
   }
 
@@ -165,7 +176,7 @@ export class Outbox {
     ]);
     const collectOutcome = async (submission: Submission): Promise<Outcome[]> => {
       const replacement = await this.#waitForReplacement(submission);
-      this.#finishSubmission(submission, replacement !== undefined);
+      await this.#finishSubmission(submission, replacement !== undefined);
       if (!replacement) return [submission.getOutcome()];
       return this.submitBatch([this.#scheduleResend(replacement)], deadline - performance.now());
     };
@@ -222,6 +233,7 @@ export class Outbox {
       handleChange();
     };
 
+    if (this.#backup) await this.#backup.restoreTransactions();
     const page = typeof window === "undefined" ? undefined : window;
     page?.addEventListener("storage", rescanStorage);
     this.#listeners.add(handleChange);
@@ -247,7 +259,11 @@ export class Outbox {
           // It stays stored, so that the next identical call learns of it.
           this.#store.markAsPruned(transaction.id);
           this.#notifyListeners(transaction.id, submission.result);
-        } else this.#finishSubmission(submission, (await this.#waitForReplacement(submission)) !== undefined);
+        } else
+          await this.#finishSubmission(
+            submission,
+            (await this.#waitForReplacement(submission)) !== undefined,
+          );
         // Another tab has removed it. If a current node does not know it, that was after a refusal.
         if (submission.result || (!isStored && submission.isUnknownToNode)) return;
       }
@@ -280,11 +296,12 @@ export class Outbox {
     );
   }
 
-  #finishSubmission({ transaction: { id }, result }: Submission, isReplaced = false): void {
+  async #finishSubmission({ transaction: { id }, result }: Submission, isReplaced = false): Promise<void> {
     if (!result) return;
     if (this.#store.hasTransaction(id)) {
       this.#store.removeTransaction(id, mayHaveExecuted(result));
       void this.#claims?.releaseClaim(id);
+      if (this.#backup) await this.#backup.removeRecord(id, result instanceof ApiError);
     }
     this.#notifyListeners(id, isReplaced ? undefined : result);
   }

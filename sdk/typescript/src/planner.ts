@@ -8,11 +8,11 @@ import { AllowanceEstimate, CpuProfile, hasDraw, hasExceededLimit, measureArgume
 import { checkEncoding, type Deployment, type DeploymentCache } from "./deployments.js";
 import { AbiError, ApiError, ExecutionError, MeterchainError } from "./errors.js";
 import type { SigningKey } from "./keys.js";
-import type { Action, ChainInfo, Json, NodeStatus, Receipt } from "./models.js";
+import type { Action, ChainInfo, Json, NodeStatus, Receipt, Simulation } from "./models.js";
 import { type CallAccounts, checkAdmission, checkAllowance, loadAccounts } from "./preflight.js";
 import { SlotClock } from "./slot-clock.js";
 import type { Transaction } from "./transaction.js";
-import { CURRENT, IMMUTABLE, type ReadOptions, type Transport } from "./transport.js";
+import { type ApiRequest, CURRENT, IMMUTABLE, type ReadOptions, type Transport } from "./transport.js";
 
 export const DEFAULT_LIFETIME_SECONDS = 60;
 /** With fewer slots than this before an upgrade, a transaction is signed after the upgrade. */
@@ -187,7 +187,10 @@ export class Planner {
       const status = await this.#transport.requestAnyNode<Json<NodeStatus>>({ path: "v1/status" }, CURRENT);
       return { limitUs: maxCpuUs, finalSlot: status.final_slot };
     }
-    const simulation = await this.#client.simulateAction(sender, action, { sponsor });
+    const simulation = await this.#transport.requestAnyNode<Simulation>(
+      createSimulationRequest({ sender, action, sponsor }),
+      CURRENT,
+    );
     // The real draw differs from the simulated one, so a failure after it predicts nothing.
     const dependsOnDraw = simulation.warnings.some((warning) => warning.code === "failure_after_draw");
     if (simulation.outcome !== "executed" && !dependsOnDraw) throw new ExecutionError(simulation, false);
@@ -232,6 +235,17 @@ export function needsReplacement(plan: Plan, outcome: Receipt | MeterchainError)
 /** Returns whether a plan from a node's state could avoid a refusal of the estimated `plan`. */
 export function isEstimateRefusal({ hasEstimatedLimit = false }: Plan, { code }: ApiError): boolean {
   return code === "expiry_too_far" || (hasEstimatedLimit && LIMIT_REFUSAL_CODES.includes(code));
+}
+
+export function createSimulationRequest({
+  sender,
+  action: { contract, action, args },
+  sponsor,
+}: Call): ApiRequest {
+  return {
+    path: "v1/simulate",
+    body: { sender, contract, action, args, ...(sponsor !== undefined && { sponsor }) },
+  };
 }
 
 export function countSlots({ parameters }: ChainInfo, seconds: number): number {

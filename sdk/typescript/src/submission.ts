@@ -144,6 +144,12 @@ export async function submitUntilDecided(
     if (undecided.every((submission) => submission.shouldRetryAtOnce)) continue;
     if (performance.now() - startTime < waitMs / 2) await transport.waitBeforeRetry(attemptCount);
   }
+  await waitForOlderReads(transport, submissions);
+}
+
+async function waitForOlderReads(transport: Transport, submissions: readonly Submission[]): Promise<void> {
+  for (const { result } of submissions)
+    if (result && "outcome" in result) await transport.order.waitForOlderReads(result.height);
 }
 
 /**
@@ -197,7 +203,7 @@ export async function pollSubmission(
       if (!(error instanceof MeterchainError)) throw error;
       submission.recordError(error);
     }
-    if (submission.result) return;
+    if (submission.result) return waitForOlderReads(transport, [submission]);
     transport.skipNode(node);
   } while (submission.shouldRetryAtOnce);
 }

@@ -25,6 +25,11 @@ const MAX_BLOCK_WAIT_MS = 5_000;
 export interface SubscriptionOptions {
   /** The first block. The default is the next one to become final once the iteration has started. */
   fromHeight?: number;
+  /**
+   * A saved block or receipt. The subscription fails with `branch_abandoned` if a recovery has replaced that block,
+   * and `fromHeight` defaults to the next one.
+   */
+  after?: Pick<BlockSummary, "height" | "slot"> | undefined;
   /** The last block. By default the subscription does not end. */
   toHeight?: number;
   /** Ends the iteration with the signal's reason. */
@@ -49,12 +54,13 @@ export async function* streamBlocks<B extends BlockSummary>(
   transport: Transport,
   query: QueryParameters,
   { fromHeight, toHeight, signal }: SubscriptionOptions & { fromHeight: number },
+  checkpoint: BlockSummary | undefined,
 ): AsyncGenerator<B> {
   const skipsEmpty = query.topic !== undefined;
   const exhaustedNodes = new ExhaustedNodes();
   let nextHeight = fromHeight;
-  /** `HEIGHT-SLOT-ID` of the latest block that is known to precede `nextHeight`. */
-  let after: string | undefined;
+  /** `HEIGHT-SLOT-ID` of the latest block that is known to be on the subscription's branch. */
+  let after = checkpoint && formatReference(checkpoint);
   /** A height below `nextHeight`, and the latest slot that its block can have. A recovery's blocks have later ones. */
   let slotBound: Head = { height: 0, slot: 0 };
   /** Set for the attempt after a node has refused `after`, which release 0.3.0 lacks. */
@@ -62,6 +68,8 @@ export async function* streamBlocks<B extends BlockSummary>(
   let failureCount = 0;
   /** The attempts since one has reached a current node. */
   let staleAttemptCount = 0;
+  /** Since then, the `performance.now()` at which a stale node first had the whole range. */
+  let staleRangeTime: number | undefined;
   /** Set while the socket's node cannot serve this subscription, so that the others get it over HTTP. */
   let refusingSocket: NodeSocket | undefined;
   while (nextHeight <= (toHeight ?? Infinity)) {
@@ -77,11 +85,15 @@ export async function* streamBlocks<B extends BlockSummary>(
     };
     const waitMs = Math.min(BLOCK_WAIT_MS * (failureCount + 1), MAX_BLOCK_WAIT_MS);
     staleAttemptCount = socket ? 0 : staleAttemptCount + 1;
+    if (socket) staleRangeTime = undefined;
     // A stale node may be on a branch that a recovery has abandoned.
     const checkFreshness = (headers: Headers) => {
-      if (!readFreshness(headers)?.isStale) staleAttemptCount = 0;
-      else if (!transport.allowStaleReads || staleAttemptCount < transport.listNodes().length)
-        throw new MeterchainError("node_stale", `${node.href} is stale`);
+      const freshness = readFreshness(headers);
+      if (!freshness?.isStale) [staleAttemptCount, staleRangeTime] = [0, undefined];
+      else if (!transport.allowStaleReads || staleAttemptCount < transport.listNodes().length) {
+        if (freshness.height >= (toHeight ?? Infinity)) staleRangeTime ??= performance.now();
+        throw new MeterchainError("node_stale", `${node.href} is stale, so its blocks need allowStaleReads`);
+      }
     };
     let shouldRetryAtOnce = false;
     usesHeight = false;
@@ -101,9 +113,9 @@ export async function* streamBlocks<B extends BlockSummary>(
           if (item.head && height > slotBound.height) slotBound = { height, slot: item.head.slot };
           continue;
         }
-        transport.requireHeight(item.height, item.slot);
+        await transport.acceptBlock(item);
         nextHeight = item.height + 1;
-        after = `${item.height}-${item.slot}-${item.id}`;
+        after = formatReference(item);
         failureCount = 0;
         exhaustedNodes.clear();
         if (!skipsEmpty || (item as Block).transactions.length > 0) yield item as B;
@@ -119,6 +131,10 @@ export async function* streamBlocks<B extends BlockSummary>(
       if (!isNodeSpecific(error) && !(skipsEmpty && isUnsupported(error))) throw error;
       if (isPermanent(error) || isUnsupported(error)) shouldRetryAtOnce = exhaustedNodes.recordError(node);
       if (exhaustedNodes.includesAll(transport.listNodes())) throw error;
+      // A past range waits for no new block, so it has the timeout of a read.
+      const hasTimedOut = performance.now() - (staleRangeTime ?? Infinity) >= transport.retryTimeoutMs;
+      if (hasTimedOut && error.code === "node_stale" && staleAttemptCount >= transport.listNodes().length)
+        throw error;
     }
     // Most players of a dead node are idle. Their handshakes would delay those who wait for a receipt.
     if (skipsEmpty && socket?.remoteCloseReason === "failure")
@@ -127,6 +143,15 @@ export async function* streamBlocks<B extends BlockSummary>(
     transport.skipNode(node);
     if (!shouldRetryAtOnce) await transport.waitBeforeRetry(++failureCount);
   }
+}
+
+export function createBranchError(height: number): ApiError {
+  const message = `a recovery has abandoned the block at height ${height}`;
+  return new ApiError({ code: "branch_abandoned", message, retryable: false, details: { height } });
+}
+
+function formatReference({ height, slot, id }: BlockSummary): string {
+  return `${height}-${slot}-${id}`;
 }
 
 function parseReference(reference: string | undefined): { height: number; id: string } | undefined {
@@ -151,8 +176,7 @@ async function checkReference(
   });
   if (!block || (height === expected?.height ? block.id === expected.id : block.slot <= slotBound.slot))
     return;
-  const message = `a recovery has replaced the block at height ${height} with ${block.id}`;
-  throw new ApiError({ code: "branch_abandoned", message, retryable: false, details: { height } });
+  throw createBranchError(height);
 }
 
 /** Yields the blocks of a stream of server-sent events, and throws when it ends or becomes idle. */

@@ -19,6 +19,8 @@ const REPLACEMENT_PREFIX = "meterchain/replacement/";
 const MAX_CALL_AGE_MS = 86_400_000;
 /** A tenth of the characters that browsers allow in `localStorage`. */
 const MAX_REPLACEMENTS_LENGTH = 500_000;
+/** Covers the time that a write to `localStorage` takes to reach another tab, and that of its answer. */
+export const STORAGE_ROUND_TRIP_MS = 1_000;
 
 export type Intent = Pick<Transaction, "sender" | "contract" | "action" | "args">;
 

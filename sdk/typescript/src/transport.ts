@@ -5,14 +5,13 @@ import { ApiError, MeterchainError } from "./errors.js";
 import { ExhaustedNodes } from "./exhausted-nodes.js";
 import type { ErrorBody, NodeStatus } from "./models.js";
 import { NodeUrl, type QueryParameters } from "./node-url.js";
-import type { WebSocketConstructor } from "./socket.js";
+import { ResultOrder } from "./result-order.js";
+import type { Head, WebSocketConstructor } from "./socket.js";
 import { SocketConnector } from "./socket-connector.js";
 import { sleep } from "./timers.js";
 
 const MIN_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 2_000;
-/** How often a read is repeated because the client has returned something newer meanwhile. A feed overtakes every slow read. */
-const MAX_OVERTAKEN_COUNT = 2;
 /** A recovery that loses blocks waits this long, so a current node below a height of this age is on a new branch. */
 const RECOVERY_DELAY_MS = 300_000;
 const NODE_SPECIFIC_CODES = [
@@ -26,7 +25,8 @@ const NODE_SPECIFIC_CODES = [
 
 export const IMMUTABLE = { isImmutable: () => true };
 /** What a transaction is built from must be current, even if the client allows stale reads. */
-export const CURRENT = { allowStale: false, maxOvertakenCount: 0 };
+export const CURRENT = { allowStale: false, isOrdered: false };
+export const UNORDERED = { isOrdered: false };
 
 export interface ClientOptions {
   /** Nodes of any other chain are skipped. The default is the chain of the first node that answers. */
@@ -70,9 +70,13 @@ export interface ApiResponse<T> {
   body: T | ApiError;
   /** Undefined if the node did not report it. */
   freshness: Freshness | undefined;
+  /** The slot of that block, which release 0.3.0 does not report. */
+  slot?: number | undefined;
   /** Why the answer may be outdated, if it was read from the state. */
   freshnessError: MeterchainError | undefined;
 }
+
+type Answer<T> = Pick<ApiResponse<T>, "body"> & Partial<ApiResponse<T>>;
 
 export interface ReadOptions<T> {
   /** Returns whether later blocks cannot change this answer. A stale node's may still be of an abandoned branch. */
@@ -83,7 +87,8 @@ export interface ReadOptions<T> {
   needsNewNode?: boolean;
   /** Overrides the client's `allowStaleReads`. */
   allowStale?: boolean;
-  maxOvertakenCount?: number;
+  /** False if the answer is not returned to the application, or if the caller orders it. The default is true. */
+  isOrdered?: boolean;
 }
 
 export class Transport {
@@ -91,6 +96,7 @@ export class Transport {
   readonly responseTimeoutMs: number;
   readonly allowStaleReads: boolean;
   readonly sockets: SocketConnector;
+  readonly order = new ResultOrder(this);
   readonly #fetch: NonNullable<ClientOptions["fetch"]>;
   /** The first is the current node. */
   readonly #nodes: NodeUrl[];
@@ -155,6 +161,12 @@ export class Transport {
     if (slot !== undefined && height > this.#knownBlock.height) this.#knownBlock = { height, slot };
   }
 
+  /** Resolves once the block, or a receipt of it, may be returned. No read that is returned later is older. */
+  acceptBlock({ height, slot }: Head): Promise<void> {
+    this.requireHeight(height, slot);
+    return this.order.waitForOlderReads(height);
+  }
+
   /** Forgets the heights of a branch that a recovery has abandoned. */
   resetHeight(): void {
     this.#minimumHeight = 0;
@@ -180,6 +192,17 @@ export class Transport {
 
   /** Repeats `request` at one node after another until the answer does not depend on the node. */
   async requestAnyNode<T>(request: ApiRequest, options: ReadOptions<T> = {}): Promise<T> {
+    if (options.isOrdered === false) return getBody(await this.#findAnswer(request, options));
+    const answer = await this.order.runRead(async (reportHeight) => {
+      const answer = await this.#findAnswer(request, options);
+      if (answer.freshness) reportHeight(answer.freshness.height);
+      return answer;
+    });
+    return getBody(answer);
+  }
+
+  /** An immutable answer has no `freshness`. */
+  async #findAnswer<T>(request: ApiRequest, options: ReadOptions<T>): Promise<Answer<T>> {
     const { isImmutable, getFirstHeight, needsNewNode = false, allowStale = this.allowStaleReads } = options;
     const deadline = performance.now() + this.retryTimeoutMs;
     const exhaustedNodes = new ExhaustedNodes();
@@ -190,7 +213,6 @@ export class Transport {
     let isBeyondHead = false;
     /** A node that is current, and yet below the client's height. */
     let lowerNode: NodeUrl | undefined;
-    let remainingRepeatCount = options.maxOvertakenCount ?? MAX_OVERTAKEN_COUNT;
     let node = this.getCurrentNode();
     for (let failureCount = 0; ;) {
       // Later rounds allow for a slow node or link.
@@ -203,10 +225,8 @@ export class Transport {
         isBeyondHead ||= !isStale && body instanceof ApiError && body.code === "not_found" && body.retryable;
         if (isNodeSpecific(body) || (needsNewNode && isUnsupported(body))) throw body;
         const isFinal = !(body instanceof ApiError) && isImmutable?.(body) === true;
-        if (isFinal && !isStale) return body;
+        if (isFinal && !isStale) return { body };
         if (freshnessError && !isStale) lowerNode = node;
-        const isOvertaken = !freshnessError && (freshness?.height ?? Infinity) < this.#minimumHeight;
-        if (isOvertaken && remainingRepeatCount-- > 0) continue;
         if (freshnessError && !(allowStale && (isFinal || freshnessError.code === "node_stale")))
           throw freshnessError;
         const firstHeight = body instanceof ApiError ? 0 : (getFirstHeight?.(body) ?? 0);
@@ -227,7 +247,7 @@ export class Transport {
             left.firstHeight - right.firstHeight ||
             (right.freshness?.height ?? 0) - (left.freshness?.height ?? 0),
         );
-        if (best) return best.isFinal ? getBody(best) : this.#acceptResponse(best);
+        if (best) return best.isFinal ? { body: best.body } : this.#acceptResponse(best);
         if (lowerNode && (await this.#isOnNewBranch(lowerNode))) this.resetHeight();
       }
       const hasEnded = exhaustedNodes.includesAll(this.#nodes) || performance.now() >= deadline;
@@ -238,13 +258,15 @@ export class Transport {
     }
   }
 
-  #acceptResponse<T>(response: ApiResponse<T>): T {
+  #acceptResponse<T>(response: ApiResponse<T>): Answer<T> {
     const { freshness, body } = response;
-    if (freshness) this.#latestFreshness = freshness;
+    if (freshness && freshness.height >= Math.min(this.#latestFreshness?.height ?? 0, this.#minimumHeight))
+      this.#latestFreshness = freshness;
     const fields = (body ?? {}) as Partial<Record<"height" | "slot" | "final_height" | "final_slot", number>>;
     const namesHead = (fields.final_height ?? fields.height) === freshness?.height;
-    this.requireHeight(freshness?.height ?? 0, namesHead ? (fields.final_slot ?? fields.slot) : undefined);
-    return getBody(response);
+    const slot = response.slot ?? (namesHead ? (fields.final_slot ?? fields.slot) : undefined);
+    this.requireHeight(freshness?.height ?? 0, slot);
+    return response;
   }
 
   /** The list only rotates, so this visits every node, whatever concurrent requests skip. */
@@ -264,15 +286,15 @@ export class Transport {
   async requestJson<T>(node: NodeUrl, request: ApiRequest): Promise<ApiResponse<T>> {
     const minimumHeight = this.#minimumHeight;
     let freshness: Freshness | undefined;
+    let slot: number | undefined;
     let body: T | ApiError;
+    const readHeaders = (headers: Headers) => {
+      freshness = readFreshness(headers);
+      if (headers.has("meterchain-slot")) slot = Number(headers.get("meterchain-slot"));
+    };
     try {
       let text = "";
-      for await (const chunk of this.streamText(
-        node,
-        request,
-        (headers) => (freshness = readFreshness(headers)),
-      ))
-        text += chunk;
+      for await (const chunk of this.streamText(node, request, readHeaders)) text += chunk;
       body = JSON.parse(text) as T;
     } catch (cause) {
       if (cause instanceof SyntaxError)
@@ -285,6 +307,7 @@ export class Transport {
     return {
       body,
       freshness,
+      slot,
       freshnessError: freshness && findFreshnessError(node, freshness, minimumHeight),
     };
   }
@@ -366,7 +389,7 @@ function rankError({ code }: MeterchainError): number {
   return code === "wrong_chain" ? 0 : code === "unreachable" ? 1 : code === "not_found" ? 3 : 2;
 }
 
-function getBody<T>({ body }: ApiResponse<T>): T {
+function getBody<T>({ body }: Answer<T>): T {
   if (body instanceof ApiError) throw body;
   return body;
 }

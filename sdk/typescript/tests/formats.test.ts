@@ -69,6 +69,7 @@ describe("the golden files of the Rust tests", () => {
     expect(body).toMatchObject({ sponsor: "arcade", abi_fingerprint: Uint8Array.of(1, 2, 3, 4, 5, 6, 7, 8) });
     const signed = await signTransaction(chain.chain_id, body, [deriveDevnetKey(chain, "player0")]);
     expect(signed.transaction).toBe(transaction);
+    expect(decodeAccount(readGolden("v2_account")).is_banned).toBe(true);
     expect(decodeAccount(readGolden("v2_account")).keys).toEqual([deriveFullKey("player0"), sessionKey]);
   });
 

@@ -2,6 +2,7 @@
 
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 
+import { raceTimeout } from "../src/timers.js";
 import {
   connectPlayer,
   createClient,
@@ -52,6 +53,18 @@ describe("during an outage", () => {
     setTimeout(() => (node[fault] = false), 60_000);
     expect(await getOutcome(createClient([node]).subscribeBlocks().next())).toMatchObject({ done: false });
   });
+
+  test("a subscription to a past range fails like a read, unless it allows stale reads", async () => {
+    const node = new ScriptedNode({ isStale: true });
+    const readRange = (allowStaleReads: boolean, toHeight = 100) =>
+      getOutcome(
+        createClient([node], { allowStaleReads }).subscribeBlocks({ fromHeight: 100, toHeight }).next(),
+      );
+    setTimeout(() => (node.isStale = false), 120_000);
+    expect(await readRange(false)).toMatchObject({ code: "node_stale" });
+    expect([await readRange(true), node.isStale]).toMatchObject([{ value: { height: 100 } }, true]);
+    expect([await readRange(false, 101), node.isStale]).toMatchObject([{ value: { height: 100 } }, false]);
+  });
 });
 
 describe("after a recovery", () => {
@@ -84,6 +97,46 @@ describe("after a recovery", () => {
       expect(await getOutcome(blocks.next())).toMatchObject({ name: "ApiError", code: "branch_abandoned" });
     },
   );
+
+  test.each([
+    ["continues on its branch", { height: 50, slot: 50 }, { value: { height: 51 } }],
+    ["fails if its block was replaced", { height: 50, slot: 49 }, { code: "branch_abandoned" }],
+    ["fails if its block is above the new head", { height: 150, slot: 99 }, { code: "branch_abandoned" }],
+    ["waits for a node that is behind", { height: 150, slot: 150 }, { value: { height: 151 } }],
+  ])("a subscription from a saved position %s", async (_, after, expectedOutcome) => {
+    for (const knowsAfter of [true, false]) {
+      const node = createNode({ digit: "a", knowsAfter });
+      if ("value" in expectedOutcome) setTimeout(() => (node.height = 200), 60_000);
+      const blocks = createClient([node]).subscribeBlocks({ after });
+      expect(
+        await getOutcome(
+          raceTimeout(
+            blocks.next().catch((error: unknown) => error),
+            120_000,
+          ),
+        ),
+      ).toMatchObject(expectedOutcome);
+    }
+  });
+
+  test("an open client that has read only rows since the fork reads the new branch", async () => {
+    const node = new ScriptedNode({ headSlot: 100 });
+    const { game } = await connectPlayer([node]);
+    node.overrideBody = () => ({
+      value: "heal",
+      ready: true,
+      final_height: node.height,
+      final_slot: node.height === 200 ? node.headSlot : undefined,
+    });
+    for (const [height, headSlot, expectedOutcome] of [
+      [600, 600, "heal"],
+      [200, 599, expect.objectContaining({ code: "node_behind" })],
+      [200, 601, "heal"],
+    ] as const) {
+      Object.assign(node, { height, headSlot });
+      expect(await getOutcome(game.getRow("moves", ["alice"]))).toEqual(expectedOutcome);
+    }
+  });
 
   test.each([false, true])(
     "a stale node's abandoned block is not used, with allowStaleReads %s",

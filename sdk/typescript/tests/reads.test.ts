@@ -43,10 +43,6 @@ test("a response that arrives after a newer one is not returned", async () => {
   expect(await measureReadLag(2)).toBe(0);
 });
 
-test.fails("known issue: a read that is overtaken three times in a row is returned", async () => {
-  expect(await measureReadLag(3)).toBe(0);
-});
-
 test("no request may be answered from a browser's cache", async () => {
   const cacheModes: unknown[] = [];
   const node = new ScriptedNode();
@@ -86,7 +82,7 @@ test("events that a very large response has in hex are decoded", async () => {
     if (pathname.startsWith("/v1/transactions/")) return { status: "final", receipt };
     return pathname.endsWith("/abi")
       ? undefined
-      : { height: 1, first_height: 0, next_cursor: null, transactions };
+      : { height: 100, first_height: 0, next_cursor: null, transactions };
   });
   for (const page of [await client.getTopicHistory("bob"), await client.getBlock(1)])
     expect(page.transactions.flatMap((entry) => game.getEvents(entry, "paid"))).toEqual([

@@ -35,10 +35,12 @@ export const EXECUTED = {
   receipt: { outcome: "executed", height: 100, slot: 100, charged_us: 0, inputs: [], return_value: null },
 };
 
-/** A node whose slot equals its height. */
+/** A node whose slot equals its height, unless `headSlot` is set. */
 export class ScriptedNode {
   chainId = CHAIN_ID;
   height = 100;
+  /** The value of `Meterchain-Slot`, which release 0.3.0 does not send. */
+  headSlot: number | undefined;
   firstHeight = 0;
   isStale = false;
   isDown = false;
@@ -70,6 +72,7 @@ export class ScriptedNode {
     const headers = {
       "meterchain-chain-id": this.chainId,
       "meterchain-height": String(this.height),
+      ...(this.headSlot !== undefined && { "meterchain-slot": String(this.headSlot) }),
       "meterchain-stale": String(this.isStale),
       "meterchain-age-ms": "0",
     };

@@ -1,0 +1,51 @@
+/** An IndexedDB database with one object store, whose records have the key `id`. */
+
+import { raceTimeout } from "./timers.js";
+
+/** Ends the wait for a blocked database. Up to as much again is added at random, so that tabs do not resume together. */
+const DATABASE_TIMEOUT_MS = 5_000;
+
+export class IndexedStore<T extends { id: string }> {
+  readonly #name: string;
+  #database: Promise<IDBDatabase> | undefined;
+
+  constructor(name: string) {
+    this.#name = name;
+  }
+
+  /** Runs `update` in a transaction, and waits for its end. Does nothing if the browser denies IndexedDB. */
+  async updateStore(
+    update: (store: IDBObjectStore) => void,
+    durability: IDBTransactionDurability = "relaxed",
+  ): Promise<void> {
+    const commitUpdate = async () => {
+      const database = await (this.#database ??= this.#openDatabase());
+      const transaction = database.transaction(this.#name, "readwrite", { durability });
+      update(transaction.objectStore(this.#name));
+      await new Promise((resolve) => (transaction.oncomplete = transaction.onabort = resolve));
+    };
+    // The next update opens the database again, for example after the player has cleared the site's data.
+    await raceTimeout(
+      commitUpdate().catch(() => (this.#database = undefined)),
+      DATABASE_TIMEOUT_MS * (1 + Math.random()),
+    );
+  }
+
+  /** Like {@link updateStore}, for an `update` that depends on the records. */
+  async updateRecords(update: (records: T[], store: IDBObjectStore) => void): Promise<void> {
+    await this.updateStore((store) => {
+      const request = store.getAll() as IDBRequest<T[]>;
+      request.onsuccess = () => update(request.result, store);
+    });
+  }
+
+  #openDatabase(): Promise<IDBDatabase> {
+    const databaseName = `meterchain-${this.#name}`;
+    return new Promise((resolve, reject) => {
+      const request = indexedDB.open(databaseName);
+      request.onupgradeneeded = () => request.result.createObjectStore(this.#name, { keyPath: "id" });
+      request.onsuccess = () => resolve(request.result);
+      request.onerror = () => reject(new Error(`cannot open ${databaseName}`, { cause: request.error }));
+    });
+  }
+}
