@@ -46,7 +46,8 @@ async function startService(sender: string, actionsPerDay: number, ...options: s
     `account serve-sign-up${options.includes("--url") ? "" : " --devnet devnet"} --sender ${sender} --listen 127.0.0.1:0`.split(
       " ",
     );
-  return startProgram(devnet.directory, BINARY, [...args, ...options]).waitForOutput(
+  const env = { ...process.env, STATE_DIRECTORY: devnet.directory };
+  return startProgram(devnet.directory, BINARY, [...args, ...options], env).waitForOutput(
     /http:[/\d.]+:\d+(?=\/game)/,
   );
 }
@@ -160,7 +161,7 @@ test("every invalid request gets 400", async () => {
     expect((await requestAccount(url, key)).status).toBe(400);
 });
 
-test.fails("known issue: a new process of the service forgets each address's count", async () => {
+test("a new process of the service keeps each address's count", async () => {
   const requestFromNewService = async () =>
     requestAccount(await startService("player11", 30, "--accounts-per-hour", "1"));
   await requestFromNewService();

@@ -1,9 +1,12 @@
 //! `account serve-sign-up`: creates an account for any player who sends a public key.
 
+mod count_log;
+
 use std::collections::{HashMap, HashSet};
 use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Request, State};
@@ -22,6 +25,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::timeout;
 
+use self::count_log::{CountLog, CountRecord, get_state_directory};
 use crate::node_proxy::{REQUEST_TIMEOUT, create_proxy, serve_connections};
 use crate::options::{KeyOptions, Keys, Network, NetworkOptions};
 use crate::output::Output;
@@ -68,14 +72,24 @@ impl SignUpOptions {
         let network = self.network.connect().await?;
         let proxy = create_proxy(&network).await?;
         let sender = network.get_account(self.sender).await?;
+        let chain_id = network.get_chain_id().await?;
+        let directory = (network.devnet.as_ref())
+            .map_or_else(get_state_directory, |devnet| devnet.directory().to_owned());
+        let file_name = format!("sign-up-{chain_id}-{}.jsonl", self.sender);
+        let limit = AddressLimit::load(&directory, &file_name).with_context(|| {
+            format!(
+                "cannot store the addresses' counts in {}; set STATE_DIRECTORY to a writable directory",
+                directory.display()
+            )
+        })?;
         let service = Service {
             sender: self.sender,
             allowance_us: choose_allowance(&sender, self.allowance_us)?,
-            chain_id: network.get_chain_id().await?,
+            chain_id,
             keys: self.keys.load_keys(&network).await?,
             accounts_per_hour: self.accounts_per_hour,
             trusted_proxies: self.trusted_proxies,
-            limit: Mutex::new(AddressLimit::new(Instant::now())),
+            limit: Mutex::new(limit),
             name_locks: Mutex::default(),
             network: Mutex::new(Arc::new(network)),
             network_options: self.network,
@@ -127,8 +141,9 @@ fn choose_allowance(sender: &AccountInfo, requested_us: Option<u64>) -> Result<u
 
 /// Keeps one address from using the role's whole daily limit.
 struct AddressLimit {
-    period_start: Instant,
+    period_end: Instant,
     addresses: HashMap<IpAddr, AddressUsage>,
+    log: CountLog,
 }
 
 #[derive(Default)]
@@ -151,17 +166,35 @@ enum Quota {
 }
 
 impl AddressLimit {
-    fn new(period_start: Instant) -> Self {
-        Self {
-            period_start,
+    /// Continues the period that an earlier process has recorded in the file, unless it has ended.
+    fn load(directory: &Path, file_name: &str) -> Result<Self> {
+        let (log, records) = CountLog::open(directory, file_name)?;
+        let mut limit = Self {
+            period_end: Instant::now(),
             addresses: HashMap::new(),
+            log,
+        };
+        for record in records {
+            let Some(remaining_time) = record.get_remaining_time() else {
+                continue;
+            };
+            limit.period_end = Instant::now() + remaining_time.min(LIMIT_PERIOD);
+            let usage = limit.addresses.entry(record.address).or_default();
+            usage.initial_used_count = record.initial_used_count;
+            match record.is_counted {
+                true => usage.names.insert(record.name),
+                false => usage.names.remove(&record.name),
+            };
         }
+        Ok(limit)
     }
 
     /// Counts the account `name` for `address` once, unless the address has used up its `quota`.
     fn try_acquire(&mut self, address: IpAddr, name: Name, quota: Quota, now: Instant) -> bool {
-        if now.duration_since(self.period_start) >= LIMIT_PERIOD {
-            *self = Self::new(now);
+        if now >= self.period_end {
+            self.period_end = now + LIMIT_PERIOD;
+            self.addresses.clear();
+            report_log_error(self.log.remove_records());
         }
         // `available_count` includes the creations that are not final yet, so the half counts the role's
         // use at an address's first request. An address also stops at as many accounts as are left for everyone.
@@ -178,16 +211,37 @@ impl AddressLimit {
                 half_count.min(available_count).max(MIN_ADDRESS_LIMIT)
             }
         };
-        if (usage.names.len() as u64) < max_account_count {
-            usage.names.insert(name);
+        let is_new = (usage.names.len() as u64) < max_account_count && usage.names.insert(name);
+        let is_counted = usage.names.contains(&name);
+        if is_new {
+            self.record_change(address, name);
         }
-        usage.names.contains(&name)
+        is_counted
     }
 
     fn release_name(&mut self, address: IpAddr, name: Name) {
         if let Some(usage) = self.addresses.get_mut(&address) {
             usage.names.remove(&name);
+            self.record_change(address, name);
         }
+    }
+
+    fn record_change(&mut self, address: IpAddr, name: Name) {
+        let usage = &self.addresses[&address];
+        report_log_error(self.log.append_record(&CountRecord {
+            period_end: SystemTime::now() + (self.period_end - Instant::now()),
+            address,
+            name,
+            is_counted: usage.names.contains(&name),
+            initial_used_count: usage.initial_used_count,
+        }));
+    }
+}
+
+/// A full disk does not stop sign-up, because the counts in memory stay complete.
+fn report_log_error(result: std::io::Result<()>) {
+    if let Err(error) = result {
+        tracing::warn!("cannot store the addresses' counts, so a restart would lose them: {error}");
     }
 }
 
@@ -453,8 +507,9 @@ mod tests {
 
     #[test]
     fn limit_applies_to_each_address_and_period() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut limit = AddressLimit::load(directory.path(), "counts").unwrap();
         let start = Instant::now();
-        let mut limit = AddressLimit::new(start);
         let mut try_acquire = |address, index, now| {
             limit.try_acquire(address, create_name(index), Quota::Fixed(1), now)
         };
@@ -464,5 +519,38 @@ mod tests {
         assert!(try_acquire(first, 0, start + LIMIT_PERIOD / 2));
         assert!(try_acquire(second, 2, start + LIMIT_PERIOD / 2));
         assert!(try_acquire(first, 3, start + LIMIT_PERIOD));
+    }
+
+    #[test]
+    fn restart_keeps_the_counts_of_the_current_period() {
+        let directory = tempfile::tempdir().unwrap();
+        let load_limit = || AddressLimit::load(directory.path(), "counts").unwrap();
+        let address = IpAddr::from([192, 0, 2, 1]);
+        let try_acquire = |index, delay| {
+            load_limit().try_acquire(
+                address,
+                create_name(index),
+                Quota::Fixed(1),
+                Instant::now() + delay,
+            )
+        };
+        assert!(try_acquire(0, Duration::ZERO));
+        assert!(!try_acquire(1, Duration::ZERO));
+
+        let path = directory.path().join("counts");
+        std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + "\n{\"torn").unwrap();
+        load_limit().release_name(address, create_name(0));
+        let ended_record = CountRecord {
+            period_end: SystemTime::UNIX_EPOCH,
+            address,
+            name: create_name(9),
+            is_counted: true,
+            initial_used_count: None,
+        };
+        load_limit().log.append_record(&ended_record).unwrap();
+        assert!(try_acquire(1, Duration::ZERO));
+        assert!(!try_acquire(2, LIMIT_PERIOD / 2));
+        assert!(try_acquire(2, LIMIT_PERIOD));
+        assert!(!try_acquire(1, Duration::ZERO));
     }
 }
