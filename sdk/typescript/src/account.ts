@@ -1,4 +1,4 @@
-/** The stored form of an account, the actions that change its keys, and the decay of its usage. */
+/** The stored and the reported form of an account, the actions that change its keys, and the decay of its usage. */
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
@@ -6,6 +6,7 @@ import { hex } from "@scure/base";
 
 import { decodeValue } from "./abi/decode.js";
 import { encodeValue } from "./abi/encode.js";
+import { parseValue } from "./abi/parse.js";
 import { createStructType } from "./abi/schema.js";
 import type {
   Account,
@@ -13,10 +14,12 @@ import type {
   AccountRecord,
   Action,
   ChainParameters,
+  Json,
   Usage,
   UsageWindow,
 } from "./models.js";
 import { BYTES_32, checkVersion, ED25519_SCHEME, EXTENDED_VERSION } from "./transaction.js";
+import type { ApiRequest } from "./transport.js";
 
 const SESSION_TYPE = createStructType("Session", [
   { name: "contract", type: "name" },
@@ -75,6 +78,41 @@ const BASE_TYPE = createStructType("AccountBase", [
   { name: "authority", type: { option: AUTHORITY_TYPE } },
   { name: "replaced", type: { list: KEY_TYPE } },
 ]);
+
+export interface AccountOptions {
+  requiredUs?: number | bigint;
+  sponsor?: string;
+}
+
+export function getAccountPath(name: string): string {
+  return `v1/accounts/${parseValue("name", name, "account")}`;
+}
+
+export function createAccountRequest(name: string, { requiredUs, sponsor }: AccountOptions = {}): ApiRequest {
+  return { path: getAccountPath(name), query: { required_us: requiredUs, sponsor } };
+}
+
+export function parseAccount({ cpu, role, sponsorship, sponsored_cpu, ...account }: Json<Account>): Account {
+  const parseUsage = (usage: typeof cpu): Account["cpu"] => ({
+    ...usage,
+    allowance_us: BigInt(usage.allowance_us),
+    used_us: BigInt(usage.used_us),
+    available_us: BigInt(usage.available_us),
+    scaled_usage: BigInt(usage.scaled_usage),
+  });
+  return {
+    ...account,
+    storage_quota_bytes: BigInt(account.storage_quota_bytes),
+    cpu: parseUsage(cpu),
+    ...(sponsored_cpu && { sponsored_cpu: parseUsage(sponsored_cpu) }),
+    ...(role && {
+      role: { ...role, rights: { ...role.rights, max_allowance_us: BigInt(role.rights.max_allowance_us) } },
+    }),
+    ...(sponsorship && {
+      sponsorship: { ...sponsorship, player_allowance_us: BigInt(sponsorship.player_allowance_us) },
+    }),
+  };
+}
 
 export function decodeAccount(bytes: Uint8Array): AccountRecord {
   const { base, is_banned } =

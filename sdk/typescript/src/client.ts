@@ -2,7 +2,14 @@ import { hex } from "@scure/base";
 
 import { formatJson, parseValue } from "./abi/parse.js";
 import type { Abi } from "./abi/schema.js";
-import { attachAccountBase, createAddKeyAction } from "./account.js";
+import {
+  type AccountOptions,
+  attachAccountBase,
+  createAccountRequest,
+  createAddKeyAction,
+  getAccountPath,
+  parseAccount,
+} from "./account.js";
 import { checkCompatibility, Contract } from "./contract.js";
 import { DeploymentCache, getContractPath } from "./deployments.js";
 import { AbiError, ApiError, ExecutionError, MeterchainError } from "./errors.js";
@@ -143,35 +150,8 @@ export class Client {
    * With `requiredUs`, `cpu.retry_slot` is the first slot in which that much allowance is available.
    * With `sponsor`, `sponsored_cpu` is the account's window with that sponsor.
    */
-  async getAccount(
-    name: string,
-    options: { requiredUs?: number | bigint; sponsor?: string } = {},
-  ): Promise<Account> {
-    const { cpu, role, sponsorship, sponsored_cpu, ...account } = await this.#transport.requestAnyNode<
-      Json<Account>
-    >({
-      path: getAccountPath(name),
-      query: { required_us: options.requiredUs, sponsor: options.sponsor },
-    });
-    const parseUsage = (usage: typeof cpu): Account["cpu"] => ({
-      ...usage,
-      allowance_us: BigInt(usage.allowance_us),
-      used_us: BigInt(usage.used_us),
-      available_us: BigInt(usage.available_us),
-      scaled_usage: BigInt(usage.scaled_usage),
-    });
-    return {
-      ...account,
-      storage_quota_bytes: BigInt(account.storage_quota_bytes),
-      cpu: parseUsage(cpu),
-      ...(sponsored_cpu && { sponsored_cpu: parseUsage(sponsored_cpu) }),
-      ...(role && {
-        role: { ...role, rights: { ...role.rights, max_allowance_us: BigInt(role.rights.max_allowance_us) } },
-      }),
-      ...(sponsorship && {
-        sponsorship: { ...sponsorship, player_allowance_us: BigInt(sponsorship.player_allowance_us) },
-      }),
-    };
+  async getAccount(name: string, options: AccountOptions = {}): Promise<Account> {
+    return parseAccount(await this.#transport.requestAnyNode(createAccountRequest(name, options)));
   }
 
   /** Returns the account as decoded from bytes that are proven against the root from `getStateRoot`. */
@@ -392,7 +372,7 @@ export class Client {
     const pendingCount = [...this.#runningCalls].filter(({ sender }) => sender === call.sender).length;
     this.#runningCalls.add(call);
     try {
-      const estimatedPlan = this.#planner.estimatePlan(call, pendingCount);
+      const estimatedPlan = await this.#planner.estimatePlan(call, keys, pendingCount);
       if (estimatedPlan) {
         const outcome = await sendPlan(estimatedPlan, true);
         if (!needsReplacement(estimatedPlan, outcome)) return getExecutedReceipt(outcome);
@@ -538,10 +518,6 @@ export class Client {
   #computeTimeoutMs(lifetimeSeconds = DEFAULT_LIFETIME_SECONDS): number {
     return lifetimeSeconds * 1_000 + this.#transport.retryTimeoutMs;
   }
-}
-
-function getAccountPath(name: string): string {
-  return `v1/accounts/${parseValue("name", name, "account")}`;
 }
 
 function getExecutedReceipt(result: Receipt | MeterchainError): Receipt {

@@ -39,6 +39,10 @@ export class AllowanceEstimate {
     return performance.now() - this.#readTime < lifetimeMs ? this.#availableUs : 0;
   }
 
+  recordUpperBound(availableUs: number): void {
+    this.#availableUs = Math.min(this.#availableUs, availableUs);
+  }
+
   recordCharge(chargedUs: number): void {
     this.#availableUs -= chargedUs;
   }

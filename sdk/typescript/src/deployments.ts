@@ -16,6 +16,7 @@ export interface Deployment {
   slot: number;
   /** The last slot before a scheduled upgrade, or `Infinity`. */
   lastSlot: number;
+  isPaused: boolean;
 }
 
 export class DeploymentCache {
@@ -32,15 +33,9 @@ export class DeploymentCache {
     options: { allowStale?: boolean; isOrdered?: boolean } = {},
   ): Promise<Deployment> {
     const path = getContractPath(contract);
-    const { height, slot, versions } = await this.#transport.requestAnyNode<Json<ContractInfo>>(
-      { path },
-      options,
-    );
-    const activationSlots = versions
-      .map((version) => version.activation_slot)
-      .sort((left, right) => left - right);
-    const activationSlot = activationSlots.findLast((activation) => activation <= slot);
-    const lastSlot = (activationSlots.find((activation) => activation > slot) ?? Infinity) - 1;
+    const info = await this.#transport.requestAnyNode<Json<ContractInfo>>({ path }, options);
+    const state = readDeploymentState(info);
+    const { slot, activationSlot } = state;
     const cached = this.#deployments.get(contract);
     const abi =
       cached && cached.activationSlot === activationSlot
@@ -49,7 +44,7 @@ export class DeploymentCache {
     // A concurrent call may have loaded the same version, whose ABI object is then kept.
     const latest = this.#deployments.get(contract);
     const isSameVersion = latest !== undefined && latest.activationSlot === activationSlot;
-    const deployment = { abi: isSameVersion ? latest.abi : abi, height, slot, lastSlot, activationSlot };
+    const deployment = { abi: isSameVersion ? latest.abi : abi, ...state };
     this.#deployments.set(contract, deployment);
     return deployment;
   }
@@ -59,9 +54,27 @@ export class DeploymentCache {
     return this.#deployments.get(contract);
   }
 
+  /** Returns whether `info` is of a running contract, with the loaded deployment and no other upgrade. */
+  isUnchanged(contract: string, info: Json<ContractInfo>): boolean {
+    const [latest, { activationSlot, lastSlot, isPaused }] = [
+      this.#deployments.get(contract),
+      readDeploymentState(info),
+    ];
+    return !isPaused && latest?.lastSlot === lastSlot && latest.activationSlot === activationSlot;
+  }
+
   removeDeployment(contract: string): void {
     this.#deployments.delete(contract);
   }
+}
+
+function readDeploymentState({ height, slot, versions, is_paused = false }: Json<ContractInfo>) {
+  const activationSlots = versions
+    .map((version) => version.activation_slot)
+    .sort((left, right) => left - right);
+  const activationSlot = activationSlots.findLast((activation) => activation <= slot);
+  const lastSlot = (activationSlots.find((activation) => activation > slot) ?? Infinity) - 1;
+  return { height, slot, lastSlot, activationSlot, isPaused: is_paused };
 }
 
 /** Throws unless a contract with `abi` reads the encoded arguments of `action` as its `args`. */

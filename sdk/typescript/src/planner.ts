@@ -3,14 +3,23 @@
 import { computeFingerprint } from "./abi/fingerprint.js";
 import { parseValue } from "./abi/parse.js";
 import { type Abi, createStructType, getDeclaration } from "./abi/schema.js";
+import { createAccountRequest, parseAccount } from "./account.js";
 import type { Client } from "./client.js";
 import { AllowanceEstimate, CpuProfile, hasDraw, hasExceededLimit, measureArguments } from "./cpu-limits.js";
-import { checkEncoding, type Deployment, type DeploymentCache } from "./deployments.js";
+import { checkEncoding, type Deployment, type DeploymentCache, getContractPath } from "./deployments.js";
 import { AbiError, ApiError, ExecutionError, MeterchainError } from "./errors.js";
 import type { SigningKey } from "./keys.js";
-import type { Action, ChainInfo, Json, NodeStatus, Receipt, Simulation } from "./models.js";
-import { type CallAccounts, checkAdmission, checkAllowance, loadAccounts } from "./preflight.js";
+import type { Action, ChainInfo, ContractInfo, Json, NodeStatus, Receipt, Simulation } from "./models.js";
+import {
+  type CallAccounts,
+  checkAdmission,
+  checkAllowance,
+  coversLimit,
+  isAdmissible,
+  loadAccounts,
+} from "./preflight.js";
 import { SlotClock } from "./slot-clock.js";
+import { raceTimeout } from "./timers.js";
 import type { Transaction } from "./transaction.js";
 import { type ApiRequest, CURRENT, IMMUTABLE, type ReadOptions, type Transport } from "./transport.js";
 
@@ -23,6 +32,8 @@ const MAX_PROFILE_COUNT = 100_000;
 const PENDING_LIMIT_DIVISOR = 8;
 /** The pending calls of all of a sponsor's players reserve from one allowance, so each takes this fraction of it. */
 const SPONSOR_SHARE_DIVISOR = 1_024;
+/** As a fraction of the response timeout: how long an estimated call waits for the check of its estimate. */
+const ESTIMATE_CHECK_RATIO = 0.5;
 /** The refusals that an outdated estimate of the limit can cause. */
 const LIMIT_REFUSAL_CODES = ["allowance_exceeded", "pending_limit", "invalid_max_cpu"];
 /** The rejections that an outdated estimate can cause. The action has not run. */
@@ -75,8 +86,12 @@ export class Planner {
     return (this.#chain = await this.#transport.requestAnyNode<ChainInfo>({ path: "v1/chain" }, options));
   }
 
+  #findCurrentChain(): ChainInfo | undefined {
+    return this.#chain && this.#chain.epoch < this.#transport.getLatestEpoch() ? undefined : this.#chain;
+  }
+
   async getCachedChain(): Promise<ChainInfo> {
-    return this.#chain ?? this.loadChain({ ...IMMUTABLE, allowStale: true });
+    return this.#findCurrentChain() ?? this.loadChain({ ...IMMUTABLE, allowStale: true });
   }
 
   /**
@@ -98,7 +113,8 @@ export class Planner {
     const transaction = createTransaction(call, chain, deployment, limitUs, finalSlot);
     const profile = deployment && this.#getProfile(deployment.abi, call);
     if (accounts && keys) {
-      await checkAdmission(this.#transport, chain, transaction, accounts.sender, keys);
+      if (deployment?.isPaused || !isAdmissible(await this.getCachedChain(), transaction, accounts, keys))
+        await checkAdmission(this.#transport, chain, transaction, keys);
       await checkAllowance(this.#client, transaction, accounts);
     }
     if (deployment && simulation)
@@ -106,10 +122,50 @@ export class Planner {
     return { transaction, profile };
   }
 
+  /**
+   * Plans `call` without a simulation, or returns undefined. It first checks the estimate at one node, because a
+   * refusal could take until the expiry. Without a prompt answer the estimate stands, so slow reads stop no call.
+   */
+  async estimatePlan(
+    call: Call,
+    keys: readonly SigningKey[],
+    pendingCount: number,
+  ): Promise<Plan | undefined> {
+    if (!this.#createEstimate(call, pendingCount)) return undefined;
+    const { sockets, responseTimeoutMs } = this.#transport;
+    const socket = sockets.pollSocket();
+    const node = socket?.node ?? this.#transport.getCurrentNode();
+    const requestBody = async <T>(request: ApiRequest) => {
+      const { body } = await this.#transport.requestJson<T>(node, request);
+      return body instanceof ApiError ? Promise.reject(body) : body;
+    };
+    const getAccount: Client["getAccount"] = async (name, options) =>
+      parseAccount(await requestBody(createAccountRequest(name, options)));
+    const { contract } = call.action;
+    const reads = Promise.all([
+      loadAccounts({ getAccount }, call),
+      // A WebSocket reports the contract's refusals at once.
+      socket ? undefined : requestBody<Json<ContractInfo>>({ path: getContractPath(contract) }),
+    ]);
+    const [accounts, info] =
+      (await raceTimeout(
+        reads.catch(() => undefined),
+        responseTimeoutMs * ESTIMATE_CHECK_RATIO,
+      )) ?? [];
+    // The answer can precede the client's latest charges, so it only lowers the estimate.
+    if (accounts) this.#allowances.get(getAllowanceKey(call))?.recordUpperBound(getReservableUs(accounts));
+    else sockets.probeNode(node);
+    const [plan, chain] = [this.#createEstimate(call, pendingCount), this.#chain];
+    if (!plan || !chain || !accounts) return plan;
+    if (info && !this.#deployments.isUnchanged(contract, info)) return undefined;
+    const isCovered = coversLimit(accounts, Number(plan.transaction.max_cpu_us));
+    return isCovered && isAdmissible(chain, plan.transaction, accounts, keys) ? plan : undefined;
+  }
+
   /** Plans `call` without a request, or returns undefined. The fingerprint keeps an unnoticed upgrade from misreading it. */
-  estimatePlan(call: Call, pendingCount: number): Plan | undefined {
+  #createEstimate(call: Call, pendingCount: number): Plan | undefined {
     const { action, maxCpuUs } = call;
-    const chain = this.#chain;
+    const chain = this.#findCurrentChain();
     const deployment = this.#deployments.getLatestDeployment(action.contract);
     if (!action.isEncodedFromAbi || !chain || !acceptsFingerprints(chain) || !deployment) return undefined;
     const finalSlot = this.#clock.estimateFinalSlot(chain.parameters);

@@ -3,7 +3,7 @@
 import type { Client } from "./client.js";
 import { ApiError } from "./errors.js";
 import type { SigningKey } from "./keys.js";
-import type { Account, ChainInfo } from "./models.js";
+import type { Account, ChainInfo, Simulation } from "./models.js";
 import { signTransaction, type Transaction } from "./transaction.js";
 import { CURRENT, type Transport } from "./transport.js";
 
@@ -16,7 +16,7 @@ export interface CallAccounts {
 }
 
 export async function loadAccounts(
-  client: Client,
+  client: Pick<Client, "getAccount">,
   names: Pick<Transaction, "sender" | "sponsor">,
   requiredUs?: number | bigint,
 ): Promise<CallAccounts> {
@@ -34,7 +34,7 @@ export async function checkAllowance(
   knownAccounts: CallAccounts,
 ): Promise<void> {
   const required_us = Number(transaction.max_cpu_us);
-  if (listWindows(knownAccounts).every(({ available_us }) => available_us >= required_us)) return;
+  if (coversLimit(knownAccounts, required_us)) return;
   const accounts = await loadAccounts(client, transaction, required_us);
   const windows = listWindows(accounts);
   const available_us = Math.min(...windows.map((window) => Number(window.available_us)));
@@ -49,24 +49,47 @@ export async function checkAllowance(
   });
 }
 
-/** Throws a node's refusal if `sender` is banned, `keys` cannot sign for it, or the limit is out of range. */
+export function coversLimit(accounts: CallAccounts, limitUs: number): boolean {
+  return listWindows(accounts).every(({ available_us }) => available_us >= limitUs);
+}
+
+/** Returns whether `accounts` rule out a refusal for a ban, the keys, the sponsor or the range of the limit. */
+export function isAdmissible(
+  { parameters }: ChainInfo,
+  { max_cpu_us, contract }: Transaction,
+  { sender, sponsor }: CallAccounts,
+  keys: readonly SigningKey[],
+): boolean {
+  if (max_cpu_us < parameters.min_transaction_cpu_us || max_cpu_us > parameters.max_transaction_cpu_us)
+    return false;
+  if (sponsor && (sponsor.is_banned || sponsor.sponsorship?.contract !== contract || sender.unpaid_us))
+    return false;
+  return !sender.is_banned && canSign(sender, contract, keys);
+}
+
+/** Throws the refusal that a node's state has for `transaction`, except for its allowance and its fingerprint. */
 export async function checkAdmission(
   transport: Transport,
   chain: ChainInfo,
   transaction: Transaction,
-  sender: Account,
   keys: readonly SigningKey[],
 ): Promise<void> {
-  const { max_cpu_us, contract } = transaction;
-  const hasValidLimit = max_cpu_us <= chain.parameters.max_transaction_cpu_us;
-  if (hasValidLimit && !sender.is_banned && canSign(sender, contract, keys)) return;
   // A simulation checks the keys but not their signatures, so this copy cannot execute.
   const blankKeys = keys.map(({ publicKey }) => ({
     publicKey,
     signMessage: () => new Uint8Array(SIGNATURE_BYTES),
   }));
   const draft = await signTransaction(chain.chain_id, transaction, blankKeys);
-  await transport.requestAnyNode({ path: "v1/simulate", body: { transaction: draft.transaction } }, CURRENT);
+  const request = { path: "v1/simulate", body: { transaction: draft.transaction } };
+  const { error_code: code } = await transport.requestAnyNode<Simulation>(request, CURRENT);
+  const { contract } = transaction;
+  if (code === "contract_paused")
+    throw new ApiError({
+      code,
+      message: `contract ${contract} is paused`,
+      retryable: false,
+      details: { contract },
+    });
 }
 
 function canSign(account: Account, contract: string, keys: readonly SigningKey[]): boolean {

@@ -4,10 +4,12 @@ import { ApiError, MeterchainError } from "./errors.js";
 import type { BlockSummary, ErrorBody, NodeResult } from "./models.js";
 import type { NodeUrl, QueryParameters } from "./node-url.js";
 
-/** These three are fractions of the response timeout. A result or a block normally arrives within the first. */
+/** These four are fractions of the response timeout. A result or a block normally arrives within the first. */
 const PROBE_DELAY_RATIO = 0.6;
 const PROBE_TIMEOUT_RATIO = 0.15;
 const MAX_BLOCK_AGE_RATIO = 0.9;
+/** Covers one missed slot at a follower whose source of blocks answers. */
+const MAX_CONNECTED_BLOCK_AGE_RATIO = 1.4;
 /** For a connection that expects no message. Tens of thousands of them probe one node. */
 const IDLE_PROBE_DELAY_MS = 15_000;
 /** A `WebSocket` cannot stop reading, so a subscription with this many unread blocks is ended and resumed later. */
@@ -42,7 +44,13 @@ interface Progress {
 type Position = Progress & { subscription: number };
 
 type ServerMessage =
-  | ({ type: "status"; chain_id: string; age_ms: number; subscriptions: Position[] } & Head)
+  | ({
+      type: "status";
+      chain_id: string;
+      age_ms: number;
+      is_connected?: boolean;
+      subscriptions: Position[];
+    } & Head)
   | ({ type: "result"; id: string | null } & NodeResult)
   | ({ type: "subscribed" } & Position)
   | { type: "block"; subscription: number; block: BlockSummary }
@@ -236,6 +244,7 @@ export class NodeSocket {
     height,
     slot,
     age_ms,
+    is_connected,
     subscriptions,
   }: ServerMessage & { type: "status" }): void {
     this.#minimumHeight = Math.max(this.#minimumHeight, height);
@@ -246,7 +255,9 @@ export class NodeSocket {
       this.#resolveOpening(chain_id);
     } else if (this.#expectsMessage()) {
       // A node that is cut off still answers, but its latest block gets older.
-      const remainingMs = this.#getTimeoutMs(MAX_BLOCK_AGE_RATIO) - age_ms;
+      const hasMissedSlot = is_connected && age_ms >= this.#getTimeoutMs(MAX_BLOCK_AGE_RATIO);
+      const remainingMs =
+        this.#getTimeoutMs(hasMissedSlot ? MAX_CONNECTED_BLOCK_AGE_RATIO : MAX_BLOCK_AGE_RATIO) - age_ms;
       if (remainingMs <= 0) this.#fail(`its latest block is ${age_ms} ms old`);
       else this.#advanceProbe(remainingMs);
     }

@@ -106,6 +106,7 @@ export class Transport {
   /** The highest block whose slot is known. */
   #knownBlock = { height: -1, slot: Infinity };
   #latestFreshness: Freshness | undefined;
+  #latestEpoch = 0;
 
   constructor(urls: readonly (string | URL)[], options: ClientOptions) {
     this.#nodes = urls.map((url) => new NodeUrl(url));
@@ -120,6 +121,11 @@ export class Transport {
 
   getFreshness(): Freshness | undefined {
     return this.#latestFreshness;
+  }
+
+  /** Returns the epoch that the latest answer named, or 0. */
+  getLatestEpoch(): number {
+    return this.#latestEpoch;
   }
 
   getCurrentNode(): NodeUrl {
@@ -290,6 +296,7 @@ export class Transport {
     let body: T | ApiError;
     const readHeaders = (headers: Headers) => {
       freshness = readFreshness(headers);
+      this.#latestEpoch = Number(headers.get("meterchain-epoch"));
       if (headers.has("meterchain-slot")) slot = Number(headers.get("meterchain-slot"));
     };
     try {

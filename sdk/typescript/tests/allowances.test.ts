@@ -1,9 +1,17 @@
-/** A node refuses a limit above the allowance, and the call then waits for its expiry. */
+/** A call that a node refuses can wait for its expiry, so the client finds the refusal before it sends. */
 
 import { decodeTransaction } from "@meterchain/client";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 
-import { connectPlayer, createAbi, EXECUTED, getOutcome, PLAYER, ScriptedNode } from "./scripted-node.js";
+import {
+  connectPlayer,
+  createAbi,
+  createError,
+  EXECUTED,
+  getOutcome,
+  PLAYER,
+  ScriptedNode,
+} from "./scripted-node.js";
 
 beforeEach(() => void vi.useFakeTimers());
 afterEach(() => void vi.useRealTimers());
@@ -31,7 +39,15 @@ async function playFirstMove() {
     };
   };
   await playMove();
-  return { client, allowancesUs, playMove, chargeNextTransaction, rest: game.createAction("rest", {}) };
+  return {
+    node,
+    heal,
+    client,
+    allowancesUs,
+    playMove,
+    chargeNextTransaction,
+    rest: game.createAction("rest", {}),
+  };
 }
 
 test("a limit follows the charges of other actions and of signed transactions", async () => {
@@ -60,8 +76,55 @@ test("a small allowance is read again after a minute", async () => {
   expect([await playMove(), await playMove()]).toEqual([[100], [4_000]]);
 });
 
-test.fails("known issue: a limit exceeds an allowance that has just halved elsewhere", async () => {
+test("a limit follows an allowance that has just halved elsewhere", async () => {
   const { allowancesUs, playMove } = await playFirstMove();
   allowancesUs.alice = 8_000;
   expect(Math.max(...(await playMove()))).toBeLessThanOrEqual(8_000);
+});
+
+test("a limit follows an epoch that has lowered the maximum", async () => {
+  const { node, playMove } = await playFirstMove();
+  node.epoch++;
+  node.fields = {
+    parameters: { slot_duration_us: 500_000, max_lifetime_slots: 600, max_transaction_cpu_us: 3_000 },
+  };
+  expect([await playMove(), await playMove()]).toEqual([[100], [3_000]]);
+});
+
+test.each([
+  ["account_banned", { is_banned: true }],
+  ["invalid_signature", { keys: [] }],
+  ["not_sponsored", { sponsorship: undefined }],
+  ["unpaid_charges", { unpaid_us: 500 }],
+  ["contract_paused", { is_paused: true, outcome: "rejected", error_code: "contract_paused" }],
+  ["abi_mismatch", { versions: [{ activation_slot: 50 }] }],
+  [
+    "allowance_exceeded",
+    { sponsored_cpu: { allowance_us: 9, used_us: 0, scaled_usage: 0, available_us: 9 } },
+  ],
+])("over HTTP, a repeated call reports %s without sending", async (code, fields) => {
+  const { node, client, heal } = await playFirstMove();
+  const playMove = () => getOutcome(client.sendAction(PLAYER, heal, { sponsor: "game", maxCpuUs: 500 }));
+  expect(await playMove()).toEqual(EXECUTED.receipt);
+  node.submissions.length = 0;
+  node.fields = fields;
+  node.overrideBody = ({ pathname }) => {
+    if (pathname.endsWith("/abi")) return createAbi(["flee", "heal"]);
+    return pathname === "/v1/simulate" && code !== "contract_paused" ? createError(code) : undefined;
+  };
+  expect([await playMove(), node.submissions]).toMatchObject([{ code }, []]);
+});
+
+test("a repeated call is sent although the read of its account gets no answer", async () => {
+  const node = new ScriptedNode({ protocolVersion: 2, result: EXECUTED });
+  const { client, heal } = await connectPlayer([node], {
+    fetch: (url, init) =>
+      new Promise((resolve) => {
+        if (node.submissions.length === 0 || init.body) resolve(node.createResponse(url, init));
+      }),
+  });
+  await client.sendAction(PLAYER, heal);
+  const startTime = performance.now();
+  expect(await getOutcome(client.sendAction(PLAYER, heal))).toEqual(EXECUTED.receipt);
+  expect(performance.now() - startTime).toBeLessThanOrEqual(500);
 });

@@ -8,11 +8,11 @@ import { Devnet } from "./devnet.js";
 import { deploySource } from "./echo-contract.js";
 
 const SUBMISSION = "/v1/transactions";
+/** Over HTTP, a repeated call reads its sender and its contract at once, and then sends. */
+const REPEATED_CALL = ["/v1/accounts", "/v1/contracts", SUBMISSION];
 /** Costs more than `SMALL_ALLOWANCE_US`, even on the fastest permitted producer. */
 const HEAVY_ITERATION_COUNT = 20_000_000;
 const SMALL_ALLOWANCE_US = 2_000;
-/** Over HTTP, a repeated call reports its refusal at its expiry. */
-const SHORT_LIFETIME = { lifetimeSeconds: 15 };
 
 let devnet: Devnet;
 
@@ -26,7 +26,7 @@ async function connectPlayer(name: string) {
   const client = new Client(devnet.urls, {
     responseTimeoutMs: 60_000,
     fetch(url, init) {
-      paths.push(url.pathname);
+      paths.push(url.pathname.split("/", 3).join("/"));
       return fetch(url, init);
     },
   });
@@ -88,7 +88,7 @@ async function setCount(contract: string, count: number): Promise<void> {
   await devnet.runCommand(`contract call --sender player19 ${contract} set_count {"count":${count}}`);
 }
 
-test("a repeated action takes one request, also with other names, amounts and an explicit limit", async () => {
+test("a repeated action takes no simulation, also with other names, amounts and an explicit limit", async () => {
   const { player, arcade, takePaths } = await connectPlayer("player0");
   const moves = [
     () => arcade.callAction(player, "roll", {}),
@@ -106,7 +106,7 @@ test("a repeated action takes one request, also with other names, amounts and an
   );
   for (const move of moves) {
     await move();
-    expect(takePaths()).toEqual([SUBMISSION]);
+    expect(takePaths()).toEqual(REPEATED_CALL);
   }
 });
 
@@ -144,7 +144,7 @@ test.each(["work", "gamble"])(
     await setCount(action, HEAVY_ITERATION_COUNT);
     takePaths();
     expect(await callWorker()).toBe(2);
-    expect(takePaths()).toEqual([SUBMISSION]);
+    expect(takePaths()).toEqual(REPEATED_CALL);
   },
 );
 
@@ -158,7 +158,7 @@ test("concurrent calls fit in an allowance of twice the highest limit", async ()
   expect(results.reduce((sum, { receipt }) => sum + receipt.max_cpu_us, 0)).toBeLessThan(
     2 * max_transaction_cpu_us + 19_000,
   );
-  expect(takePaths()).toHaveLength(20);
+  expect(takePaths()).toHaveLength(20 * REPEATED_CALL.length);
 });
 
 test("after too low a limit, the action executes once, watchers see one outcome, and later calls are simulated", async () => {
@@ -196,19 +196,20 @@ test("a costlier deployment executes once, and an incompatible one is not called
   await deployWorker("upgraded", { baseCount: HEAVY_ITERATION_COUNT });
   takePaths();
   expect(await callWork()).toBe(2);
-  expect(takePaths()).toEqual([SUBMISSION]);
+  expect(takePaths().filter((path) => path === SUBMISSION)).toHaveLength(1);
 
   await deployWorker("upgraded", { argumentType: "u16" });
-  await expect(worker.callAction(player, "work", { tag: 0 }, SHORT_LIFETIME)).rejects.toMatchObject({
+  await expect(worker.callAction(player, "work", { tag: 0 })).rejects.toMatchObject({
     name: "AbiError",
   });
+  expect(takePaths()).not.toContain(SUBMISSION);
   expect(await listOutcomes()).toEqual([null, null]);
 });
 
 test.each([
   ["allowance", undefined],
   ["window with a sponsor", "arcade"],
-])("a player with a small %s plays on with one request", async (_, sponsor) => {
+])("a player with a small %s plays on without a simulation", async (_, sponsor) => {
   const name = sponsor ? "sponsored" : "frugal";
   await devnet.runCommand(`account create ${name} --allowance-us ${sponsor ? 0 : SMALL_ALLOWANCE_US}`);
   await devnet.runCommand(`account sponsor arcade --player-allowance-us ${SMALL_ALLOWANCE_US}`);
@@ -218,16 +219,18 @@ test.each([
   takePaths();
   await roll();
   await roll();
-  expect(takePaths()).toEqual([SUBMISSION, SUBMISSION]);
+  const expectedPaths = sponsor ? ["/v1/accounts", ...REPEATED_CALL] : REPEATED_CALL;
+  expect(takePaths()).toEqual([...expectedPaths, ...expectedPaths]);
   expect(await listOutcomes()).toEqual([null, null, null]);
 
   await devnet.runCommand(
     sponsor ? "account sponsor arcade --player-allowance-us 1" : `account set-allowance ${name} 1`,
   );
-  await expect(arcade.callAction(player, "roll", {}, { sponsor, ...SHORT_LIFETIME })).rejects.toMatchObject({
+  await expect(roll()).rejects.toMatchObject({
     name: "ApiError",
     code: "allowance_exceeded",
   });
+  expect(takePaths()).not.toContain(SUBMISSION);
 });
 
 test("a failure of a repeated action is final once, and then found by the simulation", async () => {

@@ -41,6 +41,9 @@ export class ScriptedNode {
   height = 100;
   /** The value of `Meterchain-Slot`, which release 0.3.0 does not send. */
   headSlot: number | undefined;
+  epoch = 0;
+  /** These replace fields of every read's answer. */
+  fields: object = {};
   firstHeight = 0;
   isStale = false;
   isDown = false;
@@ -73,6 +76,7 @@ export class ScriptedNode {
       "meterchain-chain-id": this.chainId,
       "meterchain-height": String(this.height),
       ...(this.headSlot !== undefined && { "meterchain-slot": String(this.headSlot) }),
+      "meterchain-epoch": String(this.epoch),
       "meterchain-stale": String(this.isStale),
       "meterchain-age-ms": "0",
     };
@@ -117,6 +121,7 @@ export class ScriptedNode {
     return {
       ...{
         chain_id: this.chainId,
+        epoch: this.epoch,
         parameters: { slot_duration_us: 500_000, max_lifetime_slots: 600, max_transaction_cpu_us: 200_000 },
         protocol_version: this.protocolVersion,
       },
@@ -135,7 +140,9 @@ export class ScriptedNode {
         keys: PLAYER.keys.map(({ publicKey }) => ({ public_key: publicKey, scope: "full" })),
       },
       ...{ sponsored_cpu: createUsage(), storage_quota_bytes: 0 },
+      sponsorship: { contract: "game", player_allowance_us: 0 },
       ...{ transactions: [], next_cursor: null, first_height: this.firstHeight },
+      ...this.fields,
     };
   }
 }

@@ -5,6 +5,7 @@ import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 
 const CHAIN_ID = "aa".repeat(32);
 const SLOT_MS = 500;
+const PARENT_SILENCE_MS = 130;
 const KEY = SecretKey.generate();
 
 type Fault = "killed" | "draining" | "frozen" | "partitioned";
@@ -90,6 +91,8 @@ class ScriptedNode {
   handshake: Handshake = "accepted";
   refusalCode: string | undefined;
   blockTime = performance.now();
+  /** When the node notices that its parent is silent. */
+  disconnectionTime = Infinity;
   httpRequestCount = 0;
   readonly urls: string[] = [];
   readonly sockets = new Set<ScriptedSocket>();
@@ -98,6 +101,7 @@ class ScriptedNode {
 
   injectFault(fault: Fault): void {
     this.fault = fault;
+    this.disconnectionTime = performance.now() + PARENT_SILENCE_MS;
     this.handshake = fault === "frozen" ? "unanswered" : fault === "partitioned" ? "accepted" : "refused";
     for (const socket of this.sockets) {
       if (fault === "draining") socket.sendToClient({ type: "closing", error: createError("draining") });
@@ -193,8 +197,9 @@ class ScriptedSocket extends EventTarget {
       subscription,
       next_height: from_height,
     }));
+    const is_connected = performance.now() < this.node.disconnectionTime;
     const age_ms = performance.now() - this.node.blockTime;
-    this.sendToClient({ type: "status", chain_id: CHAIN_ID, height: 0, age_ms, subscriptions });
+    this.sendToClient({ type: "status", chain_id: CHAIN_ID, height: 0, age_ms, is_connected, subscriptions });
   }
 }
 
@@ -402,13 +407,22 @@ test("an idle feed follows a rolling restart without a backoff", async () => {
   }
 });
 
-test.fails("known issue: one missed slot makes a waiting client reconnect", async () => {
+test("one missed slot makes no waiting client reconnect", async () => {
   const network = new ScriptedNetwork(2);
   collectHeights(network.createClient().subscribeBlocks({ fromHeight: 10 }));
   await vi.advanceTimersByTimeAsync(SLOT_MS + 10);
   network.missedSlotCount = 1;
   await vi.advanceTimersByTimeAsync(4 * SLOT_MS);
   expect(network.nodes.flatMap((node) => node.urls)).toHaveLength(1);
+});
+
+test("a node that is cut off together with its parent is left one slot later", async () => {
+  const network = new ScriptedNetwork(2);
+  const heights = collectHeights(network.createClient().subscribeBlocks({ fromHeight: 10 }));
+  await vi.advanceTimersByTimeAsync(SLOT_MS + 10);
+  network.getNode(0).fault = "partitioned";
+  await vi.advanceTimersByTimeAsync(3 * SLOT_MS);
+  expect(heights).toEqual(listHeights(10, network.height));
 });
 
 test("outside a page, an unused connection closes", async () => {
