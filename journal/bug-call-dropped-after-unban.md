@@ -10,7 +10,7 @@ answered `pending` for 24 s on an idle chain, until the transfer expired. Releas
 **Fix.** The node keeps their bytes too, outside the pool and without a pending bill, and checks them again when
 their account or the epoch changes.
 
-**Cost.** Up to a quarter of `max_bytes`. Beyond that, or if the pool has no room at the change, a call runs only if
+**Cost.** Up to a quarter of `max_bytes`. Beyond that, a call runs only if
 it is resent.
 
 **Test.** `calls_return_to_the_pool_when_a_ban_ends_unless_their_key_is_revoked`,

@@ -7,7 +7,7 @@ Two calls at the end of a session locked their player out with `pending_limit` f
 
 **Fix.** A final block makes the pool check again the entries of each account whose keys or ban it changed, and those whose session has ended.
 After a snapshot or an epoch change it checks all. An invalid entry is removed, but its id stays `pending`, and a resubmission is not refused:
-another node's copy runs if the key is restored. The pool keeps at most `max_transactions` such ids, and the others become `unknown`.
+another node's copy runs if the key is restored. Those that the node [cannot keep](bug-dropped-call-stays-pending.md) become `unknown`.
 
 **Cost.** One more account read for each admission, and one more pass over the entries for each block. Neither was timed.
 A call that was removed by a ban runs after the ban only if its client sends it again.

@@ -11,6 +11,6 @@ of its slot, so blocks could not grow.
 **Fix.** The pacing of fbe3ab4 is undone. In one run each, the tester's case then lost no call, with a p99 of 1.2 s,
 against 37,215 of 160,000 with pacing.
 
-**Cost.** The [backlog on thin links](bug-thin-link-backlog-persists.md) is open again.
+**Cost.** The [backlog on thin links](bug-thin-link-backlog-persists.md) returned, until a second attempt paced only after a stall.
 
-**Test.** None in the repository, because the code is gone. A new attempt at pacing needs one for this case first.
+**Test.** `distant_producers_carry_the_peak_load_with_and_without_a_halt`.

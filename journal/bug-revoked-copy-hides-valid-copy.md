@@ -7,7 +7,6 @@ A tester of access control signed a pending transfer again with the full key, af
 **Fix.** The revoked copy [leaves the pool](bug-invalid-calls-stay-in-pool.md), so a later copy is admitted. A valid copy with other keys can also
 arrive before the node has seen the revocation. The pool keeps the latest such copy's signatures, and uses them if the first copy becomes invalid.
 
-**Cost.** Those signatures do not count against `max_bytes`. A pending id gets no refusal, so a valid copy that finds the pool full is answered
-`pending` and must be sent again.
+**Cost.** Those signatures do not count against `max_bytes`.
 
 **Test.** `revoked_copy_hides_no_valid_copy_that_arrives_before_or_after_the_revocation`.

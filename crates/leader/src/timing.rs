@@ -32,6 +32,9 @@ const fn scale_slot(per_mille: u64) -> Duration {
 pub const SLOT: Duration = scale_slot(1_000);
 /// A leader executes for at most this long before it streams the entries.
 pub const STEP_TIME: Duration = scale_slot(16);
+/// A step's entries occupy the links for at most this long, since a relay's votes wait behind its
+/// copies of a chunk.
+pub const STEP_LINK_TIME: Duration = scale_slot(50);
 /// A leader without a backlog lets transactions accumulate for at most this long.
 pub const MAX_PAUSE: Duration = scale_slot(160);
 /// The unreplayed work that a quorum may have at the seal, in its own time.

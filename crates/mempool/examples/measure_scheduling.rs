@@ -24,6 +24,7 @@ fn main() {
     genesis.parameters = Default::default();
     let chain = TestChain::new(&genesis);
     let candidates = Vec::from_iter((0..SENDER_COUNT).map(|index| Candidate {
+        is_size_exempt: false,
         transaction: chain.sign_roll(&format!("player{index}")),
         holder: format!("p{}", index / 50 % 21).parse().unwrap(),
     }));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, hash_map};
 
-use ahash::HashMap;
+use ahash::{HashMap, HashSet};
 use meterchain_types::{Authorization, Name, Refusal, SignedTransaction, TransactionId};
 use serde::{Deserialize, Serialize};
 
@@ -88,11 +88,13 @@ pub(crate) struct Entries {
     sender_totals: HashMap<Name, MempoolStatus>,
     /// The authorizations of the latest valid copy of an entry that other keys have signed.
     spare_authorizations: HashMap<TransactionId, Vec<Authorization>>,
-    /// The unexpired ids whose entries became invalid, in order of expiry. They stay pending, since
-    /// they run if the key is restored or the ban ends. Each has its transaction, if that fitted.
-    invalidated_ids: BTreeMap<TransactionId, Option<SignedTransaction>>,
-    /// The size of the transactions in `invalidated_ids`.
+    /// The unexpired transactions whose entries became invalid. They stay pending, since they run
+    /// if the key is restored or the ban ends.
+    invalidated: BTreeMap<TransactionId, SignedTransaction>,
+    /// The size of the transactions in `invalidated`.
     invalidated_bytes: usize,
+    /// The senders of those that are valid again, and for which the pool had no room.
+    pub deferred_senders: HashSet<Name>,
 }
 
 /// The entries and bytes of some part of the pool.
@@ -149,19 +151,23 @@ impl Entries {
         self.by_id.contains_key(id)
     }
 
-    /// Returns whether `id` has an entry, or had one that became invalid.
+    /// Returns whether `id` has an entry, or is kept since that became invalid.
     pub fn is_pending(&self, id: &TransactionId) -> bool {
-        self.contains(id) || self.invalidated_ids.contains_key(id)
+        self.contains(id) || self.invalidated.contains_key(id)
     }
 
-    /// Returns whether an entry or its spare copy has the id and the keys of `transaction`.
+    fn get_pending(&self, id: &TransactionId) -> Option<&SignedTransaction> {
+        self.get(id).or_else(|| self.invalidated.get(id))
+    }
+
+    /// Returns whether a pending transaction or its spare copy has the id and the keys of `transaction`.
     pub fn contains_copy(&self, transaction: &SignedTransaction) -> bool {
         let has_same_keys = |authorizations: &[Authorization]| {
             let get_key = |authorization: &Authorization| authorization.public_key;
             (authorizations.iter().map(get_key))
                 .eq(transaction.authorizations().iter().map(get_key))
         };
-        self.get(&transaction.id()).is_some_and(|entry| {
+        self.get_pending(&transaction.id()).is_some_and(|entry| {
             has_same_keys(entry.authorizations())
                 || (self.spare_authorizations.get(&entry.id()))
                     .is_some_and(|spare| has_same_keys(spare))
@@ -176,40 +182,39 @@ impl Entries {
     pub fn get_spare_copy(&self, id: &TransactionId) -> Option<SignedTransaction> {
         let authorizations = self.spare_authorizations.get(id)?.clone();
         Some(SignedTransaction::new(
-            self.get(id)?.body().clone(),
+            self.get_pending(id)?.body().clone(),
             authorizations,
         ))
     }
 
-    /// Moves the entry `id`, if there is one, out of the pool. Of more than `max_transactions` such
-    /// ids, the first to expire is dropped.
+    /// Moves the entry `id`, if there is one, out of the pool. It is dropped if the kept transactions
+    /// have reached their limits.
     pub fn invalidate_entry(&mut self, id: &TransactionId, config: &MempoolConfig) {
         let Some(transaction) = self.get(id).cloned() else {
             return;
         };
-        self.remove(id);
         let total_bytes = self.invalidated_bytes + transaction.as_bytes().len();
-        let is_kept = total_bytes <= config.max_bytes / INVALIDATED_BYTES_DIVISOR;
-        if is_kept {
-            self.invalidated_bytes = total_bytes;
-        }
-        (self.invalidated_ids).insert(*id, is_kept.then_some(transaction));
-        if self.invalidated_ids.len() > config.max_transactions
-            && let Some((&first_id, _)) = self.invalidated_ids.first_key_value()
+        let spare = self.spare_authorizations.remove_entry(id);
+        self.remove(id);
+        if total_bytes <= config.max_bytes / INVALIDATED_BYTES_DIVISOR
+            && self.invalidated.len() < config.max_transactions
         {
-            self.remove_invalidated(&first_id);
+            self.invalidated_bytes = total_bytes;
+            self.invalidated.insert(*id, transaction);
+            self.spare_authorizations.extend(spare);
         }
     }
 
     fn remove_invalidated(&mut self, id: &TransactionId) {
-        if let Some(Some(transaction)) = self.invalidated_ids.remove(id) {
+        if let Some(transaction) = self.invalidated.remove(id) {
             self.invalidated_bytes -= transaction.as_bytes().len();
+            self.spare_authorizations.remove(id);
         }
     }
 
     /// Returns the kept transactions of the entries that became invalid.
     pub fn iter_invalidated(&self) -> impl Iterator<Item = &SignedTransaction> {
-        self.invalidated_ids.values().flatten()
+        self.invalidated.values()
     }
 
     pub fn set_last_valid_slot(&mut self, id: &TransactionId, slot: u64) {
@@ -278,13 +283,14 @@ impl Entries {
         lane: Lane,
         light_cost_ns: u64,
         last_valid_slot: u64,
+        sponsored_us: u64,
     ) {
         if self.contains(&transaction.id()) {
             return;
         }
         self.remove_invalidated(&transaction.id());
         self.totals.add_transaction(&transaction);
-        self.bills.add_bill(&transaction);
+        self.bills.add_bill(&transaction, sponsored_us);
         let sender_totals = self.sender_totals.entry(transaction.sender).or_default();
         sender_totals.add_transaction(&transaction);
         let entry = Entry {
@@ -299,11 +305,12 @@ impl Entries {
         self.next_sequence += 1;
     }
 
-    /// Removes the entry with the id `id`, if there is one, and releases its pending bill.
-    pub fn remove(&mut self, id: &TransactionId) {
-        let Some((_, _, Entry { transaction, .. })) = self.unlink_entry(id) else {
+    /// Removes the entry with the id `id`, if there is one, and releases its pending bill. Returns
+    /// its lane.
+    pub fn remove(&mut self, id: &TransactionId) -> Option<Lane> {
+        let Some((queue_index, _, Entry { transaction, .. })) = self.unlink_entry(id) else {
             self.remove_invalidated(id);
-            return;
+            return None;
         };
         self.spare_authorizations.remove(id);
         self.totals.subtract_transaction(&transaction);
@@ -315,6 +322,7 @@ impl Entries {
                 totals.remove();
             }
         }
+        Some(Lane::ALL[queue_index])
     }
 
     pub fn move_entry(&mut self, id: &TransactionId, lane: Lane) {
@@ -342,7 +350,7 @@ impl Entries {
 
     /// Returns the pending ids that match `predicate`, in an unspecified order.
     pub fn find_ids(&self, predicate: impl Fn(&TransactionId) -> bool) -> Vec<TransactionId> {
-        (self.by_id.keys().chain(self.invalidated_ids.keys()))
+        (self.by_id.keys().chain(self.invalidated.keys()))
             .copied()
             .filter(predicate)
             .collect()

@@ -5,6 +5,7 @@
 
 mod admission;
 mod cpu_budget;
+mod deployments;
 mod entries;
 mod mempool;
 mod pending_bills;

@@ -6,10 +6,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use meterchain_chain::ChainState;
 use meterchain_crypto::TransactionVerifier;
 use meterchain_leader::cost::{CostLedger, Lane};
-use meterchain_types::{Block, LocalFault, Refusal, SignedTransaction, TransactionId};
+use meterchain_leader::scheduler::Candidate;
+use meterchain_types::{Block, LocalFault, Name, Refusal, SignedTransaction, TransactionId};
 use parking_lot::{RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
+use crate::deployments::{DeploymentChecker, is_deployment};
 use crate::entries::Entries;
 use crate::pending_bills::Allowances;
 use crate::revalidation::{list_affected_entries, list_changed_accounts, revalidate_entries};
@@ -36,7 +38,7 @@ pub enum Origin {
 /// The answer to one submitted transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum AdmissionResult {
-    /// A transaction with this id is in the pool, or was until its keys became invalid.
+    /// A transaction with this id is in the pool, or is kept beside it until its keys are valid again.
     Pending,
     /// A transaction with this id is in a final block.
     Final,
@@ -54,6 +56,7 @@ pub struct Mempool {
     /// Held for writing while `pool` has transactions that its final state has already charged.
     /// Admission waits for it, so that it counts no bill twice. It is locked before `pool`.
     finalization: Arc<RwLock<()>>,
+    deployments: Arc<DeploymentChecker>,
 }
 
 struct Pool {
@@ -61,15 +64,38 @@ struct Pool {
     final_state: ChainState,
     entries: Entries,
     ledger: CostLedger,
-    included_count: u64,
+    /// By lane.
+    included_counts: [u64; Lane::ALL.len()],
 }
 
 /// What the final state permits a transaction.
 #[derive(Clone, Copy, Default)]
 struct StateLimits {
-    /// The limits on the pending bills, if they apply.
-    allowances: Option<Allowances>,
+    /// What remains of the payer's allowance, unless the pending bills are not checked.
+    payer_us: Option<u64>,
+    /// What remains of the sender's limit with its sponsor.
+    sponsored_us: u64,
     last_valid_slot: u64,
+}
+
+/// What the node stores under the id of a submitted transaction.
+#[derive(Clone, Copy)]
+enum StoredCopy {
+    None,
+    /// A valid copy, or one with the same keys.
+    Equivalent,
+    InvalidWithOtherKeys,
+}
+
+impl StoredCopy {
+    /// Returns whether the stored copy runs whenever the one that got `refusal` could.
+    fn overrides_refusal(self, refusal: &Refusal) -> bool {
+        match self {
+            Self::None => false,
+            Self::Equivalent => true,
+            Self::InvalidWithOtherKeys => matches!(refusal, Refusal::InvalidSignature {}),
+        }
+    }
 }
 
 /// The limits if a transaction has passed so far, or its answer.
@@ -85,13 +111,14 @@ impl Mempool {
             final_state,
             entries: Entries::default(),
             ledger,
-            included_count: 0,
+            included_counts: Default::default(),
         };
         Self {
             pool: Arc::new(RwLock::new(pool)),
             admitted_count: watch::Sender::new(0),
             final_height,
             finalization: Arc::default(),
+            deployments: Arc::default(),
         }
     }
 
@@ -116,11 +143,10 @@ impl Mempool {
         let outlived_ids = self.pool.read().entries.find_ids(|id| {
             id.expiry_slot() < block.header.slot || (height_step > 1 && state.history.contains(id))
         });
-        self.remove_entries(&outlived_ids);
+        self.remove_entries(&outlived_ids, false);
         let entries = block.entries.iter();
         let ids: Vec<_> = entries.map(|entry| entry.transaction.id()).collect();
-        let included_count = self.remove_entries(&ids);
-        self.pool.write().included_count += included_count;
+        self.remove_entries(&ids, true);
         let is_known_change = height_step == 1 && previous_state.epoch.epoch == state.epoch.epoch;
         self.remove_invalid_entries(state, is_known_change.then_some(block));
         drop(finalization);
@@ -129,23 +155,23 @@ impl Mempool {
         drop(previous_state);
     }
 
-    /// Returns how many of `ids` were pending.
-    fn remove_entries(&self, ids: &[TransactionId]) -> u64 {
-        let mut removed_count = 0;
+    fn remove_entries(&self, ids: &[TransactionId], is_included: bool) {
         for ids in ids.chunks(REMOVALS_PER_LOCK) {
             let mut pool = self.pool.write();
-            let previous_count = pool.entries.totals().pending_count;
-            ids.iter().for_each(|id| pool.entries.remove(id));
-            removed_count += (previous_count - pool.entries.totals().pending_count) as u64;
+            for id in ids {
+                if let Some(lane) = pool.entries.remove(id) {
+                    pool.included_counts[lane as usize] += u64::from(is_included);
+                }
+            }
             RwLockWriteGuard::unlock_fair(pool);
         }
-        removed_count
     }
 
     /// Replaces each entry that is invalid after `state` with its spare copy, or removes it. Without
     /// `block`, any account may have changed.
     fn remove_invalid_entries(&self, state: &ChainState, block: Option<&Block>) {
-        let accounts = block.map(list_changed_accounts);
+        let deferred_senders = std::mem::take(&mut self.pool.write().entries.deferred_senders);
+        let accounts = block.map(|block| &list_changed_accounts(block) | &deferred_senders);
         let entries = list_affected_entries(&self.pool.read().entries, state, accounts);
         let mut replaced_count = 0;
         for results in revalidate_entries(state, entries).chunks(REMOVALS_PER_LOCK) {
@@ -159,10 +185,20 @@ impl Mempool {
                     }
                     // An entry that is valid again needs room in the pool.
                     Some((copy, _)) if pool.check_limits(copy, StateLimits::default()).is_err() => {
+                        pool.entries.deferred_senders.insert(copy.sender);
                     }
                     Some((copy, slot)) => {
+                        let spare_copy = pool.entries.get_spare_copy(id);
                         pool.entries.remove(id);
-                        pool.insert_entry(copy, *slot);
+                        let limits = StateLimits {
+                            payer_us: None,
+                            sponsored_us: read_sponsored_us(state, copy).unwrap_or(u64::MAX),
+                            last_valid_slot: *slot,
+                        };
+                        pool.insert_entry(copy, limits);
+                        if let Some(spare_copy) = spare_copy.filter(|spare| spare != copy) {
+                            pool.entries.set_spare_copy(&spare_copy);
+                        }
                         replaced_count += 1;
                     }
                 }
@@ -186,20 +222,39 @@ impl Mempool {
 
     /// Returns how many pending transactions final blocks have included so far.
     pub fn get_included_count(&self) -> u64 {
-        self.pool.read().included_count
+        self.pool.read().included_counts.iter().sum()
     }
 
-    /// Returns the oldest transaction of the light lane that `skip` does not match.
-    pub fn find_oldest_light(
+    /// Like [`Self::get_included_count`], for the transactions of `lane`.
+    pub fn get_lane_included_count(&self, lane: Lane) -> u64 {
+        self.pool.read().included_counts[lane as usize]
+    }
+
+    /// Returns whether `transaction` is a deployment whose sender has the right to deploy.
+    pub fn is_permitted_deployment(&self, transaction: &SignedTransaction) -> bool {
+        is_deployment(transaction) && {
+            let state = self.pool.read().final_state.clone();
+            matches!(state.get_account(&transaction.sender), Ok(Some(sender)) if sender.can_deploy)
+        }
+    }
+
+    /// Returns `transaction`, which the pool of `holder` has, as a candidate for this node's block.
+    pub fn create_candidate(&self, transaction: SignedTransaction, holder: Name) -> Candidate {
+        Candidate {
+            is_size_exempt: self.is_permitted_deployment(&transaction),
+            transaction,
+            holder,
+        }
+    }
+
+    /// Returns the oldest transaction of `lane` that `skip` does not match.
+    pub fn find_oldest_id(
         &self,
+        lane: Lane,
         skip: impl Fn(&TransactionId) -> bool,
     ) -> Option<TransactionId> {
         let pool = self.pool.read();
-        let mut ids = pool
-            .entries
-            .get_lane(Lane::Light)
-            .values()
-            .map(|entry| entry.id);
+        let mut ids = pool.entries.get_lane(lane).values().map(|entry| entry.id);
         ids.find(|id| !skip(id))
     }
 
@@ -290,12 +345,12 @@ impl Mempool {
         SignedTransaction::prefetch_all(batch.iter().map(|(transaction, _)| *transaction));
         let pool = self.pool.read();
         let state = pool.final_state.clone();
-        let (mut checks, pending_flags): (Vec<Check>, Vec<bool>) = (batch.iter())
+        let (mut checks, stored_copies): (Vec<Check>, Vec<StoredCopy>) = (batch.iter())
             .map(|(transaction, _)| {
                 let check = pool.check_not_pending(transaction);
                 (
                     check.map(|()| StateLimits::default()),
-                    pool.entries.is_pending(&transaction.id()),
+                    pool.find_stored_copy(transaction),
                 )
             })
             .unzip();
@@ -318,7 +373,14 @@ impl Mempool {
             _ => Err(AdmissionResult::Refused(Refusal::InvalidSignature {})),
         });
         refine_checks(&mut checks, batch, |transaction, origin, limits| {
-            match (state.check_deployment(transaction), origin) {
+            // A copy with other keys has the body of its entry, which has passed.
+            if is_deployment(transaction) && self.pool.read().entries.contains(&transaction.id()) {
+                return Ok(limits);
+            }
+            match (
+                self.deployments.check_transaction(&state, transaction),
+                origin,
+            ) {
                 (Ok(()), _) => Ok(limits),
                 (Err(_), Origin::StaleClient) => {
                     Err(AdmissionResult::Refused(Refusal::NotReady {}))
@@ -339,16 +401,19 @@ impl Mempool {
                 if pool.entries.contains(&transaction.id()) {
                     pool.entries.set_spare_copy(transaction);
                 } else {
-                    pool.insert_entry(transaction, limits.last_valid_slot);
+                    pool.insert_entry(transaction, limits);
                     inserted_count += 1;
                 }
                 Ok(limits)
             });
         }
         self.publish_admissions(inserted_count);
-        let results = (checks.into_iter().zip(pending_flags)).map(|result| match result {
-            (Ok(_), _) | (Err(AdmissionResult::Refused(_)), true) => AdmissionResult::Pending,
-            (Err(result), _) => result,
+        let results = (checks.into_iter().zip(stored_copies)).map(|(check, copy)| match check {
+            Err(AdmissionResult::Refused(refusal)) if copy.overrides_refusal(&refusal) => {
+                AdmissionResult::Pending
+            }
+            Ok(_) => AdmissionResult::Pending,
+            Err(result) => result,
         });
         (results.collect(), inserted_count)
     }
@@ -360,39 +425,53 @@ impl Mempool {
         refusal: &Refusal,
     ) -> Vec<AdmissionResult> {
         let pool = self.pool.read();
-        let get_result = |id| match (
-            pool.entries.is_pending(&id),
-            pool.final_state.history.contains(&id),
+        let get_result = |transaction| match (
+            pool.find_stored_copy(transaction)
+                .overrides_refusal(refusal),
+            pool.final_state.history.contains(&transaction.id()),
         ) {
             (true, _) => AdmissionResult::Pending,
             (_, true) => AdmissionResult::Final,
             _ => AdmissionResult::Refused(refusal.clone()),
         };
-        transactions
-            .iter()
-            .map(SignedTransaction::id)
-            .map(get_result)
-            .collect()
+        transactions.iter().map(get_result).collect()
     }
 }
 
 impl Pool {
+    fn find_stored_copy(&self, transaction: &SignedTransaction) -> StoredCopy {
+        let id = transaction.id();
+        if !self.entries.is_pending(&id) {
+            StoredCopy::None
+        } else if self.entries.contains(&id) || self.entries.contains_copy(transaction) {
+            StoredCopy::Equivalent
+        } else {
+            StoredCopy::InvalidWithOtherKeys
+        }
+    }
+
     /// The id does not cover the keys, so a copy with other keys passes.
     fn check_not_pending(&self, transaction: &SignedTransaction) -> Result<(), AdmissionResult> {
-        if self.entries.contains_copy(transaction) {
+        if self.entries.contains(&transaction.id()) && self.entries.contains_copy(transaction) {
             Err(AdmissionResult::Pending)
         } else {
             Ok(())
         }
     }
 
-    fn insert_entry(&mut self, transaction: &SignedTransaction, last_valid_slot: u64) {
+    fn insert_entry(&mut self, transaction: &SignedTransaction, limits: StateLimits) {
         let lane = self.select_lane(transaction);
         if lane == Lane::Uncharged {
             self.ledger.record_admission(transaction);
         }
         let estimate = (self.ledger.read_costs()).estimate_cost(transaction, Lane::Light);
-        (self.entries).insert(transaction.clone(), lane, estimate.cost_ns, last_valid_slot);
+        (self.entries).insert(
+            transaction.clone(),
+            lane,
+            estimate.cost_ns,
+            limits.last_valid_slot,
+            limits.sponsored_us,
+        );
     }
 
     fn select_lane(&self, transaction: &SignedTransaction) -> Lane {
@@ -404,8 +483,12 @@ impl Pool {
         if self.entries.contains(&id) {
             return Ok(limits);
         }
-        // A pending id gets no refusal, so its block decides whether the allowance suffices.
-        let allowances = (limits.allowances).filter(|_| !self.entries.is_pending(&id));
+        // A pending id has passed this check once, so its block decides whether the allowance suffices.
+        let payer_us = limits.payer_us.filter(|_| !self.entries.is_pending(&id));
+        let allowances = payer_us.map(|payer_us| Allowances {
+            payer_us,
+            sponsored_us: limits.sponsored_us,
+        });
         let lane = self.select_lane(transaction);
         self.ledger
             .read_costs()
@@ -431,22 +514,14 @@ fn refine_checks<'a>(
     }
 }
 
-fn read_allowances(
+fn read_sponsored_us(
     state: &ChainState,
     transaction: &SignedTransaction,
-) -> Result<Result<Allowances, Refusal>, LocalFault> {
-    let payer_us = match state.check_admission(transaction)? {
-        Ok(payer_us) => payer_us,
-        Err(refusal) => return Ok(Err(refusal)),
-    };
-    let sponsored_us = match &transaction.options.sponsor {
-        Some(sponsor) => state.get_sponsored_available_us(sponsor, &transaction.sender)?,
-        None => u64::MAX,
-    };
-    Ok(Ok(Allowances {
-        payer_us,
-        sponsored_us,
-    }))
+) -> Result<u64, LocalFault> {
+    match &transaction.options.sponsor {
+        Some(sponsor) => state.get_sponsored_available_us(sponsor, &transaction.sender),
+        None => Ok(u64::MAX),
+    }
 }
 
 /// The checks whose answer depends only on the final block, and so is the same at every node.
@@ -461,14 +536,19 @@ fn check_against_state(
     let read_limits = || {
         let sender = state.get_account(&transaction.sender)?;
         let slot = sender.and_then(|sender| state.find_last_valid_slot(transaction, &sender));
-        Ok((read_allowances(state, transaction)?, slot.unwrap_or(0)))
+        Ok((
+            state.check_admission(transaction)?,
+            read_sponsored_us(state, transaction)?,
+            slot.unwrap_or(0),
+        ))
     };
-    let (verdict, last_valid_slot) = read_limits().unwrap_or_else(|fault: LocalFault| {
-        tracing::error!(%fault, "admission cannot read the final state");
-        (Err(Refusal::NotReady {}), 0)
-    });
-    let allowances = match (verdict, origin) {
-        (Ok(allowances), Origin::Client) => Ok(Some(allowances)),
+    let (verdict, sponsored_us, last_valid_slot) =
+        read_limits().unwrap_or_else(|fault: LocalFault| {
+            tracing::error!(%fault, "admission cannot read the final state");
+            (Err(Refusal::NotReady {}), 0, 0)
+        });
+    let payer_us = match (verdict, origin) {
+        (Ok(payer_us), Origin::Client) => Ok(Some(payer_us)),
         (Ok(_), _) => Ok(None),
         (Err(Refusal::AllowanceExceeded { .. }), Origin::Relay | Origin::StaleClient) => Ok(None),
         (
@@ -488,7 +568,8 @@ fn check_against_state(
         (Err(refusal), _) => Err(AdmissionResult::Refused(refusal)),
     }?;
     Ok(StateLimits {
-        allowances,
+        payer_us,
+        sponsored_us,
         last_valid_slot,
     })
 }

@@ -47,8 +47,14 @@ pub(crate) fn list_affected_entries(
     let invalidated = (entries.iter_invalidated().take_while(|_| has_changes))
         .filter(|transaction| is_changed(&transaction.sender));
     affected
-        .map(|(_, entry)| (entry.transaction.clone(), entries.get_spare_copy(&entry.id)))
-        .chain(invalidated.map(|transaction| (transaction.clone(), None)))
+        .map(|(_, entry)| &entry.transaction)
+        .chain(invalidated)
+        .map(|transaction| {
+            (
+                transaction.clone(),
+                entries.get_spare_copy(&transaction.id()),
+            )
+        })
         .collect()
 }
 

@@ -2,24 +2,34 @@
 //!
 //! An entry travels whole, so no limit on a block's size protects the votes that queue behind it.
 
+use std::collections::VecDeque;
+
 /// Smaller transactions are never limited.
 const MIN_LARGE_BYTES: u64 = 32 << 10;
-/// A large transaction is blamed for a view that is lost within this many blocks of its transfer.
-const MAX_BLAME_DISTANCE: u64 = 1;
-/// The blocks without such transactions. The count doubles with each loss during the probation.
+/// This many notarized blocks with a transaction of a similar size offset one lost view, which is
+/// then attributed to its leader.
+const DELIVERIES_PER_LOSS: usize = 4;
+const MAX_DELIVERY_COUNT: usize = 4 * DELIVERIES_PER_LOSS;
+/// The blocks without such transactions. The count doubles with each loss during the probation. The
+/// longest backoff and a rotation of the leaders fit in a transaction's default lifetime.
 const MIN_BACKOFF_COUNT: u64 = 16;
-const MAX_BACKOFF_COUNT: u64 = 128;
+const MAX_BACKOFF_COUNT: u64 = 64;
 /// The blocks after a loss in which only their holders include such transactions, in their own turns.
 const PROBATION_COUNT: u64 = 256;
 
-/// The size limits that follow from views which were lost near a large transaction. Times count
-/// notarized blocks.
+/// The size limits that follow from views which were lost within one block of the transfer of a
+/// large transaction. Times count notarized blocks.
 #[derive(Default)]
 pub struct LargeEntryLimit {
     block_count: u64,
-    /// The time and the size of the latest large transaction.
-    latest_transfer: Option<(u64, u64)>,
+    /// The size of the largest transfer in the current and the previous block, or 0.
+    transfer_bytes: [u64; 2],
+    /// The views that were lost in those two blocks, and are not attributed yet.
+    loss_counts: [usize; 2],
+    latest_transfer_time: u64,
     latest_loss_time: Option<u64>,
+    /// The transfer sizes of the latest blocks that lost no view.
+    delivered_bytes: VecDeque<u64>,
     backoff: Option<Backoff>,
 }
 
@@ -34,17 +44,33 @@ impl LargeEntryLimit {
     /// Records that this node has sent or received a transaction of `byte_count` bytes.
     pub fn record_transfer(&mut self, byte_count: u64) {
         if byte_count > MIN_LARGE_BYTES {
-            self.latest_transfer = Some((self.block_count, byte_count));
+            self.transfer_bytes[0] = self.transfer_bytes[0].max(byte_count);
+            self.latest_transfer_time = self.block_count;
             self.update_backoff();
         }
     }
 
     pub(super) fn record_lost_view(&mut self) {
         self.latest_loss_time = Some(self.block_count);
-        self.update_backoff();
+        // A view that is lost well into a backoff has another cause, so the doubling restarts.
+        if self.get_max_included_bytes() < u64::MAX
+            && self.block_count >= self.latest_transfer_time + MIN_BACKOFF_COUNT / 2
+            && let Some(backoff) = &mut self.backoff
+        {
+            backoff.block_count = 0;
+        } else {
+            self.loss_counts[0] += 1;
+            self.update_backoff();
+        }
     }
 
     pub(super) fn record_notarization(&mut self) {
+        if self.transfer_bytes[0] > 0 && self.latest_loss_time != Some(self.block_count) {
+            self.delivered_bytes.push_front(self.transfer_bytes[0]);
+            self.delivered_bytes.truncate(MAX_DELIVERY_COUNT);
+        }
+        self.transfer_bytes = [0, self.transfer_bytes[0]];
+        self.loss_counts = [0, self.loss_counts[0]];
         self.block_count += 1;
         (self.backoff).take_if(|backoff| self.block_count >= backoff.start_time + PROBATION_COUNT);
     }
@@ -63,11 +89,18 @@ impl LargeEntryLimit {
 
     /// The transfer that caused a loss can end after it, so their order does not matter.
     fn update_backoff(&mut self) {
-        if let Some(((time, byte_count), loss_time)) =
-            self.latest_transfer.zip(self.latest_loss_time)
-            && time.abs_diff(loss_time) <= MAX_BLAME_DISTANCE
-            && byte_count <= self.get_max_included_bytes()
-        {
+        let byte_count = self.transfer_bytes[0].max(self.transfer_bytes[1]);
+        if byte_count == 0 {
+            return;
+        }
+        let loss_count: usize = std::mem::take(&mut self.loss_counts).iter().sum();
+        let mut required_count = DELIVERIES_PER_LOSS * loss_count;
+        self.delivered_bytes.retain(|delivered_bytes| {
+            let is_used = required_count > 0 && *delivered_bytes >= byte_count / 4 * 3;
+            required_count -= usize::from(is_used);
+            !is_used
+        });
+        if required_count > 0 && byte_count <= self.get_max_included_bytes() {
             let block_count = self.backoff.map_or(0, |backoff| 2 * backoff.block_count);
             self.backoff = Some(Backoff {
                 start_time: self.block_count,
@@ -80,22 +113,69 @@ impl LargeEntryLimit {
 
 #[cfg(test)]
 mod tests {
+    use meterchain_types::{Hash, encode};
+
     use super::*;
 
+    const PRODUCER_COUNT: usize = 21;
+
+    /// Returns the longest wait, in views, of one 40,000-byte call in each view. The holders vary,
+    /// and each of `faulty_leaders` loses its turn with a probability of one third.
+    fn measure_longest_wait(seed: u64, faulty_leaders: [usize; 3]) -> usize {
+        let (mut limit, mut pending) = (LargeEntryLimit::default(), Vec::new());
+        let mut longest_wait = 0;
+        for view in 0..2_000 {
+            let random_bytes = Hash::of_parts(&[&encode(&(seed, view as u64))]).0;
+            pending.push((view, usize::from(random_bytes[0]) % PRODUCER_COUNT));
+            longest_wait = longest_wait.max(view - pending[0].0);
+            let leader = view % PRODUCER_COUNT;
+            if faulty_leaders.contains(&leader) && random_bytes[1].is_multiple_of(3) {
+                limit.record_lost_view();
+                continue;
+            }
+            let (previous_count, is_forwarded) =
+                (pending.len(), limit.get_max_forwarded_bytes() >= 40_000);
+            if limit.get_max_included_bytes() >= 40_000 {
+                // The clients of a faulty holder resend to the next producer.
+                pending.retain(|(_, holder)| {
+                    let mut holders = (*holder..).map(|index| index % PRODUCER_COUNT);
+                    !is_forwarded
+                        && holders.find(|index| !faulty_leaders.contains(index)) != Some(leader)
+                });
+            }
+            if pending.len() < previous_count {
+                limit.record_transfer(40_000);
+            }
+            limit.record_notarization();
+        }
+        longest_wait
+    }
+
     #[test]
-    #[should_panic(
-        expected = "known issue: one lost view keeps a deployment from the next leaders"
-    )]
-    fn known_issue_deployment_reaches_the_next_leaders_after_one_lost_view() {
-        let mut limit = LargeEntryLimit::default();
-        limit.record_transfer(250_000);
-        limit.record_lost_view();
-        // A command's transaction expires after this many slots.
-        (0..120).for_each(|_| limit.record_notarization());
-        assert!(
-            limit.get_max_forwarded_bytes() >= 250_000,
-            "known issue: one lost view keeps a deployment from the next leaders"
-        );
+    fn paused_producers_on_healthy_links_make_no_large_call_expire() {
+        for faulty_leaders in [[0, 1, 2], [0, 7, 14], [3, 5, 16]] {
+            let waits =
+                Vec::from_iter((0..64).map(|seed| measure_longest_wait(seed, faulty_leaders)));
+            assert!(waits.iter().all(|wait| *wait < 120), "{waits:?}");
+        }
+    }
+
+    #[test]
+    fn only_deliveries_of_a_similar_size_offset_a_bounded_number_of_lost_views() {
+        for (delivered_bytes, expected_loss_count) in [(100_000, 1), (400_000, 5)] {
+            let mut limit = LargeEntryLimit::default();
+            for _ in 0..100 {
+                limit.record_transfer(delivered_bytes);
+                limit.record_notarization();
+            }
+            limit.record_transfer(500_000);
+            limit.record_transfer(delivered_bytes);
+            let loss_count = (1..).find(|_| {
+                limit.record_lost_view();
+                limit.get_max_included_bytes() == 250_000
+            });
+            assert_eq!(loss_count, Some(expected_loss_count));
+        }
     }
 
     #[test]
@@ -110,11 +190,11 @@ mod tests {
                 limit.get_max_included_bytes() > 250_000
             })
         });
-        assert_eq!(backoff_counts, [16, 32, 64, 128, 128].map(Some));
+        assert_eq!(backoff_counts, [16, 32, 64, 64, 64].map(Some));
         assert_eq!(limit.get_max_forwarded_bytes(), 250_000);
         limit.record_lost_view();
         limit.record_transfer(MIN_LARGE_BYTES);
-        (0..128).for_each(|_| limit.record_notarization());
+        (0..192).for_each(|_| limit.record_notarization());
         limit.record_transfer(500_000);
         assert_eq!(limit.get_max_forwarded_bytes(), u64::MAX);
     }

@@ -7,6 +7,7 @@
 
 mod large_entries;
 mod link;
+mod pacing;
 mod report;
 mod storage;
 #[cfg(test)]
@@ -20,6 +21,8 @@ use meterchain_types::Name;
 pub use self::large_entries::LargeEntryLimit;
 use self::link::LinkLimit;
 pub use self::link::SharedLinkLimit;
+use self::pacing::LinkPace;
+pub use self::pacing::Pacing;
 pub use self::report::{ReplayRate, StreamMeter, StreamProgress, VoterReport};
 pub use self::storage::StorageBudget;
 use crate::timing::{LATE_VOTE_DELAY, MAX_LAG, SEAL_LAG, STEP_TIME, Uptime};
@@ -50,6 +53,7 @@ pub struct Step {
 struct Voter {
     report: VoterReport,
     link: LinkLimit,
+    pace: LinkPace,
     /// What distance adds to its allowed lag.
     slack: Duration,
 }
@@ -63,6 +67,8 @@ pub struct Capacity {
     pub storage: StorageBudget,
     /// What recent views have shown about all links.
     pub shared_link: SharedLinkLimit,
+    /// What the links have recently delivered.
+    pub pacing: Pacing,
     voters: BTreeMap<Name, Voter>,
     /// How many voters complete a quorum.
     required_count: usize,
@@ -86,6 +92,7 @@ impl Capacity {
                 voter
             });
             voter.link.begin_stream();
+            voter.pace = LinkPace::default();
             voter.report.progress = StreamProgress::default();
             self.voters.insert(*name, voter);
         }
@@ -104,6 +111,9 @@ impl Capacity {
         let mut known_times = Vec::from_iter(round_trips.iter().flatten().copied());
         known_times.sort_unstable();
         known_times.truncate(self.required_count);
+        if let Some(round_trip) = known_times.last() {
+            self.pacing.record_round_trip(*round_trip);
+        }
         let quorum_time = known_times.pop().unwrap_or_default().min(LATE_VOTE_DELAY);
         for (voter, round_trip) in self.voters.values_mut().zip(round_trips) {
             let round_trip = round_trip.unwrap_or(quorum_time);
@@ -142,10 +152,14 @@ impl Capacity {
     }
 
     fn record_delivery(&mut self, name: Name, entry_count: u64, arrival_time: Uptime) {
-        let step = self.get_totals(self.count_steps(entry_count));
+        let step_count = self.count_steps(entry_count);
+        let step = self.get_totals(step_count);
         if let Some((voter, publish_time)) = self.voters.get_mut(&name).zip(self.publish_time)
             && entry_count > 0
         {
+            if step_count > 0 {
+                (voter.pace).record_delivery(step_count, step, publish_time, arrival_time);
+            }
             let transit_growth = arrival_time.saturating_sub(step.end_time.max(publish_time));
             voter.link.record_delivery(
                 step.byte_count,
@@ -186,10 +200,9 @@ impl Capacity {
 
     /// Returns how long the next step may execute, if the seal is `time_until_seal` away.
     ///
-    /// The allowed lag shrinks toward the seal, because what remains then delays the next leader.
     /// One long transaction can exceed it, and must not keep the slot's light ones out of the block.
     pub fn get_allowance(&self, now: Uptime, time_until_seal: Duration) -> Allowance {
-        let max_lag = MAX_LAG.min(SEAL_LAG + time_until_seal / 2).as_secs_f64();
+        let max_lag = compute_max_lag(time_until_seal).as_secs_f64();
         let step_time = STEP_TIME.as_secs_f64();
         // A negative value is the time until that voter has room for a step of its own time.
         let allowance = self.select_quorum_value(f64::INFINITY, |voter| {
@@ -241,6 +254,19 @@ impl Capacity {
     /// Returns the block size that the links to a quorum carry in one slot.
     pub fn get_link_bytes(&self) -> u64 {
         self.select_quorum_count(|voter| voter.link.get_byte_count(&self.shared_link))
+    }
+
+    /// Returns how many bytes the links to a quorum can take from the next step of the block in `slot`.
+    pub fn count_free_link_bytes(&self, slot: u64, now: Uptime, time_until_seal: Duration) -> u64 {
+        let Some(recent_rate) = self.pacing.compute_rate(slot, now) else {
+            return u64::MAX;
+        };
+        let max_lag = compute_max_lag(time_until_seal);
+        self.select_quorum_count(|Voter { pace, .. }| {
+            let later_steps = self.steps[pace.step_count..].iter();
+            let later_steps = later_steps.map(|step| (self.get_send_time(step, now), *step));
+            pace.count_free_bytes(recent_rate, later_steps, now, max_lag)
+        })
     }
 
     /// Returns the time in which `voter` replays what this node executes in one unit of time. The
@@ -315,4 +341,9 @@ impl Capacity {
     fn select_quorum_count(&self, get_count: impl Fn(&Voter) -> u64) -> u64 {
         self.select_quorum_value(f64::INFINITY, |voter| get_count(voter) as f64) as u64
     }
+}
+
+/// The allowed lag shrinks toward the seal, because what remains then delays the next leader.
+fn compute_max_lag(time_until_seal: Duration) -> Duration {
+    MAX_LAG.min(SEAL_LAG + time_until_seal / 2)
 }

@@ -77,6 +77,8 @@ pub struct StreamMeter {
     /// The time and the busy time of the last report.
     reported_us: (u64, u64),
     reported_count: u64,
+    received_bytes: u64,
+    reported_bytes: u64,
 }
 
 impl StreamMeter {
@@ -87,7 +89,14 @@ impl StreamMeter {
             progress: StreamProgress::default(),
             reported_us: (0, 0),
             reported_count: 0,
+            received_bytes: 0,
+            reported_bytes: 0,
         }
+    }
+
+    /// Adds `byte_count` to the size of the transactions that have arrived.
+    pub fn add_received_bytes(&mut self, byte_count: u64) {
+        self.received_bytes += byte_count;
     }
 
     /// Records that the first `entry_count` entries have arrived. Returns a report if one is due.
@@ -120,14 +129,16 @@ impl StreamMeter {
     }
 
     /// Reports follow the work, so that a lightly loaded voter sends few. One is also due whenever
-    /// the stream has doubled, which lifts a limit on the link.
+    /// the entries have doubled or their bytes have grown by half, which lifts the limits on the link.
     fn poll_report(&mut self) -> Option<StreamProgress> {
         let progress = self.progress;
         let busy_us = progress.busy_us + progress.get_current_us();
         let (reported_time_us, reported_busy_us) = self.reported_us;
         let is_due = busy_us >= reported_busy_us + STEP_TIME.as_micros() as u64
+            || self.received_bytes > self.reported_bytes + self.reported_bytes / 2
             || progress.time_us >= reported_time_us + 2 * MAX_PAUSE.as_micros() as u64;
         (is_due || progress.received_count > 2 * self.reported_count).then(|| {
+            self.reported_bytes = self.received_bytes;
             self.reported_count = progress.received_count;
             self.reported_us = (progress.time_us, busy_us);
             progress

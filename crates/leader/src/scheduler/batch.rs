@@ -16,6 +16,8 @@ pub struct Candidate {
     pub transaction: SignedTransaction,
     /// The producer whose mempool holds it.
     pub holder: Name,
+    /// Whether it may exceed [`super::BlockRoom::max_transaction_bytes`].
+    pub is_size_exempt: bool,
 }
 
 pub(super) struct Item {

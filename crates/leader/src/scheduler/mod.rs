@@ -364,16 +364,20 @@ impl Scheduler {
         )
         .filter(|_| !self.is_exhausted(share) && !self.is_awaiting_parent)?;
         let costs = self.ledger.read_costs();
+        let is_too_large = |candidate: &Candidate| {
+            candidate.transaction.as_bytes().len() as u64 > room.max_transaction_bytes
+                && !candidate.is_size_exempt
+        };
         loop {
             let item = self.queues.items[queue as usize].pop_if(|item, _| {
                 let byte_count = item.candidate.transaction.as_bytes().len() as u64;
                 // A transaction that does not fit would close the block for the light lane too.
                 compute_byte_cost_ns(byte_count) / 1_000 <= limit.elapsed_us
                     && byte_count <= room.remaining_bytes / 3 * 2
-                    || byte_count > room.max_transaction_bytes
+                    || is_too_large(&item.candidate)
             })?;
             let transaction = &item.candidate.transaction;
-            if transaction.as_bytes().len() as u64 > room.max_transaction_bytes {
+            if is_too_large(&item.candidate) {
                 continue;
             }
             let forecast = costs.accounts.get_forecast(transaction);

@@ -5,14 +5,13 @@ use futures::future::join_all;
 use meterchain_mempool::{
     Admission, AdmissionConfig, AdmissionResult, MempoolConfig, MempoolStatus, Origin,
 };
-use meterchain_types::{ErrorCode, Name, Refusal, Sponsorship, SystemAction};
+use meterchain_types::{ErrorCode, Name, Refusal, SignedTransaction, Sponsorship, SystemAction};
 
 use crate::fixture::*;
 
-#[test]
-fn pending_bills_count_against_the_sponsor_and_each_players_limit_with_it() {
+/// Returns a node at which [`LIMITED_PLAYER`] sponsors one and a half calls of each player.
+fn create_sponsored_node() -> TestNode {
     let mut node = TestNode::with_defaults();
-    let sponsor = get_player_name(LIMITED_PLAYER);
     let action = SystemAction::SetSponsorship {
         sponsorship: Some(Sponsorship {
             contract: "probe".parse().unwrap(),
@@ -24,12 +23,37 @@ fn pending_bills_count_against_the_sponsor_and_each_players_limit_with_it() {
         body.args = action.encode_args();
     })]);
     node.produce_block();
-    let sign_sponsored = |node: &TestNode, players: &[usize]| -> Vec<_> {
-        let sign_call = |player: &usize| {
-            node.sign_modified(*player, |body| body.options.sponsor = Some(sponsor))
-        };
-        players.iter().map(sign_call).collect()
-    };
+    node
+}
+
+fn sign_sponsored(node: &TestNode, players: &[usize]) -> Vec<SignedTransaction> {
+    let sponsor = Some(get_player_name(LIMITED_PLAYER));
+    let sign_call =
+        |player: &usize| node.sign_modified(*player, |body| body.options.sponsor = sponsor);
+    players.iter().map(sign_call).collect()
+}
+
+#[test]
+fn unchecked_calls_hold_no_more_of_a_sponsors_allowance_than_their_players_limit() {
+    for origin in [Origin::StaleClient, Origin::Relay] {
+        let mut node = create_sponsored_node();
+        let results = node.admit_from(origin, &sign_sponsored(&node, &[0; 20]));
+        assert_eq!(get_codes(&results), ["pending"; 20]);
+        assert_eq!(
+            node.submit_batch(&sign_sponsored(&node, &[0, 1, 2])),
+            ["pending_limit", "pending", "pending_limit"]
+        );
+        node.advance_slots(121);
+        assert_eq!(
+            node.submit_batch(&sign_sponsored(&node, &[0, 1, 2])),
+            ["pending", "pending", "pending_limit"]
+        );
+    }
+}
+
+#[test]
+fn pending_bills_count_against_the_sponsor_and_each_players_limit_with_it() {
+    let mut node = create_sponsored_node();
     // The system action has left the sponsor a little less than three bills.
     assert_eq!(
         node.submit_batch(&sign_sponsored(&node, &[0, 0, 1, 2])),
@@ -247,21 +271,34 @@ fn a_bulk_flood_is_refused_at_the_queue_limit_and_small_requests_overtake_it() {
     });
 }
 
-#[test]
-fn deployment_is_refused_unless_its_limit_covers_its_compilation() {
-    let mut node = TestNode::with_genesis(MempoolConfig::default(), |genesis| {
+/// Returns a node whose players may deploy, and a deployment that costs more than 20,000 µs.
+fn create_deployment_node() -> (TestNode, SystemAction) {
+    let node = TestNode::with_genesis(MempoolConfig::default(), |genesis| {
         for account in &mut genesis.accounts {
             (account.can_deploy, account.storage_quota_bytes) = (true, 1 << 30);
         }
     });
     let code = wat::parse_str(format!("(memory 1) {}", "(func)".repeat(2_000))).unwrap();
-    let action = SystemAction::Deploy { code };
-    let sign_deployment = |max_cpu_us| {
-        [node.sign_modified(0, |body| {
-            (body.contract, body.action) = (Name::SYSTEM, action.name());
-            (body.args, body.max_cpu_us) = (action.encode_args(), max_cpu_us);
-        })]
-    };
+    (node, SystemAction::Deploy { code })
+}
+
+#[test]
+fn refused_deployments_of_a_sender_are_validated_once_each_and_at_a_limited_rate() {
+    let (mut node, action) = create_deployment_node();
+    let calls = [0, 0, 0, 0, 0, 1].map(|player| node.sign_system_action(player, &action, 20_000));
+    let mut expected = ["invalid_max_cpu"; 6];
+    assert_eq!(node.submit_batch(&vec![calls[0].clone(); 6]), expected);
+    expected[4] = "sender_throttled";
+    assert_eq!(node.submit_batch(&calls), expected);
+    submit_pending(&node, &[node.sign_call(0, "play")]);
+    node.advance_slots(8);
+    assert_eq!(node.submit_batch(&calls), ["invalid_max_cpu"; 6]);
+}
+
+#[test]
+fn deployment_is_refused_unless_its_limit_covers_its_compilation() {
+    let (mut node, action) = create_deployment_node();
+    let sign_deployment = |max_cpu_us| [node.sign_system_action(0, &action, max_cpu_us)];
     let results = node.admit_from(Origin::Client, &sign_deployment(20_000));
     let [AdmissionResult::Refused(Refusal::InvalidMaxCpu { minimum_us, .. })] = results[..] else {
         panic!("expected invalid_max_cpu, got {results:?}");

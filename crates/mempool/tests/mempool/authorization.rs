@@ -9,11 +9,16 @@ use meterchain_types::{AccountKey, KeyScope, Name, SignedTransaction, SystemActi
 use crate::fixture::*;
 
 const SESSION_SLOTS: u64 = 10;
+const POOL_CAPACITY: usize = 8;
 
 /// Returns a node at which a session key has used all the pending bills of [`LIMITED_PLAYER`], and
 /// the same calls signed with the full key.
 fn create_session_node() -> (TestNode, Vec<SignedTransaction>) {
-    let mut node = TestNode::with_defaults();
+    let config = MempoolConfig {
+        max_transactions: POOL_CAPACITY,
+        ..MempoolConfig::default()
+    };
+    let mut node = TestNode::new(config, 200);
     let key = AccountKey {
         scheme: Version,
         public_key: derive_devnet_key("session").public_key(),
@@ -143,5 +148,41 @@ fn invalid_calls_keep_at_most_a_quarter_of_the_pools_bytes() {
     for (is_banned, expected_count) in [(true, 0), (false, 1), (true, 0), (false, 1)] {
         set_banned(&mut node, is_banned);
         assert_eq!(node.mempool.get_status().pending_count, expected_count);
+        let pending_flags = calls
+            .each_ref()
+            .map(|call| node.mempool.contains(&call.id()));
+        assert_eq!(pending_flags, [true, false]);
+    }
+}
+
+#[test]
+fn valid_copy_of_a_revoked_call_is_refused_by_a_full_pool() {
+    let (mut node, calls) = create_session_node();
+    remove_session_key(&mut node);
+    submit_pending(&node, &node.sign_calls(0..POOL_CAPACITY, "play"));
+    assert_eq!(node.submit_batch(&calls), ["mempool_full"; 2]);
+}
+
+#[test]
+fn calls_whose_ban_ends_at_a_full_pool_return_when_it_has_room() {
+    let (mut node, _) = create_session_node();
+    let expected = node.mempool.get_status();
+    set_banned(&mut node, true);
+    submit_pending(&node, &node.sign_calls(0..POOL_CAPACITY, "play"));
+    set_banned(&mut node, false);
+    assert_eq!(node.produce_block().entries.len(), POOL_CAPACITY);
+    assert_eq!(node.mempool.get_status(), expected);
+}
+
+#[test]
+fn spare_copy_outlasts_a_ban() {
+    for banned_slot_count in [1, SESSION_SLOTS] {
+        let (mut node, calls) = create_session_node();
+        submit_pending(&node, &calls[..1]);
+        set_banned(&mut node, true);
+        node.advance_slots(banned_slot_count);
+        set_banned(&mut node, false);
+        node.advance_slots(SESSION_SLOTS);
+        assert_eq!(node.select_all(), calls[..1]);
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use meterchain_chain::{BlockBuilder, Chain, ChainState, RunReport, RunStatus};
 use meterchain_crypto::{ProducerKeys, SecretKey, derive_devnet_key, sign_transaction};
-use meterchain_leader::scheduler::{BlockRoom, Candidate, Scheduler};
+use meterchain_leader::scheduler::{BlockRoom, Scheduler};
 use meterchain_leader::timing::STEP_TIME;
 use meterchain_leader::turn::SizeLimits;
 use meterchain_mempool::{AdmissionResult, Cursor, Lane, Mempool, MempoolConfig, Origin};
@@ -216,6 +216,18 @@ impl TestNode {
         sign_transaction(&self.chain.id(), body, &[&self.player_keys[player]])
     }
 
+    pub fn sign_system_action(
+        &self,
+        player: usize,
+        action: &SystemAction,
+        max_cpu_us: u64,
+    ) -> SignedTransaction {
+        self.sign_modified(player, |body| {
+            (body.contract, body.action) = (Name::SYSTEM, action.name());
+            (body.args, body.max_cpu_us) = (action.encode_args(), max_cpu_us);
+        })
+    }
+
     /// Finalizes a block in which only `action` of `sender` executes.
     pub fn execute_system_action(&mut self, sender: Name, action: SystemAction) {
         let call = self.sign_modified(0, |body| {
@@ -324,10 +336,11 @@ impl TestNode {
             }
             for cursor in &mut cursors {
                 let selected = self.mempool.select(cursor, usize::MAX, |_| false);
-                scheduler.push_candidates(selected.into_iter().map(|transaction| Candidate {
-                    transaction,
-                    holder: Name::SYSTEM,
-                }));
+                scheduler.push_candidates(
+                    selected.into_iter().map(|transaction| {
+                        self.mempool.create_candidate(transaction, Name::SYSTEM)
+                    }),
+                );
             }
             let usage = builder.get_usage();
             let room = BlockRoom {

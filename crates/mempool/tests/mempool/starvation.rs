@@ -127,3 +127,18 @@ fn known_issue_slow_draw_delays_no_other_draw_at_a_distant_leader() {
         "known issue: a slow draw delays other long draws"
     );
 }
+
+#[test]
+fn only_a_permitted_deployment_passes_the_limit_of_the_links() {
+    let mut node = TestNode::with_genesis(MempoolConfig::default(), |genesis| {
+        genesis.accounts[0].can_deploy = true;
+    });
+    let action = meterchain_types::SystemAction::Deploy {
+        code: vec![0; 50_000],
+    };
+    let calls = [0, 1].map(|player| node.sign_system_action(player, &action, 200_000));
+    submit_pending(&node, &calls);
+    node.max_transaction_bytes = 40_000;
+    node.produce_block();
+    assert_eq!(node.submit_batch(&calls), ["final", "pending"]);
+}

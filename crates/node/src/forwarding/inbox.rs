@@ -186,6 +186,11 @@ impl Inbox {
         self.request_work(&queues);
     }
 
+    /// See [`Mempool::create_candidate`].
+    pub fn create_candidate(&self, transaction: SignedTransaction, holder: Name) -> Candidate {
+        self.0.mempool.create_candidate(transaction, holder)
+    }
+
     pub fn send_reply(&self, peer: Name, message: &ForwardMessage) {
         if let Some(mesh) = &self.0.mesh {
             mesh.send_message(Channel::Transactions, &[peer], message);
@@ -250,10 +255,7 @@ impl Inbox {
             (self.0.mempool).select(cursor, count, |id| turn.excludes_transaction(id))
         });
         transactions
-            .map(|transaction| Candidate {
-                transaction,
-                holder: turn.own_name,
-            })
+            .map(|transaction| self.create_candidate(transaction, turn.own_name))
             .collect()
     }
 
@@ -263,10 +265,8 @@ impl Inbox {
             let transactions: Vec<SignedTransaction> = decode(&batch).unwrap_or_default();
             let transactions = (transactions.into_iter().take(BATCH_TRANSACTION_COUNT))
                 .filter(|transaction| !turn.excludes_transaction(&transaction.id()));
-            candidates.extend(transactions.map(|transaction| Candidate {
-                transaction,
-                holder,
-            }));
+            candidates
+                .extend(transactions.map(|transaction| self.create_candidate(transaction, holder)));
         }
         let transactions: Vec<_> = candidates
             .iter()

@@ -5,6 +5,7 @@
 
 mod censorship;
 mod inbox;
+mod lookahead;
 mod offers;
 mod sender;
 mod source;

@@ -17,6 +17,8 @@ pub(super) struct HeavyQuota {
     /// Negative after a transaction that exceeded the level.
     available_bytes: i64,
     available_counts: [usize; 2],
+    /// The share of all producers in a block, which lost views lower.
+    block_bytes: u64,
     max_transaction_bytes: u64,
 }
 
@@ -25,17 +27,38 @@ impl HeavyQuota {
         Self {
             available_bytes: MAX_TRANSACTION_BYTES as i64,
             available_counts: MAX_OTHER_COUNTS,
+            block_bytes: OTHER_BYTES_PER_BLOCK,
             max_transaction_bytes: u64::MAX,
         }
     }
 
-    /// Adds the share of one of `producer_count` producers in a block.
-    pub fn refill(&mut self, producer_count: usize, link: &SharedLinkLimit) {
-        let block_bytes = OTHER_BYTES_PER_BLOCK.min(link.get_byte_count());
-        let refill_bytes = (block_bytes / producer_count.max(4) as u64) as i64;
-        self.max_transaction_bytes = link.large_entries.get_max_forwarded_bytes();
+    /// Adds the share of one of `producer_count` producers in a block. A producer that
+    /// `has_skipped_turn` cannot keep large transactions for its own turn.
+    pub fn refill(
+        &mut self,
+        producer_count: usize,
+        link: &SharedLinkLimit,
+        has_skipped_turn: bool,
+    ) {
+        self.block_bytes = OTHER_BYTES_PER_BLOCK.min(link.get_byte_count());
+        let refill_bytes = (self.block_bytes / producer_count.max(4) as u64) as i64;
+        self.max_transaction_bytes = match has_skipped_turn {
+            true => link.large_entries.get_max_included_bytes(),
+            false => link.large_entries.get_max_forwarded_bytes(),
+        };
         self.available_bytes = (self.available_bytes + refill_bytes).min(refill_bytes);
         self.available_counts = MAX_OTHER_COUNTS;
+    }
+
+    /// Counts a transaction of `byte_count` bytes, or returns false if it is too large. If
+    /// `is_exempt`, lost views neither exclude it nor prolong the wait after it.
+    fn try_consume_bytes(&mut self, byte_count: u64, is_exempt: bool) -> bool {
+        self.available_bytes -= match is_exempt {
+            true => byte_count * self.block_bytes / OTHER_BYTES_PER_BLOCK,
+            false if byte_count > self.max_transaction_bytes => return false,
+            false => byte_count,
+        } as i64;
+        true
     }
 }
 
@@ -88,18 +111,20 @@ impl Offers {
             self.light_count += batch.len() as u64;
             return Some(batch);
         }
-        for (lane, count) in Lane::ALL[1..].iter().zip(&mut quota.available_counts) {
-            while let Some(mut batch) = select(*lane, *count, quota.available_bytes.max(0) as usize)
-            {
+        for (index, lane) in Lane::ALL[1..].iter().enumerate() {
+            while let Some(mut batch) = select(
+                *lane,
+                quota.available_counts[index],
+                quota.available_bytes.max(0) as usize,
+            ) {
                 batch.retain(|transaction| {
-                    transaction.as_bytes().len() as u64 <= quota.max_transaction_bytes
+                    let is_exempt = mempool.is_permitted_deployment(transaction);
+                    quota.try_consume_bytes(transaction.as_bytes().len() as u64, is_exempt)
                 });
                 if batch.is_empty() {
                     continue;
                 }
-                *count -= batch.len();
-                let sizes = batch.iter().map(|transaction| transaction.as_bytes().len());
-                quota.available_bytes -= sizes.sum::<usize>() as i64;
+                quota.available_counts[index] -= batch.len();
                 return Some(batch);
             }
         }
@@ -111,26 +136,70 @@ impl Offers {
 mod tests {
     use meterchain_crypto::{derive_devnet_key, sign_transaction};
     use meterchain_mempool::{MempoolConfig, Origin};
-    use meterchain_testkit::TestChain;
+    use meterchain_testkit::{TestChain, parse_name};
 
     use super::*;
 
-    #[test]
-    fn large_transaction_is_not_offered_again_after_a_lost_view() {
+    /// Returns a pool with a call of each sender, contract, action and size, and those calls.
+    fn create_pool<const N: usize>(
+        calls: [([&str; 3], usize); N],
+    ) -> (Mempool, [SignedTransaction; N]) {
         let chain = TestChain::default();
-        let transactions = [200_000, 20_000].map(|byte_count| {
+        let transactions = calls.map(|(names, byte_count)| {
             let mut body = chain.sign_roll("player0").body().clone();
+            [body.sender, body.contract, body.action] = names.map(parse_name);
             (body.args, body.max_cpu_us) = (vec![0; byte_count], 100_000);
-            sign_transaction(&chain.chain.id(), body, &[&derive_devnet_key("player0")])
+            sign_transaction(&chain.chain.id(), body, &[&derive_devnet_key(names[0])])
         });
         let mempool = Mempool::new(MempoolConfig::default(), chain.head.clone());
         let batch = transactions
             .each_ref()
             .map(|transaction| (transaction, Origin::Relay));
         mempool.admit(&batch, chain.chain.verifier());
+        assert_eq!(mempool.get_status().pending_count, N);
+        (mempool, transactions)
+    }
+
+    #[test]
+    fn only_a_permitted_deployment_is_offered_to_each_leader_after_lost_views() {
+        let (mempool, [_, _, expected]) = create_pool([
+            (["player0", "system", "deploy"], 40_000),
+            (["arcade", "arcade", "roll"], 40_000),
+            (["arcade", "system", "deploy"], 40_000),
+        ]);
+        let (mut link, mut quota) = (SharedLinkLimit::default(), HeavyQuota::new());
+        for _ in 0..8 {
+            link.large_entries.record_transfer(40_000);
+            link.record_lost_view();
+            quota.refill(7, &link, false);
+            let batch = Offers::new(u64::MAX).select_batch(&mempool, 1, &mut quota, |_| false);
+            assert!(batch == Some(vec![expected.clone()]));
+        }
+    }
+
+    #[test]
+    fn holder_whose_turns_are_skipped_forwards_a_large_transaction_after_the_backoff() {
+        let (mempool, _) = create_pool([(["player0", "arcade", "roll"], 40_000)]);
+        let (mut link, mut quota) = (SharedLinkLimit::default(), HeavyQuota::new());
+        link.large_entries.record_transfer(40_000);
+        link.record_lost_view();
+        for expected in [[false, false], [false, true]] {
+            let offered_flags = [false, true].map(|has_skipped_turn| {
+                quota.refill(7, &link, has_skipped_turn);
+                (Offers::new(u64::MAX).select_batch(&mempool, 1, &mut quota, |_| false)).is_some()
+            });
+            assert_eq!(offered_flags, expected);
+            (0..16).for_each(|_| link.record_notarization());
+        }
+    }
+
+    #[test]
+    fn large_transaction_is_not_offered_again_after_a_lost_view() {
+        let names = ["player0", "arcade", "roll"];
+        let (mempool, transactions) = create_pool([(names, 200_000), (names, 20_000)]);
         let (mut link, mut quota) = (SharedLinkLimit::default(), HeavyQuota::new());
         for expected in transactions {
-            quota.refill(4, &link);
+            quota.refill(4, &link, false);
             let batch = Offers::new(u64::MAX).select_batch(&mempool, 1, &mut quota, |_| false);
             link.large_entries
                 .record_transfer(expected.as_bytes().len() as u64);

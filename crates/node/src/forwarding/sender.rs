@@ -7,7 +7,7 @@ use commonware_runtime::Clock;
 use meterchain_consensus::{Channel, MeshReceiver};
 use meterchain_leader::capacity::SharedLinkLimit;
 use meterchain_leader::turn::compute_forwarding_pause;
-use meterchain_mempool::Mempool;
+use meterchain_mempool::{Lane, Mempool};
 use meterchain_network::Network;
 use meterchain_platform::WallClock;
 use meterchain_types::{Name, SignedTransaction, encode};
@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tracing::debug;
 
 use super::censorship::CensorshipDetector;
+use super::lookahead::Lookahead;
 use super::offers::{HeavyQuota, Offers};
 use super::{INITIAL_CREDIT, Inbox};
 use crate::peers::Mesh;
@@ -54,6 +55,8 @@ pub(crate) struct Forwarder {
     head_height: u64,
     /// The leader's limit for the transactions that were admitted before it became the target.
     credit_limit: u64,
+    /// While forwarding is paced, that limit before any credit, which then covers new transactions too.
+    paced_limit: Option<u64>,
     /// How many of the pool's transactions were final when the target changed.
     included_count: u64,
     /// How many transactions the pool had admitted when the target or the resend period changed.
@@ -61,7 +64,8 @@ pub(crate) struct Forwarder {
     resends: Option<Offers>,
     /// A batch that the uplink's window had no room for.
     unsent: Vec<SignedTransaction>,
-    censorship: CensorshipDetector,
+    censorship: [CensorshipDetector; 2],
+    lookahead: Lookahead,
 }
 
 impl Forwarder {
@@ -83,11 +87,13 @@ impl Forwarder {
             heavy_quota: HeavyQuota::new(),
             head_height: 0,
             credit_limit: 0,
+            paced_limit: None,
             included_count: 0,
             earlier_admitted_count: 0,
             resends: None,
             unsent: Vec::new(),
-            censorship: CensorshipDetector::default(),
+            censorship: [Lane::Light, Lane::Heavy].map(CensorshipDetector::new),
+            lookahead: Lookahead::default(),
         }
     }
 
@@ -142,7 +148,11 @@ impl Forwarder {
 
     /// Admission bounds the rate of new transactions, so they need no round trip for credit.
     fn get_light_limit(&self, admitted_count: u64) -> u64 {
-        (self.credit_limit).saturating_add(admitted_count - self.earlier_admitted_count)
+        let new_count = admitted_count - self.earlier_admitted_count;
+        match self.paced_limit {
+            Some(limit) => self.credit_limit.max(limit + new_count),
+            None => self.credit_limit.saturating_add(new_count),
+        }
     }
 
     fn handle_message(&mut self, peer: Name, bytes: &[u8]) {
@@ -167,11 +177,16 @@ impl Forwarder {
             .mesh
             .as_ref()
             .and_then(|mesh| mesh.get_own_name(&progress.epoch));
-        match own_name.zip(progress.epoch.get_leader(progress.open_round.view)) {
-            Some((own_name, leader)) if own_name == leader.name => Target::Local,
-            Some((_, leader)) => Target::Leader {
-                name: leader.name,
-                round: progress.open_round,
+        let get_leader = |round: Round| Some(progress.epoch.get_leader(round.view)?.name);
+        let mut round = progress.open_round.add_views(self.lookahead.view_count);
+        if get_leader(round) == own_name {
+            round = round.add_views(1);
+        }
+        match own_name.and(get_leader(round)) {
+            Some(_) if own_name == get_leader(progress.open_round) => Target::Local,
+            Some(name) => Target::Leader {
+                name,
+                round,
                 branch_generation: progress.branch_generation,
             },
             None => Target::Parent { uplink_generation },
@@ -183,11 +198,11 @@ impl Forwarder {
         let old_count = std::mem::replace(&mut self.earlier_admitted_count, admitted_count);
         self.resends.get_or_insert_with(|| Offers::new(old_count));
         self.offers.reset_usage();
-        let is_included = |id: &_| progress.head_history.contains(id);
-        if self.censorship.record_period(
-            self.mempool.find_oldest_light(is_included),
-            self.mempool.get_included_count(),
-        ) {
+        let mut is_censored = false;
+        for detector in &mut self.censorship {
+            is_censored |= detector.end_period(&self.mempool, progress);
+        }
+        if is_censored {
             self.network
                 .reject_uplink("forwarded transactions do not reach a block");
         }
@@ -199,6 +214,11 @@ impl Forwarder {
         uplink_generation: u64,
         admitted_count: u64,
     ) {
+        if let Some(mesh) = &self.mesh
+            && progress.head_height > self.head_height
+        {
+            self.lookahead.record_block(mesh, progress);
+        }
         let target = self.select_target(progress, uplink_generation);
         let previous_height = std::mem::replace(&mut self.head_height, progress.head_height);
         if target != self.target || previous_height != self.head_height {
@@ -208,8 +228,11 @@ impl Forwarder {
                 Target::Parent { .. } => &SharedLinkLimit::default(),
                 _ => &capacity.shared_link,
             };
-            self.heavy_quota
-                .refill(progress.epoch.producers.len(), link);
+            self.heavy_quota.refill(
+                progress.epoch.producers.len(),
+                link,
+                self.lookahead.has_skipped_turn(progress),
+            );
         }
         if target != self.target {
             self.target = target;
@@ -217,7 +240,11 @@ impl Forwarder {
             // What recent blocks took from this node needs no round trip for credit.
             let included_count = self.mempool.get_included_count();
             let previous_count = std::mem::replace(&mut self.included_count, included_count);
-            self.credit_limit = INITIAL_CREDIT + (included_count - previous_count);
+            let limit = INITIAL_CREDIT + (included_count - previous_count);
+            let now = self.feedback.timers.get_uptime();
+            let is_paced = self.feedback.capacity.lock().pacing.is_active(now);
+            self.paced_limit = is_paced.then_some(limit / 2);
+            self.credit_limit = self.paced_limit.unwrap_or(limit);
             self.earlier_admitted_count = admitted_count;
             self.resends = None;
             self.unsent.clear();

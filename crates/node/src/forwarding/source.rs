@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use meterchain_leader::cost::{CostLedger, Lane};
-use meterchain_leader::scheduler::{Candidate, ExecutedBatch, Scheduler};
+use meterchain_leader::scheduler::{ExecutedBatch, Scheduler};
 use meterchain_types::{Name, SignedTransaction};
 
 use super::{INITIAL_CREDIT, Inbox};
@@ -44,10 +44,9 @@ impl TransactionSource {
         executed: impl Iterator<Item = SignedTransaction>,
     ) {
         let holder = self.own_name;
-        (self.scheduler).push_candidates(executed.map(|transaction| Candidate {
-            transaction,
-            holder,
-        }));
+        (self.scheduler).push_candidates(
+            executed.map(|transaction| self.inbox.create_candidate(transaction, holder)),
+        );
         self.scheduler.inherit_candidates(draft.scheduler);
         self.credits = draft.credits;
     }

@@ -117,8 +117,13 @@ impl StreamFeedback {
         offset: usize,
         entries: &[BlockEntry],
     ) {
-        self.record_transfer(entries.iter().map(|entry| &entry.transaction));
+        let transactions = entries.iter().map(|entry| &entry.transaction);
+        self.record_transfer(transactions.clone());
+        let byte_count: usize = transactions
+            .map(|transaction| transaction.as_bytes().len())
+            .sum();
         self.update_meter(mesh, leader, round, |meter, now| {
+            meter.add_received_bytes(byte_count as u64);
             meter.record_arrival((offset + entries.len()) as u64, now)
         });
     }

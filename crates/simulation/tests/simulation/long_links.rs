@@ -90,3 +90,48 @@ fn scattered_producers_on_thin_links_miss_no_slot() {
         "{latency_ms} ms, {missed_count} missed slots"
     );
 }
+
+#[test]
+fn distant_producers_carry_the_peak_load_with_and_without_a_halt() {
+    let cases = [(160, 0, 1_500), (160, 6_000, 11_000), (90, 6_000, 11_000)];
+    cases
+        .into_par_iter()
+        .for_each(|(delay_ms, halt_ms, max_latency_ms)| {
+            let duration_ms = 22_000;
+            let mut scenario = Scenario {
+                transfers_per_second: 4_000,
+                ..Scenario::new(1, 4, duration_ms)
+            };
+            scenario.add_fault(0, duration_ms, 0..4, Fault::FixedDelay { delay_ms });
+            if halt_ms > 0 {
+                scenario.add_fault(6_000, halt_ms, 0..2, Fault::Pause);
+            }
+            let (latency_ms, _) = measure_run(&scenario);
+            assert!(
+                latency_ms <= max_latency_ms,
+                "p99 of {latency_ms} ms with delay_ms={delay_ms}, halt_ms={halt_ms}"
+            );
+        });
+}
+
+#[test]
+fn calls_that_a_delayed_producer_accepts_reach_a_block() {
+    let cases = [(4, 600), (4, 1_000), (4, 2_000), (7, 1_000)];
+    cases
+        .into_par_iter()
+        .for_each(|(producer_count, delay_ms)| {
+            let duration_ms = 40_000;
+            let mut scenario = Scenario {
+                transfers_per_second: 40,
+                ..Scenario::new(1, producer_count, duration_ms)
+            };
+            scenario.add_fault(2_500, duration_ms, [0], Fault::FixedDelay { delay_ms });
+            // The load goes to all machines only if a fault names each of them.
+            scenario.add_fault(0, 1, 0..producer_count, Fault::PacketLoss { ppm: 0 });
+            let (latency_ms, _) = measure_run(&scenario);
+            assert!(
+                latency_ms <= 8_000,
+                "p99 of {latency_ms} ms with producer_count={producer_count}, delay_ms={delay_ms}"
+            );
+        });
+}

@@ -6,8 +6,7 @@ use rayon::prelude::*;
 use crate::run_checked;
 
 #[test]
-#[should_panic(expected = "known issue: the backlog persists")]
-fn known_issue_backlog_after_a_pause_drains_under_the_same_load() {
+fn backlog_after_a_pause_drains_under_the_same_load() {
     let run_case = |(seed, delay_ms)| {
         let (duration_ms, kbit_per_second) = (22_000, 20_000);
         let mut scenario = Scenario {
@@ -31,6 +30,6 @@ fn known_issue_backlog_after_a_pause_drains_under_the_same_load() {
         results
             .iter()
             .all(|(missed_count, median_ms)| *missed_count <= 12 && *median_ms <= 3_500),
-        "known issue: the backlog persists: {results:?}"
+        "{results:?}"
     );
 }

@@ -26,6 +26,7 @@ const MAX_PENDING_BYTES: usize = 64 << 20;
 
 pub(in crate::ledger) struct Build {
     round: Round,
+    slot: u64,
     parent_height: u64,
     fuel_per_slot: u64,
     builder: BlockBuilder,
@@ -40,8 +41,10 @@ pub(in crate::ledger) struct Build {
     totals: Step,
     /// The time spent in the builder's execution.
     execution_time: Duration,
-    /// Whether the quorum's lag has held back a step since the draft.
-    has_waited: bool,
+    /// What has last held back a step since the draft.
+    wait_reason: Option<BlockLimit>,
+    /// The size of the entries at which the links end the current step.
+    step_end_bytes: u64,
     /// Whether the last step ended with transactions waiting.
     has_backlog: bool,
     /// When a step last left none.
@@ -86,6 +89,7 @@ impl Build {
         ));
         Ok(Self {
             round,
+            slot,
             limits: SizeLimits::new(builder.get_usage()),
             parent_height: parent.header.height,
             fuel_per_slot: parent.epoch.parameters.fuel_per_slot,
@@ -103,7 +107,8 @@ impl Build {
             hashing: HashingSchedule::default(),
             totals: Step::default(),
             execution_time: Duration::ZERO,
-            has_waited: false,
+            wait_reason: None,
+            step_end_bytes: 0,
             has_backlog: false,
             drain_time: Uptime::ZERO,
             is_closed: false,
@@ -128,25 +133,33 @@ impl Build {
     pub fn publish(&mut self) {
         (self.feedback.capacity.lock()).publish_stream(self.timers.get_uptime());
         self.stream.release_chunks();
-        self.has_waited = false;
+        self.wait_reason = None;
     }
 
     /// Executes and streams transactions for a bounded time. Returns when the next step is due.
     pub fn execute_step(&mut self, seal_time: Uptime) -> Result<Uptime, LocalFault> {
         let start_time = self.timers.get_uptime();
         let time_until_seal = seal_time.saturating_sub(start_time);
-        let allowance = {
+        let (allowance, free_bytes) = {
             let capacity = self.feedback.capacity.lock();
             self.limits.update(&capacity);
-            capacity.get_allowance(start_time, time_until_seal)
+            (
+                capacity.get_allowance(start_time, time_until_seal),
+                capacity.count_free_link_bytes(self.slot, start_time, time_until_seal),
+            )
         };
         let end_time = match allowance {
             Allowance::Execute(time) => start_time + time.min(time_until_seal.max(STEP_TIME / 2)),
             Allowance::Wait(time) => {
-                self.has_waited = true;
+                self.wait_reason = Some(BlockLimit::Replay);
                 return Ok(start_time + time);
             }
         };
+        if free_bytes == 0 {
+            self.wait_reason = Some(BlockLimit::Link);
+            return Ok(start_time + STEP_TIME / 4);
+        }
+        self.step_end_bytes = self.totals.byte_count.saturating_add(free_bytes);
         self.has_backlog = false;
         if !self.is_full()
             && (self.limits).is_ahead_of_pace(self.builder.get_usage(), time_until_seal)
@@ -160,7 +173,8 @@ impl Build {
             && (self.execute_batch(seal_time, end_time)?
                 || self.has_waiting_arrivals() && self.source.collect_arrivals())
         {
-            self.has_backlog = self.timers.get_uptime() >= end_time;
+            self.has_backlog = self.timers.get_uptime() >= end_time
+                || self.limits.get_used_bytes(self.builder.get_usage()) >= self.step_end_bytes;
         }
         let entries = &self.builder.get_entries()[self.totals.entry_count as usize..];
         self.stream.send_entries(entries);
@@ -245,6 +259,7 @@ impl Build {
             emit_event(NodeEvent::TransactionsExecuted { count: 1 });
             self.limits.find_reached(usage).is_some()
                 || self.limits.is_ahead_of_pace(usage, time_until_seal)
+                || self.limits.get_used_bytes(usage) >= self.step_end_bytes
                 || self.timers.get_uptime() >= end_time
         })?;
         // The closure runs between transactions, so it has not counted the last one.
@@ -275,8 +290,7 @@ impl Build {
         let limit = match self.find_size_limit() {
             Some(limit) => limit,
             None if self.timers.get_uptime() < self.drain_time + SEAL_LAG => BlockLimit::Traffic,
-            None if self.has_waited => BlockLimit::Replay,
-            None => BlockLimit::Execution,
+            None => self.wait_reason.unwrap_or(BlockLimit::Execution),
         };
         self.stream.announce_root();
         let (block, state) = self.builder.seal()?;

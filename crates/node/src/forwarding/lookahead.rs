@@ -1,0 +1,59 @@
+//! Lets a producer whose batches arrive after the seal forward them to a later leader.
+
+use std::time::Duration;
+
+use meterchain_leader::timing::{FORWARDING_LEAD, SLOT};
+
+use crate::peers::Mesh;
+use crate::progress::Progress;
+use crate::wire::Round;
+
+/// With a shorter round trip, a batch reaches the open round's leader in time for a heavy run.
+const MAX_TIMELY_ROUND_TRIP: Duration = SLOT.saturating_sub(FORWARDING_LEAD);
+/// A skipped view takes no slot, and up to a third of the views are skipped.
+const MAX_VIEWS_PER_SLOT: f64 = 1.5;
+
+#[derive(Default)]
+pub(super) struct Lookahead {
+    /// Two rotations after this node's last skipped turn. If all producers are distant, views last
+    /// longer and batches arrive in time, so the round trip alone is no evidence.
+    end_round: Round,
+    /// The number of views between the open round and the one to forward to.
+    pub view_count: u64,
+}
+
+impl Lookahead {
+    /// Returns whether one of this node's last two turns was skipped.
+    pub fn has_skipped_turn(&self, progress: &Progress) -> bool {
+        progress.open_round < self.end_round
+    }
+
+    /// Updates [`Self::view_count`] for a new head block.
+    pub fn record_block(&mut self, mesh: &Mesh, progress: &Progress) {
+        let (epoch, own_name) = (&progress.epoch, mesh.get_own_name(&progress.epoch));
+        let is_own_turn =
+            |round: &&Round| epoch.get_leader(round.view).map(|leader| leader.name) == own_name;
+        if let Some(round) = progress.skipped_rounds.iter().rfind(is_own_turn) {
+            self.end_round = round.add_views(2 * epoch.producers.len() as u64 + 2);
+        }
+        self.view_count = 0;
+        if self.has_skipped_turn(progress)
+            && let Some(round_trip) = find_median_round_trip(mesh, progress)
+            && round_trip > MAX_TIMELY_ROUND_TRIP
+        {
+            self.view_count =
+                (round_trip.div_duration_f64(SLOT) * MAX_VIEWS_PER_SLOT).ceil() as u64;
+        }
+    }
+}
+
+fn find_median_round_trip(mesh: &Mesh, progress: &Progress) -> Option<Duration> {
+    let peers = mesh.list_peers(&progress.epoch);
+    let mut round_trips = Vec::from_iter(
+        peers
+            .iter()
+            .filter_map(|peer| mesh.status.get_round_trip(peer)),
+    );
+    round_trips.sort_unstable();
+    round_trips.get(round_trips.len() / 2).copied()
+}
