@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use meterchain_crypto::ProducerKeys;
 use meterchain_metering::{
-    AbandonReason, InputSource, Recorder, RecorderConfig, RunCost, RunKind, SharedDrawPrefix,
-    TrialLimit, Watchdog,
+    AbandonReason, InputSource, Interruption, Recorder, RecorderConfig, RunCost, RunKind,
+    SharedDrawPrefix, TrialLimit, Watchdog,
 };
 use meterchain_platform::{Clocks, DiskPolicy};
 use meterchain_types::{
@@ -25,6 +25,7 @@ use crate::lookahead::MAX_DRY_RUN_NS;
 use crate::open_block::OpenBlock;
 use crate::sender_spacing::compute_spaced_order;
 use crate::speculation::MIN_HEAVY_FUEL;
+use crate::stopped_runs::StoppedRuns;
 use crate::transaction_state::{PendingWrites, TransactionState};
 use crate::{BlockError, Chain, ChainState, InvalidBlock};
 
@@ -53,6 +54,7 @@ struct RecordedBatch {
     heavy_actions: HeavyActions,
     circulated_ids: Arc<BTreeSet<TransactionId>>,
     checked_abis: CheckedAbis,
+    stopped_runs: StoppedRuns,
     kind: RunKind,
 }
 
@@ -132,6 +134,11 @@ impl Batch for RecordedBatch {
             Some(Err(interruption)) => Err(ExecutionError::Input(interruption)),
             _ => run_transaction(environment, state, transaction, sender, source),
         };
+        if let Err(ExecutionError::Input(Interruption::Abandoned(AbandonReason::RealTimeStop))) =
+            result
+        {
+            self.stopped_runs.record_modules(&state.abandoned_code_uses);
+        }
         Attempt::from_result(result, &watchdog, |error| match error {})
     }
 }
@@ -324,6 +331,7 @@ impl BlockBuilder {
             heavy_actions: self.heavy_actions.clone(),
             circulated_ids: Arc::clone(&self.circulated_ids),
             checked_abis: self.checked_abis.clone(),
+            stopped_runs: self.block.shared.chain.stopped_runs.clone(),
             kind: RunKind::First,
         };
         let worker_count = self.block.shared.chain.speculation_worker_count;

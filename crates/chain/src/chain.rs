@@ -8,12 +8,15 @@ use ahash::RandomState;
 use indexmap::IndexSet;
 use meterchain_crypto::TransactionVerifier;
 use meterchain_platform::{CpuClock, SystemClock, WorkerPool};
-use meterchain_types::{Block, BlockEntry, Hash, LocalFault, Refusal, SignedTransaction};
-use meterchain_vm::{Engine, MAX_PREFETCH_BYTES, MAX_PREFETCH_COUNT};
+use meterchain_state::StateReader;
+use meterchain_types::{
+    Block, BlockEntry, Hash, LocalFault, Refusal, SignedTransaction, state_key,
+};
+use meterchain_vm::{CodeUse, Engine, MAX_PREFETCH_BYTES, MAX_PREFETCH_COUNT};
 
 use crate::omitted_rejections::OmittedRejections;
 use crate::replay_observer::{ReplayMeter, ReplayObserver};
-use crate::stopped_runs::StoppedRuns;
+use crate::stopped_runs::{MAX_REQUESTED_MODULE_COUNT, StoppedRuns};
 use crate::{BlockError, BlockReplayer, ChainState, InvalidBlock, records};
 
 /// More workers mostly wait for dependencies.
@@ -210,6 +213,25 @@ impl Chain {
         let entries = self.verify_signatures(block.entries.clone(), |_| false)?;
         let replayer = replayer.replay_until(&entries, is_cancelled)?;
         (replayer.map(|replayer| replayer.finish(&block.header))).transpose()
+    }
+
+    /// Returns the modules without whose native code a call was too slow for this node's blocks since
+    /// the previous request. Every producer must pass them to [`Self::share_modules`].
+    pub fn take_requested_modules(&self) -> Vec<Hash> {
+        self.stopped_runs.take_modules()
+    }
+
+    /// Compiles the deployed modules among `code_hashes`, as if the child of `head` had deployed them.
+    pub fn share_modules(&self, head: &ChainState, code_hashes: &[Hash]) -> Result<(), LocalFault> {
+        let mut code_uses = Vec::new();
+        for &code_hash in code_hashes.iter().take(MAX_REQUESTED_MODULE_COUNT) {
+            let code = head.state.get(&state_key::code(&code_hash))?;
+            code_uses.extend(code.map(|code| CodeUse::Prefetch { code_hash, code }));
+        }
+        if let Ok(rules) = head.epoch.get_rules() {
+            (self.engine).record_block_uses(rules, head.header.slot.saturating_add(1), code_uses);
+        }
+        Ok(())
     }
 
     /// Makes the engine compile the deployed modules, as many as its queue holds. A leader that has

@@ -10,6 +10,7 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use meterchain_state::{ScanOrder, StateReader};
 use meterchain_types::{LocalFault, encode};
+use meterchain_vm::CodeUse;
 use smallvec::SmallVec;
 
 use crate::block_state::BlockState;
@@ -104,6 +105,8 @@ pub(crate) struct TransactionState<'a> {
     block: BlockState<'a>,
     reads: RefCell<ReadSet>,
     pub writes: PendingWrites,
+    /// Those of a run that ended without a receipt.
+    pub abandoned_code_uses: Vec<CodeUse>,
     /// Each [`Self::replace_value`] since the savepoint, if there is one.
     undo_log: Option<Vec<(KeyId, Replaced)>>,
     /// Built from `writes` by the first scan.
@@ -118,6 +121,7 @@ impl<'a> TransactionState<'a> {
             block,
             reads: RefCell::default(),
             writes: PendingWrites::default(),
+            abandoned_code_uses: Vec::new(),
             undo_log: None,
             scan_index: RefCell::default(),
             heartbeat,

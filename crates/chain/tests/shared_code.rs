@@ -236,19 +236,21 @@ fn leader_whose_clock_was_ahead_at_the_start_shares_code(rules: &'static Rules) 
     assert!(node.is_native_code_used());
 }
 
-/// This harness has no `should_panic`, so the test fails once the call no longer waits.
-fn known_issue_long_draw_waits_although_its_leader_has_compiled(rules: &'static Rules) {
-    let mut node = Node::new(rules);
-    let call = [node.chain.sign_transaction(Transaction {
+fn long_draw_runs_at_the_first_trial_of_a_leader_that_was_asked_to_compile(rules: &'static Rules) {
+    let (leader, mut next_leader) = (Node::new(rules), Node::new(rules));
+    let call = [leader.chain.sign_transaction(Transaction {
         max_cpu_us: 100_000,
-        ..(node.chain).create_script("player0", &[Step::Reserve(60_000_000), Step::Draw(1)])
+        expiry_slot: leader.chain.next_slot + 2 * MAX_DELAY_SLOTS,
+        ..(leader.chain).create_script("player0", &[Step::Reserve(60_000_000), Step::Draw(1)])
     })];
-    node.chain.append_block(&call);
-    node.wait_for_native_code();
-    assert!(
-        node.chain.append_block(&call).entries.is_empty(),
-        "the known issue is fixed"
-    );
+    assert!(leader.chain.build_block(&call).0.entries.is_empty());
+    let mut code_hashes = leader.chain.chain.take_requested_modules();
+    code_hashes.push(Hash::of_bytes(b"not deployed"));
+    let TestChain { chain, head, .. } = &next_leader.chain;
+    chain.share_modules(head, &code_hashes).unwrap();
+    next_leader.wait_for_native_code();
+    next_leader.chain.next_slot += MAX_DELAY_SLOTS;
+    assert_eq!(next_leader.chain.append_block(&call).entries.len(), 1);
 }
 
 macro_rules! list_trials {
@@ -268,7 +270,7 @@ fn main() {
         blocks_before_the_start_share_no_code,
         sealed_deployment_shares_code,
         long_draw_waits_for_native_code,
-        known_issue_long_draw_waits_although_its_leader_has_compiled,
+        long_draw_runs_at_the_first_trial_of_a_leader_that_was_asked_to_compile,
         start_compiles_every_contract,
         deployment_before_the_start_is_compiled,
         leader_whose_clock_was_ahead_at_the_start_shares_code,

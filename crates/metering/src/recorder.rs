@@ -84,6 +84,7 @@ pub struct Recorder<'a> {
     unprotected_draw_start_us: Option<u64>,
     /// See [`InputSource::renew_reservation`].
     renewed_fuel: Option<u64>,
+    resource_us: u64,
     checkpoint_count: u32,
     shared_prefix: Option<&'a SharedDrawPrefix>,
     /// That of an earlier run, until this one draws or reads another kind of input.
@@ -104,6 +105,7 @@ impl<'a> Recorder<'a> {
             previous_sample_ns: None,
             unprotected_draw_start_us: None,
             renewed_fuel: None,
+            resource_us: 0,
             checkpoint_count: 0,
             shared_prefix: None,
             earlier_prefix: None,
@@ -129,12 +131,16 @@ impl<'a> Recorder<'a> {
     fn is_too_slow(&mut self, checkpoint: Checkpoint) -> bool {
         let measured_us = self.measured_ns / 1_000;
         // The time before a draw can be that of the player's callee, so it must not end the run.
-        let start_us = match self.draw_count {
-            0 => 0,
-            _ => *self.unprotected_draw_start_us.get_or_insert(measured_us),
+        // After it, one outcome can read more cold or deep keys than another.
+        let (start_us, resource_us) = match self.draw_count {
+            0 => (0, 0),
+            _ => (
+                *self.unprotected_draw_start_us.get_or_insert(measured_us),
+                self.resource_us,
+            ),
         };
-        let slow_us =
-            compute_slow_us(checkpoint.ceiling_us).clamp(MIN_SLOW_CPU_US, self.config.max_run_us);
+        let slow_us = compute_slow_us(checkpoint.ceiling_us.saturating_add(resource_us))
+            .clamp(MIN_SLOW_CPU_US, self.config.max_run_us);
         measured_us.saturating_sub(start_us) > slow_us
     }
 
@@ -206,6 +212,10 @@ impl InputSource for Recorder<'_> {
             self.inputs.push(Input::Cpu(meter_us));
         }
         Ok(MeterValue::Within(meter_us))
+    }
+
+    fn record_resource_charge(&mut self, charge_us: u64) {
+        self.resource_us = charge_us;
     }
 
     fn renew_reservation(&mut self, total_fuel: u64) {

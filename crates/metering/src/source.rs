@@ -96,6 +96,9 @@ pub trait InputSource {
     /// it has ended. Every protocol version reports them, whether or not it prices them.
     fn add_deferred_work(&mut self, _estimated_ns: u64) {}
 
+    /// Learns the resource charge so far, which prices work that fuel does not count.
+    fn record_resource_charge(&mut self, _charge_us: u64) {}
+
     /// Learns that loading code can take up to `estimated_ns` between two later checkpoints.
     fn expect_load(&mut self, _estimated_ns: u64) {}
 

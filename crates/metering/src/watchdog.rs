@@ -5,7 +5,7 @@
 //! would give it a second draw, so a run draws only if its allowance fits, and it then ends with a
 //! receipt. These decisions are local and never yield a verdict, so clocks may reach them.
 
-use meterchain_platform::{CpuClock, DiskPolicy, replace_disk_policy};
+use meterchain_platform::{CpuClock, DiskPolicy, replace_disk_policy, report_delay};
 use meterchain_types::{Input, Parameters, Rules};
 
 use crate::recorder::compute_slow_us;
@@ -23,7 +23,7 @@ const INTERPRETED_FUEL_PER_US: u64 = 125;
 const MAX_REPEATED_NS: u64 = 16_000_000;
 /// A run that the rules forbid to end with a receipt is abandoned this long after its limit.
 pub const LAST_RESORT_DELAY_US: u64 = 64_000;
-/// A run that has drawn can pass its limit by this much without an extension of its view.
+/// The resources that a run uses after its draw raise its limit by up to this much.
 pub const MAX_DRAW_OVERRUN_US: u64 = 128_000;
 /// One outcome of a draw can read more rows than another, so this much waiting for the disk after
 /// a draw counts against no limit.
@@ -131,6 +131,9 @@ struct Limits {
     /// The intervals after the draw that are exempt because they waited for the disk.
     draw_wait_ns: u64,
     draw_wait_count: u32,
+    /// The resource charge, and the part of it that the action has added after its draw.
+    resource_us: u64,
+    draw_resource_us: u64,
     /// Whether the action has returned, so that the player's code can be running.
     is_in_deferred_calls: bool,
     /// The time that loading code can take without a checkpoint: before the draw for the game's own
@@ -173,14 +176,17 @@ impl Limits {
         }
     }
 
+    /// Under rules that protect no fuel, ending a call after a draw leaves the draw standing.
+    fn can_stop_cancel_draw(&self) -> bool {
+        !self.is_in_deferred_calls || self.protected_fuel > 0
+    }
+
     fn is_next_wait_exempt(&self) -> bool {
         let max_wait_us = match self.draw_wait_count < MAX_DRAW_WAIT_COUNT {
             true => MAX_DRAW_WAIT_US,
             false => MAX_DRAW_OVERRUN_US,
         };
-        // Under rules that protect no fuel, ending a call after a draw leaves the draw standing.
-        (!self.is_in_deferred_calls || self.protected_fuel > 0)
-            && self.draw_wait_ns / 1_000 < max_wait_us
+        self.can_stop_cancel_draw() && self.draw_wait_ns / 1_000 < max_wait_us
     }
 
     /// Returns whether the run must end as `time_exceeded` at the next checkpoint that permits it.
@@ -189,7 +195,12 @@ impl Limits {
         let exempt_ns = self.longest_stall_ns.saturating_add(self.draw_wait_ns);
         let elapsed_us = cost.elapsed_ns.saturating_sub(exempt_ns) / 1_000;
         if cost.has_drawn {
-            let limit_us = self.trial.draw_elapsed_us;
+            // Loading a page takes CPU time too, and the reservation covers only fuel.
+            let extra_us = compute_slow_us(self.draw_resource_us).min(MAX_DRAW_OVERRUN_US);
+            if extra_us > 0 && elapsed_us > self.trial.draw_elapsed_us {
+                report_delay();
+            }
+            let limit_us = self.trial.draw_elapsed_us.saturating_add(extra_us);
             let is_last_resort = self.protected_fuel > 0
                 && !self.is_stoppable
                 && elapsed_us > limit_us.saturating_add(LAST_RESORT_DELAY_US);
@@ -275,6 +286,8 @@ impl<'a> Watchdog<'a> {
             waited_ns: 0,
             draw_wait_ns: 0,
             draw_wait_count: 0,
+            resource_us: 0,
+            draw_resource_us: 0,
             is_in_deferred_calls: false,
             expected_load_ns: 0,
         });
@@ -423,6 +436,17 @@ impl<S: InputSource> InputSource for SupervisedSource<'_, '_, S> {
     fn add_deferred_work(&mut self, estimated_ns: u64) {
         let deferred_ns = &mut self.watchdog.cost.deferred_ns;
         *deferred_ns = deferred_ns.saturating_add(estimated_ns);
+    }
+
+    fn record_resource_charge(&mut self, charge_us: u64) {
+        if let Some(limits) = &mut self.watchdog.limits {
+            let added_us =
+                charge_us.saturating_sub(std::mem::replace(&mut limits.resource_us, charge_us));
+            if self.watchdog.cost.has_drawn && limits.can_stop_cancel_draw() {
+                limits.draw_resource_us = limits.draw_resource_us.saturating_add(added_us);
+            }
+        }
+        self.source.record_resource_charge(charge_us);
     }
 
     fn expect_load(&mut self, estimated_ns: u64) {

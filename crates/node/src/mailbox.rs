@@ -57,6 +57,11 @@ pub(crate) enum LedgerMessage {
         peer: Name,
         block_id: Hash,
     },
+    CompilationRequested {
+        peer: Name,
+        round: Round,
+        code_hashes: Vec<Hash>,
+    },
     PartReceived {
         peer: Name,
         part: BlockPart,

@@ -72,6 +72,8 @@ pub enum BlockMessage {
         /// An encoded `RelayChunk`.
         message: Bytes,
     },
+    /// The modules that the leader of a round asks the producers to compile.
+    Compile(Round, Vec<Hash>),
 }
 
 /// Paces and repairs a stream. It affects no verdict.

@@ -65,10 +65,15 @@ pub(crate) fn read_waited_ns() -> u64 {
     WAITED_NS.get()
 }
 
+/// Tells the observer of [`observe_disk_waits`] that accesses to the state delay the calling thread.
+pub fn report_delay() {
+    DISK_OBSERVER.with_borrow(|observer| observer.iter().for_each(|observe| observe()));
+}
+
 /// Calls `wait`, which blocks on the disk or on another thread, and counts its duration in
 /// [`CpuClock::work_ns`].
 pub fn measure_wait<T>(wait: impl FnOnce() -> T) -> T {
-    DISK_OBSERVER.with_borrow(|observer| observer.iter().for_each(|observe| observe()));
+    report_delay();
     let start_ns = SystemClock.monotonic_ns();
     let result = wait();
     WAITED_NS.set(WAITED_NS.get() + SystemClock.monotonic_ns().saturating_sub(start_ns));

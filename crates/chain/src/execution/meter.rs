@@ -81,7 +81,9 @@ impl<S: InputSource> Meter<S> {
             return Ok(());
         };
         record(resources);
-        if !self.is_reserved && resources.compute_charge_us() > self.max_cpu_us {
+        let charge_us = resources.compute_charge_us();
+        self.source.record_resource_charge(charge_us);
+        if !self.is_reserved && charge_us > self.max_cpu_us {
             return Err(ErrorCode::ResourcesExceeded);
         }
         Ok(())

@@ -301,7 +301,8 @@ pub(crate) fn run_with_allowance<S: InputSource>(
             transaction,
             sponsored_unpaid_us.unwrap_or(sender.unpaid_us),
             source,
-        )?,
+        )
+        .inspect_err(|_| state.abandoned_code_uses = std::mem::take(&mut code_uses))?,
         Err(code) => {
             let receipt = Receipt {
                 error_code: Some(code),

@@ -13,8 +13,8 @@ use meterchain_metering::{
 };
 use meterchain_platform::{CpuClock, WorkerPool};
 use meterchain_testkit::Step::{self, *};
-use meterchain_testkit::TestChain;
-use meterchain_types::{ErrorCode, Hash, Rules};
+use meterchain_testkit::{TestChain, create_steady_clocks};
+use meterchain_types::{ErrorCode, Hash, Rules, Transaction};
 use meterchain_vm::{Compilation, DEFAULT_CACHE_BYTES, Engine};
 
 use crate::support::*;
@@ -480,4 +480,35 @@ fn known_issue_reads_beyond_the_longest_extension_cancel_a_draw() {
         codes.contains(&None),
         "known issue: seconds of reads cancel a draw"
     );
+}
+
+/// After a restart, each row's page must be decoded and hashed, although no read waits for the disk.
+#[test]
+fn cpu_time_of_cold_keys_does_not_cancel_a_draw() {
+    let game = r#"(module
+        (import "meterchain" "reserve_fuel" (func $reserve_fuel (param i64)))
+        (import "meterchain" "draw_random" (func $draw_random (param i32 i32)))
+        (import "meterchain" "get_row" (func $get_row (param i32 i32 i32 i32) (result i32)))
+        (memory 1)
+        (func (export "play")
+            (call $reserve_fuel (i64.const 12000000))
+            (call $draw_random (i32.const 8) (i32.const 1))
+            (loop
+                (drop (call $get_row (i32.const 0) (i32.const 4) (i32.const 8) (i32.const 0)))
+                (i32.store (i32.const 0) (i32.add (i32.load (i32.const 0)) (i32.const 1)))
+                (br_if 0 (i32.lt_u (i32.load (i32.const 0)) (i32.const 1500))))))"#;
+    let mut chain = TestChain::default();
+    deploy_module(&mut chain, "probe", game);
+    let calls = [chain.sign_transaction(Transaction {
+        max_cpu_us: 100_000,
+        ..chain.create_transaction("player0", "probe", "play", Vec::new())
+    })];
+    // Both take 50 µs for each key: one on the meter's clock, and one on that of the time limit.
+    let codes = [create_steady_clocks(0, 800_000), create_chain(50).clocks].map(|clocks| {
+        chain.clocks = clocks;
+        let mut builder = chain.start_block();
+        let report = builder.execute_batch(&calls, LIGHT_LIMIT, |_| false);
+        report.unwrap().entries[0].receipt.error_code
+    });
+    assert_eq!(codes, [None; 2]);
 }

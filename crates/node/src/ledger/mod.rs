@@ -126,6 +126,8 @@ pub(crate) struct Ledger {
     replays: Replays,
     build: Option<(Build, BuildTracker)>,
     views: ViewTracker,
+    /// The latest round whose leader has made this node compile.
+    compilation_round: Round,
 }
 
 impl Ledger {
@@ -139,6 +141,7 @@ impl Ledger {
             replays: Replays::new(services.chain.clone()),
             build: None,
             views,
+            compilation_round: Round::default(),
             services,
         }
     }
@@ -189,6 +192,11 @@ impl Ledger {
                 )?;
             }
             LedgerMessage::BlockRequested { peer, block_id } => self.serve_block(peer, block_id)?,
+            LedgerMessage::CompilationRequested {
+                peer,
+                round,
+                code_hashes,
+            } => self.compile_requested_modules(peer, round, &code_hashes)?,
             LedgerMessage::PartReceived { peer, part } => self.receive_part(peer, part)?,
             LedgerMessage::SnapshotStaged { snapshot, reply } => {
                 self.install_snapshot(snapshot).await;
@@ -350,6 +358,7 @@ impl Ledger {
                     let (build, tracker) = self.build.take().expect(HAS_BUILD);
                     let (block, state) = tracker.track_step(|| build.seal(&self.services))?;
                     let _ = reply.send(block.id());
+                    self.request_compilation(Round::of_header(&block.header))?;
                     self.accept_block(block, state).await;
                     return Ok(true);
                 }
@@ -377,6 +386,39 @@ impl Ledger {
             }
         }
         Ok(false)
+    }
+
+    /// Makes every producer compile the modules for which a call of this node's `round` has to wait.
+    fn request_compilation(&self, round: Round) -> Result<(), LocalFault> {
+        let (chain, head) = (&self.services.chain, self.fork_choice.get_final_state());
+        let code_hashes = chain.take_requested_modules();
+        if let Some(mesh) = &self.services.mesh
+            && !code_hashes.is_empty()
+        {
+            chain.share_modules(head, &code_hashes)?;
+            let request = BlockMessage::Compile(round, code_hashes);
+            mesh.send_message(Channel::Blocks, &mesh.list_peers(&head.epoch), &request);
+        }
+        Ok(())
+    }
+
+    /// Accepts one request from the leader of each round that has begun.
+    fn compile_requested_modules(
+        &mut self,
+        peer: Name,
+        round: Round,
+        code_hashes: &[Hash],
+    ) -> Result<(), LocalFault> {
+        let head = self.fork_choice.get_final_state();
+        if round > self.compilation_round
+            && round.epoch == head.epoch.epoch
+            && round <= self.fork_choice.get_entered_round()
+            && (head.epoch.get_leader(round.view)).is_some_and(|leader| leader.name == peer)
+        {
+            self.compilation_round = round;
+            self.services.chain.share_modules(head, code_hashes)?;
+        }
+        Ok(())
     }
 
     async fn replay_sealed_block(&mut self, task: ReplayTask) -> Result<(), LocalFault> {

@@ -151,6 +151,13 @@ impl StreamReceiver {
                     .ledger
                     .try_send(LedgerMessage::PartReceived { peer, part });
             }
+            (Ok(BlockMessage::Compile(round, code_hashes)), Some(peer)) => {
+                return self.ledger.try_send(LedgerMessage::CompilationRequested {
+                    peer,
+                    round,
+                    code_hashes,
+                });
+            }
             (Ok(BlockMessage::Flow(round, message)), Some(peer)) => {
                 if let Some(mesh) = &self.mesh {
                     self.feedback.handle_message(mesh, peer, round, message);
