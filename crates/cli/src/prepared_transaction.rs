@@ -184,7 +184,9 @@ impl PreparedTransaction {
         while client.get_current_slot() < first_valid_slot {
             tokio::time::sleep(Duration::from_micros(SLOT_DURATION_US)).await;
         }
-        if let Err(error) = self.check_against_chain(network, is_forced).await {
+        let verdict = self.check_against_chain(network, is_forced).await;
+        let is_repeated = verdict.is_err();
+        if let Err(error) = verdict {
             // Its own execution changes what is checked. Sending it again then only reports its receipt.
             let path = format!("/v1/transactions/{}", self.body.compute_id());
             if client.get_json::<Value>(&path).await?["status"] != "final" {
@@ -206,6 +208,9 @@ impl PreparedTransaction {
             output,
         )
         .await?;
+        if is_repeated {
+            return Ok(());
+        }
         finish_deployment(network, &call, is_forced || self.is_forced).await
     }
 

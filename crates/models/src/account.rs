@@ -45,7 +45,13 @@ pub struct AccountInfo {
     /// The number of its `remove_key` actions for session keys since protocol version 4.
     #[serde(default)]
     pub session_removal_count: u64,
-    /// The latest 32 full keys that it has lost since protocol version 4, newest first.
+    /// The number of its deployments since protocol version 4.
+    #[serde(default)]
+    pub deployment_count: u64,
+    /// The number of actions since protocol version 4 that paused its contract.
+    #[serde(default)]
+    pub pause_count: u64,
+    /// The latest 32 keys that were removed since protocol version 4, newest first.
     #[serde(default)]
     #[schema(value_type = Vec<schema::Hash>, required = false)]
     pub revoked_keys: Vec<PublicKey>,

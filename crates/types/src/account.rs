@@ -214,7 +214,11 @@ pub struct AccountRevision {
     pub recovery_count: u64,
     /// The number of `remove_key` actions for session keys.
     pub session_removal_count: u64,
-    /// The latest 32 full keys that were removed, newest first. A key can occur repeatedly.
+    /// The number of its deployments.
+    pub deployment_count: u64,
+    /// The number of actions that paused its contract.
+    pub pause_count: u64,
+    /// The latest 32 keys that were removed, newest first. A key can occur repeatedly.
     pub revoked_keys: Vec<PublicKey>,
 }
 

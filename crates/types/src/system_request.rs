@@ -71,7 +71,7 @@ const BASE_FIELD: &str = "account_base";
 const MAX_REVOKED_KEYS: usize = 32;
 
 impl SystemAction {
-    /// Returns the existing account that the action changes if `sender` sends it.
+    /// Returns the existing account that the action changes, or whose contract it changes, if `sender` sends it.
     pub fn get_changed_account(&self, sender: Name) -> Option<Name> {
         match self {
             Self::SetAllowance { account, .. }
@@ -79,10 +79,18 @@ impl SystemAction {
             | Self::SetDeployPermission { account, .. }
             | Self::SetKeys { account, .. }
             | Self::SetRole { account, .. }
+            | Self::SetPaused {
+                contract: account, ..
+            }
             | Self::SetBanned { account, .. } => Some(*account),
-            Self::AddKey { .. } | Self::SetSponsorship { .. } => Some(sender),
+            Self::AddKey { .. } | Self::Deploy { .. } | Self::SetSponsorship { .. } => Some(sender),
             _ => None,
         }
+    }
+
+    /// Returns whether the action changes a contract's record, and not that of its account.
+    pub fn changes_contract(&self) -> bool {
+        matches!(self, Self::Deploy { .. } | Self::SetPaused { .. })
     }
 
     fn accepts_account_base(&self) -> bool {
@@ -132,18 +140,17 @@ impl SystemAction {
         account: &Account,
         mut revision: AccountRevision,
     ) -> Option<AccountRevision> {
-        let removed_keys = (account.keys.iter())
-            .filter(|key| key.scope == KeyScope::Full)
-            .filter(|key| match self {
-                Self::SetKeys { keys, .. } => !keys.contains(key),
-                Self::RemoveKey { public_key } => key.public_key == *public_key,
-                _ => false,
-            });
-        let removed_keys = Vec::from_iter(removed_keys.map(|key| key.public_key));
+        let removed_keys = (account.keys.iter()).filter(|key| match self {
+            Self::SetKeys { keys, .. } => !keys.contains(key),
+            Self::RemoveKey { public_key } => key.public_key == *public_key,
+            _ => false,
+        });
+        let removes_full_key = removed_keys.clone().any(|key| key.scope == KeyScope::Full);
+        let removed_keys = removed_keys.map(|key| key.public_key);
         let count = match self {
-            Self::RemoveKey { .. } if removed_keys.is_empty() => {
-                &mut revision.session_removal_count
-            }
+            Self::RemoveKey { .. } if !removes_full_key => &mut revision.session_removal_count,
+            Self::Deploy { .. } => &mut revision.deployment_count,
+            Self::SetPaused { is_paused, .. } => is_paused.then_some(&mut revision.pause_count)?,
             _ if self.is_revocation(account) => &mut revision.revocation_count,
             _ => return None,
         };
@@ -184,6 +191,10 @@ impl SystemAction {
                 account.sponsorship,
                 sponsorship.map(|_| revision.revocation_count),
             )),
+            Self::Deploy { .. } => encode(&revision.deployment_count),
+            Self::SetPaused {
+                is_paused: false, ..
+            } => encode(&revision.pause_count),
             _ => Vec::new(),
         };
         let full_keys = (account.keys.iter()).filter(|key| key.scope == KeyScope::Full);

@@ -89,6 +89,8 @@ fn describe_account(
         revocation_count: revision.revocation_count,
         recovery_count: revision.recovery_count,
         session_removal_count: revision.session_removal_count,
+        deployment_count: revision.deployment_count,
+        pause_count: revision.pause_count,
         revoked_keys: revision.revoked_keys,
         role: role.transpose()?,
         sponsorship: account.sponsorship,

@@ -159,7 +159,12 @@ impl<S: InputSource> SystemCall<'_, '_, '_, S> {
         .then_some(sender)) else {
             return Ok(());
         };
-        let (account, is_recovery) = (self.load_account(&name)?, action.is_recovery(sender));
+        // Pausing a name without an account fails as `unknown_contract`.
+        let account = match action.changes_contract() {
+            true => Account::default(),
+            false => self.load_account(&name)?,
+        };
+        let is_recovery = action.is_recovery(sender);
         let revision = read_account_revision(self.host.state, &name)?;
         if let Some(base) = base {
             let is_base_of =

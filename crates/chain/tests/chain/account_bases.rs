@@ -1,20 +1,21 @@
 //! A change of an account takes effect only on the state that its signer saw.
 
 use meterchain_chain::records::read_account_revision;
-use meterchain_testkit::{TestChain, derive_full_key, parse_name};
+use meterchain_testkit::{TestChain, compile_probe, derive_full_key, parse_name};
 use meterchain_types::SystemAction::{self, *};
 use meterchain_types::{
-    AccountKey, ErrorCode, Hash, Role, Rules, Sponsorship, SystemRequest, Transaction,
+    AccountKey, CallId, ErrorCode, Hash, Role, Rules, Sponsorship, SystemRequest, Transaction,
 };
 
 use crate::support::create_session_key;
 
 const STALE: Option<ErrorCode> = Some(ErrorCode::StaleAccountChange);
 
-/// Returns a change of `player0` with the base of the head.
+/// Returns a change with the base of the head.
 fn prepare_change(chain: &TestChain, sender: &str, action: &SystemAction) -> Transaction {
-    let account = chain.get_account("player0");
-    let revision = read_account_revision(&chain.head.state, &parse_name("player0")).unwrap();
+    let name = action.get_changed_account(parse_name(sender)).unwrap();
+    let account = chain.get_account(name.as_str());
+    let revision = read_account_revision(&chain.head.state, &name).unwrap();
     let request = SystemRequest {
         action: action.clone(),
         base: Some(action.compute_account_base(parse_name(sender), &account, &revision)),
@@ -253,6 +254,100 @@ fn removal_of_a_session_key_stops_no_grant_to_the_full_keys() {
 }
 
 #[test]
+fn only_a_deployment_or_a_pause_makes_a_change_of_a_contract_stale() {
+    let mut chain = TestChain::default();
+    let [pause, resumption, unknown] =
+        [("probe", true), ("probe", false), ("nobody", true)].map(|(name, is_paused)| SetPaused {
+            contract: parse_name(name),
+            is_paused,
+        });
+    let deployment = Deploy {
+        code: compile_probe(),
+    };
+    let quota = SetQuota {
+        account: parse_name("probe"),
+        storage_quota_bytes: u64::MAX,
+    };
+    let actions = [
+        ("operator", &pause),
+        ("operator", &resumption),
+        ("probe", &deployment),
+        ("operator", &quota),
+    ];
+    for (sender, action) in actions {
+        for (later_sender, later) in actions {
+            let mut chain = chain.clone();
+            let pending = prepare_change(&chain, sender, action);
+            assert_eq!(
+                chain.run_system_action(later_sender, later).error_code,
+                None
+            );
+            let is_stale = match action {
+                SetPaused { is_paused, .. } => !is_paused && *later == pause,
+                _ => action == later,
+            };
+            let error_code = chain.run_transaction(pending).error_code;
+            assert_eq!(
+                error_code,
+                STALE.filter(|_| is_stale),
+                "{action:?} after {later:?}"
+            );
+        }
+    }
+    let receipt = chain.run_system_action("operator", &unknown);
+    assert_eq!(receipt.error_code, Some(ErrorCode::UnknownContract));
+}
+
+/// Returns the changes of `player0` that add or remove `key`, and one that concerns another key.
+fn list_key_changes(key: AccountKey) -> Vec<(&'static str, SystemAction)> {
+    let (public_key, other_key) = (key.public_key, derive_full_key("other"));
+    vec![
+        ("player0", AddKey { key }),
+        ("player0", create_key_change(key)),
+        ("operator", create_key_change(key)),
+        ("player0", RemoveKey { public_key }),
+        ("player0", create_key_change(other_key)),
+        ("operator", create_key_change(other_key)),
+        ("player0", AddKey { key: other_key }),
+    ]
+}
+
+#[test]
+fn no_order_of_two_changes_lets_a_pending_one_reinstate_a_removed_key() {
+    let mut failures = Vec::new();
+    for key in [
+        derive_full_key("lost"),
+        create_session_key("lost", "arcade", u64::MAX),
+    ] {
+        let has_key = |chain: &TestChain| chain.get_account("player0").keys.contains(&key);
+        let (changes, mut base) = (list_key_changes(key), TestChain::default());
+        for _ in 0..2 {
+            for (first, second) in changes
+                .iter()
+                .flat_map(|first| changes.iter().map(move |second| (first, second)))
+            {
+                let mut chain = base.clone();
+                chain.run_system_action(first.0, &first.1);
+                let had_key = has_key(&base) || has_key(&chain);
+                chain.run_system_action(second.0, &second.1);
+                for (sender, action) in changes[..3].iter().filter(|_| had_key && !has_key(&chain))
+                {
+                    let mut chain = chain.clone();
+                    chain.run_transaction(prepare_change(&base, sender, action));
+                    if has_key(&chain) {
+                        let steps = [first, second, &(*sender, action.clone())]
+                            .map(|(sender, action)| (*sender, action.name()));
+                        failures.push((key.scope, has_key(&base), steps));
+                    }
+                }
+            }
+            base.run_system_action("player0", &AddKey { key });
+        }
+    }
+    assert_eq!(failures, []);
+}
+
+#[test]
 fn version_3_stores_no_revision() {
     let mut chain = TestChain::with_rules(Rules::V3);
     let action = create_key_change(derive_full_key("other"));
@@ -283,11 +378,11 @@ fn only_a_change_of_an_account_under_version_4_has_a_base() {
     );
 
     let request = SystemRequest {
-        action: Deploy { code: Vec::new() },
+        action: CancelCall { id: CallId::ZERO },
         base: Some(Hash::ZERO),
     };
     assert!(SystemRequest::decode(&request.action.name(), &request.encode_args()).is_err());
-    assert!(SystemRequest::from_json("deploy", &request.to_json()).is_err());
+    assert!(SystemRequest::from_json("cancel_call", &request.to_json()).is_err());
 }
 
 #[test]

@@ -557,6 +557,8 @@ fn formats_of_version_4_are_stable() {
         revocation_count: 5,
         recovery_count: 3,
         session_removal_count: 2,
+        deployment_count: 6,
+        pause_count: 7,
         revoked_keys: vec![key.public_key],
     };
     let entry = [

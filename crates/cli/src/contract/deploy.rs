@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use meterchain_client::{Client, DEFAULT_LIFETIME_SLOTS, TransactionResult};
+use meterchain_client::{Client, ContractInfo, DEFAULT_LIFETIME_SLOTS, TransactionResult};
 use meterchain_crypto::{derive_devnet_key, sign_transaction};
 use meterchain_types::{AccountKey, Hash, Name, Rules, SLOT_DURATION_US, SystemAction, decimal};
 use serde::Deserialize;
@@ -15,7 +15,7 @@ use super::module::read_module;
 use super::project::Project;
 use crate::options::Network;
 use crate::output::Output;
-use crate::preflight::check_call;
+use crate::preflight::check_activated_upgrade;
 use crate::submit::{Call, Checks, SubmitOptions};
 
 const DEVNET_QUOTA_BYTES: u64 = 1 << 30;
@@ -163,24 +163,31 @@ async fn run_operator_actions(network: &Network, actions: &[SystemAction]) -> Re
 /// because the previous code has run until then.
 pub async fn finish_deployment(network: &Network, call: &Call, is_forced: bool) -> Result<()> {
     if let Some(SystemAction::Deploy { code }) = call.decode_system_action() {
-        wait_until_active(&network.client, call.sender, Hash::of_bytes(&code)).await?;
-        (check_call(network, call, is_forced).await)
-            .context("the deployment is active, but checking it again failed")?;
+        let deployed =
+            wait_until_active(&network.client, call.sender, Hash::of_bytes(&code)).await?;
+        if !is_forced {
+            (check_activated_upgrade(&network.client, &deployed, &code).await)
+                .context("the deployment is active, but checking it again failed")?;
+        }
     }
     Ok(())
 }
 
-async fn wait_until_active(client: &Client, contract: Name, code_hash: Hash) -> Result<()> {
+async fn wait_until_active(
+    client: &Client,
+    contract: Name,
+    code_hash: Hash,
+) -> Result<ContractInfo> {
     let delay_slots = client.get_chain().await?.parameters.deployment_delay_slots;
     let delay = Duration::from_micros(delay_slots.saturating_mul(SLOT_DURATION_US));
     tracing::info!("waiting {delay:?} until the code of {contract} is active");
     let poll_contract = async {
-        while (client.find_contract(contract).await?).and_then(|deployed| deployed.code_hash)
-            != Some(code_hash)
-        {
-            tokio::time::sleep(POLL_INTERVAL).await;
+        loop {
+            match client.find_contract(contract).await? {
+                Some(deployed) if deployed.code_hash == Some(code_hash) => return Ok(deployed),
+                _ => tokio::time::sleep(POLL_INTERVAL).await,
+            }
         }
-        Ok(())
     };
     tokio::time::timeout(delay + ACTIVATION_MARGIN, poll_contract)
         .await

@@ -32,7 +32,6 @@ type Entries = (String, Vec<(String, Option<Vec<u8>>)>);
 
 #[derive(Deserialize)]
 struct RowPage {
-    height: u64,
     rows: Vec<Value>,
     next_cursor: Option<String>,
 }
@@ -213,12 +212,11 @@ impl LocalModule {
     }
 }
 
-/// The tables that the active deployment declares, all at the height of the first page.
+/// The tables that the active deployment declares, all at the height of `deployed`.
 struct StoredTables<'a> {
     client: &'a Client,
     deployed: &'a ContractInfo,
     active: Option<&'a Deployment>,
-    height: Option<u64>,
 }
 
 impl<'a> StoredTables<'a> {
@@ -227,7 +225,6 @@ impl<'a> StoredTables<'a> {
             client,
             deployed,
             active: history.iter().find(|deployment| !deployment.is_pending),
-            height: None,
         }
     }
 
@@ -237,17 +234,14 @@ impl<'a> StoredTables<'a> {
     }
 
     async fn load_page(&mut self, table_name: &str, cursor: &str) -> Result<RowPage> {
-        let contract = self.deployed.name;
-        let mut path = format!(
-            "/v1/contracts/{contract}/tables/{table_name}/rows?limit={PAGE_SIZE}&cursor={cursor}"
+        let ContractInfo { name, height, .. } = self.deployed;
+        let path = format!(
+            "/v1/contracts/{name}/tables/{table_name}/rows?limit={PAGE_SIZE}&cursor={cursor}&height={height}"
         );
-        path.extend(self.height.map(|height| format!("&height={height}")));
-        let page: RowPage = (self
+        Ok((self
             .client
             .request_with_retries(|node| node.get_json(&path)))
-        .await?;
-        self.height = Some(page.height);
-        Ok(page)
+        .await?)
     }
 
     /// Passes each row to `visit`, until that returns a defect.

@@ -11,6 +11,7 @@ mod upgrade;
 use meterchain_types::{Name, SystemAction};
 
 pub use self::keys::check_new_points;
+pub use self::upgrade::check_activated_upgrade;
 use crate::contract::check_overflow_protection;
 use crate::options::Network;
 use crate::submit::Call;

@@ -38,7 +38,9 @@ pub async fn read_replaced_state(network: &Network, call: &Call) -> anyhow::Resu
     let Some(action) = call.decode_system_action() else {
         return Ok(ReplacedState::new());
     };
-    if let Some(name) = action.get_changed_account(call.sender) {
+    if let Some(name) = action.get_changed_account(call.sender)
+        && !action.changes_contract()
+    {
         let account = network.get_account(name).await?;
         let (revocation_count, account) = (account.revocation_count, convert_account(account));
         let mut state = describe_account(&action, &account);
@@ -90,6 +92,8 @@ pub async fn attach_account_base(network: &Network, mut call: Call) -> anyhow::R
             revocation_count: account.revocation_count,
             recovery_count: account.recovery_count,
             session_removal_count: account.session_removal_count,
+            deployment_count: account.deployment_count,
+            pause_count: account.pause_count,
             revoked_keys: account.revoked_keys.clone(),
         });
         let account = account.map(convert_account).unwrap_or_default();

@@ -83,17 +83,74 @@ pub async fn check_upgrade(network: &Network, contract: Name, code: &[u8]) -> Re
         lines.is_empty(),
         "the upgrade of {contract} would remove topics, so streams and searches by them would miss its events:{lines}\nmark each field with #[topic], or use --force"
     );
-    let lines = format_lines(list_map_defects(client, &deployed, &history, code).await?);
+    check_rows(client, &deployed, &history, &next, code).await?;
+    check_owed_calls(client, contract, &history, &next, code).await
+}
+
+/// Checks what the previous module wrote or was owed until the activation of `code`.
+pub async fn check_activated_upgrade(
+    client: &Client,
+    deployed: &ContractInfo,
+    code: &[u8],
+) -> Result<()> {
+    let contract = deployed.name;
+    let mut history = load_history(client, contract, deployed).await?;
+    history.retain(|deployment| !deployment.is_pending);
+    let (Ok(next), [active, previous, ..]) = (Abi::from_wasm(code), &history[..]) else {
+        return Ok(());
+    };
+    // A module that is deployed again is active throughout.
+    let latest = deployed.versions.last();
+    if previous.code_hash == active.code_hash
+        || latest.is_some_and(|latest| {
+            latest.code_hash == active.code_hash && latest.activation_slot > deployed.slot
+        })
+    {
+        return Ok(());
+    }
+    let mut before = deployed.clone();
+    while before.slot >= active.activation_slot {
+        let path = format!("/v1/contracts/{contract}?height={}", before.height - 1);
+        before = client
+            .request_with_retries(|node| node.get_json(&path))
+            .await?;
+    }
+    // The previous module runs no call after that height.
+    before.is_paused = true;
+    check_rows(client, &before, &history[1..], &next, code).await?;
+    check_owed_calls(client, contract, &history, &next, code).await
+}
+
+/// Checks the rows at the height of `deployed`.
+async fn check_rows(
+    client: &Client,
+    deployed: &ContractInfo,
+    history: &[Deployment],
+    next: &Abi,
+    code: &[u8],
+) -> Result<()> {
+    let contract = deployed.name;
+    let lines = format_lines(list_map_defects(client, deployed, history, code).await?);
     ensure!(
         lines.is_empty(),
         "after the upgrade of {contract}, a list with a repeated key would not decode as a map:{lines}\nremove the repeated keys first, or keep the list"
     );
-    let lines = format_lines(list_index_defects(client, &deployed, &history, &next, code).await?);
+    let lines = format_lines(list_index_defects(client, deployed, history, next, code).await?);
     ensure!(
         lines.is_empty(),
         "after the upgrade of {contract}, an index would not list all rows of its table:{lines}\nto build an index, give it an unused name, deploy with --force, and write each row of its table again"
     );
-    let lines = format_lines(list_unreadable_calls(client, contract, &history, &next, code).await?);
+    Ok(())
+}
+
+async fn check_owed_calls(
+    client: &Client,
+    contract: Name,
+    history: &[Deployment],
+    next: &Abi,
+    code: &[u8],
+) -> Result<()> {
+    let lines = format_lines(list_unreadable_calls(client, contract, history, next, code).await?);
     ensure!(
         lines.is_empty(),
         "after the upgrade of {contract}, owed calls could not succeed:{lines}\nkeep the arguments of each action until `tx retry` or `tx cancel-owed` has settled its calls, or use --force"

@@ -159,7 +159,10 @@ impl RequestEncoder {
             },
         };
         match call.decode_system_action().filter(|_| is_checked) {
-            Some(SystemAction::Deploy { .. }) => check_call(&self.network, &call, false).await?,
+            Some(SystemAction::Deploy { .. }) => {
+                call = attach_account_base(&self.network, call).await?;
+                check_call(&self.network, &call, false).await?;
+            }
             Some(action) if grants_authority(&action) => {
                 call = attach_account_base(&self.network, call).await?;
             }

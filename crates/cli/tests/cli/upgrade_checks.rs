@@ -69,24 +69,24 @@ fn new_index_of_an_empty_table_needs_a_paused_contract() {
 }
 
 /// Deploys an empty indexed table, and builds a module with another function for its index.
-fn build_changed_index() -> TestDevnet {
+fn build_changed_index(attribute: &str) -> TestDevnet {
     let devnet = start_contract_devnet("");
-    deploy_source(&devnet, &declare_index("#[table]", "*price"), "").expect_success();
-    write_source(&devnet, "quest", &declare_index("#[table]", "*price / 2"));
+    deploy_source(&devnet, &declare_index(attribute, "*price"), "").expect_success();
+    write_source(&devnet, "quest", &declare_index(attribute, "*price / 2"));
     run_offline(&devnet, "quest", "contract build").expect_success();
     devnet
 }
 
 #[test]
 fn row_that_precedes_the_activation_is_checked_afterwards() {
-    let devnet = build_changed_index();
+    let devnet = build_changed_index("#[table]");
     let command = "contract deploy --module quest/quest.wasm";
     assert_late_row_is_reported(&devnet, command, "/v1/simulate");
 }
 
 #[test]
 fn row_that_precedes_the_activation_of_a_prepared_deployment_is_checked_afterwards() {
-    let devnet = build_changed_index();
+    let devnet = build_changed_index("#[table]");
     let key = devnet.run_json("key generate quest.key")["public_key"].take();
     let key = key.as_str().unwrap();
     devnet.run_json(&format!(
@@ -322,4 +322,43 @@ fn upgrade_keeps_the_actions_of_owed_calls() {
         deploy_source(&devnet, &source, "").expect_failure(defect);
     }
     deploy_source(&devnet, &original.replace("< 5", "< 6"), "").expect_success();
+}
+
+#[test]
+fn index_without_an_attribute_is_checked_after_the_activation() {
+    let command = "contract deploy --module quest/quest.wasm";
+    assert_late_row_is_reported(&build_changed_index(""), command, "/v1/simulate");
+}
+
+#[test]
+fn pending_deployment_or_resumption_undoes_no_later_one() {
+    let devnet = start_contract_devnet("");
+    deploy_source(&devnet, "#[action] pub fn rest() {}", "").expect_success();
+    let deployment = "contract deploy --module quest/quest.wasm";
+    let pause = "contract pause quest";
+    let resumption = "contract resume quest";
+    let cases = [
+        (deployment, [deployment, pause]),
+        (resumption, [resumption, pause]),
+    ];
+    let completions = cases.map(|(pending, later)| {
+        let mut later = later.into_iter();
+        run_intercepted(&devnet, pending, |path| {
+            if path.starts_with("/v1/transactions") {
+                for command in later.by_ref() {
+                    devnet.run_json(&format!("{command} --devnet net"));
+                }
+            }
+            Reply::Forward(devnet.get_url("p0"))
+        })
+    });
+    assert_eq!(
+        completions
+            .each_ref()
+            .map(|completion| completion.exit_code),
+        [Some(1); 2]
+    );
+    for completion in completions {
+        completion.expect_failure("stale_account_change");
+    }
 }
