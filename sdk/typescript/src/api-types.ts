@@ -28,6 +28,11 @@ export interface components {
       cpu: components["schemas"]["CpuUsage"];
       /**
        * Format: uint64
+       * @description The number of its deployments since protocol version 4.
+       */
+      deployment_count?: number;
+      /**
+       * Format: uint64
        * @description The height that the answer was read at.
        */
       height: number;
@@ -37,6 +42,11 @@ export interface components {
       keys: components["schemas"]["AccountKey"][];
       /** @description The account's name. */
       name: components["schemas"]["Name"];
+      /**
+       * Format: uint64
+       * @description The number of actions since protocol version 4 that paused its contract.
+       */
+      pause_count?: number;
       /** @description Present with `proof=true`. */
       proof?: components["schemas"]["Proof"];
       /**
@@ -49,7 +59,7 @@ export interface components {
        * @description The number of actions since protocol version 4 that could take a full key or a right from the account.
        */
       revocation_count?: number;
-      /** @description The latest 32 full keys that it has lost since protocol version 4, newest first. */
+      /** @description The latest 32 keys that were removed since protocol version 4, newest first. */
       revoked_keys?: components["schemas"]["Hash"][];
       /** @description The rights that the operator has delegated to the account. */
       role?: components["schemas"]["RoleInfo"];
