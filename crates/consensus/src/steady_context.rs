@@ -8,7 +8,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use commonware_runtime::{Blob, BlobVersion, Clock, Error, Network, SinkOf, Storage, StreamOf};
 use futures::future::{BoxFuture, FutureExt};
-use meterchain_transport::{Limited, SocketListener, bind_listener, dial_socket, limit_connection};
+use meterchain_transport::{
+    Limited, ProbeReply, SocketListener, bind_listener, dial_socket, limit_connection,
+};
 
 use crate::layered_context::{ContextLayer, LayeredContext};
 use crate::limited_blob::LimitedBlob;
@@ -28,6 +30,7 @@ pub type SteadyContext<E> = LayeredContext<E, SteadyLayer>;
 pub struct SteadyLayer {
     origin: (SystemTime, Instant),
     storage_directory: Arc<Path>,
+    probe_reply: Option<(SocketAddr, ProbeReply)>,
 }
 
 impl<E: Clock> SteadyContext<E> {
@@ -37,8 +40,16 @@ impl<E: Clock> SteadyContext<E> {
         let layer = SteadyLayer {
             origin: (inner.current(), Instant::now()),
             storage_directory: storage_directory.into(),
+            probe_reply: None,
         };
         Self { inner, layer }
+    }
+
+    /// Makes the listener on `address` answer probes with `reply`.
+    #[must_use]
+    pub fn with_probe_reply(mut self, address: SocketAddr, reply: ProbeReply) -> Self {
+        self.layer.probe_reply = Some((address, reply));
+        self
     }
 }
 
@@ -103,9 +114,11 @@ impl<E: Clock> Network for SteadyContext<E> {
     /// The mesh panics on a failure, and a child process or an outbound connection can hold the port
     /// for a moment.
     async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
+        let reply = (self.layer.probe_reply)
+            .and_then(|(address, reply)| (address == socket).then_some(reply));
         for _ in 0..MAX_BIND_ATTEMPTS {
             let error = match bind_listener(socket) {
-                Ok(listener) => return Ok(Limited(listener)),
+                Ok(listener) => return Ok(Limited(listener.with_probe_reply(reply))),
                 Err(error) => error,
             };
             tracing::warn!("cannot listen on {socket}: {error}");

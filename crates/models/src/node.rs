@@ -67,10 +67,10 @@ pub struct NodeStatus {
 /// The result of a node's probes of `producer.peers`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ReachablePeers {
-    /// The port of the node's own `producer.listen_address`.
-    pub own_port: u16,
-    /// The port of each address that accepts connections from this node, by the peer's name.
-    pub ports: BTreeMap<String, u16>,
+    /// The producer key that answers at each address that accepts connections, by the peer's name. It is
+    /// null for another program, and for a release up to 0.3.0.
+    #[schema(value_type = BTreeMap<String, Option<String>>)]
+    pub keys: BTreeMap<String, Option<PublicKey>>,
 }
 
 /// A producer whose turns are being skipped.

@@ -64,8 +64,8 @@ pub struct NetworkLimits {
     pub max_shortcut_count: usize,
     /// The maximum number of accepted connections, children and shortcuts included.
     pub max_inbound_connections: usize,
-    /// The largest frame from a parent or a catch-up peer. It must hold the longest run of blocks
-    /// that one certificate made final.
+    /// The largest frame from a parent or a catch-up peer. It holds the longest run of default-sized
+    /// blocks that leaders leave to one certificate. A longer one is fetched only as a last resort.
     pub max_frame_bytes: usize,
     /// A child with more unsent bytes than this is disconnected.
     pub max_child_queue_bytes: usize,
@@ -80,7 +80,7 @@ impl Default for NetworkLimits {
             follower_fan_out: 8,
             max_shortcut_count: 64,
             max_inbound_connections: 192,
-            max_frame_bytes: 256 << 20,
+            max_frame_bytes: 96 << 20,
             max_child_queue_bytes: 16 << 20,
             serving_bytes_per_second: 80 << 20,
         }

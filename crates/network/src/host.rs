@@ -30,6 +30,15 @@ pub struct SnapshotInfo {
     pub part_count: u32,
 }
 
+/// The reachable peer with the oldest block, when none has the node's next one.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PrunedPeer {
+    /// The height of that block.
+    pub first_height: u64,
+    /// Its relay address.
+    pub address: String,
+}
+
 /// The reason for which the node refused a manifest or a part.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("snapshot rejected: {0}")]
@@ -72,9 +81,9 @@ pub trait Host: Clone + Send + Sync + 'static {
         async { None }
     }
 
-    /// Returns whether a snapshot may replace the node's history. `first_height` is the oldest block
-    /// of any reachable peer, or `None` if a peer may have the node's next block.
-    fn accepts_snapshot(&self, _first_height: Option<u64>) -> impl Future<Output = bool> + Send {
+    /// Returns whether a snapshot may replace the node's history. `peer` is `None` if some peer may have
+    /// the node's next block.
+    fn accepts_snapshot(&self, _peer: Option<PrunedPeer>) -> impl Future<Output = bool> + Send {
         async { true }
     }
 

@@ -29,7 +29,7 @@ mod verifier;
 pub use config::{NetworkConfig, NetworkLimits, SnapshotPolicy};
 pub use error::StartError;
 pub use handle::{Network, start};
-pub use host::{Host, LocalStatus, SnapshotInfo, SnapshotRejected};
+pub use host::{Host, LocalStatus, PrunedPeer, SnapshotInfo, SnapshotRejected};
 pub use runtime::Runtime;
 pub use seed_query::{SeedAnswer, fetch_seed_headers};
 pub use status::{NetworkStatus, SnapshotProgress, SyncProgress};

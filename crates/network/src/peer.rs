@@ -21,7 +21,7 @@ pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_STATUS_BYTES: usize = 256 << 10;
 const MAX_BOUNDARIES_BYTES: usize = 4 << 20;
 /// The node receives only one response of more than this size at a time, from all peers together.
-const LARGE_RESPONSE_BYTES: u32 = 16 << 20;
+pub(crate) const LARGE_RESPONSE_BYTES: u32 = 16 << 20;
 const LARGE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A connected peer. The node's certified height is at least the one in `status`.

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod delivery;
+mod long_run;
 mod progress;
 mod relaying;
 mod schedule;

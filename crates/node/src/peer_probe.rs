@@ -6,29 +6,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meterchain_api::ReachablePeers;
+use meterchain_transport::probe_listener;
+use meterchain_types::PublicKey;
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::ProducerConfig;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_INTERVAL: Duration = Duration::from_secs(4);
 
-/// Returns the port of each entry of `config.peers` whose address accepted the latest TCP connection.
+/// Returns who answered the latest probe of each address in `config.peers`.
 pub(crate) fn start_peer_probes(config: &ProducerConfig) -> Arc<Mutex<ReachablePeers>> {
     let peers = Arc::new(Mutex::new(ReachablePeers {
-        own_port: config.listen_address.port(),
-        ports: BTreeMap::new(),
+        keys: BTreeMap::new(),
     }));
     for (name, address) in config.peers.clone() {
         let (peers, name) = (peers.clone(), name.to_string());
         tokio::spawn(async move {
             loop {
-                let connecting = async { TcpStream::connect(&address).await?.peer_addr() };
-                match timeout(CONNECT_TIMEOUT, connecting).await {
-                    Ok(Ok(socket)) => peers.lock().ports.insert(name.clone(), socket.port()),
-                    _ => peers.lock().ports.remove(&name),
+                match probe_listener(&address, CONNECT_TIMEOUT).await {
+                    Ok(reply) => peers.lock().keys.insert(name.clone(), reply.map(PublicKey)),
+                    Err(_) => peers.lock().keys.remove(&name),
                 };
                 sleep(PROBE_INTERVAL).await;
             }

@@ -79,6 +79,10 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         warn!("restarting: {error:#}");
         let error = Command::new(program)
             .args(std::env::args_os().skip(1))
+            .envs(
+                (archive::RESTART_PEER.get())
+                    .map(|address| (archive::RESTART_PEER_VARIABLE, address)),
+            )
             .exec();
         warn!("cannot restart: {error}");
     }
@@ -144,6 +148,10 @@ async fn serve_node(
     let resources = open_resources(&config, directory, thread_count, summary.genesis.is_devnet)?;
     let (history, clocks) = (resources.history.clone(), resources.clocks.clone());
     let (state_store, producer_key) = (resources.state_store.clone(), resources.get_producer_key());
+    let context = match config.producer.as_ref().zip(producer_key) {
+        Some((producer, key)) => context.with_probe_reply(producer.listen_address, key.0),
+        None => context,
+    };
     if state_store.load_checkpoint()?.is_none() {
         summary = summary.load_contents(&config)?;
     }

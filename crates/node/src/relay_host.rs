@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use meterchain_mempool::{Admission, Origin};
-use meterchain_network::{Host, SnapshotInfo, SnapshotRejected};
+use meterchain_network::{Host, PrunedPeer, SnapshotInfo, SnapshotRejected};
 use meterchain_types::{FinalBlock, SignedTransaction};
 use tokio::sync::mpsc;
 
@@ -43,8 +43,8 @@ impl Host for RelayHost {
         self.snapshots.read_part(height, index).await.ok()
     }
 
-    async fn accepts_snapshot(&self, first_height: Option<u64>) -> bool {
-        self.importer.accepts_snapshot(first_height).await
+    async fn accepts_snapshot(&self, peer: Option<PrunedPeer>) -> bool {
+        self.importer.accepts_snapshot(peer).await
     }
 
     async fn begin_snapshot(&self, manifest: Bytes) -> Result<SnapshotInfo, SnapshotRejected> {

@@ -15,4 +15,7 @@ pub use links::{FRAME_MARKER, LinkHost, LinkPeer, Links, RegionMap};
 pub use network_keys::{
     MAX_RECORD_BYTES, NetworkKey, NetworkKeys, SecureSink, SecureStream, create_handshake,
 };
-pub use tcp::{SocketListener, SocketSink, SocketStream, bind_listener, dial_socket};
+pub use tcp::{
+    ProbeReply, SocketListener, SocketSink, SocketStream, bind_listener, dial_socket,
+    probe_listener,
+};

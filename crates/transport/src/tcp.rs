@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use commonware_runtime::{Error, IoBufs, Listener, Sink, Stream};
 use socket2::SockRef;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
@@ -18,15 +18,28 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const ACCEPT_BACKLOG: u32 = 1_024;
+/// Asks a listener whose it is. No handshake starts with these bytes.
+const PROBE_REQUEST: &[u8] = b"meterchain/probe/v1";
+
+/// What a listener answers to [`probe_listener`].
+pub type ProbeReply = [u8; 32];
 
 /// Accepts connections, which inherit the listening socket's segment size.
-pub struct SocketListener(TcpListener);
+pub struct SocketListener(TcpListener, Option<ProbeReply>);
+
+impl SocketListener {
+    /// Makes each connection answer a probe, once it is read.
+    #[must_use]
+    pub fn with_probe_reply(self, reply: Option<ProbeReply>) -> Self {
+        Self(self.0, reply)
+    }
+}
 
 /// The sending half of a connection. It is empty, and closed, after a failed or cancelled send.
 pub struct SocketSink(Option<OwnedWriteHalf>);
 
 /// The receiving half of a connection. It is empty after a failed or cancelled receive.
-pub struct SocketStream(Option<BufReader<OwnedReadHalf>>);
+pub struct SocketStream(Option<BufReader<OwnedReadHalf>>, Option<ProbeReply>);
 
 fn create_socket(address: SocketAddr) -> std::io::Result<TcpSocket> {
     let socket = match address {
@@ -49,7 +62,7 @@ pub fn bind_listener(address: SocketAddr) -> std::io::Result<SocketListener> {
     let socket = create_socket(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
-    socket.listen(ACCEPT_BACKLOG).map(SocketListener)
+    Ok(SocketListener(socket.listen(ACCEPT_BACKLOG)?, None))
 }
 
 /// Connects to `address`.
@@ -58,13 +71,45 @@ pub async fn dial_socket(address: SocketAddr) -> std::io::Result<(SocketSink, So
     Ok(split_stream(timeout(CONNECT_TIMEOUT, connecting).await??))
 }
 
+/// Returns the reply of the listener at `address`, or `None` if it accepts the connection and gives
+/// none. The reply reveals a wrong address, but proves nothing.
+pub async fn probe_listener(
+    address: &str,
+    step_timeout: Duration,
+) -> std::io::Result<Option<ProbeReply>> {
+    let mut stream = timeout(step_timeout, TcpStream::connect(address)).await??;
+    let mut reply = ProbeReply::default();
+    let exchange = async {
+        stream.write_all(PROBE_REQUEST).await?;
+        stream.read_exact(&mut reply).await
+    };
+    Ok(matches!(timeout(step_timeout, exchange).await, Ok(Ok(_))).then_some(reply))
+}
+
+/// Fails if the connection is a probe, after it has sent `reply`.
+async fn answer_probe(
+    reader: &mut BufReader<OwnedReadHalf>,
+    reply: ProbeReply,
+) -> std::io::Result<()> {
+    if reader.fill_buf().await? != PROBE_REQUEST {
+        return Ok(());
+    }
+    reader.consume(PROBE_REQUEST.len());
+    let socket: &TcpStream = reader.get_ref().as_ref();
+    socket.writable().await?;
+    socket.try_write(&reply)?;
+    // Closing first would reset the connection, which can discard the reply.
+    reader.fill_buf().await?;
+    Err(std::io::ErrorKind::ConnectionAborted.into())
+}
+
 fn split_stream(stream: TcpStream) -> (SocketSink, SocketStream) {
     // These fail only on a connection that has ended, which the first transfer reports.
     let _ = stream.set_nodelay(true);
     let _ = stream.set_zero_linger();
     let (reader, writer) = stream.into_split();
     let reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
-    (SocketSink(Some(writer)), SocketStream(Some(reader)))
+    (SocketSink(Some(writer)), SocketStream(Some(reader), None))
 }
 
 impl Listener for SocketListener {
@@ -74,7 +119,7 @@ impl Listener for SocketListener {
     async fn accept(&mut self) -> Result<(SocketAddr, SocketSink, SocketStream), Error> {
         let (stream, address) = self.0.accept().await.map_err(|_| Error::Closed)?;
         let (sink, stream) = split_stream(stream);
-        Ok((address, sink, stream))
+        Ok((address, sink, SocketStream(stream.0, self.1)))
     }
 
     fn local_addr(&self) -> std::io::Result<SocketAddr> {
@@ -98,7 +143,13 @@ impl Stream for SocketStream {
     async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
         let mut reader = self.0.take().ok_or(Error::Closed)?;
         let mut buffer = commonware_runtime::IoBufMut::zeroed(length);
-        timeout(TRANSFER_TIMEOUT, reader.read_exact(buffer.as_mut()))
+        let receiving = async {
+            if let Some(reply) = self.1.take() {
+                answer_probe(&mut reader, reply).await?;
+            }
+            reader.read_exact(buffer.as_mut()).await
+        };
+        timeout(TRANSFER_TIMEOUT, receiving)
             .await
             .map_err(|_| Error::Timeout)?
             .map_err(|_| Error::RecvFailed)?;

@@ -20,6 +20,8 @@ const BLOCK_TIMEOUT: Duration = Duration::from_secs(30);
 const IN_FLIGHT_BLOCK_COUNT: u64 = 2;
 /// A producer that makes no block in this many rotations counts as stopped.
 const ROTATION_COUNT: u64 = 3;
+/// A node that implements this version answers probes.
+const PROBING_PROTOCOL_VERSION: u32 = 4;
 /// Within this time, a node probes each of its peers at least once.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -148,18 +150,24 @@ impl PlannedMesh {
         let can_dial = |source: &Producer, target: &Producer| {
             // The address of a name whose key is replaced may still lead to the old node.
             let is_replaced = |old: &Producer| old.name == target.name && old != target;
-            let is_target_port = |port: &u16| {
-                (list_probes(target).iter().flatten()).all(|probe| probe.own_port == *port)
+            // Releases up to 0.3.0 neither send nor answer probes. A target that is not among `nodes`
+            // can run one if another node does.
+            let is_released_target = match &list_probes(target)[..] {
+                [] => (nodes.iter()).any(|(_, status)| {
+                    status.max_protocol_version < Some(PROBING_PROTOCOL_VERSION)
+                }),
+                probes => probes.iter().all(Option::is_none),
             };
-            !chain.producers.iter().any(is_replaced)
-                && list_probes(source).iter().any(|probe| match probe {
-                    Some(probe) => probe
-                        .ports
-                        .get(target.name.as_str())
-                        .is_some_and(is_target_port),
-                    // Releases up to 0.3.0 do not probe. They are installed with the current producers as peers.
+            let is_kept = !chain.producers.iter().any(is_replaced);
+            list_probes(source).iter().any(|probe| {
+                match probe.map(|probe| probe.keys.get(target.name.as_str())) {
+                    Some(Some(Some(key))) => *key == target.public_key,
+                    Some(Some(None)) => is_kept && is_released_target,
+                    Some(None) => false,
+                    // Such a source is installed with the current producers as peers.
                     None => retained.contains(&target),
-                })
+                }
+            })
         };
         let mut missing_links = BTreeSet::new();
         for (index, producer) in added.iter().enumerate() {

@@ -1,12 +1,16 @@
 //! Restores from an archive, and of its writer.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use meterchain_storage::archive::ArchiveConfig;
+use meterchain_storage::frame_file::{FrameFormat, FrameReader, FrameWriter};
+use meterchain_types::{FinalBlock, decode, encode};
 
 use crate::intercepted_requests::{Reply, run_intercepted};
 use crate::support::{TestDevnet, Workspace, get_json, wait_until};
 
+const PRODUCER: &str = "--config net/nodes/p0/config.toml";
 const WRITER: &str = "--config net/nodes/f0/config.toml";
 const READER: &str = "--config net/nodes/f1/config.toml";
 /// The last block in the archive of [`create_devnet`].
@@ -79,6 +83,14 @@ fn a_restored_writer_leaves_no_gap_in_the_archive() {
 
 /// Replaces the producer's history with a snapshot of the block at `height`, and resumes the chain.
 fn restore_producer_from_snapshot(devnet: &TestDevnet, height: u64) {
+    let height = import_snapshot_into_producer(devnet, height);
+    devnet.run_json(&format!("chain resume {PRODUCER} --height {height}"));
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 1);
+}
+
+/// Stops the producer, and returns the height of its snapshot.
+fn import_snapshot_into_producer(devnet: &TestDevnet, height: u64) -> u64 {
     let export = format!("blocks export --devnet net --to-height {height} --output prefix.blocks");
     let height = devnet.run_json(&export)["to_height"].take();
     devnet.wipe_node("p0");
@@ -86,11 +98,8 @@ fn restore_producer_from_snapshot(devnet: &TestDevnet, height: u64) {
     start_node(devnet, "f1");
     devnet.run_json("snapshot export --devnet net --output prefix.snapshot");
     devnet.wipe_node("f1");
-    let producer = "--config net/nodes/p0/config.toml";
-    devnet.run_json(&format!("snapshot import {producer} prefix.snapshot"));
-    devnet.run_json(&format!("chain resume {producer} --height {height}"));
-    devnet.run_verb("start p0");
-    devnet.wait_for_height("p0", 1);
+    devnet.run_json(&format!("snapshot import {PRODUCER} prefix.snapshot"));
+    height.as_u64().unwrap()
 }
 
 #[test]
@@ -237,11 +246,10 @@ fn chain_commands_protect_the_archived_blocks_and_name_what_they_abandon() {
     devnet.edit_config("p0", |config| {
         config.archive = devnet.load_config("f0").archive
     });
-    let producer = "--config net/nodes/p0/config.toml";
-    (devnet.run_command(&format!("chain create {producer}")))
+    (devnet.run_command(&format!("chain create {PRODUCER}")))
         .expect_failure("the archive has the final block 383");
 
-    let output = devnet.run_command(&format!("chain resume {producer} --height 0"));
+    let output = devnet.run_command(&format!("chain resume {PRODUCER} --height 0"));
     assert!(
         output
             .stdout
@@ -255,9 +263,9 @@ fn chain_commands_protect_the_archived_blocks_and_name_what_they_abandon() {
     {
         std::fs::remove_file(chain_directory.join(key)).unwrap();
     }
-    devnet.run_json(&format!("blocks import {producer} --from-archive"));
+    devnet.run_json(&format!("blocks import {PRODUCER} --from-archive"));
     let result = devnet.run_json(&format!(
-        "chain resume {producer} --height {ARCHIVED_HEIGHT}"
+        "chain resume {PRODUCER} --height {ARCHIVED_HEIGHT}"
     ));
     assert_eq!(result["abandoned_block_count"], 0);
 }
@@ -275,4 +283,46 @@ fn a_snapshot_export_repeats_a_failed_part_and_refuses_an_invalid_one() {
     export_snapshot(Reply::Json("damaged".into())).expect_failure("invalid snapshot part 0");
     export_snapshot(Reply::Status(502)).expect_success();
     devnet.run_json("snapshot verify --genesis net/genesis.json state.snapshot");
+}
+
+#[test]
+fn an_empty_writer_without_a_running_seed_reaches_the_blocks_of_a_pruned_follower() {
+    let devnet = create_devnet();
+    import_snapshot_into_producer(&devnet, 300);
+    devnet.run_json(&format!("blocks import {PRODUCER} 400.blocks"));
+    // The survivor follows the chain, and dials the writer.
+    let writer_address = devnet.load_config("f0").relay.listen_address.to_string();
+    devnet.edit_config("p0", |config| config.producer = None);
+    for name in ["p0", "f0"] {
+        devnet.edit_config(name, |config| {
+            config.relay.seeds = vec![writer_address.clone()]
+        });
+    }
+    let height = start_node(&devnet, "p0");
+    devnet.run_verb("start f0");
+    wait_until("the writer has the survivor's blocks", || {
+        get_json(&devnet.get_url("f0"), "/v1/status")
+            .is_ok_and(|status| status["final_height"] == height)
+    });
+}
+
+#[test]
+fn an_import_succeeds_if_the_last_archived_block_has_no_certificate() {
+    let devnet = create_devnet();
+    let source = std::fs::File::open(devnet.get_path("400.blocks")).unwrap();
+    let frames = FrameReader::new(Arc::new(source), FrameFormat::Blocks).unwrap();
+    let destination = std::fs::File::create(devnet.get_path("changed.blocks")).unwrap();
+    let mut writer = FrameWriter::new(Arc::new(destination), FrameFormat::Blocks).unwrap();
+    for index in 0..frames.frame_count() {
+        let mut block: FinalBlock = decode(&frames.read_frame(index).unwrap()).unwrap();
+        block
+            .certificate
+            .take_if(|_| block.block.header.height == ARCHIVED_HEIGHT);
+        writer.append_frame(&encode(&block)).unwrap();
+    }
+    writer.finish().unwrap();
+    std::fs::remove_file(get_pack_path(&devnet, 256)).unwrap();
+    devnet.run_json(&format!("blocks import {WRITER} changed.blocks"));
+    let result = devnet.run_json(&format!("blocks import {READER} --from-archive"));
+    assert_eq!(result["final_height"], ARCHIVED_HEIGHT - 1);
 }

@@ -196,7 +196,7 @@ fn new_producers_count_only_if_they_reach_each_other() {
         )
     };
     let relay_address = devnet.load_config("s1").relay.listen_address;
-    restart_with_peers(&devnet, "s1", &[get_peer("p0")]);
+    restart_with_peers(&devnet, "s1", &[get_peer("p0"), ("s0", get_peer("p0").1)]);
     restart_with_peers(&devnet, "s0", &[get_peer("p0"), ("s1", relay_address)]);
     add_producers(&devnet, &["s0", "s1"]).expect_failure("s0: neither it nor s1 reaches the other");
 
@@ -207,16 +207,12 @@ fn new_producers_count_only_if_they_reach_each_other() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the probe does not authenticate its peer")]
-fn known_issue_wrong_host_with_the_right_port_counts_as_reachable() {
+fn wrong_host_with_the_right_port_does_not_count_as_reachable() {
     let devnet = TestDevnet::start("--producers 1 --standbys 1 --accounts 10");
     let mut address = devnet.load_config("p0").producer.unwrap().listen_address;
     address.set_ip([127, 0, 0, 2].into());
     let _listener = TcpListener::bind(address).unwrap();
     restart_with_peers(&devnet, "p0", &[]);
     restart_with_peers(&devnet, "s0", &[("p0", address)]);
-    assert!(
-        add_producers(&devnet, &["s0"]).exit_code != Some(0),
-        "known issue: the probe does not authenticate its peer"
-    );
+    add_producers(&devnet, &["s0"]).expect_failure("s0: neither it nor p0 reaches the other");
 }

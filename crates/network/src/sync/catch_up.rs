@@ -10,6 +10,7 @@ use futures::future::{AbortHandle, Abortable, BoxFuture, Fuse, FusedFuture, abor
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
+use super::long_run::request_long_run;
 use super::progress::ProgressEstimator;
 use super::relaying::relay_newest_blocks;
 use super::schedule::{FetchedRange, Schedule};
@@ -19,7 +20,7 @@ use crate::message::Message;
 use crate::peer::{Peer, RESPONSE_TIMEOUT};
 use crate::runtime::{Runtime, run_computation};
 use crate::shared::Shared;
-use crate::{Host, SnapshotPolicy};
+use crate::{Host, PrunedPeer, SnapshotPolicy};
 
 const CATCH_UP_TICK: Duration = Duration::from_millis(250);
 const LOG_INTERVAL_TICKS: u64 = 20;
@@ -34,20 +35,22 @@ const MAX_HEDGE_TICKS: u64 = 120;
 const REQUESTED_PROBE_COUNT: u32 = 3;
 /// The rounds over all known peers after which the next block counts as pruned everywhere.
 const MAX_PRUNED_ROUNDS: u32 = 2;
+/// The rounds over all known peers after which the response with the next block may have any size.
+const LONG_RUN_ROUND_COUNT: u64 = 2;
 /// How long an empty node that prunes nothing waits for a peer with the whole history.
 const FULL_HISTORY_TIMEOUT_TICKS: u64 = 120;
 /// Verifying a certificate takes about as long as decoding and hashing this many bytes.
 const CERTIFICATE_COST_BYTES: usize = 16 << 10;
 
 /// The reason for which a catch-up ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum CatchUpOutcome {
     /// Every certified block is delivered, or the relay has the next one.
     Complete,
     /// No peer keeps the next block, or the node prefers a snapshot.
     SnapshotNeeded {
-        /// The oldest block of any reachable peer, if none keeps the next one.
-        first_height: Option<u64>,
+        /// Present if no peer keeps the next block.
+        peer: Option<PrunedPeer>,
     },
 }
 
@@ -59,8 +62,8 @@ struct Operation {
     abort_handle: AbortHandle,
 }
 
-/// The peer, unless the operation failed, and the range if one was requested.
-type OperationResult<E> = Option<(Peer<E>, Option<FetchedRange>)>;
+/// The peer, and the range if one was requested.
+type OperationResult<E> = Result<(Peer<E>, Option<FetchedRange>), PeerError>;
 /// Yields the peer's address with the result.
 type OperationFuture<E> = Abortable<BoxFuture<'static, (String, OperationResult<E>)>>;
 
@@ -78,6 +81,8 @@ pub(super) struct CatchUp<E: Runtime> {
     operations: BTreeMap<String, Operation>,
     results: FuturesUnordered<OperationFuture<E>>,
     remaining_probe_count: u32,
+    /// The height whose response was too large or too slow, and the round from which it may be so.
+    long_run: Option<(u64, u64)>,
     hedge_ticks: u64,
     tick: u64,
 }
@@ -101,6 +106,7 @@ impl<E: Runtime> CatchUp<E> {
             } else {
                 0
             },
+            long_run: None,
             hedge_ticks: MIN_HEDGE_TICKS,
             tick: 0,
         }
@@ -175,8 +181,8 @@ impl<E: Runtime> CatchUp<E> {
         let is_preferred = self
             .snapshot_height
             .is_some_and(|height| *missing.end() >= height);
-        let first_height = is_pruned.then(|| self.sources.get_min_first_height());
-        (is_pruned || is_preferred).then_some(CatchUpOutcome::SnapshotNeeded { first_height })
+        let peer = is_pruned.then(|| self.sources.get_oldest_peer()).flatten();
+        (is_pruned || is_preferred).then_some(CatchUpOutcome::SnapshotNeeded { peer })
     }
 
     fn advance_tick(&mut self) {
@@ -290,12 +296,18 @@ impl<E: Runtime> CatchUp<E> {
         let (first_height, last_height) = range.into_inner();
         while let Some(peer) = self.idle_peers.pop_front() {
             if peer.status.first_height > first_height {
-                self.sources.record_pruned_peer(peer.status.first_height);
+                self.sources.record_pruned_peer(PrunedPeer {
+                    first_height: peer.status.first_height,
+                    address: peer.address,
+                });
             } else if peer.status.stored_height >= first_height {
                 let range = first_height..=last_height.min(peer.status.stored_height);
                 let address = peer.address.clone();
                 let (context, shared) = (self.context.clone(), self.shared.clone());
-                let request = fetch_range(context, shared, peer, range.clone());
+                let is_long_run = self.long_run.is_some_and(|(height, round)| {
+                    height == first_height && round <= self.sources.get_round_count()
+                });
+                let request = fetch_range(context, shared, peer, range.clone(), is_long_run);
                 self.add_operation(address, Some(range), request);
                 return true;
             }
@@ -318,10 +330,7 @@ impl<E: Runtime> CatchUp<E> {
         };
         let (context, shared) = (self.context.clone(), self.shared.clone());
         self.add_operation(address.clone(), None, async move {
-            Some((
-                Peer::connect(&*context, &shared, &address).await.ok()?,
-                None,
-            ))
+            Ok((Peer::connect(&*context, &shared, &address).await?, None))
         });
     }
 
@@ -349,7 +358,15 @@ impl<E: Runtime> CatchUp<E> {
             return;
         };
         self.remaining_probe_count = self.remaining_probe_count.saturating_sub(1);
-        let Some((peer, fetched)) = result else {
+        let next_height = self.shared.get_next_height();
+        if let Err(PeerError::FrameTooLarge { .. } | PeerError::Timeout) = result
+            && (operation.range).is_some_and(|range| *range.start() == next_height)
+            && (self.long_run).is_none_or(|(height, _)| height != next_height)
+        {
+            let round = (self.sources.get_round_count()).saturating_add(LONG_RUN_ROUND_COUNT);
+            self.long_run = Some((next_height, round));
+        }
+        let Ok((peer, fetched)) = result else {
             return;
         };
         self.idle_peers.push_back(peer);
@@ -371,6 +388,7 @@ async fn fetch_range<E: Runtime>(
     shared: Arc<Shared>,
     mut peer: Peer<E>,
     range: RangeInclusive<u64>,
+    is_long_run: bool,
 ) -> OperationResult<E> {
     let (first_height, last_height) = range.into_inner();
     let request = Message::GetBlocks {
@@ -380,9 +398,13 @@ async fn fetch_range<E: Runtime>(
     let max_bytes = shared.config.limits.max_frame_bytes;
     let verifying = shared.clone();
     let fetching = async {
-        let frame = peer
-            .send_request(&context, &shared, &request, max_bytes, RESPONSE_TIMEOUT)
-            .await?;
+        let frame = match is_long_run {
+            true => request_long_run(&*context, &shared, &mut peer, first_height).await?,
+            false => {
+                (peer.send_request(&context, &shared, &request, max_bytes, RESPONSE_TIMEOUT))
+                    .await?
+            }
+        };
         let cost_bytes = (last_height.saturating_sub(first_height) as usize)
             .saturating_mul(CERTIFICATE_COST_BYTES)
             .saturating_add(frame.len());
@@ -407,5 +429,5 @@ async fn fetch_range<E: Runtime>(
     let fetched = fetching
         .await
         .inspect_err(|error| shared.record_failure(&peer.address, error));
-    Some((peer, Some(fetched.ok()?)))
+    Ok((peer, Some(fetched?)))
 }

@@ -49,8 +49,8 @@ pub(crate) async fn deliver_blocks<E: Runtime>(context: E, shared: Arc<Shared>, 
         shared
             .status
             .send_if_modified(|status| status.sync.take().is_some());
-        if let CatchUpOutcome::SnapshotNeeded { first_height } = outcome {
-            if !host.accepts_snapshot(first_height).await {
+        if let CatchUpOutcome::SnapshotNeeded { peer } = outcome {
+            if !host.accepts_snapshot(peer).await {
                 snapshot_attempt_count = MAX_PREFERRED_SNAPSHOT_ATTEMPTS;
                 context.sleep(DECLINED_SNAPSHOT_DELAY).await;
                 continue;

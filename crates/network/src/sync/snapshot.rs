@@ -1,12 +1,12 @@
 //! Downloads a snapshot in parts. The host owns its format, verification and installation.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 
 use crate::address_book::Role;
 use crate::error::PeerError;
@@ -25,6 +25,8 @@ const EXTRA_MANIFEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limit on the whole transfer of a manifest or a part.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_PART_BYTES: usize = 16 << 20;
+/// How far requests may be ahead of the import.
+const MAX_PENDING_PARTS: u32 = 8;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// A peer that has pinned a snapshot.
@@ -194,7 +196,7 @@ async fn import_snapshot<E: Runtime>(
 }
 
 /// Keeps one request in flight per peer, and imports the parts in index order. A peer that fails
-/// is dropped, and its part is requested from another.
+/// is dropped, and its part is requested from another. So is a part that holds up all others.
 async fn import_parts<E: Runtime>(
     context: &E,
     shared: &Arc<Shared>,
@@ -204,17 +206,34 @@ async fn import_parts<E: Runtime>(
 ) -> Result<(), ImportFailure> {
     let mut unrequested = 0..part_count;
     let mut failed_indexes = BTreeSet::new();
-    let mut requests = VecDeque::new();
+    let mut requests = FuturesUnordered::new();
+    let mut repeated_index = None;
     let mut downloaded = BTreeMap::new();
-    let mut imported_part_count = 0;
+    let mut imported_part_count: u32 = 0;
     while imported_part_count < part_count {
+        let mut select_index = || {
+            let has_room =
+                unrequested.start < imported_part_count.saturating_add(MAX_PENDING_PARTS);
+            let index =
+                (failed_indexes.pop_first()).or_else(|| has_room.then(|| unrequested.next())?);
+            index.or_else(|| {
+                let index = imported_part_count;
+                (!downloaded.contains_key(&index) && repeated_index.replace(index) != Some(index))
+                    .then_some(index)
+            })
+        };
         while !idle_peers.is_empty()
-            && let Some(index) = failed_indexes.pop_first().or_else(|| unrequested.next())
+            && let Some(index) = select_index()
             && let Some(peer) = idle_peers.pop()
         {
             let shared = shared.clone();
-            let request = move |context| fetch_part(context, shared, peer, height, index);
-            requests.push_back((index, context.child("snapshot_part").spawn(request)));
+            let request = async move |context| {
+                (
+                    index,
+                    fetch_part(context, shared, peer, height, index).await,
+                )
+            };
+            requests.push(context.child("snapshot_part").spawn(request));
         }
         if let Some((address, part)) = downloaded.remove(&imported_part_count) {
             let import = host.import_snapshot_part(imported_part_count, part);
@@ -232,14 +251,20 @@ async fn import_parts<E: Runtime>(
                 .send_modify(|status| status.snapshot = Some(progress));
             continue;
         }
-        let (index, request) = requests.pop_front().ok_or((None, PeerError::Declined))?;
-        if let Ok(Some((peer, part))) = request.await {
-            downloaded.insert(index, (peer.address.clone(), part));
-            idle_peers.push(peer);
-        } else {
-            failed_indexes.insert(index);
+        let mut responses = vec![requests.next().await.ok_or((None, PeerError::Declined))?];
+        responses.extend(std::iter::from_fn(|| requests.next().now_or_never()?));
+        for (index, response) in responses.into_iter().flatten() {
+            let is_needed = index >= imported_part_count && !downloaded.contains_key(&index);
+            if let Some((peer, part)) = response {
+                downloaded.extend(is_needed.then(|| (index, (peer.address.clone(), part))));
+                failed_indexes.remove(&index);
+                idle_peers.push(peer);
+            } else if is_needed {
+                failed_indexes.insert(index);
+            }
         }
     }
+    requests.iter().for_each(|request| request.abort());
     Ok(())
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::PrunedPeer;
 use crate::address_book::Role;
 use crate::shared::Shared;
 
@@ -15,7 +16,8 @@ pub(super) struct SourceSelector {
     is_round_complete: bool,
     has_seen_pruned_peer: bool,
     pruned_round_count: u32,
-    min_first_height: u64,
+    oldest_peer: Option<PrunedPeer>,
+    round_count: u64,
 }
 
 impl SourceSelector {
@@ -26,7 +28,8 @@ impl SourceSelector {
             is_round_complete: false,
             has_seen_pruned_peer: false,
             pruned_round_count: 0,
-            min_first_height: u64::MAX,
+            oldest_peer: None,
+            round_count: 0,
         }
     }
 
@@ -65,6 +68,7 @@ impl SourceSelector {
             MAX_CONNECTION_TOKENS.min(self.connection_tokens.saturating_add(1));
         if std::mem::take(&mut self.is_round_complete) {
             self.visited.clear();
+            self.round_count = self.round_count.saturating_add(1);
             let has_seen_pruned_peer = std::mem::take(&mut self.has_seen_pruned_peer);
             self.pruned_round_count = self
                 .pruned_round_count
@@ -72,22 +76,27 @@ impl SourceSelector {
         }
     }
 
-    /// Records a peer whose history starts at `first_height`, above the next height.
-    pub(super) fn record_pruned_peer(&mut self, first_height: u64) {
+    /// Records a peer whose history starts above the next height.
+    pub(super) fn record_pruned_peer(&mut self, peer: PrunedPeer) {
         self.has_seen_pruned_peer = true;
-        self.min_first_height = self.min_first_height.min(first_height);
+        self.oldest_peer = self.oldest_peer.take().into_iter().chain([peer]).min();
     }
 
-    /// Returns the oldest block of the peers that have pruned the next one.
-    pub(super) fn get_min_first_height(&self) -> u64 {
-        self.min_first_height
+    /// Returns the peer with the oldest block among those that have pruned the next one.
+    pub(super) fn get_oldest_peer(&self) -> Option<PrunedPeer> {
+        self.oldest_peer.clone()
+    }
+
+    /// Returns the number of complete rounds.
+    pub(super) fn get_round_count(&self) -> u64 {
+        self.round_count
     }
 
     /// Records that a peer has supplied blocks.
     pub(super) fn record_progress(&mut self) {
         self.has_seen_pruned_peer = false;
         self.pruned_round_count = 0;
-        self.min_first_height = u64::MAX;
+        self.oldest_peer = None;
     }
 
     /// Returns the number of rounds in which some peer had pruned the next block and none served it.

@@ -98,14 +98,22 @@ fn readers_that_stall_cannot_keep_a_follower_from_catching_up() {
 #[test]
 #[should_panic(expected = "known issue: a node buffers a large unverified response")]
 fn known_issue_faulty_peer_fills_a_large_buffer() {
-    run_simulation(async |mut cluster| {
-        cluster.extend_chain(10);
-        cluster.seed_addresses = vec![start_scripted_peer(&cluster, Fault::LargeFrame).await];
-        cluster.add_followers(1).await;
-        cluster.run_slots(20).await;
-    });
+    run_simulation(async |cluster| follow_scripted_peer(cluster, Fault::LargeFrame).await);
     assert!(
         !IS_LARGE_FRAME_ACCEPTED.load(std::sync::atomic::Ordering::Relaxed),
         "known issue: a node buffers a large unverified response"
     );
+}
+
+#[test]
+fn response_above_the_frame_limit_is_read_only_while_it_has_signed_blocks() {
+    run_simulation(async |cluster| follow_scripted_peer(cluster, Fault::InvalidLongRun).await);
+}
+
+async fn follow_scripted_peer(mut cluster: Cluster, fault: Fault) {
+    cluster.extend_chain(10);
+    cluster.seed_addresses = vec![start_scripted_peer(&cluster, fault).await];
+    cluster.add_followers(1).await;
+    cluster.run_slots(20).await;
+    assert_eq!(cluster.get_last_node().host.get_height(), 0);
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use commonware_runtime::Clock;
 
+use crate::chain::TestChain;
 use crate::cluster::{Cluster, get_address, run_simulation};
 use crate::scripted_peer::{BLOCK_FAULTS, Fault, start_scripted_peer};
 
@@ -138,4 +139,18 @@ fn serving_rate_is_limited_and_the_estimate_holds() {
 #[test]
 fn rates_of_several_peers_add_up() {
     run_simulation(async |cluster| check_rate_limited_catch_up(cluster, 3).await);
+}
+
+#[test]
+fn catch_up_crosses_a_run_that_exceeds_the_frame_limit() {
+    run_simulation(async |mut cluster| {
+        cluster.limits.max_frame_bytes = 1 << 20;
+        *cluster.chain.lock() = TestChain::new(1_000);
+        cluster.chain.lock().payload_bytes = 500 << 10;
+        (1..=150).for_each(|height| cluster.chain.lock().append_block(height == 150));
+        cluster.chain.lock().payload_bytes = 0;
+        cluster.add_producers(1).await;
+        cluster.add_followers(1).await;
+        cluster.run_until(60, Cluster::is_converged).await;
+    });
 }

@@ -66,7 +66,7 @@ impl TestChain {
             .to_vec()
     }
 
-    fn append_block(&mut self, is_certified: bool) {
+    pub fn append_block(&mut self, is_certified: bool) {
         let height = self.blocks.len() as u64;
         let next = (height > 0 && height.is_multiple_of(self.epoch_length))
             .then(|| create_epoch(self.epoch.epoch + 1, height + 1, self.next_protocol_version));

@@ -37,6 +37,8 @@ pub struct HostState {
     pub transactions: Vec<SignedTransaction>,
     /// The number of further `deliver_final` calls whose blocks are dropped.
     pub dropped_delivery_count: u32,
+    /// The time that each `read_snapshot_part` call takes.
+    pub part_read_time: Duration,
     pub served_part_count: u32,
     pub installed_snapshot_height: Option<u64>,
     /// The height of the unfinished import, and the index of its next part.
@@ -152,6 +154,8 @@ impl Host for TestHost {
 
     async fn read_snapshot_part(&self, height: u64, index: u32) -> Option<Bytes> {
         self.state.lock().served_part_count += 1;
+        let part_read_time = self.state.lock().part_read_time;
+        self.context.sleep(part_read_time).await;
         Some(create_snapshot_part(height, index))
     }
 

@@ -48,6 +48,8 @@ pub enum Fault {
     OversizedFrame,
     /// Sends more bytes of one frame than a block can have, and sets [`IS_LARGE_FRAME_ACCEPTED`].
     LargeFrame,
+    /// Like `LargeFrame`, but it announces 200 MiB, and panics if the node keeps reading.
+    InvalidLongRun,
     MalformedFrame,
     InvalidStream,
     /// Claims to have pruned its history, and serves a corrupt snapshot part.
@@ -208,7 +210,8 @@ impl ScriptedConnection {
             };
             tip.header = Arc::new(SignedHeader::new(header, *tip.header.signature()));
         }
-        let is_pruned = !BLOCK_FAULTS.contains(&self.fault) && self.fault != Fault::LargeFrame;
+        let is_pruned = !BLOCK_FAULTS.contains(&self.fault)
+            && ![Fault::LargeFrame, Fault::InvalidLongRun].contains(&self.fault);
         PeerStatus {
             certified,
             first_height: if is_pruned { chain.get_height() } else { 0 },
@@ -255,27 +258,37 @@ impl ScriptedConnection {
                 Err(Error::Closed)
             }
             Fault::SlowTransfer => {
-                self.sink.send(encode(&(200_u32 << 20))).await?;
+                self.sink.send(encode(&(90_u32 << 20))).await?;
                 loop {
                     self.context.sleep(Duration::from_secs(1)).await;
                     self.sink.send(vec![0; 128 << 10]).await?;
                 }
             }
             Fault::LargeFrame if !IS_LARGE_FRAME_ACCEPTED.load(Ordering::Relaxed) => {
-                self.sink.send(encode(&(200_u32 << 20))).await?;
-                for _ in 0..meterchain_types::MAX_BLOCK_BYTES >> 17 {
-                    self.sink.send(vec![0; 1 << 17]).await?;
-                }
-                self.context.sleep(SLOT).await;
-                self.sink.send(vec![0]).await?;
+                self.send_frame_start(90 << 20, meterchain_types::MAX_BLOCK_BYTES)
+                    .await?;
                 IS_LARGE_FRAME_ACCEPTED.store(true, Ordering::Relaxed);
                 Err(Error::Closed)
+            }
+            Fault::InvalidLongRun => {
+                self.send_frame_start(200 << 20, 2 << 20).await?;
+                panic!("the node reads an unverified response of 200 MiB");
             }
             Fault::OversizedFrame => self.sink.send(encode(&u32::MAX)).await,
             Fault::MalformedFrame => self.sink.send(encode(&vec![0xff_u8; 9])).await,
             Fault::InvalidStream => self.send_message(Message::Stream(Bytes::new())).await,
             _ => self.sink.send(frame).await,
         }
+    }
+
+    /// Sends `byte_count` zeros of a frame of `length`, and fails if the node closes the connection.
+    async fn send_frame_start(&mut self, length: u32, byte_count: u64) -> Result<(), Error> {
+        self.sink.send(encode(&length)).await?;
+        for _ in 0..byte_count >> 17 {
+            self.sink.send(vec![0; 1 << 17]).await?;
+        }
+        self.context.sleep(SLOT).await;
+        self.sink.send(vec![0]).await
     }
 
     async fn send_message(&mut self, message: Message) -> Result<(), Error> {

@@ -127,3 +127,14 @@ fn new_node_takes_a_snapshot_although_every_follower_declines() {
         }
     });
 }
+
+#[test]
+fn slow_source_does_not_set_the_pace_of_a_snapshot() {
+    run_simulation(async |mut cluster| {
+        add_pruned_producers(&mut cluster, 3).await;
+        cluster.nodes[1].host.state.lock().part_read_time = std::time::Duration::from_secs(4);
+        cluster.add_followers(1).await;
+        cluster.run_until(20, has_installed_snapshot).await;
+        assert!(cluster.nodes[1].host.state.lock().served_part_count > 0);
+    });
+}

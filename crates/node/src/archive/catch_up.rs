@@ -1,6 +1,6 @@
 //! Fills a data directory from the archive, trusting only the genesis file.
 
-use std::sync::mpsc;
+use std::sync::{OnceLock, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -31,6 +31,11 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_SNAPSHOT_ATTEMPTS: usize = 3;
 const NO_ARCHIVE_MESSAGE: &str = "the configuration has no [archive] section";
 
+/// The address of the peer whose blocks made this process restart to import from its archive. The next
+/// process asks it like a seed, because every seed can have lost its disk.
+pub(crate) static RESTART_PEER: OnceLock<String> = OnceLock::new();
+pub(crate) const RESTART_PEER_VARIABLE: &str = "METERCHAIN_RESTART_PEER";
+
 /// Imports what the archive has beyond an empty or stale history. After a failure the node starts
 /// with what it has, and asks its peers.
 pub(crate) fn catch_up_at_startup(
@@ -59,7 +64,9 @@ pub(crate) fn catch_up_at_startup(
             check_availability(archive_config.open_archive(genesis.compute_chain_id())?)?;
             let chain = Chain::new(genesis.compute_chain_id(), WorkerPool::new(thread_count)?);
             let stores = directory.open_stores(config)?;
-            let query_seeds = |height| directory.fetch_seed_headers(config, genesis, height);
+            let mut query_config = config.clone();
+            (query_config.relay.seeds).extend(std::env::var(RESTART_PEER_VARIABLE));
+            let query_seeds = |height| directory.fetch_seed_headers(&query_config, genesis, height);
             // The archive is the only source of a follower without seeds.
             let needs_confirmation = config.producer.is_some() || !config.relay.seeds.is_empty();
             let check = &mut BranchCheck::new(&stores.0, &query_seeds, needs_confirmation);
@@ -74,7 +81,7 @@ pub(crate) fn catch_up_at_startup(
                 );
                 return Ok(());
             }
-            let header = import_blocks(chain, genesis, stores.0, stores.1, check)?;
+            let (header, _) = import_blocks(chain, genesis, stores.0, stores.1, check)?;
             info!(height = header.height, "caught up with the archive");
         }
         Ok(())
@@ -169,12 +176,18 @@ pub fn import_from_archive(
     };
     let check = &mut BranchCheck::new(&history, &query_seeds, false);
     let snapshot_height = install_latest_snapshot(config, genesis, &history, &state_store, check)?;
-    let header = import_blocks(chain, genesis, history, state_store, check)?;
+    let (header, replayed_height) = import_blocks(chain, genesis, history, state_store, check)?;
     ensure!(
-        header.height >= last_height,
+        replayed_height >= last_height,
         "the import ended at height {}, because the archive lacks the next block and has no usable snapshot for this node, although it has blocks up to height {last_height}",
         header.height
     );
+    if header.height < replayed_height {
+        warn!(
+            "the archive has no certificate for its blocks {} to {replayed_height}, so they are not imported",
+            header.height + 1
+        );
+    }
     Ok(ArchiveImport {
         snapshot_height,
         block_count: header.height - snapshot_height.unwrap_or(initial_height),
@@ -182,13 +195,14 @@ pub fn import_from_archive(
     })
 }
 
+/// Returns the last stored block, and the height of the last replayed one, which may lack a certificate.
 fn import_blocks(
     chain: Chain,
     genesis: &Genesis,
     history: HistoryStore,
     state_store: StateStore,
     check: &mut BranchCheck,
-) -> anyhow::Result<SignedHeader> {
+) -> anyhow::Result<(SignedHeader, u64)> {
     let mut importer = BlockImporter::new(chain, genesis, history.clone(), state_store)?;
     let mut import_branch = || {
         let height = importer.get_height();
@@ -204,9 +218,10 @@ fn import_blocks(
             .map_or(anyhow::Ok(()), |fault| Err(fault.into()))
     };
     let result = import_branch();
+    let replayed_height = importer.get_height();
     let header = importer.finish()?;
     result.with_context(|| format!("the import ended at height {}", header.height))?;
-    Ok(header)
+    Ok((header, replayed_height))
 }
 
 fn read_block_id(history: &HistoryStore, height: u64) -> anyhow::Result<Hash> {

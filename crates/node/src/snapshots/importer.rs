@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use commonware_runtime::Spawner;
-use meterchain_network::{SnapshotInfo, SnapshotRejected};
+use meterchain_network::{PrunedPeer, SnapshotInfo, SnapshotRejected};
 use meterchain_storage::snapshot::{
     ImportError, InvalidSnapshot, Manifest, SnapshotImport, SnapshotVerifier, TrustAnchor,
 };
@@ -14,7 +14,7 @@ use meterchain_types::{LocalFault, decode};
 use tokio::sync::{Mutex, oneshot};
 
 use super::JobRunner;
-use crate::archive::{CatchUpSource, select_catch_up_source};
+use crate::archive::{CatchUpSource, RESTART_PEER, select_catch_up_source};
 use crate::mailbox::{LedgerMailbox, LedgerMessage};
 
 /// How many searches for a peer with its next block a writer awaits, in case one is restarting.
@@ -51,12 +51,16 @@ impl SnapshotImporter {
     }
 
     /// See [`meterchain_network::Host::accepts_snapshot`].
-    pub async fn accepts_snapshot(&self, first_height: Option<u64>) -> bool {
+    pub async fn accepts_snapshot(&self, peer: Option<PrunedPeer>) -> bool {
         let Some(archive) = self.history.get_archive() else {
             return true;
         };
         if archive.is_writable() {
-            let Some(first_height) = first_height else {
+            let Some(PrunedPeer {
+                first_height,
+                address,
+            }) = peer
+            else {
                 return false;
             };
             if self.failed_search_count.fetch_add(1, Ordering::Relaxed) < MAX_PEER_SEARCHES {
@@ -68,6 +72,7 @@ impl SnapshotImporter {
             {
                 Ok(CatchUpSource::PeerSnapshot) => {}
                 Ok(CatchUpSource::Archive) => {
+                    RESTART_PEER.get_or_init(|| address);
                     let message = "it has blocks that this node needs and its peers have pruned";
                     (self.ledger).send(LedgerMessage::ImportFailed(LocalFault::Archive(
                         message.to_owned(),

@@ -63,6 +63,10 @@ pub(super) struct ForkChoice {
     queries: Vec<Query>,
     /// The head in the latest [`Progress`].
     published_head_id: Hash,
+    /// The blocks of any branch that were accepted since the last finalization.
+    accepted_block_count: usize,
+    /// Their size, without the first [`USUAL_PENDING_BLOCK_COUNT`].
+    accepted_bytes: usize,
 }
 
 impl ForkChoice {
@@ -74,6 +78,8 @@ impl ForkChoice {
             rounds: Rounds::default(),
             certificates: BTreeMap::new(),
             queries: Vec::new(),
+            accepted_block_count: 0,
+            accepted_bytes: 0,
         }
     }
 
@@ -119,6 +125,10 @@ impl ForkChoice {
         self.tree.insert(block, false);
         self.tree.get_node_mut(&block_id).is_some_and(|node| {
             node.verdict = Verdict::Valid(state);
+            self.accepted_block_count += 1;
+            if self.accepted_block_count > USUAL_PENDING_BLOCK_COUNT {
+                self.accepted_bytes += get_encoded_length(&node.block);
+            }
             !node.is_durable
         })
     }
@@ -249,6 +259,7 @@ impl ForkChoice {
         for (_, state) in ancestors {
             self.tree.advance_final_block(state.clone());
         }
+        (self.accepted_block_count, self.accepted_bytes) = (0, 0);
         let abandoned_depths = (last_block.iter())
             .map(|(_, state)| self.tree.finalize(state.clone()))
             .filter(|depth| *depth > 0)
@@ -327,11 +338,13 @@ impl ForkChoice {
     }
 
     /// Returns whether `block_id` ends an unusually long run of blocks that are not final, and that
-    /// have at least `min_bytes` together.
+    /// have at least `min_bytes` together. The blocks of skipped views count by themselves, because they
+    /// stay on disk until the next finalization.
     pub fn has_pending_bytes(&self, block_id: &Hash, min_bytes: usize) -> bool {
         let nodes = Vec::from_iter(self.tree.walk_ancestry(block_id));
         let lengths = nodes.iter().map(|node| get_encoded_length(&node.block));
-        nodes.len() > USUAL_PENDING_BLOCK_COUNT && lengths.sum::<usize>() >= min_bytes
+        self.accepted_bytes >= min_bytes
+            || (nodes.len() > USUAL_PENDING_BLOCK_COUNT && lengths.sum::<usize>() >= min_bytes)
     }
 
     pub fn get_entered_round(&self) -> Round {

@@ -278,3 +278,18 @@ fn run_of_blocks_that_are_not_final_is_measured_from_its_third_block() {
         );
     }
 }
+
+#[test]
+fn blocks_of_skipped_views_count_as_pending_until_a_finalization() {
+    let mut fork_choice = create_fork_choice(&[]);
+    let siblings = Vec::from_iter((0..6).map(|index| build_branch(index, 1).remove(0)));
+    let first = &siblings[0].0.block;
+    let (genesis_id, min_bytes) = (first.header.parent_id, 4 * get_encoded_length(first));
+    for (final_block, state) in &siblings {
+        assert!(!fork_choice.has_pending_bytes(&genesis_id, min_bytes));
+        fork_choice.record_valid_block(final_block.block.clone(), state.clone());
+    }
+    assert!(fork_choice.has_pending_bytes(&genesis_id, min_bytes));
+    fork_choice.finalize_blocks(siblings[..1].to_vec());
+    assert!(!fork_choice.has_pending_bytes(&first.id(), min_bytes));
+}
