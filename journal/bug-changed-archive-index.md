@@ -1,14 +1,22 @@
-# Someone who can write to the archive can hide transactions from lookups
+# Someone who could write to the archive could hide transactions from lookups
 
-Status: open.
+**Found by** the developer of the archive, by reading the code.
 
-**Found by** the developer of the archive, by reading the code. With a changed index and recomputed checksums, a
-lookup by id, sender or topic misses the transaction. Reads of its block still return it.
+**Symptom.** With a changed index and recomputed checksums, a lookup by id, sender or topic missed the transaction.
+A changed range of ordinals in the directory hid a block from a scan, and a changed offset could hide an entry from
+a later page.
 
-**Cause.** No header commits to a pack's indexes. Nor does an id cover the signatures of a header or a
-certificate, which only an import verifies.
+**Cause.** No header commits to a pack's indexes, ordinals or offsets.
 
-**Fix.** None. Verifying an index takes every block of the pack, about 29 MB at 4,000 transactions a second, and
-one page of a history searches up to 128 packs. Accidental damage fails the checksums.
+**Fix.** The bug first stayed open, because verifying an index takes every block of its pack. That is needed only
+once: a node stores a digest of each eighth of each index, from its own pack when it prunes that, or else after
+reading the archived pack whole. A lookup hashes the eighth that it reads. A wrong index of ids or senders gives
+`archive_unavailable`. A wrong index of tags is counted and replaced by a scan, because topics depend on ABIs and a
+mismatch need not be a forgery. Offsets are computed from the verified block. An id that is found needs no
+verification of the index.
 
-**Test.** `known_issue_a_changed_index_hides_transactions`.
+**Cost.** A lookup reads 128 buckets instead of one. The first search of a pack that the node never stored reads all
+of it, about 29 MB at 4,000 transactions a second, one pack at a time. The digests take 0.5 MB a day outside the
+retention budget.
+
+**Test.** `history::changed_indexes` in the storage tests. No test changes an offset.

@@ -7,8 +7,7 @@
 **Cause:** Admission and the API turned the fault into an answer. Only replay and checkpoints stopped the node.
 
 **Fix:** The page log reports each failed read or checksum, from any reader, to a task that stops the node. A page with
-a valid checksum but the wrong hash, which only a misdirected write leaves, still fails just the request until a block
-reads it.
+a valid checksum but the wrong hash, which only a misdirected write leaves, was [a separate bug](bug-wrong-page-stays-ready.md).
 
 **Cost:** One damaged page stops the node, as it does during replay.
 

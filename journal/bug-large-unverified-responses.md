@@ -1,17 +1,20 @@
-# A faulty peer can make a node buffer two responses of 256 MiB
+# A faulty peer can make a node buffer two responses of 96 MiB
 
 Status: open.
 
-**Found by:** a reviewer of the relay network.
+**Found by** a reviewer of the relay network.
 
-**How it showed:** A scripted peer with the network key announces 200 MiB, and the node keeps reading. A faulty producer
-can likewise occupy one core of a peer with messages that need decoding.
+**Symptom.** A scripted peer with the network key announces 90 MiB, and the node keeps reading. While no honest peer
+serves the node, signed blocks can fill up to 4 GiB. A faulty producer can likewise occupy one core of a peer with
+messages that need decoding.
 
-**Cause:** Only the certificate at the end of a response proves it, and the blocks that one certificate covers must fit
-in one response.
+**Cause.** Only the certificate at the end of a response proves it, and the blocks that one certificate covers must
+fit in one response.
 
-**Attempts:** A smaller limit would keep nodes from catching up across runs that released versions have finalized.
-Verifying blocks while they arrive needs another wire format, which 0.3.0 does not speak, and a faulty peer would use
-the old one. Nothing was changed.
+**Attempts.** The limit was 256 MiB. [Checking blocks while they arrive](bug-stored-long-run-blocks-catch-up.md)
+needs no new format, and ends a response of garbage after 1 MiB. It cannot bound the buffer, because real blocks
+without their certificates pass every check, and are exactly what an honest long run looks like. It is therefore the
+last resort after two rounds over all peers, which allowed a limit of 96 MiB. A lower one would put those rounds, at
+four connections a second, before the runs of up to 86 MiB that an ordinary stall leaves.
 
-**Test:** `access::known_issue_faulty_peer_fills_a_large_buffer`.
+**Test.** `access::known_issue_faulty_peer_fills_a_large_buffer`.

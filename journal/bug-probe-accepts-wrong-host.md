@@ -1,15 +1,16 @@
-# `epoch schedule` takes any host that accepts connections on the right port for the producer
+# `epoch schedule` took any host that accepted connections on the right port for the producer
 
-Status: open.
+**Found by** a tester of the [check of new producers](bug-unconnected-producers-accepted.md), by reading.
 
-**Found by:** a tester of the [check of new producers](bug-unconnected-producers-accepted.md), by reading.
+**Symptom.** With a wrong host in `producer.peers`, the command accepted a change that could halt the chain.
 
-**How it showed:** With a wrong host in `producer.peers`, and no right address in the other direction, the command
-accepts the change. If the quorum needs that pair, the chain halts until the address is corrected.
+**Cause.** The probe only connected.
 
-**Cause:** The probe does not authenticate.
+**Fix.** The mesh's handshake cannot serve, because it admits no key outside the epoch. The consensus port therefore
+answers a fixed request with its producer's public key, which the command compares. Release 0.3.0 does not answer,
+so an open port still counts for a target that runs it, or that is not in `--url` while another node runs it.
 
-**Attempts:** The mesh's handshake cannot serve. A node knows only the names of future producers, and admits no key
-outside its epoch. Another greeting on that port would be a new protocol, and was not built.
+**Cost.** Anyone who reaches the port learns that public key.
 
-**Test:** `epochs::known_issue_wrong_host_with_the_right_port_counts_as_reachable`.
+**Test.** `epochs::wrong_host_with_the_right_port_does_not_count_as_reachable` and
+`new_producers_count_only_if_they_reach_each_other`.

@@ -2,17 +2,20 @@
 
 Status: open.
 
-**Found by:** a reviewer of storage.
+**Found by** a reviewer of storage.
 
-**How it showed:** Each view stores its block, and a restart scans them all. Without a quorum no view advances, so only
-a slow network causes it. The same review's growth of the state on a 1 GB disk was fixed earlier, and
-`past_heights_leave_the_reserve_free` covers it.
+**Symptom.** Each view stores its block, and a restart scans them all. Without a quorum no view advances, so only a
+slow network causes it.
 
-**Cause:** The log is append-only, and only a finalization releases candidates.
+**Cause.** The log is append-only, and only a finalization releases candidates.
 
-**Attempts:** Keeping only the latest is unsafe: an old block can be the notarized parent of the next, and its voters
-promised to store it. [Leaders keep blocks empty](bug-long-run-blocks-catch-up.md) once 64 MiB of ancestors are not
-final, which bounds the notarized run. The blocks of nullified views still accumulate. A node stops cleanly at
-`storage.min_free_bytes`.
+**Attempts.** Keeping only the latest is unsafe: a block that is notarized in a nullified view stays a valid parent,
+and its voters promised to store it. The number of blocks thus cannot be bounded, but their size can. Leaders keep
+their blocks empty once [the ancestors](bug-long-run-blocks-catch-up.md), or the blocks of all branches since the
+last finalization, have 64 MiB. What remains is an empty block for each view, the blocks of Byzantine leaders, and
+another 64 MiB after a restart. A node stops cleanly at `storage.min_free_bytes`.
 
-**Test:** `history::recovery::known_issue_candidates_accumulate_while_nothing_becomes_final`.
+**Cost.** After 64 MiB of skipped blocks, transactions wait until an empty block is final.
+
+**Test.** `fork_choice::tests::blocks_of_skipped_views_count_as_pending_until_a_finalization` for the bound, and
+`history::recovery::known_issue_candidates_accumulate_while_nothing_becomes_final`.

@@ -725,13 +725,11 @@ export interface components {
     /** @description The result of a node's probes of `producer.peers`. */
     ReachablePeers: {
       /**
-       * Format: int32
-       * @description The port of the node's own `producer.listen_address`.
+       * @description The producer key that answers at each address that accepts connections, by the peer's name. It is
+       *     null for another program, and for a release up to 0.3.0.
        */
-      own_port: number;
-      /** @description The port of each address that accepts connections from this node, by the peer's name. */
-      ports: {
-        [key: string]: number;
+      keys: {
+        [key: string]: string | null;
       };
     };
     /** @description The response of `GET /health/ready`. */
