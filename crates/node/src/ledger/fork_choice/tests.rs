@@ -260,10 +260,7 @@ fn finalizing_a_long_run_takes_less_cpu_time_than_building_it() {
 
 #[test]
 fn run_of_blocks_that_are_not_final_is_measured_from_its_third_block() {
-    let (branch, mut fork_choice) = (build_branch(0, 4), create_fork_choice(&[]));
-    for (final_block, state) in &branch {
-        fork_choice.record_valid_block(final_block.block.clone(), state.clone());
-    }
+    let branch = build_branch(0, 4);
     let block_bytes = get_encoded_length(&branch[0].0.block);
     for (index, max_bytes, expected) in [
         (1, 1, false),
@@ -271,6 +268,10 @@ fn run_of_blocks_that_are_not_final_is_measured_from_its_third_block() {
         (2, 4 * block_bytes, false),
         (3, 4 * block_bytes, true),
     ] {
+        let mut fork_choice = create_fork_choice(&[]);
+        for (final_block, state) in &branch[..=index] {
+            fork_choice.record_valid_block(final_block.block.clone(), state.clone());
+        }
         let block_id = branch[index].0.block.id();
         assert_eq!(
             fork_choice.has_pending_bytes(&block_id, max_bytes),
