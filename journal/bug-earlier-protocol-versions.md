@@ -14,5 +14,6 @@ fill a game's quota.
 not replay. Leaders do what the rules leave to them, such as [renewing a
 reservation](bug-callee-uses-reservation.md). The remedy is to schedule version 4.
 
-**Test.** `known_issue_tightest_limit_cancels_a_loss_under_version_2` and
+**Test.** `known_issue_resources_cancel_a_loss_after_a_callee_under_version_2`,
+`known_issue_tightest_limit_cancels_a_loss_under_version_2` and
 `known_issue_pending_change_undoes_a_revocation_under_version_3` are expected to fail.

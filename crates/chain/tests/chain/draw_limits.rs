@@ -435,3 +435,17 @@ fn known_issue_producer_ends_a_fast_run_after_its_draw() {
         "known issue: a producer ends a run after its draw"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: resources cancel a draw under version 2")]
+fn known_issue_resources_cancel_a_loss_after_a_callee_under_version_2() {
+    let chain = TestChain::with_rules(Rules::V2);
+    let callback = create_call(&[Loop(200_000)]);
+    let script = [&DRAW[..1], &callback, &[Draw(256); 10]].concat();
+    let receipt = run_with_tightest_limit(|limit_us| run_limited(&chain, &script, limit_us));
+    assert_ne!(
+        receipt.error_code,
+        Some(ErrorCode::ResourcesExceeded),
+        "known issue: resources cancel a draw under version 2"
+    );
+}

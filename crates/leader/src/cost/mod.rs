@@ -91,7 +91,11 @@ impl ReplayObserver for CostLedger {
                 ..Charge::default()
             };
             if charge.has_drawn {
-                costs.slow_draws.record_run(&entry.transaction, *run_cost);
+                costs.slow_draws.record_run(
+                    &entry.transaction,
+                    *run_cost,
+                    entry.receipt.error_code,
+                );
             }
             costs.record_run(&entry.transaction, charge);
         }

@@ -5,8 +5,8 @@
 
 use ahash::HashMap;
 use meterchain_chain::RunCost;
-use meterchain_metering::MAX_DRAW_OVERRUN_US;
-use meterchain_types::{Name, Transaction};
+use meterchain_metering::{MAX_DRAW_OVERRUN_US, MAX_DRAW_WAIT_US};
+use meterchain_types::{ErrorCode, Name, Transaction};
 
 use super::{ActionKey, get_action_key};
 use crate::timing::SLOT;
@@ -22,6 +22,11 @@ struct Debts<const REPAID_NS: u64, const MAX_NS: u64>(HashMap<Name, u64>);
 impl<const REPAID_NS: u64, const MAX_NS: u64> Debts<REPAID_NS, MAX_NS> {
     fn add_delay(&mut self, name: Name, delay_ns: u64) {
         *self.0.entry(name).or_default() += delay_ns;
+    }
+
+    /// Adds a debt that lasts for [`SLOW_BLOCK_COUNT`] blocks, which limits the gain from cancelled draws.
+    fn add_suspension(&mut self, name: Name) {
+        self.add_delay(name, SLOW_BLOCK_COUNT * REPAID_NS);
     }
 
     fn is_exceeded(&self, name: &Name) -> bool {
@@ -53,11 +58,24 @@ pub(crate) struct SlowDraws {
 
 impl SlowDraws {
     /// Books a run of `transaction` that has drawn.
-    pub fn record_run(&mut self, transaction: &Transaction, cost: RunCost) {
-        if cost.waited_ns > MAX_DRAW_OVERRUN_US * 1_000 {
-            (self.actions).insert(get_action_key(transaction), SLOW_BLOCK_COUNT);
-            self.senders.add_delay(transaction.sender, cost.waited_ns);
-            (self.contracts).add_delay(transaction.contract, cost.waited_ns);
+    pub fn record_run(
+        &mut self,
+        transaction: &Transaction,
+        cost: RunCost,
+        error_code: Option<ErrorCode>,
+    ) {
+        if cost.waited_ns <= MAX_DRAW_OVERRUN_US * 1_000 {
+            return;
+        }
+        (self.actions).insert(get_action_key(transaction), SLOW_BLOCK_COUNT);
+        self.senders.add_delay(transaction.sender, cost.waited_ns);
+        (self.contracts).add_delay(transaction.contract, cost.waited_ns);
+        if matches!(error_code, Some(ErrorCode::TimeExceeded { .. })) {
+            self.senders.add_suspension(transaction.sender);
+            // On a healthy disk, one player's rows must not stop the action for the others.
+            if cost.waited_ns >= MAX_DRAW_WAIT_US * 1_000 {
+                self.contracts.add_suspension(transaction.contract);
+            }
         }
     }
 

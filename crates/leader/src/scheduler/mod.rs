@@ -438,7 +438,9 @@ impl Scheduler {
         self.used_ns[batch.share as usize] += cost_ns;
         if run.report.cost.has_drawn {
             self.draw_wait_time += Duration::from_nanos(run.report.cost.waited_ns);
-            costs.slow_draws.record_run(transaction, run.report.cost);
+            costs
+                .slow_draws
+                .record_run(transaction, run.report.cost, run.report.error_code);
         }
         if is_light && batch.share != Share::Excess && cost_ns >= MIN_RECORDED_NS {
             self.long_runs_ns += cost_ns;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use meterchain_chain::{ReplayObserver, RunCost};
 use meterchain_mempool::MempoolConfig;
 use meterchain_platform::CpuClock;
+use meterchain_types::ErrorCode;
 
 use crate::fixture::*;
 
@@ -62,4 +63,20 @@ fn replayed_slow_draw_postpones_only_its_senders_calls_of_that_action() {
     node.produce_block();
     assert_eq!(node.submit_batch(&calls), ["pending", "final", "final"]);
     assert_eq!(node.count_expired(&[]), 0);
+}
+
+#[test]
+fn draw_that_the_disk_has_cancelled_suspends_its_action() {
+    let mut node = TestNode::new(MempoolConfig::default(), 6_000);
+    submit_pending(&node, &node.sign_unlimited(0..10, "large_draw"));
+    let mut codes = Vec::new();
+    for _ in 0..100 {
+        node.clocks.cpu = Arc::new(SlowDiskClock::default());
+        let block = node.produce_block();
+        codes.extend(block.entries.iter().map(|entry| entry.receipt.error_code));
+    }
+    assert!(
+        matches!(codes[..], [Some(ErrorCode::TimeExceeded { .. })]),
+        "{codes:?}"
+    );
 }
