@@ -50,6 +50,7 @@ pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// A larger request body is not buffered, and so goes to only one node.
 const MAX_REPEATABLE_BYTES: u64 = 64 << 10;
 const SOCKET_BUFFER_BYTES: usize = 2 << 10;
+const CHAIN_ID: &str = "meterchain-chain-id";
 const ALLOW_STALE: &str = "meterchain-allow-stale";
 
 struct Proxy {
@@ -95,29 +96,7 @@ pub async fn create_proxy(network: &Network) -> Result<MethodRouter> {
         failed_check_count: AtomicU32::new(0),
         is_ready: AtomicBool::new(node.url() == network.client.get_selected_node().url()),
     }));
-    let mut connector = HttpConnector::new();
-    connector.set_nodelay(true);
-    connector.set_connect_timeout(Some(NODE_TIMEOUT));
-    connector.enforce_http(false);
-    // Plain HTTP must work on a machine that has no root certificates.
-    let tls_config = match nodes.iter().any(|node| node.url.starts_with("https:")) {
-        true => ClientConfig::with_platform_verifier()
-            .context("cannot load the system's root certificates")?,
-        false => ClientConfig::builder_with_provider(Arc::new(default_provider()))
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(RootCertStore::empty())
-            .with_no_client_auth(),
-    };
-    let connector = HttpsConnectorBuilder::new()
-        .with_tls_config(tls_config)
-        .https_or_http()
-        .enable_http1()
-        .wrap_connector(connector);
-    let proxy = Arc::new(Proxy {
-        client: Client::builder(TokioExecutor::new()).build(connector),
-        chain_id: network.get_chain_id().await?,
-        nodes,
-    });
+    let proxy = Arc::new(Proxy::new(network.get_chain_id().await?, nodes)?);
     for index in 0..proxy.nodes.len() {
         tokio::spawn(check_health(Arc::downgrade(&proxy), index));
     }
@@ -163,7 +142,7 @@ async fn check_health(proxy: Weak<Proxy>, index: usize) {
         let node = &proxy.nodes[index];
         let check = async {
             let request = Request::get(format!("{}/health/ready", node.url))
-                .header("meterchain-chain-id", proxy.chain_id.to_string());
+                .header(CHAIN_ID, proxy.chain_id.to_string());
             let request = node.add_credentials(request.body(Body::empty())?);
             let response = proxy.client.request(request).await?;
             let status = response.status();
@@ -187,6 +166,32 @@ async fn check_health(proxy: Weak<Proxy>, index: usize) {
 }
 
 impl Proxy {
+    fn new(chain_id: Hash, nodes: Vec<Upstream>) -> Result<Self> {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        connector.set_connect_timeout(Some(NODE_TIMEOUT));
+        connector.enforce_http(false);
+        // Plain HTTP must work on a machine that has no root certificates.
+        let tls_config = match nodes.iter().any(|node| node.url.starts_with("https:")) {
+            true => ClientConfig::with_platform_verifier()
+                .context("cannot load the system's root certificates")?,
+            false => ClientConfig::builder_with_provider(Arc::new(default_provider()))
+                .with_safe_default_protocol_versions()?
+                .with_root_certificates(RootCertStore::empty())
+                .with_no_client_auth(),
+        };
+        let connector = HttpsConnectorBuilder::new()
+            .with_tls_config(tls_config)
+            .https_or_http()
+            .enable_http1()
+            .wrap_connector(connector);
+        Ok(Self {
+            client: Client::builder(TokioExecutor::new()).build(connector),
+            chain_id,
+            nodes,
+        })
+    }
+
     /// Tries the ready nodes, and then the others, which may give a stale answer. It fails if a
     /// submission may have been admitted.
     async fn forward_request(&self, peer: SocketAddr, request: Request) -> Result<Response> {
@@ -195,7 +200,7 @@ impl Proxy {
         let peer_text = HeaderValue::try_from(peer.ip().to_canonical().to_string())?;
         parts.headers.append(X_FORWARDED_FOR, peer_text);
         let chain_id = HeaderValue::try_from(self.chain_id.to_string())?;
-        (parts.headers.entry("meterchain-chain-id")).or_insert(chain_id);
+        (parts.headers.entry(CHAIN_ID)).or_insert(chain_id);
         let bodies: Vec<Body> = match body.size_hint().upper() {
             Some(..=MAX_REPEATABLE_BYTES) => {
                 let bytes = timeout(REQUEST_TIMEOUT, to_bytes(body, usize::MAX))
@@ -226,7 +231,7 @@ impl Proxy {
                 }
             };
             match result {
-                Ok(response) if is_node_unusable(response.status()) => {
+                Ok(response) if is_node_unusable(&response, &parts) => {
                     last_response = Some(response.into_response());
                 }
                 Ok(mut response) => {
@@ -257,11 +262,19 @@ impl Proxy {
 }
 
 /// The node is stale, overloaded, shutting down or on another chain, and has admitted nothing.
-fn is_node_unusable(status: StatusCode) -> bool {
-    matches!(
-        status,
-        StatusCode::SERVICE_UNAVAILABLE | StatusCode::CONFLICT
-    )
+fn is_node_unusable(response: &Response<Incoming>, request: &Parts) -> bool {
+    match response.status() {
+        // The request's own chain answers `branch_abandoned` with this status.
+        StatusCode::CONFLICT => {
+            let [actual_id, expected_id] = [response.headers(), &request.headers].map(|headers| {
+                headers
+                    .get(CHAIN_ID)
+                    .map(|id| id.as_bytes().to_ascii_lowercase())
+            });
+            actual_id != expected_id
+        }
+        status => status == StatusCode::SERVICE_UNAVAILABLE,
+    }
 }
 
 /// One that was sent is not repeated: another node's refusal would tell the client that nothing was admitted.
@@ -301,6 +314,33 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+
+    #[tokio::test]
+    async fn only_another_chains_conflict_goes_to_a_stale_node() {
+        let chain_id = Hash([1; 32]);
+        for (node_chain_id, expected_status) in [
+            (chain_id, StatusCode::CONFLICT),
+            (Hash([2; 32]), StatusCode::OK),
+        ] {
+            let mut nodes = Vec::new();
+            for status in [StatusCode::CONFLICT, StatusCode::OK] {
+                let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+                nodes.push(Upstream {
+                    url: format!("http://{}", listener.local_addr().unwrap()),
+                    authorization: None,
+                    is_ready: AtomicBool::new(status == StatusCode::CONFLICT),
+                    failed_check_count: AtomicU32::new(0),
+                });
+                let response = (status, [(CHAIN_ID, node_chain_id.to_string())]);
+                let router = Router::new().fallback(response);
+                tokio::spawn(serve_connections(listener, router, REQUEST_TIMEOUT));
+            }
+            let proxy = Proxy::new(chain_id, nodes).unwrap();
+            let request = Request::get("/v1/stream").body(Body::empty()).unwrap();
+            let response = proxy.forward_request(([127, 0, 0, 1], 1).into(), request);
+            assert_eq!(response.await.unwrap().status(), expected_status);
+        }
+    }
 
     #[tokio::test]
     async fn connection_without_complete_headers_is_closed() {
