@@ -184,10 +184,34 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
         if (/^meterchain\/(pending|call)\//.test(key)) localStorage.removeItem(key);
     });
     await page.reload();
-    await page.getByText("Your purchase is pending").waitFor();
+    await page.getByText("Your pack is pending").waitFor();
     proxy.droppedRequests = undefined;
     await expectText(getField(page, "Items")).toBe("5");
     expect(await listActions(account)).toEqual(["open_pack"]);
+  });
+
+  test("a refused transaction is not sent again if a crash has undone its removal from localStorage", async () => {
+    const proxy = await FaultProxy.start(devnet.getUrl());
+    const page = await openPage(browser, `${proxy.url}/explorer`);
+    const script = `(async () => {
+      const { Client } = await import("/client.js");
+      let entries;
+      const error = { code: "malformed", message: "", retryable: false, details: {} };
+      const client = new Client(location.origin, {
+        retryTimeoutMs: 60000,
+        async fetch(url, init) {
+          if (url.pathname !== "/v1/transactions") return fetch(url, init);
+          const result = entries ? { status: "expired" } : { status: "refused", error };
+          entries = { ...localStorage };
+          return Response.json({ results: [result] });
+        },
+      });
+      const [arcade, player] = [await client.loadContract("arcade"), await client.getDevnetSigner("player${playerCount++}")];
+      const { code } = await arcade.callAction(player, "roll", {}).catch((error) => error);
+      Object.assign(localStorage, entries);
+      return [code, await new Promise((onPending) => new Client(location.origin).watchTransactions({ onPending }))];
+    })()`;
+    expect(await page.evaluate(script)).toEqual(["malformed", []]);
   });
 
   test("without a quorum, the page is stale and settles its purchase afterwards", async () => {

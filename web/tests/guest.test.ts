@@ -191,6 +191,7 @@ test("during a recovery, a sign-in by name waits for the staff, and a saved key 
   await signIn(page, name);
   await page.getByText(`The staff have not recovered ${name} yet`).waitFor();
   await devnet.runCommand(command.replace("meterchain ", "").replace("STAFF", "player3"));
+  await page.getByText("The staff have not recovered").waitFor({ state: "detached" });
   await signIn(page, name);
   const notice = page.getByRole("region", { name: "Account key" });
   await notice.waitFor();
@@ -217,4 +218,18 @@ test("the game explains that the browser denies it storage", async () => {
   );
   await page.reload();
   await page.getByText("Allow site data").waitFor();
+});
+
+test("a guest whose key a crash has lost from localStorage gets the same account, unless it was removed", async () => {
+  const { page, name } = await startGuest();
+  await page.evaluate(() => localStorage.clear());
+  await page.reload();
+  await clickButton(page, "Create an account and play");
+  expect(await getField(page, "Player").innerText()).toBe(name);
+
+  await clickButton(page, "End session");
+  page.once("dialog", (dialog) => void dialog.accept());
+  await clickButton(page, "Remove the key");
+  await clickButton(page, "Create an account and play");
+  expect(await getField(page, "Player").innerText()).not.toBe(name);
 });

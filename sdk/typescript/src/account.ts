@@ -18,7 +18,7 @@ import type {
   Usage,
   UsageWindow,
 } from "./models.js";
-import { BYTES_32, checkVersion, ED25519_SCHEME, EXTENDED_VERSION } from "./transaction.js";
+import { BYTES_32, checkVersion, ED25519_SCHEME, EXTENDED_VERSION, type Transaction } from "./transaction.js";
 import type { ApiRequest } from "./transport.js";
 
 const SESSION_TYPE = createStructType("Session", [
@@ -194,6 +194,23 @@ export function attachAccountBase(
     args: { ...(action.args as object), account_base: hex.encode(base) },
     encodedArgs: concatBytes(action.encodedArgs, base),
   };
+}
+
+/** Returns the arguments without what {@link attachAccountBase} has appended, which differs between identical calls. */
+export function removeAccountBase({
+  contract,
+  action,
+  args,
+}: Pick<Transaction, "contract" | "action" | "args">): Uint8Array {
+  if (contract !== "system" || !["add_key", "set_keys"].includes(action)) return args;
+  const prefix = args.subarray(0, -sha256.outputLen);
+  try {
+    decodeValue(action === "add_key" ? KEY_TYPE : SET_KEYS_TYPE, prefix);
+    return prefix;
+  } catch {
+    // No proper prefix of an encoding is itself one.
+    return args;
+  }
 }
 
 function convertKey({ public_key, scope }: AccountKey) {

@@ -4,6 +4,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 
+import { removeAccountBase } from "./account.js";
 import type { SignedTransaction } from "./models.js";
 import { decodeTransaction, type Transaction } from "./transaction.js";
 
@@ -27,8 +28,11 @@ export type Intent = Pick<Transaction, "sender" | "contract" | "action" | "args"
 /** A stored transaction and its content. */
 export type PendingTransaction = SignedTransaction & Intent;
 
-export function hashIntent({ sender, contract, action, args }: Intent): string {
-  return hex.encode(sha256(concatBytes(utf8ToBytes(`${sender} ${contract} ${action} `), args)));
+export function hashIntent(intent: Intent): string {
+  const { sender, contract, action } = intent;
+  return hex.encode(
+    sha256(concatBytes(utf8ToBytes(`${sender} ${contract} ${action} `), removeAccountBase(intent))),
+  );
 }
 
 export class TransactionStore {

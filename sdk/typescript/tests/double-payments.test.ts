@@ -1,6 +1,11 @@
 /** Repeated requests, other tabs and proxies, none of which may make a player pay twice. */
 
-import { type ClientOptions, type PendingTransactionError } from "@meterchain/client";
+import {
+  type ClientOptions,
+  createAddKeyAction,
+  createSetKeysAction,
+  type PendingTransactionError,
+} from "@meterchain/client";
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 
 import {
@@ -216,3 +221,17 @@ test("a transaction whose outcome every node has pruned still stops the next ide
   expect(await getOutcome(play())).toMatchObject({ code: "transaction_pending" });
   expect([tab.outcomes.length, new Set(node.submissions).size, storage]).toEqual([1, 1, {}]);
 });
+
+test.each(["set_keys", "add_key"])(
+  "%s is not repeated after a reload, although it has changed the account",
+  async (name) => {
+    const [node, storage] = [new ScriptedNode({ protocolVersion: 4, fields: { name: "alice" } }), {}];
+    const key = { public_key: "ab".repeat(32), scope: "full" } as const;
+    const action = name === "add_key" ? createAddKeyAction(key) : createSetKeysAction("alice", [key], 1);
+    const changeKeys = () => getOutcome(createClient([node], { storage }).sendAction(PLAYER, action));
+    expect(await changeKeys()).toMatchObject({ code: "unknown_outcome" });
+    Object.assign(node, { result: EXECUTED, fields: { name: "alice", revocation_count: 1 } });
+    expect(await changeKeys()).toMatchObject({ code: "transaction_pending" });
+    expect([new Set(node.submissions).size, storage]).toEqual([1, {}]);
+  },
+);

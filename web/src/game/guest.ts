@@ -2,6 +2,7 @@
 
 import { type Account, type ChainInfo, SecretKey, type Signer } from "@meterchain/client";
 
+import { IndexedStore } from "../../../sdk/typescript/src/indexed-store.js";
 import { BASE_URL, client } from "../common/client.js";
 import { loadOptionalAccount } from "./accounts.js";
 import { CONTRACT_NAME, type Session } from "./session.js";
@@ -14,6 +15,12 @@ const REPLACED_KEY_MESSAGE = "The key on this device was changed in the meantime
 /** The service names an account with this prefix and this many digits of its first key. */
 const NAME_PREFIX = "guest-";
 const NAME_DIGIT_COUNT = 12;
+
+/** A new guest's key for each chain. A crash of the browser loses the latest writes to `localStorage`. */
+const keyBackups = new IndexedStore<{ id: string; secret: string }>("guest-keys");
+
+/** The guest's key is not on the account until the staff have recovered it. */
+export class PendingRecoveryError extends Error {}
 
 export interface Guest {
   account: string;
@@ -46,6 +53,14 @@ export function useGuest(chain: ChainInfo) {
 
 export function removeGuest(chain: ChainInfo): void {
   for (const field of ["key", "account", "state"] as const) storeText(getStorageKey(chain, field), undefined);
+  void keyBackups.updateStore((store) => store.delete(chain.chain_id), "strict");
+}
+
+/** Records that the account has the guest's key. */
+export function finishRecovery(chain: ChainInfo): void {
+  const stateKey = getStorageKey(chain, "state");
+  const state = localStorage.getItem(stateKey);
+  if (isRecovering(state)) storeText(stateKey, state === "recovering" ? undefined : "saved");
 }
 
 /** Stores `guest`. Returns false if that would remove another key, and the player declines. */
@@ -107,18 +122,18 @@ export async function createGuestSession(chain: ChainInfo): Promise<Session> {
   const getGuest = () =>
     readGuest(chain) ?? Promise.reject(new Error("The account's key was removed from this device."));
   const guest = await getGuest();
-  const stateKey = getStorageKey(chain, "state");
   if (!isAccountKey(await client.getAccount(guest.account), guest.keys[0]))
-    throw new Error(
-      isRecovering(localStorage.getItem(stateKey))
-        ? `The staff have not recovered ${guest.account} yet. Show them the command above.`
-        : `This key no longer belongs to ${guest.account}. Load the current key, or choose “I lost my key”.`,
-    );
+    throw isRecovering(localStorage.getItem(getStorageKey(chain, "state")))
+      ? new PendingRecoveryError(
+          `The staff have not recovered ${guest.account} yet. Show them the command above.`,
+        )
+      : new Error(
+          `This key no longer belongs to ${guest.account}. Load the current key, or choose “I lost my key”.`,
+        );
   const session = await client.createSession(guest, CONTRACT_NAME);
   // Any tab may have removed or replaced the key during the approval.
   if ((await getGuest()).keys[0].publicKey !== guest.keys[0].publicKey) throw new Error(REPLACED_KEY_MESSAGE);
-  const state = localStorage.getItem(stateKey);
-  if (isRecovering(state)) storeText(stateKey, state === "recovering" ? undefined : "saved");
+  finishRecovery(chain);
   return session;
 }
 
@@ -139,11 +154,15 @@ export async function detectSignUpService(): Promise<boolean> {
   return ok;
 }
 
-/** Creates the account. The key is stored first, so a retry after a lost response finds the same account. */
+/** Creates the account. The key is stored first, so a retry after a lost response or a crash finds the same account. */
 export async function createGuest(chain: ChainInfo): Promise<void> {
-  const secret = localStorage.getItem(getStorageKey(chain, "key"));
+  const id = chain.chain_id;
+  let backup: string | undefined;
+  await keyBackups.updateRecords((records) => (backup = records.find((record) => record.id === id)?.secret));
+  const secret = localStorage.getItem(getStorageKey(chain, "key")) ?? backup;
   const key = secret ? SecretKey.fromHex(secret) : SecretKey.generate();
   localStorage.setItem(getStorageKey(chain, "key"), key.toHex());
+  await keyBackups.updateStore((store) => store.put({ id, secret: key.toHex() }), "strict");
   const response = await fetch(SIGN_UP_URL, {
     method: "POST",
     headers: { "content-type": "application/json" },

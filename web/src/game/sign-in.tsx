@@ -13,6 +13,8 @@ import {
   hasFullKey,
   importGuestKey,
   isGuestName,
+  isRecovering,
+  PendingRecoveryError,
   readGuest,
   useGuest,
 } from "./guest.js";
@@ -27,6 +29,8 @@ async function approveSession(chain: ChainInfo, { account, keys: [key] }: Sessio
 export function SignInForm({ chain, onSignIn }: { chain: ChainInfo; onSignIn: (session: Session) => void }) {
   const [text, setText] = useState(chain.is_devnet ? "player0" : "");
   const { isRunning, error, runTask } = useTask();
+  const { state } = useGuest(chain);
+  const isErrorOutdated = error instanceof PendingRecoveryError && !isRecovering(state);
   function submitForm(event: Event) {
     event.preventDefault();
     runTask(async () => {
@@ -73,7 +77,7 @@ export function SignInForm({ chain, onSignIn }: { chain: ChainInfo; onSignIn: (s
           Start session
         </button>
       </div>
-      <ErrorAlert error={describeSignInError(error, chain)} />
+      {!isErrorOutdated && <ErrorAlert error={describeSignInError(error, chain)} />}
     </form>
   );
 }

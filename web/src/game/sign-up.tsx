@@ -9,8 +9,10 @@ import {
   createGuestSession,
   detectSignUpService,
   downloadGuestKey,
+  finishRecovery,
   isAccountKey,
   isRecovering,
+  PendingRecoveryError,
   readGuest,
   removeGuest,
   useGuest,
@@ -33,7 +35,11 @@ export function SignUpPanel({ chain, onSignIn }: SignUpProps) {
   const { isRunning, error, runTask } = useTask();
   const loadRecovery = useCallback(async () => {
     const guest = account && isRecovering(state) && readGuest(chain);
-    return guest && !isAccountKey(await client.getAccount(account), guest.keys[0]) && guest.keys[0].publicKey;
+    if (!guest) return undefined;
+    const [key] = guest.keys;
+    if (!isAccountKey(await client.getAccount(account), key)) return key.publicKey;
+    if (readGuest(chain)?.keys[0].publicKey === key.publicKey) finishRecovery(chain);
+    return undefined;
   }, [chain, account, state]);
   const recoveryKey = useQuery(loadRecovery, RECOVERY_REFRESH_INTERVAL_MS).data;
   async function startSession() {
@@ -69,7 +75,7 @@ export function SignUpPanel({ chain, onSignIn }: SignUpProps) {
           <button onClick={() => removeAccount(account)}>Remove the key</button>
         </div>
       )}
-      <ErrorAlert error={describeSignInError(error, chain)} />
+      {!(error instanceof PendingRecoveryError) && <ErrorAlert error={describeSignInError(error, chain)} />}
     </section>
   );
 }
