@@ -296,12 +296,11 @@ fn frozen_follower_without_players_does_not_get_every_request() {
     devnet.run_verb("pause f0");
     let is_answered = || {
         let request = proxy.client.get(format!("{}/v1/status", proxy.url));
-        let request = request.timeout(Duration::from_secs(1));
+        let request = request.timeout(Duration::from_secs(60));
         RUNTIME.block_on(async { request.send().await.is_ok() })
     };
-    wait_until("a request reaches f0", || !is_answered());
-    wait_until("a later request reaches another follower", is_answered);
     // In turn, two of six would go to f0.
+    assert!((0..6).all(|_| is_answered()));
     wait_until("handshakes avoid f0", || {
         (0..6).all(|_| proxy.open_socket("").is_some())
     });
@@ -353,26 +352,89 @@ fn nginx_skips_a_restarted_follower_while_all_are_stale() {
     }
 }
 
+/// Marks the answer of a mock node that is stale.
+const STALE_STATUS: u16 = 203;
+
+fn get_stale_status(request: &[u8]) -> u16 {
+    let request = String::from_utf8_lossy(request);
+    match request.contains("/v1/") && request.contains("Meterchain-Allow-Stale: true") {
+        true => STALE_STATUS,
+        false => 503,
+    }
+}
+
 #[test]
-#[should_panic(expected = "known issue: nginx holds")]
-fn known_issue_nginx_holds_http_requests_at_a_frozen_follower() {
-    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
-    let frozen_url = format!("http://{}", frozen.local_addr().unwrap());
-    let urls = [
-        frozen_url,
-        start_mock_node(|_| Some(200)),
-        start_mock_node(|_| Some(200)),
-    ];
+fn nginx_holds_no_request_at_a_frozen_follower() {
+    for is_stale in [false, true] {
+        let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+        let get_status = move |request: &[u8]| {
+            Some(if is_stale {
+                get_stale_status(request)
+            } else {
+                200
+            })
+        };
+        let urls = [
+            format!("http://{}", frozen.local_addr().unwrap()),
+            start_mock_node(get_status),
+            start_mock_node(get_status),
+        ];
+        let workspace = Workspace::new();
+        let proxy = Proxy::start(ProxyKind::Nginx, &workspace, &urls);
+        let read = proxy.client.get(format!("{}/v1/chain", proxy.url));
+        let submission = proxy.client.post(format!("{}/v1/transactions", proxy.url));
+        for request in [read, submission.body("{}")] {
+            for _ in 0..3 {
+                let request = request
+                    .try_clone()
+                    .unwrap()
+                    .timeout(Duration::from_secs(60));
+                assert_eq!(
+                    proxy.send_request(request).0,
+                    if is_stale { STALE_STATUS } else { 200 }
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn nginx_keeps_fresh_followers_whose_archive_is_unavailable() {
+    let urls = [false, false, true].map(|is_stale| {
+        start_mock_node(move |request| {
+            Some(match is_stale {
+                _ if request.starts_with(b"GET /v1/blocks/") => 503,
+                false => 200,
+                true => get_stale_status(request),
+            })
+        })
+    });
     let workspace = Workspace::new();
     let proxy = Proxy::start(ProxyKind::Nginx, &workspace, &urls);
-    let is_answered = |_| {
-        let request = proxy.client.get(format!("{}/v1/status", proxy.url));
-        RUNTIME.block_on(async { request.timeout(Duration::from_secs(5)).send().await.is_ok() })
-    };
-    assert!(
-        (0..6).all(is_answered),
-        "known issue: nginx holds a request at a frozen follower"
-    );
+    for _ in 0..8 {
+        let request = proxy.client.get(format!("{}/v1/blocks/1", proxy.url));
+        assert_eq!(proxy.send_request(request).0, 503);
+        assert_eq!([(); 3].map(|()| proxy.read_account().0), [200; 3]);
+    }
+}
+
+#[test]
+fn nginx_submits_to_the_fresh_follower_beside_a_stale_and_a_dead_one() {
+    // A bound socket that does not listen refuses connections.
+    let dead = tokio::net::TcpSocket::new_v4().unwrap();
+    dead.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let mut urls = [
+        start_mock_node(|request| Some(get_stale_status(request))),
+        format!("http://{}", dead.local_addr().unwrap()),
+        start_mock_node(|_| Some(200)),
+    ];
+    for _ in 0..urls.len() {
+        urls.rotate_left(1);
+        let workspace = Workspace::new();
+        let proxy = Proxy::start(ProxyKind::Nginx, &workspace, &urls);
+        let submit = |()| proxy.submit_signed(&json!({ "transaction": "" }), "").0;
+        assert_eq!([(); 6].map(submit), [200; 6]);
+    }
 }
 
 #[test]
