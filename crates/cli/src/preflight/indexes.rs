@@ -92,12 +92,14 @@ pub(super) async fn list_index_defects(
         &[]
     };
     defects.extend(tables.list_detached_indexes(next, updated_names).await?);
-    index_names.retain(|name| has_gap(history, name));
-    let describe_gap = |name| format!("index {name}: a version without it may have changed rows");
-    Ok(defects
-        .into_iter()
-        .chain(index_names.iter().map(describe_gap))
-        .collect())
+    for name in &index_names {
+        if tables.has_unindexed_deployment(history, name).await? {
+            defects.push(format!(
+                "index {name}: a version without it may have changed rows"
+            ));
+        }
+    }
+    Ok(defects)
 }
 
 /// Describes, for each table, a row with a list that the module `code` cannot read as a map.
@@ -171,21 +173,29 @@ fn describe_missing_entry(index_name: &str, table_name: &str, row: &Value) -> St
     )
 }
 
+fn describe_detached_index(index_name: &str, table_name: &str) -> String {
+    format!(
+        "index {index_name}: it keeps #[table], but writes to {table_name} would not update it; pass it to `IndexedTable::new`, or remove it"
+    )
+}
+
 fn describe_undeclared_table(index_name: &str, table_name: &str) -> String {
     format!(
         "index {index_name}: {table_name} may have rows of an earlier version, which the latest one does not declare"
     )
 }
 
-/// Returns whether a deployment declared the table or index `name`, and the latest one does not.
+/// Returns whether a deployment declared the table `name`, and the latest one does not.
 fn has_gap(history: &[Deployment], name: &str) -> bool {
+    !get_undeclaring_deployments(history, name).is_empty()
+}
+
+/// Returns the deployments after the latest one that declared the table or index `name`, if any did.
+fn get_undeclaring_deployments<'a>(history: &'a [Deployment], name: &str) -> &'a [Deployment] {
     let declares_index = |deployment: &Deployment| {
         (deployment.abi.as_ref()).is_some_and(|abi| abi.get_table(name).is_ok())
     };
-    history
-        .iter()
-        .position(declares_index)
-        .is_some_and(|index| index > 0)
+    &history[..history.iter().position(declares_index).unwrap_or(0)]
 }
 
 /// The new module, running in this process.
@@ -285,24 +295,43 @@ impl<'a> StoredTables<'a> {
         let Some(active) = self.active else {
             return Ok(Vec::new());
         };
-        let code = (active.download_code(self.client, self.deployed.name)).await?;
-        let mut defects = Vec::new();
+        let indexes = self.list_updated_indexes(active).await?.into_iter();
+        let is_declared = |name: &str| next.get_table(name).is_ok();
+        Ok(indexes
+            .filter(|(name, table_name)| {
+                is_declared(name) && is_declared(table_name) && !index_names.contains(name)
+            })
+            .map(|(name, table_name)| describe_detached_index(&name, &table_name))
+            .collect())
+    }
+
+    /// Returns whether a deployment after the last declaration of the index `name` did not update it.
+    async fn has_unindexed_deployment(&self, history: &[Deployment], name: &str) -> Result<bool> {
+        for deployment in get_undeclaring_deployments(history, name) {
+            if !(self.list_updated_indexes(deployment).await?).contains_key(name) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the name of each index that the module of `deployment` updates, with that of its table.
+    async fn list_updated_indexes(
+        &self,
+        deployment: &Deployment,
+    ) -> Result<BTreeMap<String, String>> {
+        let code = (deployment.download_code(self.client, self.deployed.name)).await?;
+        let mut indexes = BTreeMap::new();
         for export in list_index_exports(&code) {
             let (table_name, entries) =
                 LocalModule::new(self.deployed.name, &code)?.compute_entries(export, None)?;
-            for (name, _) in entries {
-                let is_declared = next
-                    .get_table(&name)
-                    .and(next.get_table(&table_name))
-                    .is_ok();
-                if is_declared && !index_names.contains(&name) {
-                    defects.push(format!(
-                        "index {name}: it keeps #[table], but writes to {table_name} would not update it; pass it to `IndexedTable::new`, or remove it"
-                    ));
-                }
-            }
+            indexes.extend(
+                entries
+                    .into_iter()
+                    .map(|(name, _)| (name, table_name.clone())),
+            );
         }
-        Ok(defects)
+        Ok(indexes)
     }
 
     /// Describes the first row for which `export` computes an entry that is not stored, or else an

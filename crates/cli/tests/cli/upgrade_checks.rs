@@ -362,3 +362,13 @@ fn pending_deployment_or_resumption_undoes_no_later_one() {
         completion.expect_failure("stale_account_change");
     }
 }
+
+#[test]
+fn index_stays_complete_without_its_attribute() {
+    let devnet = start_contract_devnet("");
+    deploy_source(&devnet, &declare_index("#[table]", "*price"), "").expect_success();
+    fill_rows(&devnet, 8, 9);
+    for rank in ["*price", "9.min(*price)"] {
+        deploy_source(&devnet, &declare_index("", rank), "").expect_success();
+    }
+}
