@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use axum::serve::ListenerExt;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use futures::{SinkExt, StreamExt};
@@ -435,6 +436,30 @@ fn nginx_submits_to_the_fresh_follower_beside_a_stale_and_a_dead_one() {
         let submit = |()| proxy.submit_signed(&json!({ "transaction": "" }), "").0;
         assert_eq!([(); 6].map(submit), [200; 6]);
     }
+}
+
+#[test]
+fn nginx_reuses_its_connections_for_checks_and_requests() {
+    let connection_count = Arc::new(AtomicUsize::new(0));
+    let urls = FOLLOWERS.map(|_| {
+        let listener = RUNTIME
+            .block_on(tokio::net::TcpListener::bind("127.0.0.1:0"))
+            .unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let connection_count = connection_count.clone();
+        let listener = listener.tap_io(move |_| {
+            connection_count.fetch_add(1, Ordering::Relaxed);
+        });
+        RUNTIME.spawn(axum::serve(listener, axum::Router::new().fallback("{}")).into_future());
+        url
+    });
+    let workspace = Workspace::new();
+    let proxy = Proxy::start(ProxyKind::Nginx, &workspace, &urls);
+    for _ in 0..60 {
+        assert_eq!(proxy.read_account().0, 200);
+    }
+    // Two workers have two pools for each of three followers.
+    assert!(connection_count.load(Ordering::Relaxed) <= 12);
 }
 
 #[test]
