@@ -5,7 +5,7 @@ Status: open.
 **Found by** reviews of the promises.
 
 **Symptom.** Under versions 1 and 2 a player can cancel some losses, a failed payout is lost, and a sponsor can pay
-other debts. Up to version 3 a pending change can undo a revocation, some overflows are charged, and owed calls can
+other debts. Up to version 3 a pending change can undo a revocation, a pause or a deployment, some overflows are charged, and owed calls can
 fill a game's quota.
 
 **Cause.** These are validity rules of released versions.

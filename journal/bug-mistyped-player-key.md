@@ -9,8 +9,13 @@ right subgroup. Nobody can sign for the account until it is recovered.
 
 **Cause.** A bare Ed25519 public key has no redundancy beyond that.
 
-**Attempts.** No check of the 32 bytes can tell such a point from a key that a browser generated. Requiring the
-checksum or a proof, as for the operator's keys, would refuse every existing player's key. `KEY:PROOF` is accepted
-for players too, and catches each mistyped digit.
+**Attempt.** The check of the operator's keys, which needs a checksum or a proof, was run on 10,000 correct Ed25519 keys.
+It refused 9,992, so no list of existing players could be imported.
+
+**Why no fix is possible.** A mistyped value that passes is a point of prime order, and so the public key of some
+secret scalar. Generated keys are spread evenly over these points. A command that gets only the 32 bytes thus gets the same
+input from a typing error as from another player's correct key, and refuses both or neither: it catches the remaining
+errors only at the rate at which it refuses correct keys. It needs more input, and `KEY:PROOF` is that. It is accepted for
+players too, and catches each mistyped digit.
 
 **Test.** `public_key::tests::known_issue_mistyped_key_without_a_proof_is_accepted` is expected to fail.

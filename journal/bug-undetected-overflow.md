@@ -16,5 +16,10 @@ in its own code after a draw, which no rule can enforce. The overflows that the 
 [rejected](bug-division-overflow-charged.md). A rejection's CPU readings stay within its `cpu_us`; charging that
 would write state.
 
+`contract build` could refuse the casts that it warns of. With those lints as errors, the arcade contract of the guide
+did not build: all four of its findings, such as `next_below(16) as u8`, are correct, because the lints see types and not
+values. Whether a cast can lose bits is undecidable in general, and the compiler has no flag that checks one at run time.
+The refusal would also miss dependencies, where hash functions truncate on purpose. It was not adopted.
+
 **Test.** `known_issue_module_without_overflow_checks_wraps` and
 `known_issue_action_stands_if_its_call_after_a_draw_overflows` are expected to fail.

@@ -18,4 +18,16 @@ ways to collect the excess were implemented and run against the tests of sponsor
 | The player's own `unpaid_us` | The test below passes, but a player without an allowance then never pays, so the excess of every call goes unpaid, not only that of the last |
 | The sponsor's window, at once | Nothing stays unpaid, but the sponsor is charged more than `max_cpu_us`, more than any receipt shows, and possibly more than its allowance |
 
+A fourth attempt prevented the excess: a reservation failed unless `max_cpu_us` covered the cold keys that its fuel
+could read. The lowest limit of the arcade's `roll` rose from 42 to 1,087 µs, and 42 of 225 tests of the chain failed.
+That still leaves deep keys unpaid. Covering those too took 122,047 µs, and a reservation of 500,000 fuel took 198,888 of
+the 200,000 µs that a call may have, so no larger game could draw. It was undone.
+
+**Why no other way remains.** Once the resources after a draw exceed `max_cpu_us`, the call fails, which cancels a loss;
+or it is charged more than its signed limit; or a later transaction pays. If that is the same player's, the player
+need not send it. If it is another's, one player raises other players' bills. So the excess must be impossible before the
+draw, which the fourth attempt priced. A contract that declared its resources would need less, but no existing one
+does, and exceeding the declaration would pose the same choice. The loss is one call's resources for each player and
+sponsor, because that pair cannot draw again until it has paid.
+
 **Test.** `known_issue_player_that_leaves_a_sponsor_leaves_its_last_call_unpaid` is expected to fail.

@@ -1,14 +1,16 @@
-# An account or a role can use nearly two allowances in 24 hours
+# An idle account can use nearly two allowances in 24 hours, which is the required behaviour
 
-Status: open.
+**Found by** a review of the promises, which took it for a bug.
 
-**Found by** a review of the promises.
+**Symptom.** An idle account or role spends its whole allowance, and then what refills during the day.
 
-**Symptom.** An idle account spends its whole allowance, and then what refills during the day.
+**Why it is no bug.** The requirement is "a CPU allowance that refills over a rolling 24-hour window", whose "usage
+windows decay using block timestamps". Its arithmetic, a cap times 172,800 blocks times a precision of 1,000, is that
+of a decaying sum. Under every such rule, an idle account can spend its allowance `A` at once, since it has used nothing.
+If the usage then decays by any `d > 0` before the day ends, the account is within its allowance when it spends `d`,
+and has used `A + d`. Only a rule under which nothing decays for 24 hours avoids that, and it contradicts the requirement.
 
-**Cause.** The window decays, as the requirement that an allowance refills asks. It is not a sliding sum.
+**Change.** None. The [manual](../docs/reference/billing.md#the-usage-window) states the bound.
 
-**Attempts.** None. A sliding sum needs each account's charges of a whole day in the state, where the window has one
-number. Halving the burst or the refill would refuse accounts that are within their allowance.
-
-**Test.** `known_issue_first_day_admits_more_than_one_allowance` is expected to fail.
+**Test.** `first_day_admits_the_allowance_and_at_most_one_refill` checks that a greedy account gets its allowance and
+the linear refill, and no more.

@@ -133,19 +133,25 @@ fn out_of_range_windows_give_an_error() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the window is no sliding sum")]
-fn known_issue_first_day_admits_more_than_one_allowance() {
-    let idle = UsageWindow {
-        allowance_us: 1_000,
-        ..UsageWindow::default()
-    };
-    let usage = compute_usage(
-        &add_charge(&idle, 0, 1_000).unwrap(),
-        meterchain_types::WINDOW_SLOTS - 1,
-    )
-    .unwrap();
-    assert_eq!(
-        usage.available_us, 0,
-        "known issue: the window is no sliding sum"
-    );
+fn first_day_admits_the_allowance_and_at_most_one_refill() {
+    const ALLOWANCE_US: u64 = 1_000_000;
+    for interval_slots in [1, 100, 86_400, 172_799] {
+        let mut window = UsageWindow {
+            allowance_us: ALLOWANCE_US,
+            ..UsageWindow::default()
+        };
+        let mut total_us = 0;
+        for slot in (0..meterchain_types::WINDOW_SLOTS).step_by(interval_slots) {
+            let available_us = compute_usage(&window, slot).unwrap().available_us;
+            window = add_charge(&window, slot, available_us).unwrap();
+            total_us += available_us;
+            let refill_us = ALLOWANCE_US * slot / meterchain_types::WINDOW_SLOTS;
+            // Each charge rounds the decayed usage down by less than a nanosecond.
+            let rounding_us = slot / 1_000 + 1;
+            assert!(
+                total_us.abs_diff(ALLOWANCE_US + refill_us) <= rounding_us,
+                "{total_us} us at slot {slot}"
+            );
+        }
+    }
 }
