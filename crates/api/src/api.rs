@@ -54,6 +54,11 @@ impl Api {
         });
     }
 
+    /// Reports that the node applies no more blocks, because of a divergence or a conflict.
+    pub fn report_divergence(&self) {
+        (self.0).update_head(|head| (head.has_diverged, head.has_caught_up) = (true, false));
+    }
+
     /// Restricts blocks and history to the admin address, because the node's branch may be abandoned.
     pub fn report_conflict(&self) {
         self.0

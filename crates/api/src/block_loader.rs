@@ -38,7 +38,7 @@ impl BlockLoader {
             Ok(block)
         };
         let load = self.join_load((height, field));
-        let result = load.get_or_init(|| caller.run_subscription_read(height, read));
+        let result = load.get_or_init(|| caller.run_subscription_read(Some(height), read));
         result.await.clone()
     }
 

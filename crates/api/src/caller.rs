@@ -28,16 +28,18 @@ impl Caller {
         (self.context.rates).charge_requests(self.client, window, request_count)
     }
 
-    /// Runs a subscription's `read` of the block at `height`, and retries while the queue is full.
+    /// Runs a subscription's `read`, and retries while the queue is full. `height` is that of the
+    /// block that it loads, if any.
     pub async fn run_subscription_read<T: Send + 'static>(
         &self,
-        height: u64,
-        read: impl Fn(&Self) -> ApiResult<T> + Copy + Send + 'static,
+        height: Option<u64>,
+        read: impl Fn(&Self) -> ApiResult<T> + Clone + Send + 'static,
     ) -> ApiResult<T> {
         let flow = Flow::new(self.client, "stream", self.connection.id);
         loop {
-            let (context, caller) = (&self.context, self.clone());
-            let pool = context.select_read_pool(context.is_archived(height));
+            let (context, caller, read) = (&self.context, self.clone(), read.clone());
+            let pool =
+                context.select_read_pool(height.is_some_and(|height| context.is_archived(height)));
             match pool.run_job(flow, move || read(&caller)).await {
                 Err(error) if error.is_overloaded() => {}
                 result => return result,

@@ -78,6 +78,7 @@ impl Context {
                 chain_state,
                 has_caught_up: false,
                 has_conflict: false,
+                has_diverged: false,
                 is_lagging: false,
                 is_isolated: false,
                 generation: 0,

@@ -20,6 +20,8 @@ pub struct FinalHead {
     pub has_caught_up: bool,
     /// Whether the node has seen conflicting certificates, so that its branch may be abandoned.
     pub has_conflict: bool,
+    /// Whether a conflict or a replay that differs has stopped the node's ledger.
+    pub has_diverged: bool,
     /// Whether peers are several final blocks ahead.
     pub is_lagging: bool,
     /// Whether the node is a producer that cannot send transactions to a quorum.

@@ -46,6 +46,7 @@ pub async fn admit_transactions(
 ) -> Vec<TransactionResult> {
     let context = &*caller.context;
     let ids: Vec<_> = transactions.iter().map(SignedTransaction::id).collect();
+    let was_stale = context.get_head().is_stale();
     let is_behind = context.services.mempool.get_final_height() < min_heights.refusal;
     let admissions = match is_behind {
         true => Box::pin(submit_ahead_of_state(context, transactions, min_heights)).await,
@@ -72,6 +73,13 @@ pub async fn admit_transactions(
                 Refusal::PendingLimit { .. } => *is_nearly_full,
                 _ => false,
             });
+            let refusal = match refusal {
+                // Later blocks can already hold the sender's pending transactions.
+                Refusal::PendingLimit { .. } if was_stale || head.is_stale() => {
+                    Refusal::NotReady {}
+                }
+                refusal => refusal,
+            };
             record_refusal(context, Some(id), refusal)
         }
         _ => create_result(Some(id), TransactionStatus::Unknown),

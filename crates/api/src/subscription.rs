@@ -202,7 +202,7 @@ impl Subscription {
     }
 
     pub fn has_ended(&self) -> bool {
-        self.next_height > self.last_height
+        self.next_height > self.last_height && self.is_branch_checked()
     }
 
     pub fn is_within_block(&self) -> bool {

@@ -125,7 +125,7 @@ async fn resolve_cause(
         WaitCause::TopicCheck(range) => {
             let check = move |caller: &Caller| check_topics(&caller.context, range);
             caller
-                .run_subscription_read(range.first_height, check)
+                .run_subscription_read(Some(range.first_height), check)
                 .await?;
         }
         WaitCause::StoredBlock { height, field } => {
@@ -141,8 +141,14 @@ async fn resolve_cause(
             index,
             detail,
         } => {
-            let encode = move |caller: &Caller| encode_large_receipt(caller, height, index, detail);
-            let (block, receipt) = caller.run_subscription_read(height, encode).await?;
+            let cached_block = context.get_cached_block(height);
+            let load_height = cached_block.is_none().then_some(height);
+            let encode = move |caller: &Caller| {
+                let block = (cached_block.clone())
+                    .map_or_else(|| load_delivered_block(&caller.context, height), Ok)?;
+                encode_large_receipt(caller, block, index, detail)
+            };
+            let (block, receipt) = caller.run_subscription_read(load_height, encode).await?;
             (*retained_block, output.large_receipt) = (Some(block), Some(receipt));
         }
     }
@@ -166,7 +172,9 @@ async fn check_branch(caller: &Caller, block: BlockReference) -> ApiResult<u64> 
         }
         Ok(head.generation)
     };
-    caller.run_subscription_read(block.height, check).await
+    caller
+        .run_subscription_read(Some(block.height), check)
+        .await
 }
 
 /// Fails if a deployment in `range` lacks a topic that its contract has now.
@@ -191,12 +199,11 @@ fn encode_large_receipt(
         connection,
         ..
     }: &Caller,
-    height: u64,
+    block: Arc<IndexedBlock>,
     index: usize,
     detail: ReceiptDetail,
 ) -> ApiResult<(Arc<IndexedBlock>, LeasedJson)> {
     connection.block_for_room()?;
-    let block = load_delivered_block(context, height)?;
     let (head, mut text) = (context.get_head(), Vec::new());
     let mut decoder = ReceiptDecoder::new(&context.abis, &head.chain_state);
     block.append_receipt(&mut text, index, detail, &mut decoder);

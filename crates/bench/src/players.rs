@@ -291,6 +291,7 @@ mod tests {
         let status = json!({
             "ready": true, "final_height": 1, "final_slot": 1, "final_block_id": Hash::ZERO,
             "state_root": Hash::ZERO, "pending_count": 0, "pending_bill_us": "0", "version": "",
+            "stale": false, "age_ms": 0, "chain_id": Hash::ZERO, "first_height": 0, "max_protocol_version": 4,
         });
         let (sender, mut handshakes) = mpsc::unbounded_channel();
         let router = Router::new()

@@ -18,6 +18,8 @@ use crate::{ChainInfo, ClientError, ContractInfo, NodeClient, NodeStatus};
 
 /// The lifetime that clients give a transaction: 60 seconds.
 pub const DEFAULT_LIFETIME_SLOTS: u64 = 120;
+/// How often a URL is asked for data that its node lacks, because a proxy can select another node.
+pub const ATTEMPTS_PER_URL: usize = 32;
 const STATUS_CONCURRENCY: usize = 32;
 const SELECTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long other nodes may still answer after the first ready one.
@@ -105,7 +107,7 @@ impl Client {
         let mut results = Vec::from_iter(self.nodes.iter().map(|_| None));
         let mut has_ready_node = false;
         while let Ok(Some((index, response))) = timeout_at(deadline, responses.next()).await {
-            has_ready_node |= response.as_ref().is_ok_and(|(_, status)| status.ready);
+            has_ready_node |= response.as_ref().is_ok_and(|status| status.ready);
             results[index] = Some(response);
             // The order of the URLs decides the chain, and not the speed of the nodes.
             let is_chain_known = expected_chain_id.is_some()
@@ -117,8 +119,8 @@ impl Client {
         let (mut statuses, mut reported_error) = (Vec::new(), ClientError::NoNodes);
         for (index, result) in results.into_iter().enumerate() {
             match result {
-                Some(Ok((chain_id, status))) => {
-                    (self.view).check_chain_id(self.nodes[index].url(), chain_id)?;
+                Some(Ok(status)) => {
+                    (self.view).check_chain_id(self.nodes[index].url(), status.chain_id)?;
                     statuses.push((index, status));
                 }
                 Some(Err(error)) => reported_error.keep_more_specific(error),
@@ -158,7 +160,7 @@ impl Client {
 
     /// A stale node's final slot is only a lower bound of the chain's time.
     fn adjust_clock(&self, status: &NodeStatus) {
-        let age_ms = status.age_ms.filter(|_| status.ready);
+        let age_ms = status.ready.then_some(status.age_ms);
         let age_slots = age_ms.unwrap_or(0) / (SLOT_DURATION_US / 1_000);
         let offset_slots = (status.final_slot.saturating_add(age_slots))
             .checked_signed_diff(get_slot(SystemClock.now_us()))
@@ -206,6 +208,7 @@ impl Client {
             .map(|index| (index, &self.fresh_readers[index], false))
             .collect();
         let mut reported_error = ClientError::NoNodes;
+        let mut attempt_counts = vec![1; self.nodes.len()];
         while let Some((index, node, is_stale)) = attempts.pop_front() {
             let attempt = async {
                 self.check_failover(index).await?;
@@ -217,6 +220,13 @@ impl Client {
             match attempt.await {
                 Err(ClientError::Stale { .. }) if !is_stale => {
                     attempts.push_back((index, &self.stale_readers[index], true));
+                }
+                Err(error)
+                    if error.is_data_unavailable() && attempt_counts[index] < ATTEMPTS_PER_URL =>
+                {
+                    attempt_counts[index] += 1;
+                    attempts.push_back((index, node, is_stale));
+                    reported_error.keep_more_specific(error);
                 }
                 Err(error) if error.is_node_specific() => reported_error.keep_more_specific(error),
                 result => {
@@ -234,22 +244,13 @@ impl Client {
         Err(reported_error)
     }
 
-    /// Checks a node's chain, branch and height before it replaces the selected one. A node of the
-    /// first release ignores the request headers.
+    /// Checks a node's chain and branch before it replaces the selected one.
     pub(crate) async fn check_failover(&self, index: usize) -> Result<(), ClientError> {
         if index == self.get_selected_index() {
             return Ok(());
         }
         let node = &self.nodes[index];
-        let (chain_id, status) = node.identify_chain().await?;
-        self.view.check_chain_id(node.url(), chain_id)?;
-        if status.chain_id.is_none() && status.final_height < self.view.get_min_height() {
-            return Err(ClientError::Stale {
-                url: node.url().to_owned(),
-                height: status.final_height,
-            });
-        }
-        if !status.ready {
+        if !node.identify_chain().await?.ready {
             self.check_branch(node).await?;
         }
         Ok(())

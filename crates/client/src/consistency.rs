@@ -73,7 +73,7 @@ impl ChainView {
         request
     }
 
-    /// Accepts absent headers, because the first release sends none.
+    /// Accepts absent headers, because a proxy's error page has none.
     pub fn check_headers(
         &self,
         url: &str,

@@ -81,20 +81,26 @@ impl ClientError {
         )
     }
 
+    /// Returns whether the node does not store the requested blocks or state.
+    pub(crate) fn is_data_unavailable(&self) -> bool {
+        matches!(
+            self.code(),
+            Some("history_unavailable" | "state_unavailable")
+        )
+    }
+
     /// Returns whether another node can give a different answer.
     pub fn is_node_specific(&self) -> bool {
         match self {
             Self::Api { status, error } => {
-                *status >= 500
-                    || error.retryable
-                    || ["history_unavailable", "state_unavailable"].contains(&error.code.as_ref())
+                *status >= 500 || error.retryable || self.is_data_unavailable()
             }
             _ => true,
         }
     }
 
-    /// Returns whether the failed submission certainly admitted no transaction. A node of the first
-    /// release can answer with a 5xx status after admission.
+    /// Returns whether the failed submission certainly admitted no transaction. A 5xx status can be
+    /// that of a proxy's second attempt, after another node has admitted the first.
     pub fn excludes_admission(&self) -> bool {
         match self {
             Self::Transport { source, .. } => source.is_connect(),

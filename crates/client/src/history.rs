@@ -15,7 +15,7 @@ impl NodeClient {
         path: &str,
     ) -> Result<T, ClientError> {
         let status = self.get_status().await?;
-        if status.max_protocol_version < Some(MIN_PROTOCOL_VERSION) {
+        if status.max_protocol_version < MIN_PROTOCOL_VERSION {
             return Err(self.create_response_error(format!(
                 "a complete history needs release 0.3.0 or later, but the node runs {}",
                 status.version

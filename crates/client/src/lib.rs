@@ -11,7 +11,7 @@ mod node_url;
 mod socket;
 mod submission;
 
-pub use client::{Client, DEFAULT_LIFETIME_SLOTS};
+pub use client::{ATTEMPTS_PER_URL, Client, DEFAULT_LIFETIME_SLOTS};
 pub use error::ClientError;
 pub use meterchain_models::{CallInfo, CallReceipt, OwedCall};
 pub use models::{

@@ -1,5 +1,6 @@
 //! Requests to one node.
 
+use std::future::ready;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,10 +9,10 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use eventsource_stream::Eventsource;
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use meterchain_abi::Abi;
 use meterchain_models::SOCKET_PATH;
-use meterchain_types::{FinalBlock, Hash, Name, SignedTransaction, decode};
+use meterchain_types::{FinalBlock, Name, SignedTransaction, decode};
 use reqwest::RequestBuilder;
 use reqwest::header::CONTENT_TYPE;
 use serde::Deserialize;
@@ -21,8 +22,7 @@ use tokio::time::timeout;
 use crate::consistency::{ChainView, Consistency};
 use crate::node_url::{NodeUrl, RequestUrl};
 use crate::{
-    ApiError, ChainInfo, ClientError, HeaderPage, HeaderSummary, NodeStatus, Socket,
-    TransactionResult,
+    ApiError, ClientError, HeaderPage, HeaderSummary, NodeStatus, Socket, TransactionResult,
 };
 
 /// The most transactions that one request may carry.
@@ -172,17 +172,13 @@ impl NodeClient {
             .await
     }
 
-    /// Returns the node's chain id and status. Fails if its client has another chain.
-    pub async fn identify_chain(&self) -> Result<(Hash, NodeStatus), ClientError> {
+    /// Returns the node's status. Fails if its client has another chain.
+    pub async fn identify_chain(&self) -> Result<NodeStatus, ClientError> {
         let status = self.get_status().await?;
-        let chain_id = match status.chain_id {
-            Some(chain_id) => chain_id,
-            None => self.get_json::<ChainInfo>("/v1/chain").await?.chain_id,
-        };
         if self.view.get_chain_id().is_some() {
-            self.view.check_chain_id(&self.url, chain_id)?;
+            self.view.check_chain_id(&self.url, status.chain_id)?;
         }
-        Ok((chain_id, status))
+        Ok(status)
     }
 
     /// Returns the ABI of the active version of `contract`.
@@ -281,7 +277,8 @@ impl NodeClient {
         let chunks = stream::unfold(response, async |mut response| {
             Some((response.chunk().await.transpose()?, response))
         });
-        Ok(chunks.eventsource().map(|event| match event {
+        let events = (chunks.eventsource()).try_filter(|event| ready(event.event != "status"));
+        Ok(events.map(|event| match event {
             Ok(event) if event.event == "block" => self.parse_json(event.data.as_bytes()),
             Ok(event) => Err(self.create_response_error(event.data)),
             Err(error) => Err(self.create_response_error(error)),

@@ -9,7 +9,7 @@ use meterchain_types::{MAX_LIFETIME_SLOTS, SLOT_DURATION_US, SignedTransaction};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
-use crate::client::RETRY_DELAY;
+use crate::client::{ATTEMPTS_PER_URL, RETRY_DELAY};
 use crate::{Client, ClientError, TransactionResult, TransactionStatus};
 
 const WAIT_QUERY: &str = "wait=final&timeout_ms=4000";
@@ -23,10 +23,12 @@ struct Submission<'a, R> {
     /// Whether a node can hold a copy, or a block can contain it.
     can_be_admitted: bool,
     is_decided: bool,
+    /// How many more requests may ask for the receipt of a final transaction that came without it.
+    receipt_attempt_count: usize,
 }
 
 impl<'a, R> Submission<'a, R> {
-    fn new(transaction: &'a SignedTransaction) -> Self {
+    fn new(transaction: &'a SignedTransaction, node_count: usize) -> Self {
         Self {
             transaction,
             result: TransactionResult {
@@ -37,17 +39,27 @@ impl<'a, R> Submission<'a, R> {
             },
             can_be_admitted: false,
             is_decided: false,
+            receipt_attempt_count: node_count * ATTEMPTS_PER_URL,
         }
     }
 
     fn record_unknown_outcome(&mut self) {
         self.can_be_admitted = true;
-        (self.result.status, self.result.error) = (TransactionStatus::Unknown, None);
+        if self.result.status != TransactionStatus::Final {
+            (self.result.status, self.result.error) = (TransactionStatus::Unknown, None);
+        }
     }
 
     fn record_response(&mut self, response: TransactionResult<R>) {
         match (response.status, &response.error) {
-            (TransactionStatus::Final | TransactionStatus::Expired, _) => self.is_decided = true,
+            // The error stands in place of the receipt.
+            (TransactionStatus::Final, Some(error)) if error.retryable => {
+                self.receipt_attempt_count = usize::MAX;
+            }
+            (TransactionStatus::Final, Some(_)) => {}
+            (TransactionStatus::Final, None) => self.is_decided = true,
+            _ if self.result.status == TransactionStatus::Final => return,
+            (TransactionStatus::Expired, _) => self.is_decided = true,
             (TransactionStatus::Refused, Some(error))
                 if self.can_be_admitted || error.leaves_outcome_unknown() =>
             {
@@ -60,6 +72,13 @@ impl<'a, R> Submission<'a, R> {
         }
         self.result = response;
     }
+
+    fn record_attempt(&mut self) {
+        if self.result.status == TransactionStatus::Final {
+            self.receipt_attempt_count -= 1;
+            self.is_decided |= self.receipt_attempt_count == 0;
+        }
+    }
 }
 
 impl Client {
@@ -68,7 +87,8 @@ impl Client {
     /// the same bytes to the next node, which cannot execute them twice.
     ///
     /// `refused` and an `Err` mean that no request of this call was admitted. The status is
-    /// `pending` or `unknown` if no node knew the outcome shortly after the expiry.
+    /// `pending` or `unknown` if no node knew the outcome shortly after the expiry. A final result
+    /// lacks its receipt only if no node can return it.
     pub async fn submit_until_final<R: DeserializeOwned>(
         &self,
         transactions: &[SignedTransaction],
@@ -80,13 +100,16 @@ impl Client {
         let deadline = Instant::now()
             + Duration::from_micros(lifetime_slots * SLOT_DURATION_US)
             + EXPIRY_MARGIN;
-        let mut submissions: Vec<_> = transactions.iter().map(Submission::new).collect();
+        let mut submissions: Vec<_> = (transactions.iter())
+            .map(|signed| Submission::new(signed, self.nodes().len()))
+            .collect();
         let (mut index, mut has_response) = (self.get_selected_index(), false);
         loop {
             let mut undecided: Vec<_> = (submissions.iter_mut())
                 .filter(|submission| !submission.is_decided)
                 .collect();
             let failure = self.submit_once(index, &mut undecided).await.err();
+            undecided.iter_mut().for_each(|open| open.record_attempt());
             has_response |= failure.is_none();
             let is_last_attempt = Instant::now() >= deadline
                 || undecided.iter().all(|submission| submission.is_decided);

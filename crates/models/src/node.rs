@@ -14,20 +14,13 @@ pub struct NodeStatus {
     /// Whether the node has caught up and is not stale.
     pub ready: bool,
     /// Whether the node's latest final block may be far behind the chain's, or the chain has halted.
-    #[serde(default)]
-    #[schema(required)]
     pub stale: bool,
     /// The age of the latest final block, by the node's monotonic clock.
-    #[serde(default)]
-    #[schema(value_type = u64, required)]
-    pub age_ms: Option<u64>,
+    pub age_ms: u64,
     /// The id that signatures cover.
-    #[serde(default)]
-    #[schema(value_type = schema::Hash, required)]
-    pub chain_id: Option<Hash>,
+    #[schema(value_type = schema::Hash)]
+    pub chain_id: Hash,
     /// The oldest block that the node stores.
-    #[serde(default)]
-    #[schema(required)]
     pub first_height: u64,
     /// The height of the latest final block.
     pub final_height: u64,
@@ -50,9 +43,7 @@ pub struct NodeStatus {
     #[schema(value_type = Option<schema::Hash>, required)]
     pub producer_key: Option<PublicKey>,
     /// The newest protocol version that the node implements.
-    #[serde(default)]
-    #[schema(value_type = u32, required)]
-    pub max_protocol_version: Option<u32>,
+    pub max_protocol_version: u32,
     /// The producers whose next turns this node will skip. Only a voting producer knows them.
     #[serde(default)]
     #[schema(required)]
@@ -60,6 +51,9 @@ pub struct NodeStatus {
     /// The consensus ports that a node with a producer key reaches.
     #[serde(default)]
     pub reachable_peers: Option<ReachablePeers>,
+    /// Whether the node applies no more blocks, because a certificate contradicts its replay or its chain.
+    #[serde(default)]
+    pub has_diverged: bool,
     /// The node's release.
     pub version: String,
 }

@@ -176,7 +176,7 @@ impl Node {
         })
     }
 
-    fn create_network_config(&self) -> NetworkConfig {
+    pub(crate) fn create_network_config(&self) -> NetworkConfig {
         self.config.create_network_config(
             self.chain.id(),
             self.resources.network_keys.clone(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use commonware_runtime::{Runner as _, tokio as runtime};
+use commonware_runtime::{Runner as _, Supervisor as _, tokio as runtime};
 use meterchain_api::{Api, Services};
 use meterchain_chain::ChainState;
 use meterchain_consensus::SteadyContext;
@@ -46,6 +46,10 @@ impl NodeListener for Api {
 
     fn set_ready(&self, is_ready: bool) {
         Api::set_ready(self, is_ready);
+    }
+
+    fn report_divergence(&self) {
+        Api::report_divergence(self);
     }
 
     fn report_conflict(&self) {
@@ -190,6 +194,14 @@ async fn serve_node(
         is_devnet,
     };
     let api = Api::new(config.api.clone(), services, node.final_state().clone());
+    let (repair_context, network_config) =
+        (context.child("pack_repair"), node.create_network_config());
+    archive::start_pack_repair(
+        repair_context,
+        network_config,
+        history.clone(),
+        anchor.clone(),
+    )?;
     archive::start_threads(&config, &history, &node.snapshots, &api, anchor)?;
     let api_listener = TcpListener::bind(config.api_address)
         .await

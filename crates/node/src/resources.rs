@@ -22,6 +22,11 @@ pub trait NodeListener: Send + Sync {
     /// Takes `true` once the node has caught up, and `false` if it stops applying blocks.
     fn set_ready(&self, is_ready: bool);
 
+    /// Called once a divergence or a conflict has stopped the ledger.
+    fn report_divergence(&self) {
+        self.set_ready(false);
+    }
+
     /// Called once the node has seen conflicting certificates.
     fn report_conflict(&self) {}
 

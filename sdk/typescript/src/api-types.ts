@@ -605,6 +605,8 @@ export interface components {
        * @description The oldest block that the node stores.
        */
       first_height: number;
+      /** @description Whether the node applies no more blocks, because a certificate contradicts its replay or its chain. */
+      has_diverged?: boolean;
       /**
        * Format: int32
        * @description The newest protocol version that the node implements.

@@ -303,15 +303,8 @@ async fn find_topic_start_slot(
 
 /// Returns the lowest height in `history` whose slot is at least `slot`, as that of `last_height` is.
 fn find_first_height(history: &HistoryStore, slot: u64, last_height: u64) -> ApiResult<u64> {
-    let (mut low_height, mut high_height) = (history.get_first_height()?.unwrap_or(0), last_height);
-    while low_height < high_height {
-        let height = low_height.midpoint(high_height);
-        match history.read_header(height)? {
-            Some(header) if header.slot >= slot => high_height = height,
-            _ => low_height = height + 1,
-        }
-    }
-    Ok(high_height)
+    let first_height = history.get_first_height()?.unwrap_or(0);
+    Ok(history.find_height_by_slot(first_height..last_height, slot)?)
 }
 
 fn get_topics(scope: &RequestScope) -> HeadTopics {

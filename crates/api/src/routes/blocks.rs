@@ -154,7 +154,13 @@ fn read_at_height<T>(
             .with_details(json!({ "final_height": final_height }))
             .into_retryable());
     }
-    match read(&context.services.history, height)? {
+    let history = &context.services.history;
+    let describe_gap = |fault| match history.find_archive_gap(height) {
+        Some(gap) => ApiError::from(fault)
+            .with_details(json!({ "from_height": gap.start, "to_height": gap.end - 1 })),
+        None => ApiError::from(fault),
+    };
+    match read(history, height).map_err(describe_gap)? {
         Some(value) => Ok(value),
         None => Err(ApiError::history_unavailable(
             &format!("height {height}"),

@@ -21,8 +21,8 @@ pub async fn get_status(
     Ok(Json(NodeStatus {
         ready: !freshness.stale,
         stale: freshness.stale,
-        age_ms: Some(freshness.age_ms),
-        chain_id: Some(services.chain.id()),
+        age_ms: freshness.age_ms,
+        chain_id: services.chain.id(),
         first_height: context.get_first_height()?,
         final_height: header.height,
         final_slot: header.slot,
@@ -31,9 +31,10 @@ pub async fn get_status(
         pending_count: mempool.pending_count as u64,
         pending_bill_us: mempool.pending_bill_us,
         producer_key: services.producer_key,
-        max_protocol_version: Some(PROTOCOL_VERSION),
+        max_protocol_version: PROTOCOL_VERSION,
         skipped_producers: (services.list_skipped_producers)(),
         reachable_peers: (services.list_reachable_peers)(),
+        has_diverged: head.has_diverged,
         version: env!("CARGO_PKG_VERSION").to_owned(),
     }))
 }

@@ -198,3 +198,48 @@ fn event_ids_and_cursors_suit_release_0_3_while_it_can_follow_the_chain() {
         },
     );
 }
+
+#[test]
+fn completed_range_is_checked_against_the_live_branch() {
+    run_test(async |mut server| {
+        let abandoned = abandon_blocks(&mut server, 1).remove(0);
+        let live = server.finalize_block(&[]);
+        server.finalize_empty_blocks(40);
+        for (block, expected_code) in [(abandoned, json!("branch_abandoned")), (live, json!(null))]
+        {
+            let after = format_reference(&block);
+            let mut socket = server.open_socket("").await;
+            (socket.start_subscription(1, json!({ "after": after, "to_height": 1 }))).await;
+            let reply = socket.receive_message("unsubscribed").await;
+            assert_eq!(reply["error"]["code"], expected_code);
+            let request = server.build_get(&format!("/v1/stream?after={after}&to_height=1"));
+            let text = request.send().await.unwrap().text().await.unwrap();
+            assert_eq!(text.contains("branch_abandoned"), !expected_code.is_null());
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a bare height hides a recovery")]
+fn known_issue_event_id_of_version_3_detects_no_recovery() {
+    let chain = TestChain::with_rules(Rules::V3);
+    run_with_chain(
+        create_config(),
+        Default::default(),
+        chain,
+        async |mut server| {
+            let abandoned = abandon_blocks(&mut server, 1).remove(0);
+            server.finalize_block(&[]);
+            let event_id = abandoned.block.header.height.to_string();
+            check_event_ids(&server, 1, &event_id).await;
+            server.finalize_block(&[]);
+            let request =
+                (server.build_get("/v1/stream?to_height=2")).header("Last-Event-ID", event_id);
+            let text = request.send().await.unwrap().text().await.unwrap();
+            assert!(
+                text.contains("branch_abandoned"),
+                "known issue: a bare height hides a recovery"
+            );
+        },
+    );
+}

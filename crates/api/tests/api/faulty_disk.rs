@@ -1,10 +1,12 @@
-//! A history disk whose reads a test can count, block and corrupt.
+//! A history disk or an archive whose reads a test can count, block and corrupt.
 
-use std::io;
+use std::io::{self, Read};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use meterchain_storage::archive::{ObjectStore, WriteMode};
 use meterchain_storage::file_system::File;
 use meterchain_storage::{FileSystem, MemoryFileSystem};
 
@@ -75,5 +77,37 @@ impl FileSystem for FaultyDisk {
 
     fn get_available_bytes(&self) -> io::Result<u64> {
         self.files.get_available_bytes()
+    }
+}
+
+impl ObjectStore for FaultyDisk {
+    fn read_range(&self, key: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let file = self.open_file(key)?;
+        let length = file
+            .get_length()?
+            .min(range.end)
+            .saturating_sub(range.start);
+        let mut bytes = vec![0; length as usize];
+        file.read_at(range.start, &mut bytes)?;
+        Ok(bytes)
+    }
+
+    fn write_object(
+        &self,
+        key: &str,
+        mut content: Box<dyn Read + Send>,
+        _: u64,
+        _: WriteMode,
+    ) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        content.read_to_end(&mut bytes)?;
+        self.create_file(key)?.write_at(0, &bytes)
+    }
+
+    fn list_names(&self, prefix: &str, limit: usize) -> io::Result<Vec<String>> {
+        let mut keys = self.list_files()?;
+        keys.sort();
+        let names = keys.iter().filter_map(|key| key.strip_prefix(prefix));
+        Ok(names.take(limit).map(str::to_owned).collect())
     }
 }

@@ -197,3 +197,18 @@ fn cleartext_http2_is_served() {
         );
     });
 }
+
+#[test]
+fn stale_node_with_a_full_mempool_blames_no_sender() {
+    let mempool_config = MempoolConfig {
+        max_transactions: 100,
+        ..MempoolConfig::default()
+    };
+    run_with_mempool_config(create_config(), mempool_config, async |server| {
+        server.api.set_lagging(true);
+        let batch = Vec::from_iter((0..200).map(|_| server.chain.sign_roll("player0")));
+        let results = server.submit_batch("", &batch).await.unwrap();
+        assert_eq!(results[0]["status"], "pending");
+        assert_eq!(results[199]["error"]["code"], "not_ready");
+    });
+}

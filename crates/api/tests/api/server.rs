@@ -91,8 +91,20 @@ pub fn run_with_chain(
     chain: TestChain,
     test: impl AsyncFnOnce(TestServer),
 ) {
+    let open_history =
+        |disk: Arc<FaultyDisk>| HistoryStore::open(disk, HistoryConfig::default()).unwrap();
+    run_with_history(config, mempool_config, chain, open_history, test);
+}
+
+pub fn run_with_history(
+    config: ApiConfig,
+    mempool_config: MempoolConfig,
+    chain: TestChain,
+    open_history: impl FnOnce(Arc<FaultyDisk>) -> HistoryStore,
+    test: impl AsyncFnOnce(TestServer),
+) {
     let disk = Arc::new(FaultyDisk::default());
-    let history = HistoryStore::open(disk.clone(), HistoryConfig::default()).unwrap();
+    let history = open_history(disk.clone());
     let block = Block::new((*chain.head.header).clone(), Vec::new());
     history
         .append_final(&[FinalBlock {

@@ -1,8 +1,24 @@
 //! A slow or failing read delays only the answer that needs it.
 
+use std::sync::Arc;
+
+use futures::future::select_all;
+use meterchain_storage::archive::Archive;
+use meterchain_storage::{HistoryConfig, HistoryStore};
+use meterchain_testkit::TestChain;
+use meterchain_types::{Rules, SignedTransaction};
 use serde_json::json;
 
-use crate::server::run_test;
+use crate::faulty_disk::FaultyDisk;
+use crate::server::{create_config, get_error, run_test, run_with_history};
+
+fn sign_large_calls(chain: &TestChain) -> [SignedTransaction; 2] {
+    ["player0", "player1"].map(|sender| {
+        let mut call = chain.create_transaction(sender, "arcade", "roll", vec![0; 5_000]);
+        call.max_cpu_us = 5_000;
+        chain.sign_transaction(call)
+    })
+}
 
 #[test]
 fn socket_gets_results_and_its_close_while_its_feed_waits_for_the_disk() {
@@ -29,12 +45,7 @@ fn large_receipts_reach_a_feed_before_their_block_is_applied() {
     run_test(async |mut server| {
         let mut socket = server.open_socket("").await;
         socket.start_subscription(1, json!({})).await;
-        let batch = ["player0", "player1"].map(|sender| {
-            let mut call =
-                (server.chain).create_transaction(sender, "arcade", "roll", vec![0; 5_000]);
-            call.max_cpu_us = 5_000;
-            server.chain.sign_transaction(call)
-        });
+        let batch = sign_large_calls(&server.chain);
         server.certify_block(&batch);
         let message = socket.receive_message("block").await;
         assert_eq!(
@@ -109,4 +120,52 @@ fn resend_from_an_unapplied_block_does_not_hold_back_its_batch() {
         );
         assert_eq!(results[0]["error"]["code"], "not_ready");
     });
+}
+
+#[test]
+fn large_receipts_of_a_loaded_block_do_not_wait_for_the_archive() {
+    let (objects, chain) = (
+        Arc::new(FaultyDisk::default()),
+        TestChain::with_rules(Rules::LATEST),
+    );
+    let archive = Archive::new(objects.clone(), chain.chain.id(), true);
+    let config = HistoryConfig {
+        segment_bytes: 1_000,
+        pack_block_count: 4,
+        retention_bytes: Some(0),
+        ..HistoryConfig::default()
+    };
+    let open_history = |disk: Arc<FaultyDisk>| {
+        HistoryStore::open_with_archive(disk, config, Some(archive))
+            .unwrap()
+            .with_archive()
+    };
+    run_with_history(
+        create_config(),
+        Default::default(),
+        chain,
+        open_history,
+        async |mut server| {
+            server.finalize_block(&sign_large_calls(&server.chain));
+            server.finalize_empty_blocks(10);
+            server.chain.next_slot += 1_000;
+            server.finalize_empty_blocks(40);
+            while server.history.pack_blocks().unwrap() {}
+            server.history.maintain(51).unwrap();
+            while server.history.archive_pack().unwrap() {}
+            assert!(server.history.is_only_in_archive(5));
+            server.get_json("/v1/blocks/1").await;
+
+            objects.set_blocked(true);
+            let read_archive = |_| tokio::spawn(get_error(server.build_get("/v1/blocks/5/raw")));
+            let (error, _, reads) = select_all((0..100).map(read_archive)).await;
+            assert_eq!(error.unwrap(), "503 overloaded");
+            let mut socket = server.open_socket("").await;
+            (socket.start_subscription(1, json!({ "from_height": 1, "to_height": 1 }))).await;
+            let message = socket.receive_message("block").await;
+            assert_eq!(message["block"]["transactions"][1]["height"], 1);
+            reads.iter().for_each(|read| read.abort());
+            objects.set_blocked(false);
+        },
+    );
 }

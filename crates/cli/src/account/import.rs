@@ -218,7 +218,8 @@ impl ImportOptions {
                         result
                             .error
                             .map_or(result.status.to_string(), |error| format!(
-                                "refused: {error}"
+                                "{}: {error}",
+                                result.status
                             ))
                     );
                 };

@@ -32,8 +32,7 @@ pub struct QueryOptions {
 impl QueryOptions {
     pub async fn run(self, output: Output) -> Result<()> {
         let network = self.network.open()?;
-        // The first release reports no chain id in its status, and cannot read at a given height.
-        let can_pin_height = network.select_node().await?.chain_id.is_some();
+        network.select_node().await?;
         let abi = network.get_abi(self.contract).await?;
         if self.typescript {
             let module = format!(
@@ -82,9 +81,7 @@ impl QueryOptions {
                     "{path}?prefix={key}&limit={limit}&cursor={cursor}{height_query}"
                 ))
                 .await?;
-            if can_pin_height {
-                height_query = format!("&height={}", page.height);
-            }
+            height_query = format!("&height={}", page.height);
             rows.extend(page.rows);
             next_cursor = page.next_cursor;
         }

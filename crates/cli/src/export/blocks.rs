@@ -5,6 +5,7 @@ use std::ops::Range;
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, stream};
 use meterchain_client::NodeClient;
+use meterchain_client::{ClientError, HeaderSummary};
 use meterchain_types::{Name, get_block_time_us};
 use serde_json::{Value, json};
 
@@ -326,12 +327,60 @@ fn create_row(columns: &[(&str, ColumnType)], receipt: &Value, item: &Value) -> 
 async fn find_height(network: &Network, mut heights: Range<u64>, slot: u64) -> anyhow::Result<u64> {
     while !heights.is_empty() {
         let middle = heights.start.midpoint(heights.end);
-        match download_slot(network, middle).await? >= slot {
-            true => heights.end = middle,
-            false => heights.start = middle + 1,
+        match probe_slot(network, middle).await? {
+            Ok(middle_slot) if middle_slot >= slot => heights.end = middle,
+            Ok(_) => heights.start = middle + 1,
+            Err(gap) => heights = exclude_gap(network, heights, gap, slot).await?,
         }
     }
     Ok(heights.start)
+}
+
+/// Returns the part of `heights` that holds `slot`, which must be before or after `gap`.
+async fn exclude_gap(
+    network: &Network,
+    heights: Range<u64>,
+    mut gap: Range<u64>,
+    slot: u64,
+) -> anyhow::Result<Range<u64>> {
+    loop {
+        match probe_slot(network, gap.end).await? {
+            Ok(end_slot) if end_slot <= slot => return Ok(gap.end.min(heights.end)..heights.end),
+            Ok(_) => break,
+            Err(next_gap) => gap.end = next_gap.end,
+        }
+    }
+    while gap.start > heights.start {
+        match probe_slot(network, gap.start - 1).await? {
+            Ok(start_slot) if start_slot >= slot => return Ok(heights.start..gap.start),
+            Ok(_) => break,
+            Err(previous_gap) => gap.start = previous_gap.start,
+        }
+    }
+    anyhow::bail!("the range starts or ends within blocks {gap:?}, which the archive lacks")
+}
+
+/// Returns the slot of the block at `height`, or the heights around it that the archive lacks.
+async fn probe_slot(network: &Network, height: u64) -> anyhow::Result<Result<u64, Range<u64>>> {
+    let path = format!("/v1/blocks/{height}?receipts=none");
+    match network.client.get_json::<HeaderSummary>(&path).await {
+        Ok(header) => Ok(Ok(header.slot)),
+        Err(error) => match get_archive_gap(&error).filter(|gap| gap.contains(&height)) {
+            Some(gap) => Ok(Err(gap)),
+            None => download_slot(network, height).await.map(Ok),
+        },
+    }
+}
+
+/// Returns the heights that the archive lacks, if `error` names them.
+fn get_archive_gap(error: &ClientError) -> Option<Range<u64>> {
+    let ClientError::Api { error, .. } = error else {
+        return None;
+    };
+    Some(
+        error.details["from_height"].as_u64()?
+            ..error.details["to_height"].as_u64()?.checked_add(1)?,
+    )
 }
 
 #[cfg(test)]

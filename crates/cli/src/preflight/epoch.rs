@@ -60,9 +60,7 @@ pub async fn check_producers(
         return Ok(());
     }
     let nodes = list_statuses(network).await;
-    // The first release reports no version.
-    let is_capable =
-        |status: &NodeStatus| status.max_protocol_version.unwrap_or(1) >= protocol_version;
+    let is_capable = |status: &NodeStatus| status.max_protocol_version >= protocol_version;
     let outdated = nodes.iter().filter(|(_, status)| !is_capable(status));
     let outdated_urls = Vec::from_iter(outdated.map(|(url, _)| *url));
     ensure!(
@@ -153,9 +151,8 @@ impl PlannedMesh {
             // Releases up to 0.3.0 neither send nor answer probes. A target that is not among `nodes`
             // can run one if another node does.
             let is_released_target = match &list_probes(target)[..] {
-                [] => (nodes.iter()).any(|(_, status)| {
-                    status.max_protocol_version < Some(PROBING_PROTOCOL_VERSION)
-                }),
+                [] => (nodes.iter())
+                    .any(|(_, status)| status.max_protocol_version < PROBING_PROTOCOL_VERSION),
                 probes => probes.iter().all(Option::is_none),
             };
             let is_kept = !chain.producers.iter().any(is_replaced);
@@ -212,7 +209,7 @@ impl PlannedMesh {
 
 async fn list_statuses(network: &Network) -> Vec<(&str, NodeStatus)> {
     let responses = stream::iter(network.client.nodes())
-        .map(async |node| Some((node.url(), node.identify_chain().await.ok()?.1)))
+        .map(async |node| Some((node.url(), node.identify_chain().await.ok()?)))
         .buffered(STATUS_CONCURRENCY);
     responses.filter_map(std::future::ready).collect().await
 }

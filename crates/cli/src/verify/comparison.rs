@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use meterchain_client::{ClientError, HeaderSummary, NodeClient};
+use meterchain_client::{ClientError, HeaderSummary, NodeClient, NodeStatus};
 use meterchain_devnet::{NodeReport, ProcessState};
 use serde::Serialize;
 
@@ -134,8 +134,28 @@ impl NodeComparison {
         expected: &[HeaderSummary],
         deadline: Instant,
     ) -> Result<Verdict, ClientError> {
-        let has_caught_up =
-            wait_for_height(node, expected[expected.len() - 1].height, deadline).await?;
+        let last_height = expected[expected.len() - 1].height;
+        let status = wait_for_height(node, last_height, deadline).await?;
+        let verdict = self.compare_stored_headers(node, expected).await;
+        if status.has_diverged && self.divergent_height.is_none() {
+            self.divergent_height = Some(status.final_height + 1);
+            self.error = Some(format!(
+                "it has stopped at height {} on a divergence or a conflict; see its log and its evidence directory",
+                status.final_height
+            ));
+            return Ok(Verdict::Diverged);
+        }
+        Ok(match verdict? {
+            Verdict::Match if status.final_height < last_height => Verdict::Behind,
+            verdict => verdict,
+        })
+    }
+
+    async fn compare_stored_headers(
+        &mut self,
+        node: &NodeClient,
+        expected: &[HeaderSummary],
+    ) -> Result<Verdict, ClientError> {
         for step in expected.chunks(HEADERS_PER_STEP) {
             for actual in node
                 .list_headers(step[0].height..=step[step.len() - 1].height)
@@ -157,26 +177,20 @@ impl NodeComparison {
                 self.compared_count += 1;
             }
         }
-        Ok(if has_caught_up {
-            Verdict::Match
-        } else {
-            Verdict::Behind
-        })
+        Ok(Verdict::Match)
     }
 }
 
-/// Returns whether the node has reached `height` by `deadline`.
+/// Returns the node's status once it has reached `height` or has diverged, or else at `deadline`.
 async fn wait_for_height(
     node: &NodeClient,
     height: u64,
     deadline: Instant,
-) -> Result<bool, ClientError> {
+) -> Result<NodeStatus, ClientError> {
     loop {
-        let result = node
-            .get_status()
-            .await
-            .map(|status| status.final_height >= height);
-        if matches!(result, Ok(true)) || Instant::now() >= deadline {
+        let result = node.get_status().await;
+        let is_settled = |status: &NodeStatus| status.final_height >= height || status.has_diverged;
+        if result.as_ref().is_ok_and(is_settled) || Instant::now() >= deadline {
             return result;
         }
         tokio::time::sleep(POLL_INTERVAL).await;

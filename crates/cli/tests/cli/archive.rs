@@ -409,3 +409,49 @@ fn a_large_object_is_uploaded_to_s3_in_parts() {
     (archive.write_snapshot_object(1, Some(0), content.clone().into())).unwrap();
     assert!(archive.read_snapshot_object(1, Some(0)).unwrap() == content);
 }
+
+#[test]
+fn a_lost_pack_fails_no_time_range_outside_it() {
+    let devnet = create_devnet(ArchiveConfig {
+        directory: Some("archive".into()),
+        ..ArchiveConfig::default()
+    });
+    archive_after_an_outage(&devnet, || {
+        std::fs::create_dir(devnet.get_path("archive")).unwrap()
+    });
+    let url = devnet.get_url("p0");
+    devnet.run_json(&format!("export receipts --url {url} --output all.csv"));
+    let text = devnet.read_file("all.csv");
+    let get_time = |height: u64| {
+        let row = (text.lines()).find_map(|line| line.strip_prefix(&format!("{height},")));
+        row.unwrap().split(',').next().unwrap()
+    };
+    let chain_id = devnet.get_json("p0", "/v1/status")["chain_id"].take();
+    wait_until("the packs are only in the archive", || {
+        !devnet
+            .get_path("net/nodes/p0/data/history/000000000640.pack")
+            .exists()
+    });
+    devnet.run_verb("kill p0");
+    for height in [512, 640] {
+        let path = format!(
+            "archive/{}/blocks/{height:012}.pack",
+            chain_id.as_str().unwrap()
+        );
+        std::fs::remove_file(devnet.get_path(&path)).unwrap();
+    }
+    devnet.run_verb("start p0");
+    wait_until("the packs below the gap are linked", || {
+        get_json(&url, "/v1/blocks/5").is_ok()
+    });
+    for height in [100, 480, 780] {
+        let range = format!(
+            "--url {url} --from {} --to {}",
+            get_time(height),
+            get_time(height + 20)
+        );
+        let report = devnet.run_json(&format!("export receipts {range} --output {height}.csv"));
+        assert_eq!(report["row_count"], 60);
+        devnet.run_json(&format!("account history player0 --totals {range}"));
+    }
+}

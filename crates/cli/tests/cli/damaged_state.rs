@@ -100,3 +100,27 @@ fn known_issue_pruned_copy_whose_state_is_ahead_of_its_blocks_starts() {
         "known issue: a live copy of a pruned node does not start"
     );
 }
+
+#[test]
+fn damaged_packs_are_repaired_from_a_seed() {
+    let workspace = Workspace::new();
+    workspace.run_json("devnet backfill --dir net --producers 1 --standbys 1 --accounts 10 --blocks 600 --transactions-per-block 1");
+    let devnet = TestDevnet::from_workspace(workspace);
+    devnet.run_verb("start p0 s0");
+    let get_path =
+        |height: u64| devnet.get_path(&format!("net/nodes/s0/data/history/{height:012}.pack"));
+    wait_until("s0 has packed its blocks", || get_path(384).exists());
+    devnet.wait_for_height("s0", 601);
+    devnet.run_verb("kill s0");
+    let packs = [(0, 0), (128, 2_000)].map(|(height, length)| {
+        let bytes = std::fs::read(get_path(height)).unwrap();
+        std::fs::write(get_path(height), &bytes[..length]).unwrap();
+        (height, bytes)
+    });
+    devnet.run_verb("start s0");
+    for (height, expected) in packs {
+        wait_until("s0 has repaired the pack", || {
+            std::fs::read(get_path(height)).unwrap() == expected
+        });
+    }
+}

@@ -68,6 +68,12 @@ fn one_microsecond_is_found_and_the_divergence_reproduces_offline() {
     });
     assert!(!is_ready(&devnet.get_url("f0")));
     assert_eq!(devnet.get_height("f0"), 0);
+    // Block 1 does not verify, and every block that f0 stores matches.
+    let completion = devnet.run_command("verify --devnet net --to-height 0 --json");
+    let report = completion
+        .expect_failure("node f0: it has stopped")
+        .parse_json();
+    assert_eq!(report["nodes"][1]["divergent_height"], 1);
 
     let diff = run_failing_diff(&devnet, "p0 f0");
     let [difference] = &diff["differences"].as_array().unwrap()[..] else {

@@ -20,8 +20,8 @@ pub struct Script {
     pub clock_offset_slots: i64,
     pub is_stale: bool,
     pub is_down: bool,
-    /// Neither sends nor reads the `Meterchain-*` headers.
-    pub is_first_release: bool,
+    /// How many reads get `history_unavailable`, as from restored nodes behind a proxy.
+    pub unavailable_count: u32,
     /// The results of successive submissions; `null` is a response that is not JSON.
     pub submission_results: VecDeque<Value>,
 }
@@ -57,8 +57,13 @@ async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Reque
     let (chain_id, height) = (Hash([script.chain_byte; 32]), script.height);
     let block_id = Hash([script.branch_byte; 32]);
     let min_height = (request.headers().get("meterchain-min-height"))
-        .filter(|_| !script.is_first_release)
         .map_or(0, |value| value.to_str().unwrap().parse().unwrap());
+    let create_header = |height: u64| {
+        json!({
+            "height": height, "slot": 0, "time_us": 0, "id": block_id,
+            "parent_id": block_id, "producer": "p0", "state_root": block_id, "epoch": 0, "view": 0, "seed": block_id,
+        })
+    };
     let body = match request.uri().path() {
         _ if script.is_down => Value::Null,
         _ if height < min_height => {
@@ -68,24 +73,28 @@ async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Reque
         }
         "/v1/blocks" => {
             let Query(query) = Query::<HashMap<String, u64>>::try_from_uri(request.uri()).unwrap();
-            let header = json!({
-                "height": query.get("from_height").unwrap_or(&height), "slot": 0, "time_us": 0, "id": block_id,
-                "parent_id": block_id, "producer": "p0", "state_root": block_id, "epoch": 0, "view": 0, "seed": block_id,
-            });
+            let header = create_header(*query.get("from_height").unwrap_or(&height));
             json!({ "first_height": 0, "final_height": height, "blocks": [header] })
+        }
+        "/v1/stream" => {
+            let header = create_header(height);
+            return format!("event: status\ndata: {{}}\n\nevent: block\ndata: {header}\n\n")
+                .into_response();
         }
         "/v1/status" => json!({
             "ready": !script.is_stale,
             "final_height": height,
             "final_slot": get_slot(SystemClock.now_us()).saturating_add_signed(script.clock_offset_slots),
             "final_block_id": block_id,
-            "max_protocol_version": (!script.is_first_release).then_some(3),
+            "max_protocol_version": 3,
             "state_root": Hash::ZERO,
             "pending_count": 0,
             "pending_bill_us": "0",
-            "version": "0.1.0",
-            "age_ms": (!script.is_first_release).then_some(0),
-            "chain_id": (!script.is_first_release).then_some(chain_id),
+            "version": "0.3.0",
+            "age_ms": 0,
+            "chain_id": chain_id,
+            "stale": script.is_stale,
+            "first_height": script.first_height,
         }),
         "/v1/chain" => json!({
             "chain_id": chain_id,
@@ -99,6 +108,10 @@ async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Reque
             Value::Null => Value::Null,
             result => json!({ "results": [result] }),
         },
+        _ if script.unavailable_count > 0 => {
+            script.unavailable_count -= 1;
+            json!({ "error": create_error("history_unavailable", false) })
+        }
         _ => json!({ "height": height, "first_height": script.first_height }),
     };
     let status = match body.get("error") {
@@ -106,10 +119,10 @@ async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Reque
         Some(_) => StatusCode::SERVICE_UNAVAILABLE,
         None => StatusCode::OK,
     };
-    let headers = (!script.is_first_release).then_some([
+    let headers = [
         ("meterchain-chain-id", chain_id.to_string()),
         ("meterchain-height", height.to_string()),
         ("meterchain-stale", script.is_stale.to_string()),
-    ]);
+    ];
     (status, headers, Json(body)).into_response()
 }

@@ -1,3 +1,4 @@
+use futures::TryStreamExt;
 use meterchain_client::{Client, ClientError};
 use meterchain_platform::{SystemClock, WallClock};
 use meterchain_types::{Hash, get_slot};
@@ -5,11 +6,10 @@ use serde_json::Value;
 
 use crate::mock_node::{MockNode, Script};
 
-async fn start_nodes(is_first_release: bool) -> ([MockNode; 2], Client) {
+async fn start_nodes() -> ([MockNode; 2], Client) {
     let start_node = |height| {
         MockNode::start(Script {
             height,
-            is_first_release,
             ..Script::default()
         })
     };
@@ -24,19 +24,17 @@ async fn read_height(client: &Client) -> Result<Value, ClientError> {
 
 #[tokio::test]
 async fn failover_never_reads_backwards() {
-    for is_first_release in [false, true] {
-        let ([ahead, behind], client) = start_nodes(is_first_release).await;
-        assert_eq!(read_height(&client).await.unwrap(), 76);
-        ahead.edit_script().is_down = true;
-        read_height(&client).await.unwrap_err();
-        behind.edit_script().height = 77;
-        assert_eq!(read_height(&client).await.unwrap(), 77);
-    }
+    let ([ahead, behind], client) = start_nodes().await;
+    assert_eq!(read_height(&client).await.unwrap(), 76);
+    ahead.edit_script().is_down = true;
+    read_height(&client).await.unwrap_err();
+    behind.edit_script().height = 77;
+    assert_eq!(read_height(&client).await.unwrap(), 77);
 }
 
 #[tokio::test]
 async fn stale_node_is_the_last_resort_and_is_reported() {
-    let ([first, second], client) = start_nodes(false).await;
+    let ([first, second], client) = start_nodes().await;
     assert_eq!(read_height(&client).await.unwrap(), 76);
     first.edit_script().is_stale = true;
     second.edit_script().height = 90;
@@ -49,26 +47,24 @@ async fn stale_node_is_the_last_resort_and_is_reported() {
 
 #[tokio::test]
 async fn nodes_of_two_chains_are_never_mixed() {
-    for is_first_release in [false, true] {
-        let ([foreign, own], _) = start_nodes(is_first_release).await;
-        foreign.edit_script().chain_byte = 1;
-        let urls = [&own.url, &foreign.url];
-        let client = Client::for_chain(Hash::ZERO, urls).unwrap();
-        client.select_node().await.unwrap();
-        assert_eq!(read_height(&client).await.unwrap(), 7);
+    let ([foreign, own], _) = start_nodes().await;
+    foreign.edit_script().chain_byte = 1;
+    let urls = [&own.url, &foreign.url];
+    let client = Client::for_chain(Hash::ZERO, urls).unwrap();
+    client.select_node().await.unwrap();
+    assert_eq!(read_height(&client).await.unwrap(), 7);
 
-        match read_height(&Client::new(urls).unwrap()).await {
-            Ok(height) => assert_eq!(height, 7),
-            Err(error) => assert!(matches!(error, ClientError::WrongChain { .. }), "{error}"),
-        }
-        own.edit_script().is_down = true;
-        read_height(&client).await.unwrap_err();
+    match read_height(&Client::new(urls).unwrap()).await {
+        Ok(height) => assert_eq!(height, 7),
+        Err(error) => assert!(matches!(error, ClientError::WrongChain { .. }), "{error}"),
     }
+    own.edit_script().is_down = true;
+    read_height(&client).await.unwrap_err();
 }
 
 #[tokio::test]
 async fn history_comes_from_the_node_with_the_earliest_blocks() {
-    let ([first, second], client) = start_nodes(false).await;
+    let ([first, second], client) = start_nodes().await;
     client.select_node().await.unwrap();
     first.edit_script().first_height = 50;
     for first_height in [20, 0] {
@@ -109,7 +105,7 @@ async fn time_comes_from_a_fresh_node_and_not_from_a_halted_one() {
 
 #[tokio::test]
 async fn stale_node_of_another_branch_answers_no_read() {
-    let ([live, stale], client) = start_nodes(false).await;
+    let ([live, stale], client) = start_nodes().await;
     *stale.edit_script() = Script {
         height: 3_000,
         is_stale: true,
@@ -125,4 +121,26 @@ async fn stale_node_of_another_branch_answers_no_read() {
     live.edit_script().is_down = true;
     stale.edit_script().branch_byte = 0;
     assert_eq!(read_height(&client).await.unwrap(), 3_000);
+}
+
+#[tokio::test]
+async fn header_stream_continues_after_a_status_event() {
+    let (_nodes, client) = start_nodes().await;
+    let stream = client.nodes()[0].stream_headers(76..=76).await.unwrap();
+    let headers: Vec<_> = stream.try_collect().await.unwrap();
+    assert_eq!(
+        Vec::from_iter(headers.iter().map(|header| header.height)),
+        [76]
+    );
+}
+
+#[tokio::test]
+async fn missing_history_is_requested_from_the_other_nodes_behind_a_url() {
+    let ([proxy, _], _) = start_nodes().await;
+    let client = Client::new([&proxy.url]).unwrap();
+    proxy.edit_script().unavailable_count = 5;
+    assert_eq!(read_height(&client).await.unwrap(), 76);
+    proxy.edit_script().unavailable_count = u32::MAX;
+    let error = read_height(&client).await.unwrap_err();
+    assert_eq!(error.code(), Some("history_unavailable"));
 }

@@ -1,4 +1,4 @@
-use meterchain_client::{Client, TransactionStatus};
+use meterchain_client::{ATTEMPTS_PER_URL, Client, TransactionResult, TransactionStatus};
 use meterchain_types::{
     Authorization, Name, PublicKey, Signature, SignedTransaction, Transaction, Version,
 };
@@ -13,10 +13,12 @@ async fn submit_with_results(results: &[&Value]) -> TransactionStatus {
         ..Script::default()
     })
     .await;
-    submit_transaction(&Client::new([&node.url]).unwrap()).await
+    submit_transaction(&Client::new([&node.url]).unwrap())
+        .await
+        .status
 }
 
-async fn submit_transaction(client: &Client) -> TransactionStatus {
+async fn submit_transaction(client: &Client) -> TransactionResult {
     let body = Transaction {
         options: Default::default(),
         sender: Name::OPERATOR,
@@ -36,8 +38,8 @@ async fn submit_transaction(client: &Client) -> TransactionStatus {
     client
         .submit_until_final::<Value>(&transactions)
         .await
-        .unwrap()[0]
-        .status
+        .unwrap()
+        .remove(0)
 }
 
 fn create_refusal(code: &str) -> Value {
@@ -83,6 +85,36 @@ async fn state_older_than_an_earlier_read_refuses_nothing() {
         let behind = start_node(8, vec![create_refusal("unknown_account")]).await;
         let client = Client::new([&ahead.url, &behind.url]).unwrap();
         client.select_node().await.unwrap();
-        assert_eq!(submit_transaction(&client).await, expected);
+        assert_eq!(submit_transaction(&client).await.status, expected);
+    }
+}
+
+#[tokio::test]
+async fn missing_receipt_is_requested_again_and_its_transaction_stays_final() {
+    let [pruned, unapplied] = [("history_unavailable", false), ("not_ready", true)]
+        .map(|(code, is_retryable)| json!({ "status": "final", "error": create_error(code, is_retryable) }));
+    let complete = json!({ "status": "final", "receipt": { "height": 5 } });
+    let unknown = json!({ "status": "unknown" });
+    for (scripts, has_receipt) in [
+        ([vec![&pruned], vec![&complete]], true),
+        ([vec![&unapplied, &complete], vec![&Value::Null]], true),
+        ([vec![&pruned, &complete], vec![&pruned]], true),
+        (
+            [&pruned, &unknown].map(|result| vec![result; ATTEMPTS_PER_URL]),
+            false,
+        ),
+    ] {
+        let mut nodes = Vec::new();
+        for results in scripts {
+            let script = Script {
+                submission_results: results.into_iter().cloned().collect(),
+                ..Script::default()
+            };
+            nodes.push(MockNode::start(script).await);
+        }
+        let client = Client::new(nodes.iter().map(|node| &node.url)).unwrap();
+        let result = submit_transaction(&client).await;
+        assert_eq!(result.status, TransactionStatus::Final);
+        assert_eq!(result.receipt.is_some(), has_receipt);
     }
 }

@@ -4,6 +4,7 @@
 
 mod branch_check;
 mod catch_up;
+mod pack_repair;
 mod snapshots;
 
 use std::io;
@@ -23,6 +24,7 @@ pub use self::catch_up::{ArchiveImport, import_from_archive};
 pub(crate) use self::catch_up::{
     CatchUpSource, RESTART_PEER, RESTART_PEER_VARIABLE, catch_up_at_startup, select_catch_up_source,
 };
+pub(crate) use self::pack_repair::start_pack_repair;
 use self::snapshots::SnapshotArchiver;
 use crate::{NodeConfig, SnapshotServer};
 
@@ -115,7 +117,7 @@ pub(crate) fn start_threads(
                 history.check_archive_branch()
             });
             let has_linked = history.link_archived_pack(&|header, certificate| {
-                is_final(&history, &anchor, header, certificate)
+                is_signed(&history, &anchor, header, Some(certificate))
             })?;
             refresh.transpose()?;
             check.transpose()?;
@@ -134,11 +136,11 @@ fn is_branch_live(history: &HistoryStore, checked_height: &mut u64) -> Result<bo
 }
 
 /// Returns whether the producers of its epoch have signed `header` and `certificate`.
-fn is_final(
+fn is_signed(
     history: &HistoryStore,
     anchor: &TrustAnchor,
     header: &SignedHeader,
-    certificate: &Certificate,
+    certificate: Option<&Certificate>,
 ) -> bool {
     let boundaries = history.read_epoch_boundaries().unwrap_or_default();
     (boundaries
@@ -146,7 +148,7 @@ fn is_final(
         .filter_map(|(boundary, _)| boundary.next_epoch.as_deref()))
     .chain([&anchor.epoch])
     .find(|epoch| epoch.epoch == header.epoch)
-    .is_some_and(|epoch| verify_header(&anchor.chain_id, epoch, header, Some(certificate)).is_ok())
+    .is_some_and(|epoch| verify_header(&anchor.chain_id, epoch, header, certificate).is_ok())
 }
 
 /// Repeats `step`, which returns whether it found work, at a low priority. A panic is a failure of one

@@ -45,7 +45,7 @@ impl StatusPublisher {
             tokio::select! {
                 biased;
                 Ok(()) = self.has_diverged.changed() => {
-                    self.listener.set_ready(false);
+                    self.listener.report_divergence();
                     self.local_status.send_modify(|status| status.is_ready = false);
                     return Ok(());
                 }

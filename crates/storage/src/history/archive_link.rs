@@ -1,6 +1,6 @@
 //! Reads of the archive. A pack is used only if a chain of parent ids leads to it from the local history.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -43,8 +43,8 @@ pub(super) struct ArchiveLink {
     pub is_branch_live: AtomicBool,
     /// Each archived pack from the block before this height on is in [`PackIds`] or in a gap.
     linked_height: AtomicU64,
-    /// The last pack of each range of missing or damaged ones that linking has skipped.
-    gap_heights: Mutex<BTreeSet<u64>>,
+    /// The last pack of each range of missing or damaged ones that linking or a read has met, and that range's heights.
+    gap_heights: Mutex<BTreeMap<u64, Range<u64>>>,
     /// Held while a pack is read whole to verify its indexes, which bounds the memory for that.
     pub index_verification: Mutex<()>,
     /// Only linked packs.
@@ -260,7 +260,7 @@ impl HistoryStore {
         let find_linked_height = || {
             let Some(height) = (start.height..linked_height.min(local_heights.start)).next_back()
             else {
-                let Some(gap_height) = link.gap_heights.lock().last().copied() else {
+                let Some(gap_height) = link.gap_heights.lock().keys().next_back().copied() else {
                     return Ok(None);
                 };
                 link_pack(&self.get_pack_heights(gap_height))?;
@@ -276,7 +276,8 @@ impl HistoryStore {
                 Err(error @ HistoryError::Io { .. }) => Err(error),
                 Err(error) => {
                     let end_height = self.link_below_gap(link, &ids, heights.start, is_final)?;
-                    link.gap_heights.lock().insert(heights.start);
+                    let gap = end_height.unwrap_or(start.height)..heights.end;
+                    link.gap_heights.lock().insert(heights.start, gap);
                     end_height.ok_or(error).map(Some)
                 }
             }
@@ -292,6 +293,12 @@ impl HistoryStore {
         Ok(true)
     }
 
+    /// Returns the heights around `height` whose archived packs are known to be missing or damaged.
+    pub fn find_archive_gap(&self, height: u64) -> Option<Range<u64>> {
+        let gaps = self.0.archive.as_ref()?.gap_heights.lock();
+        gaps.values().find(|gap| gap.contains(&height)).cloned()
+    }
+
     /// Runs `read` on the archived pack of `height`.
     pub(super) fn read_archived_pack<T>(
         &self,
@@ -300,7 +307,14 @@ impl HistoryStore {
         read: impl FnOnce(&Pack) -> Result<T>,
     ) -> Result<T> {
         let heights = self.get_pack_heights(height);
-        let open_pack = || self.open_linked_pack(link, &heights, ReadPattern::Random);
+        let open_pack = || {
+            self.open_linked_pack(link, &heights, ReadPattern::Random)
+                .inspect_err(|error| {
+                    if error.is_corruption() {
+                        (link.gap_heights.lock().entry(heights.start)).or_insert(heights.clone());
+                    }
+                })
+        };
         (link.packs.read_pack(height, open_pack, read)).map_err(|error| link.report_error(error))
     }
 

@@ -98,6 +98,8 @@ struct Shared {
     /// The height of the last state checkpoint that `maintain` was told of.
     checkpoint_height: AtomicU64,
     local_packs: PackCache,
+    /// A height in each local pack that may be damaged, and that no archive repairs.
+    unrepaired_heights: Mutex<BTreeSet<u64>>,
     /// See [`HistoryStore::set_packing_deferred`].
     is_packing_deferred: AtomicBool,
     log_tags: LogTags,
@@ -151,6 +153,7 @@ impl HistoryStore {
                 catalog: Mutex::new(Arc::new(catalog)),
                 checkpoint_height: AtomicU64::new(0),
                 local_packs: PackCache::default(),
+                unrepaired_heights: Mutex::default(),
                 is_packing_deferred: AtomicBool::new(false),
                 log_tags: LogTags::default(),
                 tagged_height: AtomicU64::new(u64::MAX),

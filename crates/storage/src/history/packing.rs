@@ -172,6 +172,24 @@ impl HistoryStore {
         }
     }
 
+    /// Returns the first of `heights` whose block has at least `slot`, or their end.
+    pub fn find_height_by_slot(
+        &self,
+        heights: Range<u64>,
+        slot: u64,
+    ) -> std::result::Result<u64, LocalFault> {
+        let start_height = self.find_pack_by_slot(heights.clone(), slot)?;
+        let mut heights = start_height..self.get_pack_heights(start_height).end.min(heights.end);
+        while !heights.is_empty() {
+            let height = heights.start.midpoint(heights.end);
+            match self.find_header(height)? {
+                Some(header) if header.slot >= slot => heights.end = height,
+                _ => heights.start = height + 1,
+            }
+        }
+        Ok(heights.end)
+    }
+
     /// Returns the first of `heights` in the first range of a pack whose last block has at least
     /// `slot`, or their end. It reads no pack that is more than twice as old as the result.
     pub(super) fn find_pack_by_slot(&self, mut heights: Range<u64>, slot: u64) -> Result<u64> {
@@ -184,16 +202,44 @@ impl HistoryStore {
                 .max(self.0.config.pack_block_count);
             let pack_heights = self.get_pack_heights(height);
             let end_height = pack_heights.end.min(heights.end);
-            let last_slot =
-                match self.read_catalog(|catalog| catalog.read_header(end_height - 1))? {
-                    Some(header) => Some(header.slot),
-                    None => self.read_pack(end_height - 1, |pack| Ok(pack.header.last_slot))?,
-                };
+            let last_slot = match self
+                .read_catalog(|catalog| catalog.read_header(end_height - 1))?
+            {
+                Some(header) => Some(header.slot),
+                None => match self.read_pack(end_height - 1, |pack| Ok(pack.header.last_slot)) {
+                    Ok(last_slot) => last_slot,
+                    Err(error) => {
+                        heights = self.exclude_gap(heights, height, slot).ok_or(error)?;
+                        continue;
+                    }
+                },
+            };
             match last_slot >= Some(slot) {
                 true => heights.end = pack_heights.start.max(heights.start),
                 false => heights.start = end_height,
             }
         }
         Ok(heights.start)
+    }
+
+    /// Returns the part of `heights` that holds `slot`, if that is before or after a gap at `height`.
+    fn exclude_gap(&self, heights: Range<u64>, height: u64, slot: u64) -> Option<Range<u64>> {
+        let mut gap = self.find_archive_gap(height)?;
+        loop {
+            match self.find_header(gap.end) {
+                Ok(Some(header)) if header.slot <= slot => {
+                    return Some(gap.end.min(heights.end)..heights.end);
+                }
+                Ok(_) => break,
+                Err(_) => gap.end = self.find_archive_gap(gap.end)?.end,
+            }
+        }
+        while gap.start > heights.start {
+            match self.find_header(gap.start - 1) {
+                Ok(header) => return (header?.slot >= slot).then_some(heights.start..gap.start),
+                Err(_) => gap.start = self.find_archive_gap(gap.start - 1)?.start,
+            }
+        }
+        None
     }
 }

@@ -135,6 +135,9 @@ impl HistoryStore {
         {
             self.0.tagged_height.store(start_height, Ordering::Relaxed);
         }
+        if result.as_ref().is_err_and(HistoryError::is_corruption) {
+            self.request_pack_repair(start_height);
+        }
         let Some(byte_count) = result? else {
             return Ok(true);
         };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meterchain_storage::archive::Archive;
 use meterchain_storage::snapshot::Manifest;
-use meterchain_storage::{FileSystem, HistoryStore, MemoryFileSystem};
+use meterchain_storage::{FileSystem, HistoryConfig, HistoryStore, MemoryFileSystem};
 use meterchain_types::{FinalBlock, Hash, LocalFault, Version, encode};
 
 use super::archive::*;
@@ -178,6 +178,14 @@ fn a_lost_or_damaged_pack_hides_no_other() {
     link_packs(&reader, true).unwrap_err();
     let expected = Vec::from_iter((0..4).chain(36..44).chain(100..104));
     assert_eq!(list_unreadable_heights(&reader, &chain), expected);
+    for height in 0..200 {
+        assert_eq!(
+            reader
+                .find_height_by_slot(0..200, get_block_slot(height))
+                .ok(),
+            Some(height).filter(|height| !expected.contains(height))
+        );
+    }
 
     archive_history(&create_node(&objects, &chain)).unwrap();
     link_packs(&reader, true).unwrap();
@@ -225,4 +233,31 @@ fn an_archived_snapshot_links_a_gap_that_is_older_than_the_local_seeds() {
             Vec::from_iter(expected_heights)
         );
     }
+}
+
+#[test]
+fn a_damaged_pack_is_restored_only_with_the_blocks_of_its_chain() {
+    let chain = create_chain(40);
+    let config = HistoryConfig {
+        segment_bytes: 10_000,
+        ..create_config()
+    };
+    let (file_system, store) = create_store(&chain, &config);
+    pack_history(&store).unwrap();
+    flip_local_bit(&file_system, 8, 20);
+    assert_eq!(list_unreadable_heights(&store, &chain), [8, 9, 10, 11]);
+    let mut changed_chain = chain.clone();
+    changed_chain[9].block.entries = chain[10].block.entries.clone();
+    for blocks in [
+        &resume_chain(&chain, 10, 40),
+        &changed_chain,
+        &chain[..11].to_vec(),
+        &chain,
+    ] {
+        assert_eq!(store.list_damaged_packs().unwrap().pop(), Some(8..12));
+        let result = store.restore_pack(8, |height| blocks.get(height as usize).cloned());
+        assert_eq!(result.is_ok(), *blocks == chain, "{result:?}");
+    }
+    assert_eq!(store.list_damaged_packs(), Ok(Vec::new()));
+    compare_with_chain(&store, &chain).unwrap();
 }
