@@ -28,6 +28,9 @@ pub const MAX_DRAW_OVERRUN_US: u64 = 128_000;
 /// One outcome of a draw can read more rows than another, so this much waiting for the disk after
 /// a draw counts against no limit.
 pub const MAX_DRAW_WAIT_US: u64 = 4_000_000;
+/// Many reads fit between two checkpoints. A run that has waited this long is abandoned even after
+/// its draw, because it would otherwise cost the view, and so cancel all draws of its block.
+const LAST_RESORT_WAIT_US: u64 = 5_000_000;
 /// Beyond [`MAX_DRAW_OVERRUN_US`], only this many state accesses can wait in that way, which keeps a
 /// contract from delaying a block for seconds on a healthy disk.
 const MAX_DRAW_WAIT_COUNT: u32 = 512;
@@ -69,7 +72,7 @@ pub enum AbandonReason {
     /// The run needed a page that is on disk. The read has been started.
     PageMiss,
     /// The run is too slow for any block, and could not be ended with a receipt. Only under rules
-    /// that protect some fuel can this follow a draw.
+    /// that protect some fuel, or after seconds of waiting for the disk, can this follow a draw.
     RealTimeStop,
     /// The run was about to draw after its callees had nearly used up a limit. Under rules that do
     /// not isolate draws, the rest of that limit can suffice for a win and not for a loss.
@@ -204,7 +207,7 @@ impl Limits {
             let is_last_resort = self.protected_fuel > 0
                 && !self.is_stoppable
                 && elapsed_us > limit_us.saturating_add(LAST_RESORT_DELAY_US);
-            return match is_last_resort {
+            return match is_last_resort || cost.waited_ns / 1_000 > LAST_RESORT_WAIT_US {
                 true => Err(AbandonReason::RealTimeStop),
                 false => Ok(elapsed_us.saturating_add(self.expected_load_ns / 1_000) > limit_us),
             };

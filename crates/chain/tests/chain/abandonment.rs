@@ -512,3 +512,19 @@ fn cpu_time_of_cold_keys_does_not_cancel_a_draw() {
     });
     assert_eq!(codes, [None; 2]);
 }
+
+#[test]
+fn reads_between_two_checkpoints_cannot_outlast_an_extended_view() {
+    let mut chain = TestChain::default();
+    chain.clocks.cpu = Arc::new(SlowDiskClock {
+        read_count: 0.into(),
+        first_wait_index: 4,
+        wait_ms: 1_000,
+    });
+    let script = [&[Reserve(200_000), Draw(1)][..], &[GetRow(1); 10]].concat();
+    let runs = run_batch(&chain, LIGHT_LIMIT, &[&script]);
+    assert!(
+        runs[0].cost.has_drawn && runs[0].cost.waited_ns <= 7_000_000_000,
+        "{runs:?}"
+    );
+}

@@ -72,10 +72,10 @@ impl SlowDraws {
         (self.contracts).add_delay(transaction.contract, cost.waited_ns);
         if matches!(error_code, Some(ErrorCode::TimeExceeded { .. })) {
             self.senders.add_suspension(transaction.sender);
-            // On a healthy disk, one player's rows must not stop the action for the others.
-            if cost.waited_ns >= MAX_DRAW_WAIT_US * 1_000 {
-                self.contracts.add_suspension(transaction.contract);
-            }
+        }
+        // On a healthy disk, one player's rows must not stop the action for the others.
+        if cost.waited_ns >= MAX_DRAW_WAIT_US * 1_000 {
+            self.contracts.add_suspension(transaction.contract);
         }
     }
 
