@@ -5,8 +5,11 @@ Status: open.
 It remains of [the stall that a stress tester found](bug-large-transactions-stall-thin-links.md). With calls of 500,000 bytes pending, light calls had a p99 of 2.6 s
 with 7 producers at 20 Mbit/s, and 3.5 s with 21 at 50 Mbit/s. Most of the large calls did not become final.
 
-**Cause.** A chunk holds whole entries, and a relay sends it to each peer in turn. Light traffic does not reveal the bandwidth, so only an attempt shows that it is too low.
+**Cause.** The leader sends each byte twice, and several holders can forward to it at once. Light traffic does not reveal the bandwidth, so only an attempt shows that it is too low.
 
-**Why it is open.** The fix is to split an entry across chunks, which released nodes cannot decode. Never trying would keep deployments off all links.
+**Attempt.** [Sending in fragments](bug-relay-repeats-large-transaction.md) removed the missed slots at 50 Mbit/s, and about half of them at 10 and 20 Mbit/s.
 
-**Test.** `known_issue_no_transaction_is_included_that_a_thin_link_cannot_carry_in_time`.
+**Why it is open.** At 20 Mbit/s, forwarding 500,000 bytes and sending them twice takes 600 ms, which exceeds a slot. One route would halve the sending, but would depend
+on every producer. Never trying would keep large calls off all links.
+
+**Test.** `known_issue_large_calls_cost_no_slot_at_10_mbit`.

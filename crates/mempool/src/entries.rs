@@ -15,6 +15,7 @@ const NEARLY_FULL_DIVISOR: usize = 4;
 /// the pool fills, which leaves room for senders with few pending transactions.
 const SENDER_SHARE_DIVISOR: usize = 16;
 /// Admission fills at most this fraction of the pool with transactions outside the light lane.
+/// Half of it is available to the heavy lane, whatever the uncharged lane holds.
 const OTHER_LANES_DIVISOR: usize = 2;
 /// The invalid transactions that are kept beside the pool have at most this fraction of its bytes.
 const INVALIDATED_BYTES_DIVISOR: usize = 4;
@@ -83,7 +84,7 @@ pub(crate) struct Entries {
     queues: [BTreeMap<u64, Entry>; Lane::ALL.len()],
     next_sequence: u64,
     totals: MempoolStatus,
-    light_totals: MempoolStatus,
+    lane_totals: [MempoolStatus; Lane::ALL.len()],
     bills: PendingBills,
     sender_totals: HashMap<Name, MempoolStatus>,
     /// The authorizations of the latest valid copy of an entry that other keys have signed.
@@ -261,13 +262,15 @@ impl Entries {
         let sender = sender.copied().unwrap_or_default();
         let space = self.get_space(config);
         space.check_limits(transaction, &sender)?;
-        let other_space = Space {
-            used: [
-                self.totals.pending_count - self.light_totals.pending_count,
-                self.totals.pending_bytes - self.light_totals.pending_bytes,
-            ],
-            capacity: space.capacity.map(|total| total / OTHER_LANES_DIVISOR),
-        };
+        let capacity = space.capacity.map(|total| total / OTHER_LANES_DIVISOR);
+        let [_, heavy, uncharged] =
+            (self.lane_totals).map(|totals| [totals.pending_count, totals.pending_bytes]);
+        // A throttle moves any number of entries to the uncharged lane, which drains slowly.
+        let used = std::array::from_fn(|index| match lane {
+            Lane::Heavy => heavy[index] + uncharged[index].min(capacity[index] / 2),
+            _ => heavy[index] + uncharged[index],
+        });
+        let other_space = Space { used, capacity };
         if lane != Lane::Light && other_space.used[0] > 0 {
             other_space.check_limits(transaction, &sender)?;
         }
@@ -332,9 +335,7 @@ impl Entries {
     }
 
     fn link_entry(&mut self, queue_index: usize, sequence: u64, entry: Entry) {
-        if queue_index == Lane::Light as usize {
-            self.light_totals.add_transaction(&entry.transaction);
-        }
+        self.lane_totals[queue_index].add_transaction(&entry.transaction);
         self.by_id.insert(entry.id, (queue_index, sequence));
         self.queues[queue_index].insert(sequence, entry);
     }
@@ -342,9 +343,7 @@ impl Entries {
     fn unlink_entry(&mut self, id: &TransactionId) -> Option<(usize, u64, Entry)> {
         let (queue_index, sequence) = self.by_id.remove(id)?;
         let entry = self.queues[queue_index].remove(&sequence)?;
-        if queue_index == Lane::Light as usize {
-            self.light_totals.subtract_transaction(&entry.transaction);
-        }
+        self.lane_totals[queue_index].subtract_transaction(&entry.transaction);
         Some((queue_index, sequence, entry))
     }
 

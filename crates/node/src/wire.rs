@@ -74,11 +74,13 @@ pub enum BlockMessage {
     },
     /// The modules that the leader of a round asks the producers to compile.
     Compile(Round, Vec<Hash>),
+    /// A part of a chunk, which a producer sends on to all others if it comes straight from the leader.
+    Fragment(Fragment),
 }
 
 /// Paces and repairs a stream. It affects no verdict.
 ///
-/// A node of release 0.2.0 drops the last two kinds, and is paced by the first three.
+/// A node of release 0.2.0 drops the last three kinds, and is paced by the first three.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum FlowMessage {
     /// Precedes a stream, and is answered at once.
@@ -99,6 +101,8 @@ pub enum FlowMessage {
     ReportRequest,
     /// The voter's progress and capacity.
     Report(VoterReport),
+    /// Answers a request for reports. A voter of release 0.3.0 drops fragments, and does not send it.
+    AcceptsFragments,
 }
 
 impl FlowMessage {
@@ -209,6 +213,37 @@ impl Chunk {
     }
 }
 
+/// Consecutive bytes of an encoded [`Chunk`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Fragment {
+    /// The block that the chunk belongs to.
+    pub position: StreamPosition,
+    /// The chunk's index in the stream.
+    pub chunk_index: u32,
+    /// The zero-based index in the chunk.
+    pub index: u8,
+    /// How many fragments hold the chunk.
+    pub count: u8,
+    /// The bytes.
+    pub bytes: Vec<u8>,
+    /// The leader's signature over the fragment's digest.
+    pub signature: Signature,
+}
+
+impl Fragment {
+    /// Returns the digest that the leader signs on the chain `chain_id`.
+    pub fn compute_digest(&self, chain_id: &Hash) -> Hash {
+        let prefix = encode(&(
+            chain_id,
+            self.position,
+            self.chunk_index,
+            self.index,
+            self.count,
+        ));
+        Hash::of_parts(&[b"meterchain/fragment/v1", &prefix, &self.bytes])
+    }
+}
+
 /// Signs the consecutive chunks of one stream.
 pub struct ChunkSigner {
     chain_id: Hash,
@@ -246,6 +281,26 @@ impl ChunkSigner {
         self.chunk_count += 1;
         chunk.signature = key.sign(&self.previous_digest);
         chunk
+    }
+
+    /// Divides `chunk` into at most `max_count` signed fragments of about equal size.
+    pub fn sign_fragments(&self, chunk: &Chunk, max_count: u8, key: &SecretKey) -> Vec<Fragment> {
+        let encoded = encode(chunk);
+        let parts = encoded.chunks(encoded.len().div_ceil(max_count.max(1).into()));
+        let count = parts.len() as u8;
+        let sign_part = |(index, bytes): (u8, &[u8])| {
+            let mut fragment = Fragment {
+                position: chunk.position,
+                chunk_index: chunk.index,
+                index,
+                count,
+                bytes: bytes.to_vec(),
+                signature: Signature::ZERO,
+            };
+            fragment.signature = key.sign(&fragment.compute_digest(&self.chain_id));
+            fragment
+        };
+        (0..count).zip(parts).map(sign_part).collect()
     }
 
     /// Returns how many chunks have been signed.

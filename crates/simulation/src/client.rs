@@ -79,6 +79,12 @@ impl TransactionGenerator {
         self.sign_call(player_index, call, slot + LIFETIME_SLOTS)
     }
 
+    /// Returns a call whose arguments have `byte_count` bytes.
+    pub fn generate_large_call(&mut self, byte_count: usize, slot: u64) -> SignedTransaction {
+        let call = ("arcade", "roll", vec![0; byte_count], 200_000);
+        self.sign_call(1, call, slot + LIFETIME_SLOTS)
+    }
+
     /// Returns a call from the operator, who has no backlog.
     pub fn generate_light_call(&mut self, slot: u64) -> SignedTransaction {
         let call = ("arcade", "roll", Vec::new(), DEFAULT_MAX_CPU_US);

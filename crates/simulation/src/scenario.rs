@@ -88,6 +88,8 @@ pub enum Fault {
     BlockedDatagrams,
     /// The machines' links carry at most this much in each direction.
     SlowLink { kbit_per_second: u64 },
+    /// A player sends each machine a call with arguments of this size.
+    LargeCall { byte_count: usize },
     /// The operator schedules a new epoch, which swaps the last producer and the first standby.
     EpochChange,
     /// The operator schedules an epoch whose producers are these machines.

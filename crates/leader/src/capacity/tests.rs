@@ -412,29 +412,11 @@ fn only_a_quorum_of_extreme_reports_limits_the_block() {
 #[test]
 #[should_panic(expected = "known issue: voters that only report enlarge blocks")]
 fn known_issue_voters_that_report_without_voting_enlarge_no_block() {
-    // Six of the fast voters never vote, so the quorum needs the slow ones.
+    // Six of the fast voters withhold their votes in this turn only, so the quorum needs the slow ones.
     let slowdown = 5;
     let outcome = Network::new(&[(14, 1), (6, slowdown)], |_| 1).run_turn();
     assert!(
         outcome.cost_ms * u128::from(slowdown) < crate::timing::CERTIFICATION_TIMEOUT.as_millis(),
         "known issue: voters that only report enlarge blocks"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a large transaction is tried on a thin link")]
-fn known_issue_no_transaction_is_included_that_a_thin_link_cannot_carry_in_time() {
-    // A relay sends five copies over 20 Mbit/s.
-    let mut network = Network::new(&[(20, 1)], |_| 1);
-    network.link_bytes_per_ms = 2_500 / 5;
-    network.run_turn();
-    let max_bytes = network
-        .capacity
-        .shared_link
-        .large_entries
-        .get_max_included_bytes();
-    assert!(
-        u128::from(max_bytes.min(500_000) / network.link_bytes_per_ms) <= SLOT.as_millis(),
-        "known issue: a large transaction is tried on a thin link"
     );
 }

@@ -69,6 +69,25 @@ fn busy_senders_may_use_most_of_the_pool_but_leave_room_for_others() {
     );
 }
 
+#[test]
+fn backlog_of_a_throttled_sender_leaves_room_for_large_calls() {
+    let config = MempoolConfig {
+        max_transactions: 200,
+        ..MempoolConfig::default()
+    };
+    let mut node = TestNode::new(config, 200);
+    let flood = node.sign_calls([0; 130], "overflow");
+    submit_pending(&node, &flood);
+    node.finalize_block(node.build_block(&node.final_state, 1, &flood[..4]));
+    let call = node.sign_modified(1, |body| {
+        (body.args, body.max_cpu_us) = (vec![0; 9_000], 5_000)
+    });
+    assert_eq!(
+        node.submit_batch(&[node.sign_call(0, "overflow"), call]),
+        ["mempool_full", "pending"]
+    );
+}
+
 fn sum_rejected_fuel(block: &Block) -> u64 {
     let receipts = block.entries.iter().map(|entry| &entry.receipt);
     receipts

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use meterchain_types::{Block, BlockEntry, Hash, SignedHeader, decode};
 
 use super::StreamEvent;
+use super::fragments::Fragments;
 use crate::wire::{Chunk, StreamPosition};
 
 /// Bounds the memory that a leader can occupy with chunks that hold no entries.
@@ -21,6 +22,7 @@ pub(super) struct Assembly {
     entries: Vec<BlockEntry>,
     seal: Option<(Arc<SignedHeader>, u32)>,
     block: Option<Block>,
+    pub fragments: Fragments,
 }
 
 impl Assembly {
@@ -35,6 +37,7 @@ impl Assembly {
             entries: Vec::new(),
             seal: None,
             block: None,
+            fragments: Fragments::new(max_block_bytes),
         }
     }
 

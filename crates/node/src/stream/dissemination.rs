@@ -4,6 +4,9 @@
 //! region, and to one producer in every other region, which passes it on there. A chunk thus takes two
 //! independent routes, neither of which is noticeably longer than the direct one. A leader without
 //! two such relays sends to the other regions itself or, if they are many, takes distant relays.
+//!
+//! A chunk with a large transaction is divided among all producers instead, since the copies that
+//! one relay sends would outlast the view on a thin link.
 
 use std::ops::Range;
 
@@ -12,7 +15,7 @@ use meterchain_consensus::Channel;
 use meterchain_types::Name;
 
 use crate::peers::Mesh;
-use crate::wire::{BlockMessage, Chunk, encode_message};
+use crate::wire::{BlockMessage, Chunk, ChunkSigner, encode_message};
 
 /// One of the routes may fail.
 const RELAY_COUNT: usize = 2;
@@ -21,6 +24,9 @@ const MIN_RELAYED_CHUNK_BYTES: usize = 4 << 10;
 /// A smaller chunk goes to each of many distant peers, since a distant relay would delay it. The
 /// chunks just before the seal are that small, unless the load is high.
 const MIN_DISTANTLY_RELAYED_CHUNK_BYTES: usize = 16 << 10;
+/// A chunk with a larger transaction is sent in fragments.
+pub(super) const MAX_UNFRAGMENTED_TRANSACTION_BYTES: usize = 64 << 10;
+const MIN_FRAGMENT_BYTES: usize = 16 << 10;
 
 /// A peer, and the producers that it passes a chunk to.
 type Hop = (Name, Vec<Name>);
@@ -61,6 +67,35 @@ pub(super) fn broadcast_chunk(mesh: &Mesh, peers: &[Name], chunk: Chunk) -> Byte
     let relays = Vec::from_iter(rotations.map(|rotation| relays[rotation % relays.len()]));
     mesh.sender.send(Channel::Blocks, &relays, message.clone());
     message
+}
+
+/// Sends each fragment of the leader's `chunk` to two relays. Returns the message that repairs the
+/// chunk, or `None` if there are too few relays, and nothing was sent.
+pub(super) fn broadcast_fragments(
+    mesh: &Mesh,
+    peers: &[Name],
+    signer: &ChunkSigner,
+    chunk: &Chunk,
+) -> Option<Bytes> {
+    let relays = mesh.list_prompt_peers(peers);
+    if peers.len() <= 2 * RELAY_COUNT || relays.len() <= RELAY_COUNT {
+        return None;
+    }
+    let max_count = relays.len().min(chunk.entries.len() / MIN_FRAGMENT_BYTES);
+    let max_count = max_count.try_into().unwrap_or(u8::MAX);
+    let mut relays = relays
+        .into_iter()
+        .cycle()
+        .skip(chunk.index as usize * RELAY_COUNT);
+    for fragment in signer.sign_fragments(chunk, max_count, mesh.keys.signing_key()) {
+        let recipients = Vec::from_iter(relays.by_ref().take(RELAY_COUNT));
+        mesh.send_message(
+            Channel::Blocks,
+            &recipients,
+            &BlockMessage::Fragment(fragment),
+        );
+    }
+    Some(encode_message(&BlockMessage::RelayChunk(chunk.clone())))
 }
 
 /// Sends an encoded chunk towards `recipients`, on the route that `rotation` selects.

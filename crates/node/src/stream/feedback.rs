@@ -37,6 +37,8 @@ struct OwnStream {
     request_time: Uptime,
     chunks: Vec<SentChunk>,
     reporting_voters: BTreeSet<Name>,
+    /// The voters that have accepted fragments for this stream, and for the previous one.
+    fragment_voters: [BTreeSet<Name>; 2],
     /// The round-trip times of the voters that have answered a probe.
     round_trips: BTreeMap<Name, Duration>,
 }
@@ -73,6 +75,10 @@ impl StreamFeedback {
             *stream = OwnStream {
                 round,
                 request_time: self.timers.get_uptime(),
+                fragment_voters: [
+                    BTreeSet::new(),
+                    std::mem::take(&mut stream.fragment_voters[0]),
+                ],
                 ..OwnStream::default()
             };
             send_flow_message(mesh, peers, round, FlowMessage::ReportRequest);
@@ -81,6 +87,14 @@ impl StreamFeedback {
         let mut voters = peers.to_vec();
         voters.retain(|peer| mesh.status.is_peer_active(peer));
         let required_count = get_quorum(peers.len() + 1) - 1;
+        // Quorums form without a late voter, whatever it reports. `f` leaders can delay `f` of its votes.
+        for (name, report) in mesh.status.list_producer_reports() {
+            if report.late_vote_count > peers.len() - required_count
+                && voters.len() > required_count
+            {
+                voters.retain(|peer| *peer != name);
+            }
+        }
         let mut capacity = self.capacity.lock();
         capacity.begin_stream(&voters, required_count, stream.request_time);
         capacity.record_round_trips(|peer| mesh.status.get_round_trip(peer));
@@ -94,6 +108,14 @@ impl StreamFeedback {
         {
             (self.capacity.lock().shared_link.large_entries).record_transfer(byte_count as u64);
         }
+    }
+
+    /// Returns whether all active ones among `peers` accept fragments.
+    pub(super) fn can_send_fragments(&self, mesh: &Mesh, peers: &[Name]) -> bool {
+        let [current, previous] = &self.own_stream.lock().fragment_voters;
+        peers.iter().all(|peer| {
+            current.contains(peer) || previous.contains(peer) || !mesh.status.is_peer_active(peer)
+        })
     }
 
     /// Keeps a chunk for repairs. The stream has `entry_count` entries after it.
@@ -188,6 +210,7 @@ impl StreamFeedback {
                     .lock()
                     .insert(peer, (round, StreamMeter::new(now)));
                 self.update_meter(mesh, peer, round, |_, _| Some(StreamProgress::default()));
+                send_flow_message(mesh, &[peer], round, FlowMessage::AcceptsFragments);
             }
             FlowMessage::Probe => {
                 let reply = FlowMessage::ProbeReply(self.capacity.lock().storage);
@@ -197,6 +220,9 @@ impl StreamFeedback {
             FlowMessage::Report(report) => {
                 stream.reporting_voters.insert(peer);
                 self.capacity.lock().record_report(peer, report);
+            }
+            FlowMessage::AcceptsFragments => {
+                stream.fragment_voters[0].insert(peer);
             }
             FlowMessage::ProbeReply(storage) => {
                 let round_trip = now.saturating_sub(stream.request_time);

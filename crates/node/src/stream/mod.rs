@@ -3,6 +3,7 @@
 mod assembly;
 mod dissemination;
 mod feedback;
+mod fragments;
 mod publisher;
 mod receiver;
 mod sender;

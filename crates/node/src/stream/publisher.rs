@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use meterchain_types::{BlockEntry, SignedHeader, encode};
+use meterchain_types::{BlockEntry, SignedHeader};
 use tokio::sync::mpsc;
 
 use super::StreamSender;
+use super::sender::EncodedEntries;
 use crate::wire::split_by_size;
 
 /// A chunk ends before the entry that would take it past this size.
@@ -13,8 +14,7 @@ const CHUNK_BYTES: usize = 256 * 1024;
 
 enum Command {
     Begin(Box<StreamSender>),
-    /// The encoding of this many entries.
-    Append(Vec<u8>, usize),
+    Append(EncodedEntries),
     AnnounceRoot,
     Release,
     Seal(Arc<SignedHeader>),
@@ -34,9 +34,7 @@ impl StreamPublisher {
                 match (command, &mut stream) {
                     (Command::Begin(sender), _) => stream = Some(sender),
                     (_, None) => {}
-                    (Command::Append(entries, count), Some(sender)) => {
-                        sender.append_chunk(entries, count)
-                    }
+                    (Command::Append(entries), Some(sender)) => sender.append_chunk(entries),
                     (Command::AnnounceRoot, Some(sender)) => sender.announce_root(),
                     (Command::Release, Some(sender)) => sender.release_chunks(),
                     (Command::Seal(header), Some(sender)) => sender.send_seal(header),
@@ -54,7 +52,7 @@ impl StreamPublisher {
     /// The caller's thread encodes `entries`, since they are in its cache and it keeps them.
     pub fn send_entries(&self, entries: &[BlockEntry]) {
         for entries in split_by_size(entries, CHUNK_BYTES) {
-            self.send_command(Command::Append(encode(entries), entries.len()));
+            self.send_command(Command::Append(EncodedEntries::new(entries)));
         }
     }
 

@@ -22,7 +22,10 @@ use crate::mailbox::{LedgerMailbox, LedgerMessage};
 use crate::peers::Mesh;
 use crate::progress::{Progress, VIEW_WINDOW};
 use crate::timer::Timer;
-use crate::wire::{BlockMessage, Chunk, FlowMessage, Round, StreamPosition, decode_message};
+use crate::wire::{
+    BlockMessage, Chunk, FlowMessage, Fragment, Round, StreamPosition, decode_message,
+    encode_message,
+};
 
 /// How long a chunk may be overtaken before it is requested, besides the round trip to its leader.
 /// A route through a distant relay takes that long, and a needless repair adds to a congestion.
@@ -116,6 +119,12 @@ impl StreamReceiver {
             message => (message, bytes, None),
         };
         let accepted_round = match (message, peer) {
+            (Ok(BlockMessage::Fragment(fragment)), Some(peer)) => {
+                if let Some(chunk) = self.accept_fragment(peer, fragment, bytes) {
+                    self.handle_message(Some(peer), encode_message(&BlockMessage::Chunk(chunk)));
+                }
+                return;
+            }
             (Ok(BlockMessage::Chunk(chunk)), _) => self.accept_chunk(chunk),
             (Ok(BlockMessage::RelayChunk(chunk)), _) => {
                 let key = (chunk.position.round(), chunk.index);
@@ -216,6 +225,11 @@ impl StreamReceiver {
     /// Asks the leaders for the chunks that are still missing.
     fn request_repairs(&mut self) {
         let epoch = self.progress.borrow().epoch.clone();
+        let now = self.feedback.timers.get_uptime();
+        self.gaps.retain(|(round, index)| {
+            (self.assemblies.get(round))
+                .is_none_or(|assembly| !assembly.fragments.is_arriving(*index, now))
+        });
         for (round, assembly) in &self.assemblies {
             let indexes: Vec<u32> = (assembly.list_missing_indexes())
                 .filter(|index| self.gaps.contains(&(*round, *index)))
@@ -267,6 +281,30 @@ impl StreamReceiver {
             return true;
         }
         false
+    }
+
+    /// Passes `message`, which encodes `fragment`, on to all if `peer` is its leader. Returns the
+    /// chunk that it completes.
+    fn accept_fragment(&mut self, peer: Name, fragment: Fragment, message: Bytes) -> Option<Chunk> {
+        let (mesh, epoch) = (self.mesh.clone()?, self.progress.borrow().epoch.clone());
+        let (round, now) = (fragment.position.round(), self.feedback.timers.get_uptime());
+        let is_from_leader = epoch.get_leader(round.view)?.name == peer;
+        if (self.assemblies.get(&round))
+            .is_some_and(|assembly| !assembly.fragments.needs_fragment(&fragment, is_from_leader))
+        {
+            return None;
+        }
+        let digest = fragment.compute_digest(&self.chain_id);
+        let assembly =
+            self.get_authenticated_assembly(fragment.position, &digest, &fragment.signature)?;
+        if is_from_leader {
+            let mut recipients = mesh.list_peers(&epoch);
+            recipients.retain(|name| *name != peer);
+            mesh.sender.send(Channel::Blocks, &recipients, message);
+        }
+        assembly
+            .fragments
+            .add_fragment(fragment, is_from_leader, now)
     }
 
     fn accept_chunk(&mut self, chunk: Chunk) -> Option<Round> {

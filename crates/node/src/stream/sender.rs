@@ -9,9 +9,37 @@ use meterchain_types::{BlockEntry, Name, SignedHeader, encode};
 use tracing::debug;
 
 use super::StreamFeedback;
-use super::dissemination::broadcast_chunk;
+use super::dissemination::{
+    MAX_UNFRAGMENTED_TRANSACTION_BYTES, broadcast_chunk, broadcast_fragments,
+};
 use crate::peers::Mesh;
 use crate::wire::{BlockMessage, Chunk, ChunkSigner, Round, encode_message};
+
+/// The contents of one chunk.
+pub(super) struct EncodedEntries {
+    bytes: Vec<u8>,
+    count: usize,
+    has_large_transaction: bool,
+}
+
+impl EncodedEntries {
+    pub fn new(entries: &[BlockEntry]) -> Self {
+        Self {
+            bytes: encode(entries),
+            count: entries.len(),
+            has_large_transaction: (entries.iter()).any(|entry| {
+                entry.transaction.as_bytes().len() > MAX_UNFRAGMENTED_TRANSACTION_BYTES
+            }),
+        }
+    }
+}
+
+struct OutgoingChunk {
+    chunk: Chunk,
+    /// The entries of the stream through this chunk.
+    entry_count: usize,
+    has_large_transaction: bool,
+}
 
 /// One block's outgoing stream. Nothing is sent before [`Self::release_chunks`].
 pub(crate) struct StreamSender {
@@ -22,8 +50,7 @@ pub(crate) struct StreamSender {
     network: Network,
     feedback: StreamFeedback,
     entry_count: usize,
-    /// Each chunk with the number of entries through it.
-    withheld_chunks: Option<Vec<(Chunk, usize)>>,
+    withheld_chunks: Option<Vec<OutgoingChunk>>,
 }
 
 impl StreamSender {
@@ -48,15 +75,15 @@ impl StreamSender {
     }
 
     pub fn release_chunks(&mut self) {
-        for (chunk, entry_count) in self.withheld_chunks.take().unwrap_or_default() {
-            self.send_chunk(chunk, entry_count);
+        for chunk in self.withheld_chunks.take().unwrap_or_default() {
+            self.send_chunk(chunk);
         }
     }
 
     /// Sends an empty chunk, which tells the voters to compute the state root while the leader does.
     pub fn announce_root(&mut self) {
         if self.signer.chunk_count() > 0 {
-            self.append_chunk(encode(&Vec::<BlockEntry>::new()), 0);
+            self.append_chunk(EncodedEntries::new(&[]));
         }
     }
 
@@ -71,20 +98,31 @@ impl StreamSender {
         self.network.publish_stream(message);
     }
 
-    /// Appends `entries`, the encoding of `entry_count` entries.
-    pub fn append_chunk(&mut self, entries: Vec<u8>, entry_count: usize) {
-        let chunk = (self.signer).sign_encoded(entries, self.mesh.keys.signing_key());
-        self.entry_count += entry_count;
+    pub(super) fn append_chunk(&mut self, entries: EncodedEntries) {
+        self.entry_count += entries.count;
+        let chunk = OutgoingChunk {
+            chunk: (self.signer).sign_encoded(entries.bytes, self.mesh.keys.signing_key()),
+            entry_count: self.entry_count,
+            has_large_transaction: entries.has_large_transaction,
+        };
         match &mut self.withheld_chunks {
-            Some(chunks) => chunks.push((chunk, self.entry_count)),
-            None => self.send_chunk(chunk, self.entry_count),
+            Some(chunks) => chunks.push(chunk),
+            None => self.send_chunk(chunk),
         }
     }
 
-    /// Sends `chunk`, after which the stream has `entry_count` entries.
-    fn send_chunk(&self, chunk: Chunk, entry_count: usize) {
+    fn send_chunk(&self, outgoing: OutgoingChunk) {
+        let OutgoingChunk {
+            chunk,
+            entry_count,
+            has_large_transaction,
+        } = outgoing;
         let (Round { epoch, view }, index) = (self.round, chunk.index);
-        let message = broadcast_chunk(&self.mesh, &self.peers, chunk);
+        let (mesh, peers) = (&self.mesh, &self.peers);
+        let message = (has_large_transaction && self.feedback.can_send_fragments(mesh, peers))
+            .then(|| broadcast_fragments(mesh, peers, &self.signer, &chunk))
+            .flatten()
+            .unwrap_or_else(|| broadcast_chunk(mesh, peers, chunk));
         debug!(
             epoch,
             view,

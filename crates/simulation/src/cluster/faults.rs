@@ -31,6 +31,12 @@ impl Cluster<'_> {
                 self.unsent
                     .push(self.generator.generate_epoch_change(indexes, &head));
             }
+            Fault::LargeCall { byte_count } if is_active => {
+                for index in &scheduled.machine_indexes {
+                    let call = (self.generator).generate_large_call(byte_count, head.header.slot);
+                    self.submit_timed_call(*index, call);
+                }
+            }
             Fault::ExpectedHalt => self.checker.lock().is_halt_expected = is_active,
             _ => {}
         }

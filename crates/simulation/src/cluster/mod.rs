@@ -351,12 +351,14 @@ impl<'a> Cluster<'a> {
                 .random_range(self.scenario.list_honest_machines())
         });
         let transfer = self.generator.generate_transfer(final_slot);
+        self.submit_timed_call(index, transfer);
+    }
+
+    /// Submits `call` to machine `index`, and reports its latency.
+    fn submit_timed_call(&self, index: usize, call: SignedTransaction) {
         let time_us = self.machines[index].get_true_time_us();
-        self.checker
-            .lock()
-            .submission_times_us
-            .insert(transfer.id(), time_us);
-        self.submit_request(index, &[transfer]);
+        (self.checker.lock().submission_times_us).insert(call.id(), time_us);
+        self.submit_request(index, &[call]);
     }
 
     fn submit_request(&self, index: usize, request: &[SignedTransaction]) {

@@ -2,7 +2,7 @@
 //!
 //! Processors are a hundred times slower than real ones, so 40 transfers a second stand for 4,000.
 
-use meterchain_simulation::{Fault, Report, Scenario};
+use meterchain_simulation::{Attack, Fault, Report, Scenario, VotingStyle};
 use rayon::prelude::*;
 
 use crate::run_checked;
@@ -81,6 +81,25 @@ fn slow_region_in_the_quorum_misses_no_slot() {
             gap_ms < 900,
             "{gap_ms} ms between blocks with slow nodes {slow_nodes:?}: {:?}",
             report.producers
+        );
+    });
+}
+
+/// The leaders take the Byzantine producers to be fast, and the quorum needs both slow ones.
+#[test]
+fn producers_that_do_not_vote_enlarge_no_block() {
+    let styles = [VotingStyle::Hostile, VotingStyle::LateEcho];
+    styles.into_par_iter().for_each(|style| {
+        let mut scenario = Scenario {
+            byzantine_styles: vec![style; 2],
+            attacks: vec![Attack::MalformedHeader],
+            ..create_scenario(300, 12_000)
+        };
+        scenario.add_fault(0, 12_000, 5..7, Fault::SlowCpu { factor: 5 });
+        let gap_ms = find_longest_gap_ms(&run_checked(&scenario));
+        assert!(
+            gap_ms < 1_500,
+            "{gap_ms} ms between blocks beside {style:?}"
         );
     });
 }

@@ -1,4 +1,4 @@
-//! Recovery from a backlog on links that have little bandwidth to spare, in simulated time.
+//! Backlogs and large calls on links that have little bandwidth to spare, in simulated time.
 
 use meterchain_simulation::{Fault, Scenario};
 use rayon::prelude::*;
@@ -31,5 +31,50 @@ fn backlog_after_a_pause_drains_under_the_same_load() {
             .iter()
             .all(|(missed_count, median_ms)| *missed_count <= 12 && *median_ms <= 3_500),
         "{results:?}"
+    );
+}
+
+/// Returns the slots that are missed while one producer gets three calls of 500,000 bytes.
+fn count_slots_missed_for_large_calls(producer_count: usize, kbit_per_second: u64) -> u64 {
+    let duration_ms = 24_000;
+    let mut scenario = Scenario {
+        transfers_per_second: 100,
+        follower_count: 1,
+        ..Scenario::new(1, producer_count, duration_ms)
+    };
+    scenario.add_fault(
+        0,
+        duration_ms,
+        0..producer_count,
+        Fault::SlowLink { kbit_per_second },
+    );
+    for start_ms in [6_100, 11_300, 16_000] {
+        scenario.add_fault(
+            start_ms,
+            1,
+            [0],
+            Fault::LargeCall {
+                byte_count: 500_000,
+            },
+        );
+    }
+    let report = run_checked(&scenario);
+    assert_eq!(report.latencies_ms.len(), 2_100 + 3);
+    report.get_count("chain.missed_slots")
+}
+
+#[test]
+fn large_calls_travel_in_fragments_among_21_producers_at_50_mbit() {
+    let missed_count = count_slots_missed_for_large_calls(21, 50_000);
+    assert!(missed_count <= 3, "{missed_count} missed slots");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a large call costs slots on a thin link")]
+fn known_issue_large_calls_cost_no_slot_at_10_mbit() {
+    assert_eq!(
+        count_slots_missed_for_large_calls(7, 10_000),
+        0,
+        "known issue: a large call costs slots on a thin link"
     );
 }
