@@ -518,10 +518,10 @@ fn reads_between_two_checkpoints_cannot_outlast_an_extended_view() {
     let mut chain = TestChain::default();
     chain.clocks.cpu = Arc::new(SlowDiskClock {
         read_count: 0.into(),
-        first_wait_index: 4,
+        first_wait_index: 7,
         wait_ms: 1_000,
     });
-    let script = [&[Reserve(200_000), Draw(1)][..], &[GetRow(1); 10]].concat();
+    let script = [&[Reserve(200_000), Draw(1)][..], &[GetRow(1); 11]].concat();
     let runs = run_batch(&chain, LIGHT_LIMIT, &[&script]);
     assert!(
         runs[0].cost.has_drawn && runs[0].cost.waited_ns <= 7_000_000_000,
