@@ -1,13 +1,16 @@
-# A restart of the sign-up service resets each address's hourly count
-
-Status: open.
+# A restart of the sign-up service reset each address's hourly count
 
 **Found by** a review of the journal, and confirmed by a tester of access control. With a limit of 2, an address created
-4 accounts. The role's daily limit still holds.
+4 accounts. After the fix, 2.
 
-**Cause.** The counts are in memory.
+**Cause.** The counts were in memory.
 
-**Attempts.** Considered, not built: the service has no data directory, and putting addresses on the chain would publish
-them. A player cannot cause a restart.
+**Fix.** The service appends each change to a file before it submits, and loads the current hour's at its start. Putting
+the addresses on the chain was rejected, because it would publish them.
 
-**Test.** `web/tests/sign-up.test.ts`, "known issue: a new process of the service forgets each address's count".
+**Cost.** The service needs a writable directory, and does not start without one. The file, which only its owner can
+read, holds players' addresses until the first sign-up of a later hour. It is not synchronized, so a power failure can
+lose its last seconds.
+
+**Test.** `restart_keeps_the_counts_of_the_current_period`, and "a new process of the service keeps each address's
+count" in `web/tests/sign-up.test.ts`.
