@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use meterchain_chain::ChainState;
@@ -74,6 +75,11 @@ impl Api {
     /// Sets whether the node is a producer without connections to a quorum, which makes it stale.
     pub fn set_isolated(&self, is_isolated: bool) {
         self.0.update_head(|head| head.is_isolated = is_isolated);
+    }
+
+    /// Sets whether the node is a follower whose source of blocks answers its pings.
+    pub fn set_connected(&self, is_connected: bool) {
+        self.0.is_connected.store(is_connected, Ordering::Relaxed);
     }
 
     /// Sets whether peers are several final blocks ahead, which makes the node stale.

@@ -19,6 +19,8 @@ pub const CHAIN_ID: HeaderName = HeaderName::from_static("meterchain-chain-id");
 pub const MIN_HEIGHT: HeaderName = HeaderName::from_static("meterchain-min-height");
 pub const ALLOW_STALE: HeaderName = HeaderName::from_static("meterchain-allow-stale");
 pub const HEIGHT: HeaderName = HeaderName::from_static("meterchain-height");
+pub const SLOT: HeaderName = HeaderName::from_static("meterchain-slot");
+pub const EPOCH: HeaderName = HeaderName::from_static("meterchain-epoch");
 pub const REFUSAL_HEIGHT: HeaderName = HeaderName::from_static("meterchain-refusal-height");
 pub const STALE: HeaderName = HeaderName::from_static("meterchain-stale");
 pub const AGE_MS: HeaderName = HeaderName::from_static("meterchain-age-ms");
@@ -88,6 +90,8 @@ pub fn write_headers(context: &Context, freshness: Freshness, headers: &mut Head
     let is_stale = if freshness.stale { "true" } else { "false" };
     headers.insert(CHAIN_ID, context.chain_id_text.clone());
     headers.insert(HEIGHT, freshness.height.into());
+    headers.insert(SLOT, freshness.slot.into());
+    headers.insert(EPOCH, freshness.epoch.into());
     headers.insert(STALE, HeaderValue::from_static(is_stale));
     headers.insert(AGE_MS, freshness.age_ms.into());
 }

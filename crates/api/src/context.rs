@@ -1,6 +1,7 @@
 //! The state that all requests share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use axum::http::HeaderValue;
@@ -54,6 +55,8 @@ pub(crate) struct Context {
     pub delivery: Delivery,
     pub wake_moderator: WakeModerator,
     bulk_permits: Semaphore,
+    /// See [`crate::Api::set_connected`].
+    pub is_connected: AtomicBool,
     pub is_draining: watch::Sender<bool>,
     pub reload_signal: Notify,
     pub reads: FairPool,
@@ -93,6 +96,7 @@ impl Context {
             abis: AbiCache::default(),
             topic_coverage: TopicCoverageCache::default(),
             bulk_permits: Semaphore::new(MAX_BULK_TASK_COUNT),
+            is_connected: AtomicBool::new(false),
             is_draining: watch::Sender::new(false),
             reload_signal: Notify::new(),
             reads: FairPool::new("read", config.read_threads, READ_QUEUE_LENGTH),

@@ -40,6 +40,8 @@ impl FinalHead {
         let age = self.due_time.elapsed();
         Freshness {
             height: self.chain_state.header.height,
+            slot: self.chain_state.header.slot,
+            epoch: self.chain_state.epoch.epoch,
             stale: !self.has_caught_up || self.is_lagging || self.is_isolated || age > self.max_age,
             age_ms: age.as_millis() as u64,
         }

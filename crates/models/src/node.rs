@@ -81,6 +81,12 @@ pub struct SkippedProducer {
 pub struct Freshness {
     /// The height of the latest final block.
     pub height: u64,
+    /// Its slot, for the header `Meterchain-Slot`.
+    #[serde(skip)]
+    pub slot: u64,
+    /// The epoch of the next block, for the header `Meterchain-Epoch`.
+    #[serde(skip)]
+    pub epoch: u64,
     /// Whether that block may be far behind the chain's latest, or the chain has halted.
     pub stale: bool,
     /// Its age, by the node's monotonic clock.

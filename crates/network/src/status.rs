@@ -14,6 +14,8 @@ pub struct NetworkStatus {
     pub uplink_generation: u64,
     /// The parent's node name.
     pub parent_name: Option<String>,
+    /// Whether the parent has answered a ping, and has not been silent since.
+    pub is_parent_answering: bool,
     /// The number of hops to a producer, or `None` while there is no path to one.
     pub depth: Option<usize>,
     /// The sum of the round-trip times to a producer, through the parent or, without one, through
@@ -32,6 +34,11 @@ pub struct NetworkStatus {
 }
 
 impl NetworkStatus {
+    /// Returns whether the node is a follower whose parent answers and has a path to a producer.
+    pub fn is_connected(&self) -> bool {
+        self.is_parent_answering && self.depth > Some(0)
+    }
+
     /// Returns whether the status has changed.
     pub(crate) fn set_path_delay(&mut self, delay: Duration) -> bool {
         let delay = PATH_DELAY_STEP.saturating_mul(delay.div_duration_f64(PATH_DELAY_STEP) as u32);

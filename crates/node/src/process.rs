@@ -64,6 +64,10 @@ impl NodeListener for Api {
         Api::set_isolated(self, is_isolated);
     }
 
+    fn set_connected(&self, is_connected: bool) {
+        Api::set_connected(self, is_connected);
+    }
+
     fn set_max_delay(&self, max_delay: Option<Duration>) {
         Api::set_max_delay(self, max_delay);
     }

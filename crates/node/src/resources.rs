@@ -36,6 +36,9 @@ pub trait NodeListener: Send + Sync {
     /// Takes `true` when a producer is cut off from the quorum that makes the blocks.
     fn set_isolated(&self, _is_isolated: bool) {}
 
+    /// Takes whether the node is a follower whose source of blocks answers its pings.
+    fn set_connected(&self, _is_connected: bool) {}
+
     /// Takes the longest time that blocks need from the producers into the node's state, if known.
     fn set_max_delay(&self, _max_delay: Option<Duration>) {}
 }

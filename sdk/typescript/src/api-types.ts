@@ -915,6 +915,11 @@ export interface components {
            */
           height: number;
           /**
+           * @description Whether the node is a follower whose source of blocks answers. A late block then means a
+           *     missed slot rather than a partition. Release 0.3.0 omits it.
+           */
+          is_connected?: boolean;
+          /**
            * Format: int32
            * @description The version of the rules in force.
            */
@@ -1055,6 +1060,11 @@ export interface components {
        * @description The height of the latest block that the node has applied.
        */
       height: number;
+      /**
+       * @description Whether the node is a follower whose source of blocks answers. A late block then means a
+       *     missed slot rather than a partition. Release 0.3.0 omits it.
+       */
+      is_connected?: boolean;
       /**
        * Format: int32
        * @description The version of the rules in force.

@@ -277,6 +277,13 @@ test("a signal ends a subscription", async () => {
   await expect(nextBlock).rejects.toThrow("stopped");
 });
 
+test("a response names the slot of its height, and the epoch", async () => {
+  const { headers } = await fetch(`${devnet.getUrl()}/v1/contracts/arcade/tables/balances/rows/player0`);
+  const { slot } = await client.getBlockSummary(Number(headers.get("meterchain-height")));
+  expect(headers.get("meterchain-slot")).toBe(String(slot));
+  expect(headers.get("meterchain-epoch")).toBe(String((await client.getChain()).epoch));
+});
+
 describe("proofs", () => {
   test("cover accounts, rows and absent rows", async () => {
     await client.createSession(await client.getDevnetSigner("player6"), "arcade");

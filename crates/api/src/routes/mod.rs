@@ -36,7 +36,7 @@ use utoipa_axum::routes;
 pub use self::blocks::load_block;
 pub use self::transactions::{TRANSACTIONS_PATH, answer_submission};
 use crate::consistency::{
-    AGE_MS, ALLOW_STALE, CHAIN_ID, HEIGHT, MIN_HEIGHT, REFUSAL_HEIGHT, STALE,
+    AGE_MS, ALLOW_STALE, CHAIN_ID, EPOCH, HEIGHT, MIN_HEIGHT, REFUSAL_HEIGHT, SLOT, STALE,
 };
 use crate::error::ApiError;
 use crate::payload::JSON;
@@ -139,6 +139,8 @@ pub fn create_cors_layer(origins: &[String]) -> io::Result<Option<CorsLayer>> {
             .expose_headers([
                 CHAIN_ID,
                 HEIGHT,
+                SLOT,
+                EPOCH,
                 REFUSAL_HEIGHT,
                 STALE,
                 AGE_MS,

@@ -98,6 +98,16 @@ fn add_common_parts(document: &mut utoipa::openapi::OpenApi) {
             "The final height that the answer was read at.",
         ),
         (
+            "Meterchain-Slot",
+            u64::schema(),
+            "The slot of the block at that height.",
+        ),
+        (
+            "Meterchain-Epoch",
+            u64::schema(),
+            "The epoch of the next block.",
+        ),
+        (
             "Meterchain-Stale",
             bool::schema(),
             "Whether that height may be far behind the chain's.",

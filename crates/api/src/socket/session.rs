@@ -417,6 +417,7 @@ impl Session {
             slot: head.chain_state.header.slot,
             age_ms: freshness.age_ms,
             stale: freshness.stale,
+            is_connected: Some(context.is_connected.load(Ordering::Relaxed)),
             subscriptions: positions.collect(),
         };
         let is_stale = self.caller.allows_stale && status.stale;

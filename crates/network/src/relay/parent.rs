@@ -169,6 +169,11 @@ async fn receive_messages<E: Runtime>(
 ) -> Result<Peer<E>, PeerError> {
     let max_frame_bytes = shared.config.limits.max_frame_bytes;
     let mut pathless_heartbeat_count: u32 = 0;
+    let set_answering = |is_answering| {
+        shared.status.send_if_modified(|status| {
+            std::mem::replace(&mut status.is_parent_answering, is_answering) != is_answering
+        });
+    };
     loop {
         let silence_timeout = shared.tree.lock().get_parent_timeout();
         let failover = async {
@@ -176,6 +181,7 @@ async fn receive_messages<E: Runtime>(
                 Some(timeout) => context.sleep(timeout).await,
                 None => std::future::pending().await,
             }
+            set_answering(false);
             // The other descendants of a silent parent get nothing either.
             let parent_id = shared.tree.lock().get_parent_id();
             Box::pin(replace_parent(context, shared, parent_id, "it is silent")).await
@@ -204,6 +210,7 @@ async fn receive_messages<E: Runtime>(
                 shared.tree.lock().set_parent_path(path);
             }
             Some(Message::Pong { time_us, position }) => {
+                set_answering(true);
                 shared.tree.lock().update_parent(|uplink, old_position| {
                     uplink.record_round_trip(clock.get_time_since(time_us));
                     *old_position = position;

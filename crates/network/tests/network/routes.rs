@@ -104,6 +104,20 @@ fn frozen_or_killed_parent_costs_less_than_180_ms_and_no_streamed_block() {
 }
 
 #[test]
+fn follower_tells_a_missed_slot_from_a_partition_within_180_ms() {
+    run_simulation(async |mut cluster| {
+        attach_follower(&mut cluster).await;
+        cluster.context.sleep(Duration::from_millis(900)).await;
+        assert!(cluster.nodes[4].get_status().is_connected());
+        for producer in &cluster.nodes[..4] {
+            producer.link.lock().is_frozen = true;
+        }
+        cluster.context.sleep(Duration::from_millis(180)).await;
+        assert!(!cluster.nodes[4].get_status().is_connected());
+    });
+}
+
+#[test]
 fn degraded_parent_is_left_within_seconds_and_not_chosen_again() {
     let degradations: [fn(&mut LinkConditions); 3] = [
         |link| link.round_trip = Duration::from_millis(400),

@@ -72,6 +72,8 @@ impl StatusPublisher {
             let max_delay = (round_trip.filter(|_| sync_status < SyncStatus::Behind))
                 .map(|delay| delay + Duration::from_micros(lag_block_count * SLOT_DURATION_US));
             self.listener.set_max_delay(max_delay);
+            self.listener
+                .set_connected(self.network_status.borrow().is_connected());
             let lacks_quorum = round_trip.is_none();
             if is_isolated != isolation.record_status(lacks_quorum, status.header.height) {
                 is_isolated = !is_isolated;
