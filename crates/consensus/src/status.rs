@@ -199,12 +199,13 @@ impl ConsensusStatus {
         BuildTracker { turns, view }
     }
 
-    /// Runs `replay`. A view that has a proposal does not time out on this producer meanwhile.
+    /// Runs `replay`. A view that has a proposal is extended meanwhile.
     pub fn track_replay<T>(&self, replay: impl FnOnce() -> T) -> T {
         let Some(turns) = self.get_turns() else {
             return replay();
         };
         turns.update(|monitor, now| monitor.set_replaying(true, now));
+        turns.work_starts.notify_one();
         let result = replay();
         turns.update(|monitor, now| monitor.set_replaying(false, now));
         result

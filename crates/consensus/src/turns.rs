@@ -34,7 +34,8 @@ use crate::layered_context::ContextLayer;
 pub(crate) struct Turns {
     monitor: Arc<Mutex<TurnMonitor>>,
     expiry_changes: Arc<Notify>,
-    disk_waits: Arc<Notify>,
+    /// Wakes [`request_extensions`].
+    pub work_starts: Arc<Notify>,
     read_clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
     sleep_until: Arc<dyn Fn(SystemTime) -> BoxFuture<'static, ()> + Send + Sync>,
 }
@@ -46,7 +47,7 @@ impl Turns {
         Self {
             monitor: Arc::new(Mutex::new(monitor)),
             expiry_changes: Arc::default(),
-            disk_waits: Arc::default(),
+            work_starts: Arc::default(),
             read_clock: Arc::new(move || clock.current()),
             sleep_until: Arc::new(move |time| sleeping_clock.sleep_until(time).boxed()),
         }

@@ -58,13 +58,13 @@ impl BuildDelay {
     }
 }
 
-/// Asks the voters for more time whenever this producer's block is delayed by its disk. A draft can
+/// Asks the other producers for more time whenever this one's block or vote is delayed. A draft can
 /// be delayed before the engine grants its view, so this is independent of the beacons.
 pub(crate) async fn request_extensions(turns: Turns, control: ControlSender) -> ! {
     loop {
-        turns.disk_waits.notified().await;
-        while let Some(request) = turns.update(|monitor, now| monitor.poll_extension(now)) {
-            if let Some(view) = request {
+        turns.work_starts.notified().await;
+        while let Some(views) = turns.update(|monitor, now| monitor.poll_extension(now)) {
+            for view in views {
                 control.send(&Recipients::All, Body::Extension { view });
             }
             (turns.sleep_until)((turns.read_clock)() + BEACON_INTERVAL).await;
@@ -87,7 +87,7 @@ impl BuildTracker {
         let (observed_turns, view) = (turns.clone(), self.view);
         let record_wait = move || {
             observed_turns.update(|monitor, now| monitor.record_disk_wait(view, now));
-            observed_turns.disk_waits.notify_one();
+            observed_turns.work_starts.notify_one();
         };
         let result = meterchain_platform::observe_disk_waits(record_wait, step);
         self.update_delay(BuildDelay::finish_step);

@@ -62,7 +62,7 @@ struct Turn {
     probe: Option<Probe>,
     expiry_reason: Option<SkipReason>,
     has_proposal: bool,
-    /// The leader's latest request for more time.
+    /// The latest request for more time.
     extension_time: Option<SystemTime>,
     /// When this producer's own work last kept it from voting, after [`LEADER_TIMEOUT`].
     work_time: Option<SystemTime>,
@@ -169,10 +169,13 @@ impl TurnMonitor {
         }
     }
 
-    /// Records a request of `sender` for more time in `view`.
+    /// Records a request of `sender` for more time in `view`. A voter's request matters because a
+    /// producer that has skipped the leader counts only towards a nullification.
     pub fn record_extension(&mut self, sender: usize, view: u64, now: SystemTime) {
         if let Some(turn) = &mut self.turn
-            && (turn.view, turn.leader) == (view, sender)
+            && turn.view == view
+            && (sender == turn.leader
+                || turn.is_overdue(now) && (turn.has_proposal || turn.leader == self.own_index))
         {
             turn.extension_time = Some(now);
             // The requests replace the beacons, whose short limit would end long turns more often.
@@ -190,17 +193,21 @@ impl TurnMonitor {
         self.build_delay.as_mut().filter(|delay| delay.view == view)
     }
 
-    /// Returns the view, if any, for which this producer requests more time `now`. Returns `None`
-    /// if no request is due before another disk wait.
-    pub(super) fn poll_extension(&mut self, now: SystemTime) -> Option<Option<u64>> {
-        let delay = self.build_delay.as_mut()?;
-        let request = delay.poll_request(now)?.then_some(delay.view);
-        if let Some(view) = request {
+    /// Returns the views for which this producer requests more time `now`, or `None` if no request
+    /// is due before another disk wait or replay.
+    pub(super) fn poll_extension(&mut self, now: SystemTime) -> Option<BTreeSet<u64>> {
+        let request = (self.build_delay.as_mut())
+            .and_then(|delay| Some(delay.poll_request(now)?.then_some(delay.view)));
+        let mut views = BTreeSet::new();
+        if let Some(Some(view)) = request {
             self.record_extension(self.own_index, view, now);
-            // A draft keeps this producer from voting for its parent.
-            self.record_work(now);
+            views.insert(view);
         }
-        Some(request)
+        // A draft keeps this producer from voting for its parent.
+        if self.is_replaying || !views.is_empty() {
+            views.extend(self.record_work(now));
+        }
+        (request.is_some() || self.is_replaying).then_some(views)
     }
 
     pub fn set_replaying(&mut self, is_replaying: bool, now: SystemTime) {
@@ -208,19 +215,17 @@ impl TurnMonitor {
         self.record_work(now);
     }
 
-    fn record_work(&mut self, now: SystemTime) {
-        if let Some(turn) = &mut self.turn
-            && turn.has_proposal
-            && (turn.entry_time + LEADER_TIMEOUT..turn.get_latest_end()).contains(&now)
-        {
-            turn.work_time = Some(now);
-        }
+    /// Returns the current view if work at `now` delays this producer's vote in it.
+    fn record_work(&mut self, now: SystemTime) -> Option<u64> {
+        let turn = (self.turn.as_mut()).filter(|turn| turn.has_proposal && turn.is_overdue(now))?;
+        turn.work_time = Some(now);
+        Some(turn.view)
     }
 
     /// Returns [`Self::get_expiry`] and the engine's `deadline`, as extensions postpone them.
     ///
-    /// This producer's own work outweighs its peers' votes to nullify. If a notarization needs one
-    /// of the voters that still replay, so does a nullification, and the block survives.
+    /// This producer's own work outweighs its peers' votes to nullify, so a view survives for as
+    /// long as more than `f` voters still replay its block.
     pub fn extend_timeouts(
         &mut self,
         deadline: SystemTime,
@@ -467,6 +472,11 @@ impl TurnMonitor {
 }
 
 impl Turn {
+    /// Returns whether a vote at `now` is late, and the view can still be extended.
+    fn is_overdue(&self, now: SystemTime) -> bool {
+        (self.entry_time + LEADER_TIMEOUT..self.get_latest_end()).contains(&now)
+    }
+
     fn get_latest_end(&self) -> SystemTime {
         self.entry_time + MAX_EXTENDED_VIEW_TIME
     }

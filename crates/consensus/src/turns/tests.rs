@@ -219,7 +219,7 @@ fn producer_declines_one_turn_after_a_small_block_and_three_after_the_next() {
 }
 
 #[test]
-fn only_the_leaders_requests_extend_a_view_and_only_up_to_the_limit() {
+fn only_the_leader_extends_a_view_without_a_proposal_and_only_up_to_the_limit() {
     let mut fixture = Fixture::new();
     let (entry_time, view) = (fixture.now, fixture.view);
     let get_time = |time_ms| entry_time + Duration::from_millis(time_ms);
@@ -271,5 +271,23 @@ fn only_a_late_replay_of_a_proposal_outweighs_the_peers_votes() {
             );
             monitor.set_replaying(false, get_time(end_ms));
         }
+    }
+}
+
+#[test]
+fn late_replay_of_one_voter_extends_the_view_of_another() {
+    let (mut slow, mut fast) = (Fixture::new(), Fixture::new());
+    let (entry_time, view) = (slow.now, slow.view);
+    let get_time = |time_ms| entry_time + Duration::from_millis(time_ms);
+    slow.monitor.set_replaying(true, entry_time);
+    slow.monitor.record_proposal(view, get_time(500));
+    fast.monitor.record_proposal(view, get_time(500));
+    for (time_ms, expected_ms) in [(800, 1_500), (1_400, 2_400)] {
+        let now = get_time(time_ms);
+        for view in slow.monitor.poll_extension(now).unwrap() {
+            fast.monitor.record_extension(1, view, now);
+        }
+        let (_, deadline) = fast.monitor.extend_timeouts(get_time(1_500), now);
+        assert_eq!(deadline, get_time(expected_ms));
     }
 }
