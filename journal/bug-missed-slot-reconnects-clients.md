@@ -1,15 +1,19 @@
-# One missed slot makes the TypeScript clients that wait for a block reconnect
+# One missed slot made the TypeScript clients that waited for a block reconnect
 
-Status: open.
+**Found by** a review of the journal. With two of four producers paused for 880 ms, all 50 subscribers of a follower
+reconnected in each of 6 trials. After the fix, none.
 
-**Found by** a review of the journal. A scripted node confirms it. Nothing is lost; each such client makes one
-handshake.
-
-**Cause.** The client leaves a node whose latest block is 900 ms old. From one connection, a missed slot looks like a
+**Cause.** The client left a node whose latest block was 900 ms old. From one connection, a missed slot looked like a
 node that is cut off.
 
-**Attempts.** Considered, not built: a higher limit breaks the promise to leave a failed node within about a second, and
-asking another node first costs about as much as the handshake.
+**Fix.** A follower pings its parent every 60 ms, and so knows the difference. Its socket's `status` has `is_connected`,
+with which the client waits until the block is 1,400 ms old. A higher limit for every node was rejected, because it
+delays each failover. The slowest move across a follower's partition took 1.1 s in three runs, against 1.1 to 1.4 s.
 
-**Test.** `sdk/typescript/tests/scripted-sockets.test.ts`, "known issue: one missed slot makes a waiting client
-reconnect".
+**Cost.** A client leaves 500 ms later if its follower is cut off together with its parent, or has raised its thresholds
+after several changes of parent. Producers have no parent and release 0.3.0 lacks the field, so their clients still
+reconnect.
+
+**Test.** "one missed slot makes no waiting client reconnect" in `sdk/typescript/tests/scripted-sockets.test.ts`, "a
+socket's status says whether the follower is cut off" in `followers.test.ts`, and
+`follower_tells_a_missed_slot_from_a_partition_within_180_ms`.

@@ -8,7 +8,7 @@ also reset to infinity, so the second call on an empty allowance waited too.
 
 **Fix.** The client keeps one estimate for each sender and payer. Every simulated call sets it, and the receipt of every
 call and submission lowers it. It lasts until others could have spent half of it at 1 ms a second, and at least a minute.
-[A faster change elsewhere](bug-outdated-limit-waits-for-expiry.md) still causes the wait.
+[A faster change elsewhere](bug-outdated-limit-waits-for-expiry.md) needs a read before each call.
 
 **Cost.** Up to one more simulation a minute for a player with a small allowance.
 

@@ -65,6 +65,17 @@ describe("a refusal over HTTP", () => {
     expect(new Set(node.submissions).size).toBe(2);
   });
 
+  test.fails(
+    "known issue: of a transaction that the application has signed is reported only at its expiry",
+    async () => {
+      const { client, heal } = await connectPlayer([new ScriptedNode({ result: REFUSED })]);
+      const submission = client.submitTransaction(await client.signAction(PLAYER, heal), {
+        timeoutMs: 30_000,
+      });
+      expect(await getOutcome(submission)).toMatchObject({ code: "allowance_exceeded" });
+    },
+  );
+
   test("for an empty allowance is found before anything is sent", async () => {
     const node = new ScriptedNode({ result: REFUSED, allowancesUs: { alice: 99 } });
     const { play } = await connectTab(node);

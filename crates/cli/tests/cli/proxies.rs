@@ -101,7 +101,7 @@ impl Proxy {
             ProxyKind::Haproxy => {
                 let replacements = [
                     ("user haproxy", "nbthread 2"),
-                    ("maxconn 65536", "maxconn 256"),
+                    ("maxconn 131072", "maxconn 256"),
                     ("bind :443", &format!("bind {address}")),
                 ];
                 let text = adapt_addresses(include_str!("../../../../proxy/haproxy.cfg"));
