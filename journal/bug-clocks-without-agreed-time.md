@@ -1,16 +1,19 @@
-# Clocks that never agreed stall the chain, and undoing a step of all clocks halts it
+# More than `f` clocks that are behind from their start slow the chain, or stall its launch
 
 Status: open.
 
-**Found by:** a reviewer.
+**Found by** a reviewer.
 
-**How it showed:** With more than `f` clocks behind from their nodes' start, blocks lack a quorum. If every clock steps
-forward, or a quorum stays ahead for 10 minutes, the repair pauses the chain for the length of the step.
+**Symptom.** A new chain gets no block. When two of four real producers restarted after 3 s with clocks an hour
+behind, 38% of the slots had a block, and all calls executed.
 
-**Cause:** Block time cannot go back, and a voter waits for its clock.
+**Cause.** A voter waits for its clock, and a restarted one does not know for how long it was down.
 
-**Attempts:** [Holding the agreed time](bug-clock-steps-stall-chain.md) needs an earlier agreement and a clock that
-still shows it. Following any `f + 1` clocks instead would let them date a block a year ahead, which halts the chain for
-that year. A wrong step of all clocks looks exactly like a right one.
+**Attempts.** [The last final block bounds the clock](bug-undone-clock-step-halts-chain.md), which turned the stall
+after a restart into that slowdown: blocks of the right clocks are still ahead of the bound by the outage. Taking
+the genesis as a bound passed the test, whose genesis is new, but would start a chain that is dated in the future.
+No rule can close the gap. The wrong voters see at most `2f` clocks ahead of theirs, exactly as right voters do if
+`f` are Byzantine and up to `f` more are set a year ahead. Following them would date the chain a year ahead for
+good.
 
-**Test:** `clock_steps::known_issue_clocks_that_never_agreed_stall_the_chain`.
+**Test.** `clock_steps::known_issue_clocks_that_never_agreed_stall_the_chain`.

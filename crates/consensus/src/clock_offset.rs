@@ -12,6 +12,8 @@ use commonware_runtime::Clock;
 use meterchain_crypto::get_quorum;
 use meterchain_platform::WallClock;
 
+use crate::clock_floor::ClockFloor;
+
 /// Of this many recent round trips to a peer, the shortest gives its offset.
 const SAMPLE_COUNT: usize = 4;
 /// A smaller correction is within the error of the measurement.
@@ -149,9 +151,10 @@ impl AgreedTime {
     }
 }
 
-/// The local wall clock plus the current correction.
+/// The local wall clock plus the current correction, or `floor` if that is later.
 pub(crate) struct CorrectedClock {
     pub local: Arc<dyn WallClock>,
+    pub floor: ClockFloor,
     read_monotonic_us: Box<dyn Fn() -> u64 + Send + Sync>,
     correction_us: AtomicI64,
     /// The corrected time minus the monotonic clock, at the last correction.
@@ -167,11 +170,16 @@ impl CorrectedClock {
     ) -> Self {
         Self {
             local,
+            floor: ClockFloor::default(),
             read_monotonic_us: Box::new(read_monotonic_us),
             correction_us: 0.into(),
             offset_us: 0.into(),
             expiry_time_us: 0.into(),
         }
+    }
+
+    pub fn record_proven_time(&self, time_us: u64) {
+        (self.floor).record_proven_time(time_us, (self.read_monotonic_us)());
     }
 
     /// `own_offset_us` is the local wall clock minus the monotonic clock `now_us`.
@@ -189,11 +197,13 @@ impl WallClock for CorrectedClock {
         let monotonic_us = (self.read_monotonic_us)();
         let continued_us = monotonic_us.saturating_add_signed(self.offset_us.load(Relaxed));
         // The next reading of a peer's clock decides whether a local step counts.
-        if monotonic_us < expiry_time_us && wall_us.abs_diff(continued_us) > MAX_DRIFT_US {
-            continued_us
-        } else {
-            wall_us
-        }
+        let time_us =
+            if monotonic_us < expiry_time_us && wall_us.abs_diff(continued_us) > MAX_DRIFT_US {
+                continued_us
+            } else {
+                wall_us
+            };
+        time_us.max(self.floor.get_time_us(monotonic_us))
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod application;
 mod automaton;
+mod clock_floor;
 mod clock_offset;
 mod config;
 pub mod control;

@@ -166,6 +166,11 @@ impl ConsensusStatus {
         self.state.lock().clock_skew_us
     }
 
+    /// Keeps the corrected clock at or after `time_us`, which the voters of a final block had reached.
+    pub fn record_proven_time(&self, time_us: u64) {
+        self.clock.record_proven_time(time_us);
+    }
+
     /// Returns the wall clock as a quorum of producers corrects it, which selects slots and times votes.
     pub fn get_corrected_clock(&self) -> Arc<dyn WallClock> {
         self.clock.clone()
@@ -263,6 +268,10 @@ impl ConsensusStatus {
         let median_us = differences_us.get(differences_us.len() / 2);
         state.clock_skew_us = median_us.map(|median_us| median_us.saturating_neg());
         let producer_count = state.peers.len() + 1;
+        let offsets_us = (differences_us.iter().chain([&0]))
+            .map(|difference_us| difference_us.saturating_add(own_offset_us));
+        let max_faulty_count = producer_count - meterchain_crypto::get_quorum(producer_count);
+        (self.clock.floor).record_clocks(offsets_us.collect(), max_faulty_count);
         let correction_us = (state.agreed_time).select_correction_us(
             differences_us,
             producer_count,

@@ -129,9 +129,19 @@ fn import_after_an_outage(devnet: TestDevnet, height: u64) {
 
 #[test]
 fn an_empty_writer_skips_blocks_only_if_the_operator_allows_it() {
+    skip_missing_packs(300, &[0, 256]);
+}
+
+#[test]
+fn a_gap_within_the_archive_does_not_make_a_writer_restart() {
+    skip_missing_packs(ARCHIVED_HEIGHT, &[128]);
+}
+
+/// Starts the writer while its peer's history starts at `first_height`.
+fn skip_missing_packs(first_height: u64, pack_heights: &[u64]) {
     let devnet = create_devnet();
-    restore_producer_from_snapshot(&devnet, 300);
-    for height in [0, 256] {
+    restore_producer_from_snapshot(&devnet, first_height);
+    for &height in pack_heights {
         std::fs::remove_file(get_pack_path(&devnet, height)).unwrap();
     }
     start_node(&devnet, "f0");

@@ -109,28 +109,32 @@ pub(crate) fn select_catch_up_source(
     };
     // A node that is unreachable can have the blocks, so only the operator can accept a gap.
     if last_height + 1 < first_height {
-        return Err(LocalFault::Archive(format!(
-            "it ends at block {last_height}, and no reachable peer has a block before {first_height}; start a node that has the blocks in between, or, if they are lost, move this node's data directory away and set archive.read_only until it has caught up"
-        )));
+        return Err(report_gap(last_height, first_height));
     }
-    let next_height = history.get_final_height()?.unwrap_or(0) + 1;
-    let archive = history.get_archive().filter(|_| next_height == 1);
-    let snapshots = archive.map_or(Ok(Vec::new()), |archive| {
-        archive.list_snapshots(last_height)
-    })?;
-    if snapshots.is_empty() && history.find_archived_id(next_height)?.is_none() {
-        return Err(LocalFault::Archive(format!(
-            "it has neither block {next_height} nor a snapshot for this node yet"
-        )));
+    // A restart that does not reach the peers' blocks would repeat forever.
+    let mut start = (history.read_header(history.get_final_height()?.unwrap_or(0))?)
+        .map_or((0, Hash::ZERO), |header| (header.height, header.id()));
+    if let Some(archive) = history.get_archive().filter(|_| start.0 == 0) {
+        for height in archive.list_snapshots(last_height)? {
+            if let Some(id) = history.find_archived_id(height)? {
+                start = (height, id);
+                break;
+            }
+        }
     }
-    // A node on another branch would restart forever.
-    if let Some(header) = history
-        .read_header(next_height - 1)?
-        .filter(|_| next_height > 1)
+    match history
+        .follow_archived_branch(start.0, start.1)?
+        .last_height
     {
-        history.follow_archived_branch(header.height, header.id())?;
+        height if height + 1 < first_height => Err(report_gap(height, first_height)),
+        _ => Ok(CatchUpSource::Archive),
     }
-    Ok(CatchUpSource::Archive)
+}
+
+fn report_gap(last_height: u64, first_height: u64) -> LocalFault {
+    LocalFault::Archive(format!(
+        "it takes this node only to block {last_height}, and no reachable peer has a block before {first_height}; start a node that has the blocks in between, or, if they are lost, move this node's data directory away and set archive.read_only until it has caught up"
+    ))
 }
 
 /// A network file system can block forever, so the request runs on a thread that may never end.

@@ -6,9 +6,10 @@ use std::time::Duration;
 use meterchain_chain::ChainState;
 use meterchain_consensus::EpochStart;
 use meterchain_crypto::get_quorum;
+use meterchain_leader::timing::EARLY_VOTE_TIME;
 use meterchain_network::{LocalStatus, NetworkStatus, SyncStatus};
 use meterchain_storage::HistoryStore;
-use meterchain_types::{LocalFault, PublicKey, SLOT_DURATION_US};
+use meterchain_types::{LocalFault, PublicKey, SLOT_DURATION_US, get_block_time_us};
 use tokio::sync::watch;
 use tracing::{info, warn};
 
@@ -56,6 +57,12 @@ impl StatusPublisher {
                 else => return Ok(()),
             }
             let state = self.final_state.borrow_and_update().clone();
+            // A genesis can be dated in the future.
+            if let Some(mesh) = self.mesh.as_ref().filter(|_| state.header.height > 0) {
+                let time_us = get_block_time_us(state.header.slot).unwrap_or_default();
+                (mesh.status)
+                    .record_proven_time(time_us.saturating_sub(EARLY_VOTE_TIME.as_micros() as u64));
+            }
             let mut status = create_local_status(&state, self.producer_key);
             let peer_height = self
                 .network_status

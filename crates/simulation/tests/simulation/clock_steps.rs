@@ -46,3 +46,16 @@ fn restart_after_a_correction_of_most_clocks_leaves_one_time() {
     }
     assert_reached(&run_checked(&scenario), "chain.final_blocks", 40);
 }
+
+#[test]
+fn step_of_all_clocks_behind_the_last_block_does_not_halt_the_chain() {
+    let report = run_checked(&create_scenario(3_200, 7, -3_600_000));
+    assert_reached(&report, "chain.final_blocks", 28);
+}
+
+#[test]
+fn producers_that_restart_with_clocks_behind_the_last_block_still_vote() {
+    let mut scenario = create_scenario(3_200, 3, -3_600_000);
+    scenario.add_fault(4_200, 1, 0..3, Fault::Crash(DiskFault::Kill));
+    assert_reached(&run_checked(&scenario), "chain.final_blocks", 22);
+}

@@ -334,3 +334,18 @@ fn a_recovery_marks_partial_packs() {
         assert_eq!(writer.find_archived_id(10), Ok(None));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: an accepted gap counts as a failure forever")]
+fn known_issue_the_gap_of_a_recovery_is_no_lasting_failure() {
+    let (objects, chain) = (Arc::<MemoryStore>::default(), create_chain(40));
+    archive_history(&create_node(&objects, &chain[..8])).unwrap();
+    archive_history(&create_late_writer(&objects, &chain, 14)).unwrap();
+    let reader = create_reader(&objects, &chain, 34);
+    let mut results = std::iter::repeat_with(|| reader.link_archived_pack(&|_, _| true));
+    assert_eq!(
+        results.find(|result| *result != Ok(true)),
+        Some(Ok(false)),
+        "known issue: an accepted gap counts as a failure forever"
+    );
+}
