@@ -247,8 +247,8 @@ fn chain_resume_keeps_blocks_whose_certificates_are_only_in_the_journal() {
     let history_path = "net/nodes/p0/data/history";
     std::fs::rename(devnet.get_path(history_path), devnet.get_path("original")).unwrap();
     let (original, history) = (open_history("original"), open_history(history_path));
-    // A certificate reaches the journal's file with the next vote.
-    let blocks = (0..original.get_final_height().unwrap().unwrap())
+    // A certificate reaches the journal's file only with a later vote.
+    let blocks = (0..original.get_final_height().unwrap().unwrap() - 2)
         .map(|height| original.read_block(height).unwrap().unwrap());
     let blocks = Vec::from_iter(blocks);
     history.append_final(&blocks[..1]).unwrap();

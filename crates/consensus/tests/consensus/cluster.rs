@@ -107,6 +107,8 @@ pub struct Record {
     pub proposals: Vec<(u64, u64)>,
     pub equivocations: Vec<Name>,
     pub is_isolated: bool,
+    /// Whether the node starts before its survey of other nodes has ended.
+    pub is_survey_pending: bool,
     /// If set, each build is slow, and is reported there.
     pub slow_build_status: Option<ConsensusStatus>,
     /// The same for each replay.
@@ -278,13 +280,14 @@ impl Cluster {
 
     /// Starts node `index` with the keys of producer `key_index`.
     pub fn start_node(&mut self, index: usize, key_index: usize) {
+        let is_surveyed = !self.records[index].lock().is_survey_pending;
         let application = TestApplication {
             record: self.records[index].clone(),
             epochs: self.epochs.clone(),
             current_epoch: self.current_epoch.clone(),
             chain_status: watch::Sender::new(ChainStatus {
                 certificate: self.records[index].lock().final_certificate.clone(),
-                is_surveyed: true,
+                is_surveyed,
                 ..ChainStatus::default()
             }),
         };

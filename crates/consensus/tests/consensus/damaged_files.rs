@@ -136,3 +136,19 @@ fn survivor_reports_the_certificates_of_its_journal_while_the_chain_is_halted() 
         cluster.get_final_round(0) > (0, 0)
     });
 }
+
+#[test]
+fn launch_from_an_old_genesis_waits_for_the_survey() {
+    let (mut cluster, _) = create_stopped_cluster();
+    let index = cluster.add_node();
+    cluster.records[index].lock().is_survey_pending = true;
+    cluster.authorize_producer(index);
+    cluster.start_node(index, 0);
+    std::thread::sleep(Duration::from_millis(1_500));
+    let status = cluster.get_consensus(index).status.clone();
+    assert_eq!(status.get_gate_state(), GateState::Polling);
+    (cluster.processes[&index].chain_status).send_modify(|status| status.is_surveyed = true);
+    wait_until("the producer votes", || {
+        status.get_gate_state() == GateState::Voting
+    });
+}
