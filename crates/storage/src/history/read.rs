@@ -152,13 +152,13 @@ impl HistoryStore {
                     self.find_pack_by_slot(start.height..log_start.height, lifetime_start)?;
                 let heights = height..log_start.height;
                 // A match is verified by its block, so only an absence needs verified indexes.
-                let find_ordinals = |pack: &Pack| pack.find_ordinals(PackIndex::ById, &id.0);
+                let find_ordinals = |pack: &Pack| pack.find_ordinals(PackIndex::Ids, &id.0);
                 let stored = self.find_packed_transaction(id, heights.clone(), find_ordinals)?;
                 if stored.is_some() || !self.is_only_in_archive(height) {
                     return Ok(stored);
                 }
                 Ok(self.find_packed_transaction(id, heights, |pack| {
-                    IndexSearch::new(self, pack, None).find_ordinals(PackIndex::ById, &id.0)
+                    IndexSearch::new(self, pack, None).find_ordinals(PackIndex::Ids, &id.0)
                 })?)
             }
             _ => Ok(stored),

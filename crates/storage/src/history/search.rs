@@ -265,14 +265,13 @@ impl Scan<'_> {
     fn search_pack(&mut self, history: &HistoryStore, pack: &Pack, pack_cost: usize) -> Flow {
         let mut indexes = IndexSearch::new(history, pack, self.tag.as_ref().map(|_| self.source));
         let tagged = match &self.tag {
-            Some(tag) => indexes.find_ordinals(PackIndex::ByTag, tag)?,
+            Some(tag) => indexes.find_ordinals(PackIndex::Tags, tag)?,
             None => Some(Vec::new()),
         };
         let (ordinals, entry_cost) = match tagged {
             Some(mut ordinals) => {
                 if let Some(sender) = self.sender {
-                    let by_sender =
-                        indexes.find_ordinals(PackIndex::BySender, sender.as_bytes())?;
+                    let by_sender = indexes.find_ordinals(PackIndex::Senders, sender.as_bytes())?;
                     ordinals.extend(by_sender.into_iter().flatten());
                 }
                 ordinals.sort_unstable();

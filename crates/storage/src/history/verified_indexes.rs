@@ -13,13 +13,13 @@ use crate::archive::ReadPattern;
 use crate::file_system::File;
 
 const FILE_NAME: &str = "archived-indexes";
-const INDEXES_PER_PACK: u64 = PackIndex::ByTag as u64 + 1;
+const INDEXES_PER_PACK: u64 = PackIndex::Tags as u64 + 1;
 
 /// Searches the indexes of one pack.
 pub(super) struct IndexSearch<'a> {
     history: &'a HistoryStore,
     pack: &'a Pack,
-    /// Required for [`PackIndex::ByTag`].
+    /// Required for [`PackIndex::Tags`].
     source: Option<&'a dyn TopicSource>,
     /// The entries that were read to verify an index.
     pub verified_entry_count: usize,
@@ -46,7 +46,7 @@ impl<'a> IndexSearch<'a> {
         let Some(link) = (history.0.archive.as_ref()).filter(|_| pack.is_verifying()) else {
             return pack.find_ordinals(index, value);
         };
-        if index != PackIndex::ByTag {
+        if index != PackIndex::Tags {
             let ordinals = self.search_verified_index(link, index, value)?;
             let reason = "an index does not match the blocks";
             return (ordinals.map(Some)).ok_or_else(|| pack.file.report_corruption(0, reason));
@@ -58,7 +58,7 @@ impl<'a> IndexSearch<'a> {
             }
         }
         // The caller scans the ordinals of each block instead, and every digest covers those.
-        self.find_ordinals(PackIndex::BySender, value).map(|_| None)
+        self.find_ordinals(PackIndex::Senders, value).map(|_| None)
     }
 
     fn search_verified_index(
@@ -104,7 +104,7 @@ impl<'a> IndexSearch<'a> {
 impl HistoryStore {
     /// Stores the digests of a `pack` that this node has built, before it is pruned.
     pub(super) fn record_local_indexes(&self, pack: &Pack) -> Result<()> {
-        for index in [PackIndex::ById, PackIndex::BySender, PackIndex::ByTag] {
+        for index in [PackIndex::Ids, PackIndex::Senders, PackIndex::Tags] {
             if let Some(digests) = pack.compute_index_digests(index, &[])? {
                 self.store_index_digests(pack, index, &digests);
             }

@@ -20,9 +20,9 @@ type Posting = (u32, u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::history) enum PackIndex {
-    ById,
-    BySender,
-    ByTag,
+    Ids,
+    Senders,
+    Tags,
 }
 
 fn get_group(key: u32) -> u32 {
@@ -86,8 +86,8 @@ impl Pack {
             }
             (tags.iter_mut()).try_for_each(|tags| tags.add_block(&block))?;
         }
-        let mut indexes = vec![(PackIndex::ById, by_id), (PackIndex::BySender, by_sender)];
-        indexes.extend(tags.map(|tags| (PackIndex::ByTag, tags.postings)));
+        let mut indexes = vec![(PackIndex::Ids, by_id), (PackIndex::Senders, by_sender)];
+        indexes.extend(tags.map(|tags| (PackIndex::Tags, tags.postings)));
         Ok(indexes)
     }
 

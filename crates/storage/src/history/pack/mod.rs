@@ -184,9 +184,9 @@ impl Pack {
 
     fn locate_index(&self, index: PackIndex) -> Result<Option<RecordLocation>> {
         Ok(match index {
-            PackIndex::ById => Some(self.header.by_id),
-            PackIndex::BySender => Some(self.header.by_sender),
-            PackIndex::ByTag => self.locate_tags()?.map(|[index, _]| index),
+            PackIndex::Ids => Some(self.header.by_id),
+            PackIndex::Senders => Some(self.header.by_sender),
+            PackIndex::Tags => self.locate_tags()?.map(|[index, _]| index),
         })
     }
 
