@@ -18,5 +18,7 @@ verification of the index.
 **Cost.** A lookup reads 128 buckets instead of one. The first search of a pack that the node never stored reads all
 of it, about 29 MB at 4,000 transactions a second, one pack at a time. The digests take 0.5 MB a day outside the
 retention budget.
+On a release build with a directory in memory, that first search took 0.5 s for each pack of 26 MB, and a later one
+3 ms for two.
 
 **Test.** `history::changed_indexes` in the storage tests. No test changes an offset.

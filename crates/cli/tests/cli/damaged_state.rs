@@ -108,7 +108,7 @@ fn damaged_packs_are_repaired_from_a_seed() {
     let devnet = TestDevnet::from_workspace(workspace);
     devnet.run_verb("start p0 s0");
     let get_path =
-        |height: u64| devnet.get_path(&format!("net/nodes/s0/data/history/{height:012}.pack"));
+        |height: u64| devnet.get_path(format!("net/nodes/s0/data/history/{height:012}.pack"));
     wait_until("s0 has packed its blocks", || get_path(384).exists());
     devnet.wait_for_height("s0", 601);
     devnet.run_verb("kill s0");
