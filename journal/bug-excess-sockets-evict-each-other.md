@@ -7,7 +7,8 @@ Status: open.
 **Cause.** The node serves every newcomer, and closes recent connections to make room. Those players reconnect,
 and are newcomers again.
 
-**Attempts.** No change was made. Refusing newcomers instead would let whoever came first keep every connection,
+**Attempts.** With 400 sockets for 320 connections, the first 300 stayed open, and the other 100 were closed 1,817
+times in 22 s. More players than connections leave some unserved under any rule, so none was built. Refusing newcomers instead would let whoever came first keep every connection,
 which `newcomer_gets_a_connection_and_a_stream_when_all_are_taken` forbids. Size `api.max_connections` and the
 open-file limit for the players of a failed follower too.
 

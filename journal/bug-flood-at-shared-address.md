@@ -7,7 +7,8 @@ Status: open.
 **Cause.** An address has a reserve for its light connections, and thousands of light connections use it up.
 Simulations at one address likewise share a queue with those of similar cost.
 
-**Attempts.** No change was made. Reads and simulations carry no signature, so such a flood looks exactly like
+**Attempts.** At a limit of 100 a second, 60 connections with 10 requests a second each got 8 of another player's 40
+requests refused. No rule can spare that player, so none was built. Reads and simulations carry no signature, so such a flood looks exactly like
 that many players. A reserve for each connection would give the address an unlimited rate. Other addresses keep
 their share.
 

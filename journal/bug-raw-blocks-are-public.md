@@ -6,7 +6,8 @@ Status: open.
 
 **Cause.** `/v1/blocks/{height}/raw` is public.
 
-**Attempts.** No change was made. Closing that route would hide nothing: accounts, rows, code and decoded blocks
+**Attempts.** `state rebuild` succeeds on the public address with `api.public_admin_routes = false`.
+No fix is possible without authentication. Closing that route would hide nothing: accounts, rows, code and decoded blocks
 are public too, since the API has no authentication, and `verify` and `blocks export` use it. The admin address
 protects the node from the cost of snapshots. Private data needs a proxy that authenticates.
 
