@@ -170,7 +170,7 @@ mod tests {
             }
             limit.record_transfer(500_000);
             limit.record_transfer(delivered_bytes);
-            let loss_count = (1..).find(|_| {
+            let loss_count = (1..10).find(|_| {
                 limit.record_lost_view();
                 limit.get_max_included_bytes() == 250_000
             });
