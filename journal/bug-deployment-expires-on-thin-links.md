@@ -11,6 +11,6 @@ transactions](bug-large-transactions-stall-thin-links.md) leaves only three or f
 **Fix.** A deployment whose sender may deploy is exempt from the backoff, as a candidate and in forwarding. It also
 counts against the forwarding quota as if no view had been lost. The tester's modules then took 7.0 to 8.5 s and 9.5 to 18.1 s.
 
-**Cost.** As under 0.3.0, an account that may deploy can cost several views in a row on such links.
+**Cost.** A deployment can cost more views than another call. The exemption [needed a bound](bug-deployment-stalls-thin-links.md).
 
-**Tests.** `only_a_permitted_deployment_passes_the_limit_of_the_links`, `only_a_permitted_deployment_is_offered_to_each_leader_after_lost_views`.
+**Tests.** `only_a_permitted_deployment_passes_the_limit_of_the_links`, `only_a_permitted_deployment_is_offered_to_each_leader_after_the_backoff`.

@@ -97,6 +97,8 @@ pub struct SizeLimits {
     link_bytes: u64,
     /// The size of the largest transaction that the block may hold.
     pub max_transaction_bytes: u64,
+    /// The same for a deployment.
+    pub max_deployment_bytes: u64,
     /// The fuel that must stay in the bucket.
     reserved_fuel: u64,
 }
@@ -109,6 +111,7 @@ impl SizeLimits {
             storage: StorageBudget::default(),
             link_bytes: u64::MAX,
             max_transaction_bytes: u64::MAX,
+            max_deployment_bytes: u64::MAX,
             reserved_fuel: 0,
         }
     }
@@ -118,6 +121,10 @@ impl SizeLimits {
         (self.storage, self.link_bytes) =
             (capacity.get_storage_budget(), capacity.get_link_bytes());
         self.max_transaction_bytes = capacity.shared_link.large_entries.get_max_included_bytes();
+        self.max_deployment_bytes = capacity
+            .shared_link
+            .large_entries
+            .get_max_deployment_bytes();
     }
 
     /// Withholds the fuel that `scheduler` saves for a heavy run.

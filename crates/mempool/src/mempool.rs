@@ -241,7 +241,7 @@ impl Mempool {
     /// Returns `transaction`, which the pool of `holder` has, as a candidate for this node's block.
     pub fn create_candidate(&self, transaction: SignedTransaction, holder: Name) -> Candidate {
         Candidate {
-            is_size_exempt: self.is_permitted_deployment(&transaction),
+            is_deployment: self.is_permitted_deployment(&transaction),
             transaction,
             holder,
         }

@@ -16,6 +16,8 @@ const MIN_BACKOFF_COUNT: u64 = 16;
 const MAX_BACKOFF_COUNT: u64 = 64;
 /// The blocks after a loss in which only their holders include such transactions, in their own turns.
 const PROBATION_COUNT: u64 = 256;
+/// Deployments back off only after this many losses, for the shortest time and with no probation.
+const MAX_DEPLOYMENT_LOSS_COUNT: usize = 2;
 
 /// The size limits that follow from views which were lost within one block of the transfer of a
 /// large transaction. Times count notarized blocks.
@@ -31,6 +33,9 @@ pub struct LargeEntryLimit {
     /// The transfer sizes of the latest blocks that lost no view.
     delivered_bytes: VecDeque<u64>,
     backoff: Option<Backoff>,
+    deployment_backoff: Option<Backoff>,
+    /// The losses in this probation since `deployment_backoff` began.
+    deployment_loss_count: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -73,6 +78,11 @@ impl LargeEntryLimit {
         self.loss_counts = [0, self.loss_counts[0]];
         self.block_count += 1;
         (self.backoff).take_if(|backoff| self.block_count >= backoff.start_time + PROBATION_COUNT);
+        (self.deployment_backoff)
+            .take_if(|backoff| self.block_count >= backoff.start_time + backoff.block_count);
+        if self.backoff.is_none() || self.deployment_backoff.is_some() {
+            self.deployment_loss_count = 0;
+        }
     }
 
     /// Returns the size of the largest transaction that this node includes as a leader.
@@ -85,6 +95,12 @@ impl LargeEntryLimit {
     /// Returns the size of the largest transaction that this node forwards to a leader.
     pub fn get_max_forwarded_bytes(&self) -> u64 {
         self.backoff.map_or(u64::MAX, |backoff| backoff.max_bytes)
+    }
+
+    /// Returns the size of the largest deployment that this node includes or forwards.
+    pub fn get_max_deployment_bytes(&self) -> u64 {
+        self.deployment_backoff
+            .map_or(u64::MAX, |backoff| backoff.max_bytes)
     }
 
     /// The transfer that caused a loss can end after it, so their order does not matter.
@@ -100,6 +116,14 @@ impl LargeEntryLimit {
             required_count -= usize::from(is_used);
             !is_used
         });
+        self.deployment_loss_count += required_count.div_ceil(DELIVERIES_PER_LOSS);
+        if self.deployment_loss_count >= MAX_DEPLOYMENT_LOSS_COUNT {
+            self.deployment_backoff.get_or_insert(Backoff {
+                start_time: self.block_count,
+                block_count: MIN_BACKOFF_COUNT,
+                max_bytes: MIN_LARGE_BYTES.max(byte_count / 2),
+            });
+        }
         if required_count > 0 && byte_count <= self.get_max_included_bytes() {
             let block_count = self.backoff.map_or(0, |backoff| 2 * backoff.block_count);
             self.backoff = Some(Backoff {
@@ -176,6 +200,20 @@ mod tests {
             });
             assert_eq!(loss_count, Some(expected_loss_count));
         }
+    }
+
+    #[test]
+    fn deployments_wait_for_16_blocks_after_every_second_loss() {
+        let mut limit = LargeEntryLimit::default();
+        let backoff_counts = [(); 6].map(|()| {
+            limit.record_transfer(500_000);
+            limit.record_lost_view();
+            (1..100).find(|_| {
+                limit.record_notarization();
+                limit.get_max_deployment_bytes() >= 500_000
+            })
+        });
+        assert_eq!(backoff_counts, [1, 16, 1, 16, 1, 16].map(Some));
     }
 
     #[test]

@@ -16,8 +16,8 @@ pub struct Candidate {
     pub transaction: SignedTransaction,
     /// The producer whose mempool holds it.
     pub holder: Name,
-    /// Whether it may exceed [`super::BlockRoom::max_transaction_bytes`].
-    pub is_size_exempt: bool,
+    /// Whether it is a deployment whose sender has the right to deploy.
+    pub is_deployment: bool,
 }
 
 pub(super) struct Item {

@@ -65,6 +65,8 @@ pub struct BlockRoom {
     pub remaining_bytes: u64,
     /// The size of the largest transaction that the links are expected to carry.
     pub max_transaction_bytes: u64,
+    /// The same for a deployment.
+    pub max_deployment_bytes: u64,
 }
 
 /// The lanes, with the light one divided by [`Standing`].
@@ -365,8 +367,11 @@ impl Scheduler {
         .filter(|_| !self.is_exhausted(share) && !self.is_awaiting_parent)?;
         let costs = self.ledger.read_costs();
         let is_too_large = |candidate: &Candidate| {
-            candidate.transaction.as_bytes().len() as u64 > room.max_transaction_bytes
-                && !candidate.is_size_exempt
+            let max_bytes = match candidate.is_deployment {
+                true => room.max_deployment_bytes,
+                false => room.max_transaction_bytes,
+            };
+            candidate.transaction.as_bytes().len() as u64 > max_bytes
         };
         loop {
             let item = self.queues.items[queue as usize].pop_if(|item, _| {

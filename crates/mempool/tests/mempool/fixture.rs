@@ -107,6 +107,7 @@ pub struct TestNode {
     pub parent_finality_time: Duration,
     /// The size of the largest transaction that the links carry.
     pub max_transaction_bytes: u64,
+    pub max_deployment_bytes: u64,
     /// The simulated time.
     pub time_ns: Arc<AtomicU64>,
     producer_keys: ProducerKeys,
@@ -153,6 +154,7 @@ impl TestNode {
             start_time: Duration::ZERO,
             parent_finality_time: Duration::ZERO,
             max_transaction_bytes: u64::MAX,
+            max_deployment_bytes: u64::MAX,
             time_ns: Arc::default(),
             producer_keys: derive_producer_keys("p0"),
             player_keys: (0..PLAYER_COUNT)
@@ -350,6 +352,7 @@ impl TestNode {
                 remaining_fuel: usage.remaining_fuel,
                 remaining_bytes: usage.remaining_bytes,
                 max_transaction_bytes: self.max_transaction_bytes,
+                max_deployment_bytes: self.max_deployment_bytes,
             };
             let is_ahead = |usage| limits.is_ahead_of_pace(usage, time_until_seal);
             let has_room = !builder.is_full() && !is_ahead(usage);

@@ -139,6 +139,9 @@ fn only_a_permitted_deployment_passes_the_limit_of_the_links() {
     let calls = [0, 1].map(|player| node.sign_system_action(player, &action, 200_000));
     submit_pending(&node, &calls);
     node.max_transaction_bytes = 40_000;
-    node.produce_block();
-    assert_eq!(node.submit_batch(&calls), ["final", "pending"]);
+    for (max_bytes, expected) in [(40_000, "pending"), (u64::MAX, "final")] {
+        node.max_deployment_bytes = max_bytes;
+        node.produce_block();
+        assert_eq!(node.submit_batch(&calls), [expected, "pending"]);
+    }
 }

@@ -20,6 +20,7 @@ pub(super) struct HeavyQuota {
     /// The share of all producers in a block, which lost views lower.
     block_bytes: u64,
     max_transaction_bytes: u64,
+    max_deployment_bytes: u64,
 }
 
 impl HeavyQuota {
@@ -29,6 +30,7 @@ impl HeavyQuota {
             available_counts: MAX_OTHER_COUNTS,
             block_bytes: OTHER_BYTES_PER_BLOCK,
             max_transaction_bytes: u64::MAX,
+            max_deployment_bytes: u64::MAX,
         }
     }
 
@@ -46,14 +48,16 @@ impl HeavyQuota {
             true => link.large_entries.get_max_included_bytes(),
             false => link.large_entries.get_max_forwarded_bytes(),
         };
+        self.max_deployment_bytes = link.large_entries.get_max_deployment_bytes();
         self.available_bytes = (self.available_bytes + refill_bytes).min(refill_bytes);
         self.available_counts = MAX_OTHER_COUNTS;
     }
 
     /// Counts a transaction of `byte_count` bytes, or returns false if it is too large. If
-    /// `is_exempt`, lost views neither exclude it nor prolong the wait after it.
-    fn try_consume_bytes(&mut self, byte_count: u64, is_exempt: bool) -> bool {
-        self.available_bytes -= match is_exempt {
+    /// `is_deployment`, lost views do not prolong the wait after it.
+    fn try_consume_bytes(&mut self, byte_count: u64, is_deployment: bool) -> bool {
+        self.available_bytes -= match is_deployment {
+            true if byte_count > self.max_deployment_bytes => return false,
             true => byte_count * self.block_bytes / OTHER_BYTES_PER_BLOCK,
             false if byte_count > self.max_transaction_bytes => return false,
             false => byte_count,
@@ -118,8 +122,8 @@ impl Offers {
                 quota.available_bytes.max(0) as usize,
             ) {
                 batch.retain(|transaction| {
-                    let is_exempt = mempool.is_permitted_deployment(transaction);
-                    quota.try_consume_bytes(transaction.as_bytes().len() as u64, is_exempt)
+                    let is_deployment = mempool.is_permitted_deployment(transaction);
+                    quota.try_consume_bytes(transaction.as_bytes().len() as u64, is_deployment)
                 });
                 if batch.is_empty() {
                     continue;
@@ -161,19 +165,20 @@ mod tests {
     }
 
     #[test]
-    fn only_a_permitted_deployment_is_offered_to_each_leader_after_lost_views() {
+    fn only_a_permitted_deployment_is_offered_to_each_leader_after_the_backoff() {
         let (mempool, [_, _, expected]) = create_pool([
             (["player0", "system", "deploy"], 40_000),
             (["arcade", "arcade", "roll"], 40_000),
             (["arcade", "system", "deploy"], 40_000),
         ]);
         let (mut link, mut quota) = (SharedLinkLimit::default(), HeavyQuota::new());
-        for _ in 0..8 {
-            link.large_entries.record_transfer(40_000);
-            link.record_lost_view();
+        link.large_entries.record_transfer(40_000);
+        (0..8).for_each(|_| link.record_lost_view());
+        for block_index in 0..24 {
             quota.refill(7, &link, false);
             let batch = Offers::new(u64::MAX).select_batch(&mempool, 1, &mut quota, |_| false);
-            assert!(batch == Some(vec![expected.clone()]));
+            assert!(batch == (block_index >= 16).then(|| vec![expected.clone()]));
+            link.record_notarization();
         }
     }
 

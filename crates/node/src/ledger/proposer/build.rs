@@ -250,6 +250,7 @@ impl Build {
             remaining_fuel: usage.remaining_fuel,
             remaining_bytes: usage.remaining_bytes,
             max_transaction_bytes: self.limits.max_transaction_bytes,
+            max_deployment_bytes: self.limits.max_deployment_bytes,
         };
         let Some(batch) = self.source.scheduler.take_batch(&room) else {
             return Ok(false);
