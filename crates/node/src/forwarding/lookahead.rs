@@ -18,6 +18,8 @@ pub(super) struct Lookahead {
     /// Two rotations after this node's last skipped turn. If all producers are distant, views last
     /// longer and batches arrive in time, so the round trip alone is no evidence.
     end_round: Round,
+    /// When all pending transactions were last offered.
+    restart_round: Round,
     /// The number of views between the open round and the one to forward to.
     pub view_count: u64,
 }
@@ -26,6 +28,17 @@ impl Lookahead {
     /// Returns whether one of this node's last two turns was skipped.
     pub fn has_skipped_turn(&self, progress: &Progress) -> bool {
         progress.open_round < self.end_round
+    }
+
+    /// Returns whether the next leader is offered all pending transactions, instead of only those that
+    /// no earlier one was. Copies of those that are still under way would use up the credit.
+    pub fn poll_restart(&mut self, open_round: Round) -> bool {
+        let is_due =
+            self.view_count == 0 || open_round > self.restart_round.add_views(self.view_count);
+        if is_due {
+            self.restart_round = open_round;
+        }
+        is_due
     }
 
     /// Updates [`Self::view_count`] for a new head block.

@@ -86,6 +86,12 @@ impl Offers {
         self.cursors.iter_mut().for_each(Cursor::reset_usage);
     }
 
+    /// Continues the traversal for a target that has not been offered anything.
+    pub fn change_target(&mut self) {
+        self.reset_usage();
+        self.light_count = 0;
+    }
+
     /// Returns how many transactions of the light lane have been returned.
     pub fn get_light_count(&self) -> u64 {
         self.light_count

@@ -236,7 +236,10 @@ impl Forwarder {
         }
         if target != self.target {
             self.target = target;
-            self.offers = Offers::new(u64::MAX);
+            match self.lookahead.poll_restart(progress.open_round) {
+                true => self.offers = Offers::new(u64::MAX),
+                false => self.offers.change_target(),
+            }
             // What recent blocks took from this node needs no round trip for credit.
             let included_count = self.mempool.get_included_count();
             let previous_count = std::mem::replace(&mut self.included_count, included_count);

@@ -116,13 +116,19 @@ fn distant_producers_carry_the_peak_load_with_and_without_a_halt() {
 
 #[test]
 fn calls_that_a_delayed_producer_accepts_reach_a_block() {
-    let cases = [(4, 600), (4, 1_000), (4, 2_000), (7, 1_000)];
+    let cases = [
+        (4, 600, 40),
+        (4, 1_000, 40),
+        (4, 2_000, 40),
+        (7, 1_000, 40),
+        (4, 1_500, 4_000),
+    ];
     cases
         .into_par_iter()
-        .for_each(|(producer_count, delay_ms)| {
+        .for_each(|(producer_count, delay_ms, transfers_per_second)| {
             let duration_ms = 40_000;
             let mut scenario = Scenario {
-                transfers_per_second: 40,
+                transfers_per_second,
                 ..Scenario::new(1, producer_count, duration_ms)
             };
             scenario.add_fault(2_500, duration_ms, [0], Fault::FixedDelay { delay_ms });
