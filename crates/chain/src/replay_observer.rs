@@ -8,7 +8,7 @@ use meterchain_types::BlockEntry;
 
 /// Receives the measurements of replay. Nothing that it does can reach a verdict.
 pub trait ReplayObserver: Send + Sync {
-    /// Takes the cost of each of `entries`, whose receipts have been checked.
+    /// Takes the cost of each of `entries`, whose receipts have been checked unless the replay was cancelled.
     fn record_runs(&self, entries: &[BlockEntry], costs: &[RunCost]);
 }
 

@@ -176,6 +176,12 @@ impl BlockReplayer {
             let attempt = executor.execute_transaction(index, is_cancelled)?;
             costs.push(attempt.cost);
             let Ok(output) = attempt.result else {
+                // This run can be why the view was lost, and its sender pays nothing for it.
+                if let Some(meter) = &self.block.shared.chain.replay_meter
+                    && attempt.cost.waited_ns > 0
+                {
+                    (meter.observer).record_runs(&entries[index..=index], &[attempt.cost]);
+                }
                 return Ok(false);
             };
             check_result(&entry.receipt, &output.receipt)

@@ -81,8 +81,8 @@ pub const LEADER_TIMEOUT: Duration = scale_slot(1_700);
 pub const CERTIFICATION_TIMEOUT: Duration = scale_slot(3_000);
 /// A view lasts at least this long after its leader's request for more time, and after a late replay.
 pub const EXTENSION_TIME: Duration = scale_slot(2_000);
-/// No extension makes a view last longer than this.
-pub const MAX_EXTENDED_VIEW_TIME: Duration = scale_slot(24_000);
+/// The extended views between two final blocks last at most this long, so no node becomes stale.
+pub const MAX_EXTENDED_VIEW_TIME: Duration = scale_slot(8_000);
 
 /// Returns whether the sum of `parts` is at most `whole`.
 const fn is_sum_within(mut parts: &[Duration], whole: Duration) -> bool {

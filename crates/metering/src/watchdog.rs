@@ -27,10 +27,10 @@ pub const LAST_RESORT_DELAY_US: u64 = 64_000;
 pub const MAX_DRAW_OVERRUN_US: u64 = 128_000;
 /// One outcome of a draw can read more rows than another, so this much waiting for the disk after
 /// a draw counts against no limit.
-pub const MAX_DRAW_WAIT_US: u64 = 4_000_000;
+pub const MAX_DRAW_WAIT_US: u64 = 1_500_000;
 /// Many reads fit between two checkpoints. A run that has waited this long is abandoned even after
 /// its draw, because it would otherwise cost the view, and so cancel all draws of its block.
-const LAST_RESORT_WAIT_US: u64 = 5_000_000;
+const LAST_RESORT_WAIT_US: u64 = 3_000_000;
 /// Beyond [`MAX_DRAW_OVERRUN_US`], only this many state accesses can wait in that way, which keeps a
 /// contract from delaying a block for seconds on a healthy disk.
 const MAX_DRAW_WAIT_COUNT: u32 = 512;

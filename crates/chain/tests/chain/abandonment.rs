@@ -465,7 +465,7 @@ fn draw_on_slow_disk(rules: &'static Rules, wait_count: u64, wait_ms: u64) -> Op
 #[test]
 fn slow_reads_do_not_cancel_a_draw() {
     for rules in Rules::ALL {
-        for (wait_count, wait_ms) in [(8, 25), (30, 25), (25, 150), (500, 5)] {
+        for (wait_count, wait_ms) in [(8, 25), (30, 25), (10, 150), (500, 2)] {
             assert_eq!(draw_on_slow_disk(rules, wait_count, wait_ms), None);
         }
     }
@@ -474,7 +474,7 @@ fn slow_reads_do_not_cancel_a_draw() {
 #[test]
 #[should_panic(expected = "known issue: seconds of reads cancel a draw")]
 fn known_issue_reads_beyond_the_longest_extension_cancel_a_draw() {
-    let codes = [(40, 150), (590, 5)]
+    let codes = [(40, 150), (590, 2)]
         .map(|(wait_count, wait_ms)| draw_on_slow_disk(Rules::LATEST, wait_count, wait_ms));
     assert!(
         codes.contains(&None),
@@ -524,7 +524,7 @@ fn reads_between_two_checkpoints_cannot_outlast_an_extended_view() {
     let script = [&[Reserve(200_000), Draw(1)][..], &[GetRow(1); 11]].concat();
     let runs = run_batch(&chain, LIGHT_LIMIT, &[&script]);
     assert!(
-        runs[0].cost.has_drawn && runs[0].cost.waited_ns <= 7_000_000_000,
+        runs[0].cost.has_drawn && runs[0].cost.waited_ns <= 5_000_000_000,
         "{runs:?}"
     );
 }

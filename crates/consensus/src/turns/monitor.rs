@@ -80,6 +80,8 @@ pub(crate) struct TurnMonitor {
     expiry_count: usize,
     /// Every view up to this one ends at once.
     last_skipped_view: u64,
+    /// The start of the first extended view since the last finalization.
+    extension_start_time: Option<SystemTime>,
     is_replaying: bool,
     build_delay: Option<BuildDelay>,
 }
@@ -95,6 +97,7 @@ impl TurnMonitor {
             turn: None,
             expiry_count: 0,
             last_skipped_view: 0,
+            extension_start_time: None,
             is_replaying: false,
             build_delay: None,
             epoch,
@@ -178,6 +181,7 @@ impl TurnMonitor {
                 || turn.is_overdue(now) && (turn.has_proposal || turn.leader == self.own_index))
         {
             turn.extension_time = Some(now);
+            self.extension_start_time.get_or_insert(turn.entry_time);
             // The requests replace the beacons, whose short limit would end long turns more often.
             turn.beacon_time = None;
         }
@@ -219,6 +223,7 @@ impl TurnMonitor {
     fn record_work(&mut self, now: SystemTime) -> Option<u64> {
         let turn = (self.turn.as_mut()).filter(|turn| turn.has_proposal && turn.is_overdue(now))?;
         turn.work_time = Some(now);
+        self.extension_start_time.get_or_insert(turn.entry_time);
         Some(turn.view)
     }
 
@@ -237,9 +242,11 @@ impl TurnMonitor {
         let Some(turn) = &self.turn else {
             return (None, deadline);
         };
+        let end_time =
+            self.extension_start_time.unwrap_or(turn.entry_time) + MAX_EXTENDED_VIEW_TIME;
         let extend = |time: SystemTime, cause_time: Option<SystemTime>| {
             cause_time.map_or(time, |cause_time| {
-                time.max(turn.get_latest_end().min(cause_time + EXTENSION_TIME))
+                time.max(end_time.min(cause_time + EXTENSION_TIME))
             })
         };
         let expiry = self.get_expiry().map(|expiry| Expiry {
@@ -309,6 +316,7 @@ impl TurnMonitor {
 
     pub fn record_finalization(&mut self) {
         self.expiry_count = 0;
+        self.extension_start_time = None;
     }
 
     /// Returns the leader of `view` and why it was skipped, if that is the current view.

@@ -223,7 +223,7 @@ fn only_the_leader_extends_a_view_without_a_proposal_and_only_up_to_the_limit() 
     let mut fixture = Fixture::new();
     let (entry_time, view) = (fixture.now, fixture.view);
     let get_time = |time_ms| entry_time + Duration::from_millis(time_ms);
-    for (sender, time_ms, expected_ms) in [(1, 400, 850), (0, 400, 1_400), (0, 11_900, 12_000)] {
+    for (sender, time_ms, expected_ms) in [(1, 400, 850), (0, 400, 1_400), (0, 3_900, 4_000)] {
         (fixture.monitor).record_extension(sender, view, get_time(time_ms));
         let (expiry, deadline) =
             (fixture.monitor).extend_timeouts(get_time(850), get_time(time_ms));
@@ -248,8 +248,8 @@ fn only_a_late_replay_of_a_proposal_outweighs_the_peers_votes() {
     for (has_proposal, end_ms, expected_ms) in [
         (true, 600, 0),
         (false, 3_000, 0),
-        (true, 3_000, 4_000),
-        (true, 11_500, 12_000),
+        (true, 2_000, 3_000),
+        (true, 3_500, 4_000),
     ] {
         let Fixture {
             mut monitor,
@@ -289,5 +289,22 @@ fn late_replay_of_one_voter_extends_the_view_of_another() {
         }
         let (_, deadline) = fast.monitor.extend_timeouts(get_time(1_500), now);
         assert_eq!(deadline, get_time(expected_ms));
+    }
+}
+
+#[test]
+fn views_between_two_final_blocks_share_one_limit() {
+    let mut fixture = Fixture::new();
+    let start_time = fixture.now;
+    for (is_final, expected_ms) in [(false, 3_000), (false, 4_000), (true, 7_000)] {
+        if is_final {
+            fixture.monitor.record_finalization();
+        }
+        let (leader, deadline) = (fixture.get_leader(), fixture.now);
+        fixture.now += Duration::from_secs(2);
+        (fixture.monitor).record_extension(leader, fixture.view, fixture.now);
+        let (_, deadline) = fixture.monitor.extend_timeouts(deadline, fixture.now);
+        assert_eq!(deadline, start_time + Duration::from_millis(expected_ms));
+        fixture.enter_next_view();
     }
 }

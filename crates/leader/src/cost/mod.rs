@@ -27,6 +27,7 @@ pub(crate) use self::lane::{
 use self::slow_draws::SlowDraws;
 use self::throttle::Throttle;
 use crate::fair_queue::Estimate;
+use crate::timing::SLOT;
 
 /// The costs that outlast a block. Clones share them.
 #[derive(Clone)]
@@ -90,7 +91,8 @@ impl ReplayObserver for CostLedger {
                 is_paid: entry.receipt.outcome() != Outcome::Rejected,
                 ..Charge::default()
             };
-            if charge.has_drawn {
+            // A leader waits for less than a slot in any other run, unless only it has cached the rows.
+            if charge.has_drawn || u128::from(run_cost.waited_ns) > SLOT.as_nanos() {
                 costs.slow_draws.record_run(
                     &entry.transaction,
                     *run_cost,

@@ -26,7 +26,7 @@ impl<const REPAID_NS: u64, const MAX_NS: u64> Debts<REPAID_NS, MAX_NS> {
 
     /// Adds a debt that lasts for [`SLOW_BLOCK_COUNT`] blocks, which limits the gain from cancelled draws.
     fn add_suspension(&mut self, name: Name) {
-        self.add_delay(name, SLOW_BLOCK_COUNT * REPAID_NS);
+        self.0.insert(name, MAX_NS + SLOW_BLOCK_COUNT * REPAID_NS);
     }
 
     fn is_exceeded(&self, name: &Name) -> bool {
@@ -51,13 +51,15 @@ fn reduce_values<K>(values: &mut HashMap<K, u64>, amount: u64) {
 pub(crate) struct SlowDraws {
     /// The blocks for which each action still counts as slow.
     actions: HashMap<ActionKey, u64>,
+    /// The same for a wait of [`MAX_DRAW_WAIT_US`].
+    overdue_actions: HashMap<ActionKey, u64>,
     /// One sender can use an eighth of its contract's share.
     senders: Debts<{ SLOT_NS / 16 }, SLOT_NS>,
     contracts: Debts<{ SLOT_NS / 2 }, { 4 * SLOT_NS }>,
 }
 
 impl SlowDraws {
-    /// Books a run of `transaction` that has drawn.
+    /// Books a run of `transaction` that has drawn, or that has delayed a replay.
     pub fn record_run(
         &mut self,
         transaction: &Transaction,
@@ -68,14 +70,20 @@ impl SlowDraws {
             return;
         }
         (self.actions).insert(get_action_key(transaction), SLOW_BLOCK_COUNT);
-        self.senders.add_delay(transaction.sender, cost.waited_ns);
-        (self.contracts).add_delay(transaction.contract, cost.waited_ns);
+        let delay_ns = cost.waited_ns.min(MAX_DRAW_WAIT_US * 1_000);
+        self.senders.add_delay(transaction.sender, delay_ns);
+        self.contracts.add_delay(transaction.contract, delay_ns);
         if matches!(error_code, Some(ErrorCode::TimeExceeded { .. })) {
             self.senders.add_suspension(transaction.sender);
         }
         // On a healthy disk, one player's rows must not stop the action for the others.
         if cost.waited_ns >= MAX_DRAW_WAIT_US * 1_000 {
-            self.contracts.add_suspension(transaction.contract);
+            let remaining_count =
+                (self.overdue_actions).insert(get_action_key(transaction), SLOW_BLOCK_COUNT);
+            // One outage of the disk says nothing about the action.
+            if remaining_count.is_some_and(|count| count < SLOW_BLOCK_COUNT) {
+                self.contracts.add_suspension(transaction.contract);
+            }
         }
     }
 
@@ -89,6 +97,7 @@ impl SlowDraws {
     /// Counts one final block.
     pub fn apply_block(&mut self) {
         reduce_values(&mut self.actions, 1);
+        reduce_values(&mut self.overdue_actions, 1);
         self.senders.apply_block();
         self.contracts.apply_block();
     }

@@ -44,8 +44,8 @@ const _: () = {
     let voter_us = MAX_LAG.as_micros() + 2 * overrun_us + STORE_TIME.as_micros();
     assert!(LEADER_TIMEOUT.as_micros() + voter_us < CERTIFICATION_TIMEOUT.as_micros());
     // An extended view covers the waits of the leader, and then those of voters with equal disks.
-    let wait_us = MAX_BLOCK_DRAW_WAIT.as_micros() + MAX_DRAW_WAIT_US as u128;
-    assert!(CERTIFICATION_TIMEOUT.as_micros() + 2 * wait_us < MAX_EXTENDED_VIEW_TIME.as_micros());
+    let wait_us = 2 * MAX_DRAW_WAIT_US as u128 + STORE_TIME.as_micros();
+    assert!(MAX_BUILD_TIME.as_micros() + wait_us < MAX_EXTENDED_VIEW_TIME.as_micros());
 };
 
 /// The limit of a light run, at any time up to the seal.

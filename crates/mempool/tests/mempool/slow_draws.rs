@@ -66,7 +66,7 @@ fn replayed_slow_draw_postpones_only_its_senders_calls_of_that_action() {
 }
 
 #[test]
-fn draw_that_the_disk_has_cancelled_suspends_its_action() {
+fn second_draw_that_the_disk_has_cancelled_suspends_its_action() {
     let mut node = TestNode::new(MempoolConfig::default(), 6_000);
     submit_pending(&node, &node.sign_unlimited(0..10, "large_draw"));
     let mut codes = Vec::new();
@@ -76,7 +76,22 @@ fn draw_that_the_disk_has_cancelled_suspends_its_action() {
         codes.extend(block.entries.iter().map(|entry| entry.receipt.error_code));
     }
     assert!(
-        matches!(codes[..], [Some(ErrorCode::TimeExceeded { .. })]),
+        matches!(codes[..], [Some(ErrorCode::TimeExceeded { .. }), Some(_)]),
         "{codes:?}"
     );
+}
+
+#[test]
+fn only_a_repeated_long_wait_of_a_replay_suspends_an_action() {
+    let mut node = TestNode::new(MempoolConfig::default(), 6_000);
+    let cost = RunCost {
+        waited_ns: 30_000_000_000,
+        ..RunCost::default()
+    };
+    for (player, expected_count) in [(0, 1), (1, 1), (2, 0)] {
+        submit_pending(&node, &node.sign_calls([player], "play"));
+        let block = node.produce_block();
+        assert_eq!(block.entries.len(), expected_count);
+        (node.mempool.get_cost_ledger()).record_runs(&block.entries, &[cost]);
+    }
 }
