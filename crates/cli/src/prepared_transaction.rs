@@ -8,8 +8,8 @@ use anyhow::{Context, bail, ensure};
 use meterchain_crypto::{SecretKey, verify_signature};
 use meterchain_types::{
     AbiFingerprint, AccountKey, Authorization, Hash, MAX_LIFETIME_SLOTS, Name, PublicKey,
-    SLOT_DURATION_US, Signature, SignedTransaction, SystemRequest, Transaction, TransactionOptions,
-    Version,
+    SLOT_DURATION_US, Signature, SignedTransaction, SystemAction, SystemRequest, Transaction,
+    TransactionOptions, Version,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -185,13 +185,20 @@ impl PreparedTransaction {
             tokio::time::sleep(Duration::from_micros(SLOT_DURATION_US)).await;
         }
         let verdict = self.check_against_chain(network, is_forced).await;
-        let is_repeated = verdict.is_err();
-        if let Err(error) = verdict {
-            // Its own execution changes what is checked. Sending it again then only reports its receipt.
-            let path = format!("/v1/transactions/{}", self.body.compute_id());
-            if client.get_json::<Value>(&path).await?["status"] != "final" {
-                return Err(error);
-            }
+        // Its own execution changes what is checked. Sending it again then only reports its receipt.
+        // A deployment that was rolled back passes the checks, but is never active again.
+        let call = Call::from_transaction(&self.body);
+        let is_deployment = matches!(
+            call.decode_system_action(),
+            Some(SystemAction::Deploy { .. })
+        );
+        let path = format!("/v1/transactions/{}", self.body.compute_id());
+        // If the lookup fails, every check applies.
+        let is_repeated = (verdict.is_err() || is_deployment)
+            && (client.get_json::<Value>(&path).await)
+                .is_ok_and(|result| result["status"] == "final");
+        if !is_repeated {
+            verdict?;
         }
         let authorizations =
             self.signatures
@@ -201,7 +208,6 @@ impl PreparedTransaction {
                     public_key,
                     signature,
                 });
-        let call = Call::from_transaction(&self.body);
         submit_transaction(
             client,
             SignedTransaction::new(self.body, authorizations.collect()),

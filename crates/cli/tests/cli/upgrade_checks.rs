@@ -87,14 +87,7 @@ fn row_that_precedes_the_activation_is_checked_afterwards() {
 #[test]
 fn row_that_precedes_the_activation_of_a_prepared_deployment_is_checked_afterwards() {
     let devnet = build_changed_index("#[table]");
-    let key = devnet.run_json("key generate quest.key")["public_key"].take();
-    let key = key.as_str().unwrap();
-    devnet.run_json(&format!(
-        "account recover quest --public-key {key} --devnet net"
-    ));
-    devnet
-        .run_json("contract deploy --module quest/quest.wasm --devnet net --prepare upgrade.json");
-    devnet.run_json("tx cosign upgrade.json --key-file quest.key");
+    prepare_deployment(&devnet);
     assert_late_row_is_reported(&devnet, "tx submit upgrade.json", "/v1/transactions");
 }
 
@@ -371,4 +364,30 @@ fn index_stays_complete_without_its_attribute() {
     for rank in ["*price", "9.min(*price)"] {
         deploy_source(&devnet, &declare_index("", rank), "").expect_success();
     }
+}
+
+/// Writes a signed deployment of the built module to `upgrade.json`, with the new key `quest.key`.
+fn prepare_deployment(devnet: &TestDevnet) {
+    let key = devnet.run_json("key generate quest.key")["public_key"].take();
+    let key = key.as_str().unwrap();
+    devnet.run_json(&format!(
+        "account recover quest --public-key {key} --devnet net"
+    ));
+    devnet
+        .run_json("contract deploy --module quest/quest.wasm --devnet net --prepare upgrade.json");
+    devnet.run_json("tx cosign upgrade.json --key-file quest.key");
+}
+
+#[test]
+fn repeated_submission_of_a_replaced_deployment_reports_its_receipt() {
+    let devnet = start_contract_devnet("");
+    let original = "#[action] pub fn rest() {}";
+    deploy_source(&devnet, original, "").expect_success();
+    write_source(&devnet, "quest", "#[action] pub fn play() {}");
+    run_offline(&devnet, "quest", "contract build").expect_success();
+    prepare_deployment(&devnet);
+    let submit_file = || devnet.run_json("tx submit upgrade.json --devnet net");
+    let expected = submit_file();
+    deploy_source(&devnet, original, "--key-file ../quest.key").expect_success();
+    assert_eq!(submit_file(), expected);
 }
