@@ -78,3 +78,25 @@ fn known_issue_large_calls_cost_no_slot_at_10_mbit() {
         "known issue: a large call costs slots on a thin link"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: long, thin links are not paced")]
+fn known_issue_backlog_drains_on_links_that_are_both_thin_and_long() {
+    let mut scenario = Scenario::new(1, 7, 30_000);
+    scenario.transfers_per_second = 1_000;
+    for fault in [
+        Fault::FixedDelay { delay_ms: 120 },
+        Fault::SlowLink {
+            kbit_per_second: 20_000,
+        },
+    ] {
+        scenario.add_fault(0, scenario.duration_ms, 0..7, fault);
+    }
+    scenario.add_fault(8_000, 4_000, 0..3, Fault::Pause);
+    let missed_count = run_checked(&scenario).get_count("chain.missed_slots");
+    // The pause itself takes 8 slots.
+    assert!(
+        missed_count <= 14,
+        "known issue: long, thin links are not paced: {missed_count} missed slots"
+    );
+}
