@@ -233,3 +233,21 @@ test("a guest whose key a crash has lost from localStorage gets the same account
   await clickButton(page, "Create an account and play");
   expect(await getField(page, "Player").innerText()).not.toBe(name);
 });
+
+test("a removed key stays removed if a crash has brought it back into localStorage", async () => {
+  const proxy = await FaultProxy.start(await startService());
+  const page = await openPage(browser, `${proxy.url}/game`);
+  await clickButton(page, "Create an account and play");
+  await clickButton(page, "End session");
+  await getButton(page, "Remove the key").waitFor();
+  const entries = await page.evaluate(() => Object.fromEntries(Object.entries<unknown>(localStorage)));
+  page.once("dialog", (dialog) => void dialog.accept());
+  await clickButton(page, "Remove the key");
+  await getButton(page, "Create an account and play").waitFor();
+  await page.evaluate((values) => void Object.assign(localStorage, values), entries);
+  const tab = await openTab(page.context(), page.url());
+  await getButton(tab, "Start session").waitFor();
+  expect(
+    await tab.evaluate(() => Object.keys(localStorage).filter((key) => key.includes("/guest/"))),
+  ).toEqual([]);
+});

@@ -16,8 +16,8 @@ const REPLACED_KEY_MESSAGE = "The key on this device was changed in the meantime
 const NAME_PREFIX = "guest-";
 const NAME_DIGIT_COUNT = 12;
 
-/** A new guest's key for each chain. A crash of the browser loses the latest writes to `localStorage`. */
-const keyBackups = new IndexedStore<{ id: string; secret: string }>("guest-keys");
+/** For each chain, a new guest's key or a removed one. A crash of the browser loses the latest writes to `localStorage`. */
+const keyBackups = new IndexedStore<{ id: string; secret?: string; removedPublicKey?: string }>("guest-keys");
 
 /** The guest's key is not on the account until the staff have recovered it. */
 export class PendingRecoveryError extends Error {}
@@ -51,9 +51,24 @@ export function useGuest(chain: ChainInfo) {
   return { account, state: useStoredText(getStorageKey(chain, "state")) as GuestState | null };
 }
 
-export function removeGuest(chain: ChainInfo): void {
+function removeGuestFields(chain: ChainInfo): void {
   for (const field of ["key", "account", "state"] as const) storeText(getStorageKey(chain, field), undefined);
-  void keyBackups.updateStore((store) => store.delete(chain.chain_id), "strict");
+}
+
+export function removeGuest(chain: ChainInfo): void {
+  const record = { id: chain.chain_id, removedPublicKey: readGuest(chain)?.keys[0].publicKey };
+  removeGuestFields(chain);
+  void keyBackups.updateStore((store) => store.put(record), "strict");
+}
+
+/** Removes a key again whose removal a crash has undone. */
+export async function repeatGuestRemoval(chain: ChainInfo): Promise<void> {
+  const publicKey = readGuest(chain)?.keys[0].publicKey;
+  if (publicKey === undefined) return;
+  await keyBackups.updateRecords((records) => {
+    if (records.some(({ id, removedPublicKey }) => id === chain.chain_id && removedPublicKey === publicKey))
+      removeGuestFields(chain);
+  });
 }
 
 /** Records that the account has the guest's key. */
@@ -68,7 +83,8 @@ export function replaceGuest(chain: ChainInfo, { account, keys: [key] }: Guest, 
   const previous = readGuest(chain);
   const question = `This replaces the key of ${previous?.account ?? ""} on this device. Without a saved copy, it is lost. Continue?`;
   if (previous && previous.keys[0].publicKey !== key.publicKey && !confirm(question)) return false;
-  removeGuest(chain);
+  removeGuestFields(chain);
+  void keyBackups.updateStore((store) => store.delete(chain.chain_id), "strict");
   storeText(getStorageKey(chain, "key"), key.toHex());
   storeText(getStorageKey(chain, "state"), state);
   storeText(getStorageKey(chain, "account"), account);
