@@ -8,7 +8,11 @@
 one.
 
 **Fix.** The status has `has_diverged`, and `verify` reports that node as `diverged`.
+A tester of the fix got a wrong `divergent_height` for a node with a conflict, whose public address refuses its blocks.
+The height is given only after a complete comparison. Commands also select such a node last, although it can have
+the highest block during a halt (`diverged_node_is_not_selected_during_a_halt`).
 
 **Cost.** One more field. A node of 0.3.0 lacks it, and stays `behind`.
 
-**Test.** `one_microsecond_is_found_and_the_divergence_reproduces_offline`.
+**Test.** `conflicting_certificates_stop_a_node_with_evidence_and_across_a_restart` and
+`one_microsecond_is_found_and_the_divergence_reproduces_offline`.

@@ -55,9 +55,11 @@ impl Caller {
         }
         let keeps_socket =
             self.connection.is_socket() && !self.context.delivery.dismisses_sockets();
-        match self.allows_stale || keeps_socket {
+        let head = self.context.get_head();
+        let hides_branch = head.has_conflict && !self.connection.is_admin;
+        match (self.allows_stale || keeps_socket) && !hides_branch {
             true => Ok(()),
-            false => self.context.get_head().check_fresh(),
+            false => head.check_fresh(),
         }
     }
 

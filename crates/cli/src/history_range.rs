@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use meterchain_client::{ATTEMPTS_PER_URL, NodeStatus};
+use meterchain_client::NodeStatus;
 use serde_json::Value;
 
 use crate::options::Network;
@@ -68,22 +68,10 @@ pub async fn wait_for_range_end(
 
 /// Returns the height of the oldest block that any node has.
 pub async fn find_first_height(network: &Network, selected: &NodeStatus) -> u64 {
-    let mut first_height = selected.first_height;
-    let mut nodes = Vec::from_iter(network.client.nodes());
-    for _ in 0..ATTEMPTS_PER_URL {
-        if first_height == 0 {
-            break;
-        }
-        let requests = nodes.iter().map(|node| node.get_json("/v1/status"));
-        let statuses: Vec<Result<NodeStatus, _>> = futures::future::join_all(requests).await;
-        first_height = (statuses.iter().flatten())
-            .map(|status| status.first_height)
-            .fold(first_height, u64::min);
-        nodes = (nodes.into_iter().zip(statuses))
-            .filter_map(|(node, status)| status.is_ok().then_some(node))
-            .collect();
+    if selected.first_height == 0 {
+        return 0;
     }
-    first_height
+    (network.client.list_first_heights().await.into_iter()).fold(selected.first_height, u64::min)
 }
 
 /// Fails unless a history from `first_height` on has every block from `start_slot` on, by default genesis.

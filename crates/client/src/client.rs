@@ -1,10 +1,12 @@
 //! Requests that fail over between the nodes of one chain.
 
-use std::collections::VecDeque;
+use std::cmp::min_by_key;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use meterchain_abi::Abi;
 use meterchain_platform::{SystemClock, WallClock};
@@ -130,7 +132,7 @@ impl Client {
         let (index, status) = statuses
             .into_iter()
             .rev()
-            .max_by_key(|(_, status)| (status.ready, status.final_height))
+            .max_by_key(|(_, status)| (status.ready, !status.has_diverged, status.final_height))
             .ok_or(reported_error)?;
         self.select_index(index);
         self.view.record_height(status.final_height);
@@ -311,11 +313,45 @@ impl Client {
     /// Returns the page of a history at `path`. If every node's history starts
     /// within the page, it comes from the node with the lowest `first_height`.
     pub async fn get_history_page(&self, path: &str) -> Result<Value, ClientError> {
-        let get_first_height = |page: &Value| page["first_height"].as_u64().unwrap_or(0);
+        let mut page = self.select_history_page(path).await?;
+        if get_first_height(&page) > 0 {
+            // A search by topic can start late on every node, and is then not repeated.
+            let mut later_heights = self.list_first_heights().await;
+            later_heights.pop_first();
+            for _ in 1..ATTEMPTS_PER_URL {
+                if !later_heights.contains(&get_first_height(&page)) {
+                    break;
+                }
+                page = min_by_key(
+                    page,
+                    self.select_history_page(path).await?,
+                    get_first_height,
+                );
+            }
+        }
+        Ok(page)
+    }
+
+    /// Returns the oldest stored height of each node that answers, also behind a proxy.
+    pub async fn list_first_heights(&self) -> BTreeSet<u64> {
+        let requests = self.nodes.iter().map(async |node| {
+            let mut heights = Vec::new();
+            while heights.len() < ATTEMPTS_PER_URL
+                && let Ok(status) = node.get_json::<NodeStatus>("/v1/status").await
+            {
+                heights.push(status.first_height);
+            }
+            heights
+        });
+        join_all(requests).await.into_iter().flatten().collect()
+    }
+
+    /// Asks each URL at most once.
+    async fn select_history_page(&self, path: &str) -> Result<Value, ClientError> {
         let truncated_pages = Mutex::new(Vec::new());
         let get_complete_page = async |node: &NodeClient| {
             let page: Value = node.get_history_json(path).await?;
-            if page["next_cursor"].is_string() || get_first_height(&page) == 0 {
+            if get_first_height(&page) == 0 {
                 return Ok(page);
             }
             (truncated_pages
@@ -366,4 +402,10 @@ impl Client {
         self.request_any(|node| node.post_json("/v1/simulate", request.to_string().into()))
             .await
     }
+}
+
+/// Returns the height at which `page` is cut, or 0 if it is whole.
+fn get_first_height(page: &Value) -> u64 {
+    let first_height = page["first_height"].as_u64();
+    (first_height.filter(|_| !page["next_cursor"].is_string())).unwrap_or(0)
 }

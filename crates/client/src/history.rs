@@ -2,7 +2,7 @@
 
 use serde::de::DeserializeOwned;
 
-use crate::{ClientError, NodeClient};
+use crate::{ApiError, ClientError, NodeClient};
 
 /// Nodes without this protocol version omit sponsored transactions and know no topics.
 const MIN_PROTOCOL_VERSION: u32 = 3;
@@ -14,6 +14,28 @@ impl NodeClient {
         &self,
         path: &str,
     ) -> Result<T, ClientError> {
+        // With a second request for each page, a round-robin proxy gives every page to the same node.
+        (self
+            .history_check
+            .get_or_try_init(|| self.check_history_support()))
+        .await?;
+        self.get_json(path).await
+    }
+
+    /// Returns the error for a page that lacks blocks, after which a client tries other nodes.
+    pub fn create_history_error(&self, message: &str) -> ClientError {
+        ClientError::Api {
+            status: 410,
+            error: ApiError {
+                code: "history_unavailable".into(),
+                message: format!("{}: {message}", self.url()),
+                retryable: false,
+                details: Default::default(),
+            },
+        }
+    }
+
+    async fn check_history_support(&self) -> Result<(), ClientError> {
         let status = self.get_status().await?;
         if status.max_protocol_version < MIN_PROTOCOL_VERSION {
             return Err(self.create_response_error(format!(
@@ -21,6 +43,6 @@ impl NodeClient {
                 status.version
             )));
         }
-        self.get_json(path).await
+        Ok(())
     }
 }

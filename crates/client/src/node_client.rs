@@ -17,12 +17,14 @@ use reqwest::RequestBuilder;
 use reqwest::header::CONTENT_TYPE;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use crate::consistency::{ChainView, Consistency};
 use crate::node_url::{NodeUrl, RequestUrl};
 use crate::{
-    ApiError, ClientError, HeaderPage, HeaderSummary, NodeStatus, Socket, TransactionResult,
+    ATTEMPTS_PER_URL, ApiError, ClientError, HeaderPage, HeaderSummary, NodeStatus, Socket,
+    TransactionResult,
 };
 
 /// The most transactions that one request may carry.
@@ -50,6 +52,8 @@ pub struct NodeClient {
     timeout: Duration,
     view: Arc<ChainView>,
     consistency: Consistency,
+    /// Set once the node's release is known to return complete histories.
+    pub(crate) history_check: Arc<OnceCell<()>>,
 }
 
 impl NodeClient {
@@ -75,6 +79,7 @@ impl NodeClient {
             timeout: DEFAULT_TIMEOUT,
             view,
             consistency: Consistency::Unconstrained,
+            history_check: Arc::default(),
         })
     }
 
@@ -213,9 +218,14 @@ impl NodeClient {
             .step_by(MAX_PAGE_SIZE as usize)
         {
             let limit = (last_height - height).min(MAX_PAGE_SIZE - 1) + 1;
-            let page: HeaderPage = self
-                .get_json(&format!("/v1/blocks?from_height={height}&limit={limit}"))
-                .await?;
+            let path = format!("/v1/blocks?from_height={height}&limit={limit}");
+            let mut attempts = 1..ATTEMPTS_PER_URL;
+            let page: HeaderPage = loop {
+                match self.get_json(&path).await {
+                    Err(error) if error.is_data_unavailable() && attempts.next().is_some() => {}
+                    result => break result?,
+                }
+            };
             if !page
                 .blocks
                 .iter()

@@ -41,6 +41,7 @@ pub async fn deliver_blocks(context: Arc<Context>) {
         let new_status = (
             is_stale,
             dismisses_sockets,
+            head.has_conflict,
             head.chain_state.epoch.protocol_version,
         );
         if status.replace(new_status) != Some(new_status) {
@@ -94,7 +95,12 @@ fn take_certified_block(context: &Context) -> Option<Arc<IndexedBlock>> {
         blocks.retain(|queued_height, _| *queued_height >= height);
         blocks.remove(&height)?
     };
-    if list_system_actions(&block).any(|action| action.as_str() == "deploy") {
+    // The relay verifies only the certificate, and a recovery can have abandoned this node's branch.
+    let head = context.get_head();
+    if head.has_diverged
+        || context.find_block_reference(&head, height - 1)?.id != block.header.parent_id
+        || list_system_actions(&block).any(|action| action.as_str() == "deploy")
+    {
         return None;
     }
     if list_system_actions(&block).next().is_some() {

@@ -243,3 +243,28 @@ fn known_issue_event_id_of_version_3_detects_no_recovery() {
         },
     );
 }
+
+#[test]
+fn certified_block_of_another_branch_joins_no_feed() {
+    run_test(async |mut server| {
+        let foreign = abandon_blocks(&mut server, 2).remove(1);
+        let mut socket = server.open_socket("allow_stale=true").await;
+        socket.start_subscription(1, json!({})).await;
+        server.api.publish_certified(&foreign.block);
+        for _ in 0..2 {
+            let expected = server.finalize_block(&[]).block.header.id();
+            let message = socket.receive_message("block").await;
+            assert_eq!(message["block"]["id"], expected.to_string());
+        }
+    });
+}
+
+#[test]
+fn conflict_closes_the_open_sockets_that_allow_stale_answers() {
+    run_test(async |server| {
+        server.api.set_lagging(true);
+        let mut socket = server.open_socket("allow_stale=true").await;
+        server.api.report_conflict();
+        assert_eq!(socket.receive_close().await, "1013 not_ready");
+    });
+}

@@ -394,32 +394,58 @@ fn calls_from_before_and_after_version_4_free_what_they_counted() {
     }
 }
 
+/// Returns a chain with 20 guests, and a game whose calls after a draw all fail.
+fn create_queueing_game(storage_quota_bytes: u64) -> TestChain {
+    let mut chain = TestChain::with_genesis(|genesis| {
+        let template = genesis.accounts[0].clone();
+        genesis.accounts.extend((0..20).map(|index| GenesisAccount {
+            name: parse_name(&format!("guest{index}")),
+            keys: vec![derive_full_key(&format!("guest{index}"))],
+            ..template.clone()
+        }));
+    });
+    deploy_module(&mut chain, "probe", QUEUEING_GAME);
+    let quota = SystemAction::SetQuota {
+        account: parse_name("probe"),
+        storage_quota_bytes,
+    };
+    chain.run_system_action("operator", &quota);
+    chain
+}
+
+fn play_game(chain: &mut TestChain, sender: &str, args: &[u8]) -> Option<ErrorCode> {
+    let transaction = Transaction {
+        max_cpu_us: 100_000,
+        ..chain.create_transaction(sender, "probe", "play", args.to_vec())
+    };
+    chain.run_transaction(transaction).error_code
+}
+
+#[test]
+#[should_panic(expected = "known issue: a group's owed calls stop all draws")]
+fn known_issue_owed_calls_of_a_group_stop_the_draws_of_other_players() {
+    let mut chain = create_queueing_game(100_000);
+    for index in 0..20 {
+        play_game(
+            &mut chain,
+            &format!("guest{index}"),
+            &encode(&(128_u32, 512_u32)),
+        );
+    }
+    let code = play_game(&mut chain, "player2", &encode(&(1_u32, 0_u32)));
+    assert_ne!(
+        code,
+        Some(ErrorCode::QuotaExceeded),
+        "known issue: a group's owed calls stop all draws"
+    );
+}
+
 #[test]
 fn owed_calls_of_all_senders_stay_within_the_debtors_limit() {
     // One action with `large_args` takes its sender above 32 KiB.
     let (small_args, large_args) = (encode(&(1_u32, 0_u32)), encode(&(128_u32, 512_u32)));
     for (quota_bytes, limit_bytes) in [(100_000, 1 << 20), (3 << 19, 3 << 19)] {
-        let mut chain = TestChain::with_genesis(|genesis| {
-            let template = genesis.accounts[0].clone();
-            genesis.accounts.extend((0..20).map(|index| GenesisAccount {
-                name: parse_name(&format!("guest{index}")),
-                keys: vec![derive_full_key(&format!("guest{index}"))],
-                ..template.clone()
-            }));
-        });
-        deploy_module(&mut chain, "probe", QUEUEING_GAME);
-        let quota = SystemAction::SetQuota {
-            account: parse_name("probe"),
-            storage_quota_bytes: quota_bytes,
-        };
-        chain.run_system_action("operator", &quota);
-        let play_game = |chain: &mut TestChain, sender: &str, args: &[u8]| {
-            let transaction = Transaction {
-                max_cpu_us: 100_000,
-                ..chain.create_transaction(sender, "probe", "play", args.to_vec())
-            };
-            chain.run_transaction(transaction).error_code
-        };
+        let mut chain = create_queueing_game(quota_bytes);
         assert_eq!(play_game(&mut chain, "player1", &small_args), None);
         assert_eq!(play_game(&mut chain, "player0", &large_args), None);
         let sender_bytes = get_counted_bytes(&chain)[1];

@@ -213,7 +213,7 @@ impl BlockSelection {
                 let is_complete = page["first_height"].as_u64() <= Some(heights.start)
                     && page["height"].as_u64() >= Some(heights.end - 1);
                 (is_complete.then_some(page))
-                    .ok_or_else(|| node.create_response_error("it lacks some of those blocks"))
+                    .ok_or_else(|| node.create_history_error("it lacks some of those blocks"))
             };
             let mut page = (network
                 .client

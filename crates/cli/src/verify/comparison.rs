@@ -138,9 +138,12 @@ impl NodeComparison {
         let status = wait_for_height(node, last_height, deadline).await?;
         let verdict = self.compare_stored_headers(node, expected).await;
         if status.has_diverged && self.divergent_height.is_none() {
-            self.divergent_height = Some(status.final_height + 1);
+            let is_compared = verdict.is_ok() && status.final_height <= last_height;
+            self.divergent_height = is_compared.then_some(status.final_height + 1);
+            let remedy =
+                verdict.map_or(", and compare its blocks through its admin address", |_| "");
             self.error = Some(format!(
-                "it has stopped at height {} on a divergence or a conflict; see its log and its evidence directory",
+                "it has stopped at height {} on a divergence or a conflict; see its log and its evidence directory{remedy}",
                 status.final_height
             ));
             return Ok(Verdict::Diverged);

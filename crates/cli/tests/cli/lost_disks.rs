@@ -129,6 +129,9 @@ fn conflicting_certificates_stop_a_node_with_evidence_and_across_a_restart() {
         assert!(devnet.get_height("f0") >= 4);
     };
     assert_no_block_is_served();
+    let completion = devnet.run_command("verify --devnet net --to-height 0 --json");
+    let report = completion.expect_failure("its admin address").parse_json();
+    assert!(report["nodes"][1]["divergent_height"].is_null(), "{report}");
 
     devnet.run_verb("kill p0 f0");
     devnet.run_verb("start f0");

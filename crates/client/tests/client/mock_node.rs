@@ -20,8 +20,11 @@ pub struct Script {
     pub clock_offset_slots: i64,
     pub is_stale: bool,
     pub is_down: bool,
+    pub has_diverged: bool,
     /// How many reads get `history_unavailable`, as from restored nodes behind a proxy.
     pub unavailable_count: u32,
+    /// The `first_height` of successive requests, in a cycle, as behind a round-robin proxy.
+    pub first_heights: VecDeque<u64>,
     /// The results of successive submissions; `null` is a response that is not JSON.
     pub submission_results: VecDeque<Value>,
 }
@@ -54,6 +57,10 @@ pub fn create_error(code: &str, is_retryable: bool) -> Value {
 
 async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Request) -> Response {
     let mut script = script.lock().unwrap();
+    if let Some(height) = script.first_heights.pop_front() {
+        script.first_height = height;
+        script.first_heights.push_back(height);
+    }
     let (chain_id, height) = (Hash([script.chain_byte; 32]), script.height);
     let block_id = Hash([script.branch_byte; 32]);
     let min_height = (request.headers().get("meterchain-min-height"))
@@ -94,6 +101,7 @@ async fn answer_request(State(script): State<Arc<Mutex<Script>>>, request: Reque
             "age_ms": 0,
             "chain_id": chain_id,
             "stale": script.is_stale,
+            "has_diverged": script.has_diverged,
             "first_height": script.first_height,
         }),
         "/v1/chain" => json!({

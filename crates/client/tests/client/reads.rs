@@ -144,3 +144,22 @@ async fn missing_history_is_requested_from_the_other_nodes_behind_a_url() {
     let error = read_height(&client).await.unwrap_err();
     assert_eq!(error.code(), Some("history_unavailable"));
 }
+
+#[tokio::test]
+async fn history_behind_a_round_robin_proxy_comes_from_the_node_with_the_earliest_blocks() {
+    for first_heights in [vec![0, 50], vec![50, 0], vec![0, 50, 50, 50]] {
+        let ([proxy, _], _) = start_nodes().await;
+        proxy.edit_script().first_heights = first_heights.into();
+        let client = Client::new([&proxy.url]).unwrap();
+        let page = client.get_history_page("/v1/accounts/ann/history").await;
+        assert_eq!(page.unwrap()["first_height"], 0);
+    }
+}
+
+#[tokio::test]
+async fn diverged_node_is_not_selected_during_a_halt() {
+    let (nodes, client) = start_nodes().await;
+    (nodes.iter()).for_each(|node| node.edit_script().is_stale = true);
+    nodes[0].edit_script().has_diverged = true;
+    assert_eq!(client.select_node().await.unwrap().final_height, 7);
+}

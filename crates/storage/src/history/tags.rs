@@ -119,7 +119,11 @@ impl HistoryStore {
         source: &dyn TopicSource,
     ) -> std::result::Result<bool, LocalFault> {
         let heights = self.get_catalog().packs.heights.clone();
-        let end_height = (heights.end).min(self.0.tagged_height.load(Ordering::Relaxed));
+        let (tagged_height, ordering) = (
+            self.0.tagged_height.load(Ordering::Relaxed),
+            Ordering::Relaxed,
+        );
+        let end_height = heights.end.min(tagged_height);
         if end_height <= heights.start || end_height > source.get_height().saturating_add(1) {
             return Ok(false);
         }
@@ -133,7 +137,10 @@ impl HistoryStore {
             .err()
             .is_none_or(HistoryError::is_corruption)
         {
-            self.0.tagged_height.store(start_height, Ordering::Relaxed);
+            // This fails if a repair has replaced a later pack meanwhile.
+            (self.0.tagged_height)
+                .compare_exchange(tagged_height, start_height, ordering, ordering)
+                .ok();
         }
         if result.as_ref().is_err_and(HistoryError::is_corruption) {
             self.request_pack_repair(start_height);
