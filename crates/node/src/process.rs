@@ -87,10 +87,7 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         warn!("restarting: {error:#}");
         let error = Command::new(program)
             .args(std::env::args_os().skip(1))
-            .envs(
-                (archive::RESTART_PEER.get())
-                    .map(|address| (archive::RESTART_PEER_VARIABLE, address)),
-            )
+            .envs(archive::Restart::encode_request())
             .exec();
         warn!("cannot restart: {error}");
     }

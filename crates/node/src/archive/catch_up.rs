@@ -1,6 +1,6 @@
 //! Fills a data directory from the archive, trusting only the genesis file.
 
-use std::sync::{OnceLock, mpsc};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -17,6 +17,7 @@ use meterchain_types::{
 };
 use tracing::{info, warn};
 
+use super::Restart;
 use super::branch_check::BranchCheck;
 use crate::files::load_genesis;
 use crate::import::{BlockImporter, run_on_worker_stack};
@@ -30,11 +31,6 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How many snapshots are tried, from the latest on, before replaying from genesis.
 const MAX_SNAPSHOT_ATTEMPTS: usize = 3;
 const NO_ARCHIVE_MESSAGE: &str = "the configuration has no [archive] section";
-
-/// The address of the peer whose blocks made this process restart to import from its archive. The next
-/// process asks it like a seed, because every seed can have lost its disk.
-pub(crate) static RESTART_PEER: OnceLock<String> = OnceLock::new();
-pub(crate) const RESTART_PEER_VARIABLE: &str = "METERCHAIN_RESTART_PEER";
 
 /// Imports what the archive has beyond an empty or stale history. After a failure the node starts
 /// with what it has, and asks its peers.
@@ -65,7 +61,8 @@ pub(crate) fn catch_up_at_startup(
             let chain = Chain::new(genesis.compute_chain_id(), WorkerPool::new(thread_count)?);
             let stores = directory.open_stores(config)?;
             let mut query_config = config.clone();
-            (query_config.relay.seeds).extend(std::env::var(RESTART_PEER_VARIABLE));
+            (query_config.relay.seeds)
+                .extend(Restart::read_previous().map(|restart| restart.peer_address));
             let query_seeds = |height| directory.fetch_seed_headers(&query_config, genesis, height);
             // The archive is the only source of a follower without seeds.
             let needs_confirmation = config.producer.is_some() || !config.relay.seeds.is_empty();

@@ -5,6 +5,7 @@
 mod branch_check;
 mod catch_up;
 mod pack_repair;
+mod restart;
 mod snapshots;
 
 use std::io;
@@ -21,10 +22,9 @@ use meterchain_storage::snapshot::TrustAnchor;
 use meterchain_types::{Certificate, LocalFault, SignedHeader, get_slot};
 
 pub use self::catch_up::{ArchiveImport, import_from_archive};
-pub(crate) use self::catch_up::{
-    CatchUpSource, RESTART_PEER, RESTART_PEER_VARIABLE, catch_up_at_startup, select_catch_up_source,
-};
+pub(crate) use self::catch_up::{CatchUpSource, catch_up_at_startup, select_catch_up_source};
 pub(crate) use self::pack_repair::start_pack_repair;
+pub(crate) use self::restart::Restart;
 use self::snapshots::SnapshotArchiver;
 use crate::{NodeConfig, SnapshotServer};
 

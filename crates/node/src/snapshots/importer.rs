@@ -14,11 +14,8 @@ use meterchain_types::{LocalFault, decode};
 use tokio::sync::{Mutex, oneshot};
 
 use super::JobRunner;
-use crate::archive::{CatchUpSource, RESTART_PEER, select_catch_up_source};
+use crate::archive::{CatchUpSource, Restart, select_catch_up_source};
 use crate::mailbox::{LedgerMailbox, LedgerMessage};
-
-/// How many searches for a peer with its next block a writer awaits, in case one is restarting.
-const MAX_PEER_SEARCHES: u32 = 8;
 
 #[derive(Clone)]
 pub(crate) struct SnapshotImporter {
@@ -29,6 +26,7 @@ pub(crate) struct SnapshotImporter {
     import: Arc<Mutex<Option<SnapshotImport>>>,
     runner: JobRunner,
     failed_search_count: Arc<AtomicU32>,
+    start_height: Option<u64>,
 }
 
 impl SnapshotImporter {
@@ -41,6 +39,7 @@ impl SnapshotImporter {
     ) -> Self {
         Self {
             anchor: Arc::new(anchor),
+            start_height: history.get_final_height().ok().flatten(),
             history,
             state_store,
             ledger,
@@ -63,7 +62,10 @@ impl SnapshotImporter {
             else {
                 return false;
             };
-            if self.failed_search_count.fetch_add(1, Ordering::Relaxed) < MAX_PEER_SEARCHES {
+            let has_progressed = self.history.get_final_height().ok().flatten() > self.start_height;
+            let search_count =
+                Restart::compute_search_count(Restart::read_previous(), has_progressed);
+            if self.failed_search_count.fetch_add(1, Ordering::Relaxed) < search_count {
                 return false;
             }
             match self
@@ -72,7 +74,11 @@ impl SnapshotImporter {
             {
                 Ok(CatchUpSource::PeerSnapshot) => {}
                 Ok(CatchUpSource::Archive) => {
-                    RESTART_PEER.get_or_init(|| address);
+                    Restart {
+                        peer_address: address,
+                        search_count,
+                    }
+                    .record_request();
                     let message = "it has blocks that this node needs and its peers have pruned";
                     (self.ledger).send(LedgerMessage::ImportFailed(LocalFault::Archive(
                         message.to_owned(),
