@@ -133,45 +133,40 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 ## Open bugs
 
 - [accepted-calls-expire-in-overload](bug-accepted-calls-expire-in-overload.md): Under overload, the pool accepts calls that expire before a block has room for them.
-- [changed-archive-index](bug-changed-archive-index.md): Someone who can write to the archive can hide transactions from lookups.
-- [clocks-without-agreed-time](bug-clocks-without-agreed-time.md): Clocks that never agreed stall the chain, and undoing a step of all clocks halts it.
-- [dependency-panic-text](bug-dependency-panic-text.md): A player's text in a dependency's panic can count as an overflow.
-- [deployment-expires-on-thin-links](bug-deployment-expires-on-thin-links.md): On thin links, a large deployment expires where 0.3.0 completed it.
+- [accepted-gap-keeps-alert](bug-accepted-gap-keeps-alert.md): The gap of a recovery counts as a failure of the archive forever.
+- [clocks-without-agreed-time](bug-clocks-without-agreed-time.md): More than `f` clocks that are behind from their start slow the chain, or stall its launch.
 - [duplicate-key-unseen](bug-duplicate-key-unseen.md): A second node with a producer's key can vote while the first one's votes are in no certificate.
 - [earlier-protocol-versions](bug-earlier-protocol-versions.md): Chains on protocol versions 1 to 3 keep the faults of their rules.
 - [excess-sockets-evict-each-other](bug-excess-sockets-evict-each-other.md): Players beyond a follower's connection limit evict each other.
 - [flood-at-shared-address](bug-flood-at-shared-address.md): A flood over many connections limits the other players at its address.
+- [group-fills-owed-calls](bug-group-fills-owed-calls.md): A group's owed calls can stop the draws of a game's other players.
 - [large-transaction-costs-a-view](bug-large-transaction-costs-a-view.md): On thin links, each attempt to include a large transaction can delay everyone by a few seconds.
-- [large-unverified-responses](bug-large-unverified-responses.md): A faulty peer can make a node buffer two responses of 256 MiB.
+- [large-unverified-responses](bug-large-unverified-responses.md): A faulty peer can make a node buffer two responses of 96 MiB.
 - [leader-only-caches](bug-leader-only-caches.md): Rows or code that only a leader has cached can cost it its view.
 - [long-call-waits-for-rotation](bug-long-call-waits-for-rotation.md): A call that is too long for the interpreter waits one rotation if its contract is not compiled.
 - [long-keys-raise-charges](bug-long-keys-raise-charges.md): One player's long keys raise the charge for another's key.
-- [missed-slot-reconnects-clients](bug-missed-slot-reconnects-clients.md): One missed slot makes the TypeScript clients that wait for a block reconnect.
+- [long-thin-links-keep-backlog](bug-long-thin-links-keep-backlog.md): On links that are both thin and long, the backlog after a halt costs further views.
 - [mistyped-player-key](bug-mistyped-player-key.md): About one in 16 mistyped players' keys is accepted.
-- [nginx-frozen-follower](bug-nginx-frozen-follower.md): Behind nginx, HTTP requests wait at a frozen follower.
-- [outdated-limit-waits-for-expiry](bug-outdated-limit-waits-for-expiry.md): A repeated call waits for its expiry after an unseen fall of its allowance.
-- [overtaken-read](bug-overtaken-read.md): A slow read can return older state than the client has returned meanwhile.
-- [probe-accepts-wrong-host](bug-probe-accepts-wrong-host.md): `epoch schedule` takes any host that accepts connections on the right port for the producer.
 - [producer-ends-drawn-run](bug-producer-ends-drawn-run.md): A dishonest producer can end any run as `time_exceeded` after its draw.
+- [pruned-live-copy-stops](bug-pruned-live-copy-stops.md): A copy of a running node that prunes can refuse to start.
 - [quorum-restart-pauses](bug-quorum-restart-pauses.md): A restart of more than `f` producers pauses the chain for seconds.
 - [random-reads-exceed-disk](bug-random-reads-exceed-disk.md): On a state that exceeds memory, calls with random keys can outrun the disk and expire.
 - [raw-blocks-are-public](bug-raw-blocks-are-public.md): Anyone who reaches the API can rebuild the state, although snapshots are only for the admin address.
 - [receipt-before-storage](bug-receipt-before-storage.md): A follower can restart below a receipt that it has sent.
+- [refusal-waits-for-expiry](bug-refusal-waits-for-expiry.md): A refusal that the client cannot find before sending takes until the expiry.
 - [released-vote-conflicts](bug-released-vote-conflicts.md): An emptied producer can sign a nullify vote that conflicts with its lost finalize vote.
-- [reports-without-votes-enlarge-blocks](bug-reports-without-votes-enlarge-blocks.md): Faulty producers that report fast replay and do not vote make blocks too large for a slow quorum.
-- [sign-up-restart-resets-limit](bug-sign-up-restart-resets-limit.md): A restart of the sign-up service resets each address's hourly count.
+- [reports-without-votes-enlarge-blocks](bug-reports-without-votes-enlarge-blocks.md): Faulty producers that report fast replay and withhold some votes make those blocks too large for a slow quorum.
 - [slow-disk-cancels-loss](bug-slow-disk-cancels-loss.md): A slow disk can end only the losing path as `time_exceeded`.
 - [slow-draw-delays-long-calls](bug-slow-draw-delays-long-calls.md): Between distant producers, a slow draw delays the long calls of other little-used actions.
 - [stall-accumulates-candidates](bug-stall-accumulates-candidates.md): The block log grows for as long as views advance without a final block.
-- [thin-link-backlog-persists](bug-thin-link-backlog-persists.md): On thin links, a pause of 2 s left a backlog for as long as the load lasted.
 - [undetected-overflow](bug-undetected-overflow.md): Some arithmetic wraps, and an action outlasts the overflow of its call after a draw.
 - [unpaid-with-each-sponsor](bug-unpaid-with-each-sponsor.md): A player can leave the resources of one call unpaid with each sponsor.
 - [volume-snapshots-replace-blocks](bug-volume-snapshots-replace-blocks.md): Final blocks can be replaced after `f + 1` producers restore volume snapshots.
-- [window-first-day](bug-window-first-day.md): An account or a role can use nearly two allowances in 24 hours.
 
-## Fixed bugs
+## Closed bugs
 
 - [abandoned-simulations-deadlock-api](bug-abandoned-simulations-deadlock-api.md): Abandoned simulations deadlocked a node's API until a restart.
+- [abi-estimate-limits-throughput](bug-abi-estimate-limits-throughput.md): The estimate of ABI parsing limited a game with many actions to about 40 calls a second.
 - [account-list-balance-title](bug-account-list-balance-title.md): The column `Balance (coins)` was ignored.
 - [account-list-rows-above-header](bug-account-list-rows-above-header.md): Accounts above the header of a list were dropped.
 - [account-list-shifted-cells](bug-account-list-shifted-cells.md): An unquoted `1,500` gave an account a balance of 1.
@@ -186,9 +181,14 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [backup-of-stale-node](bug-backup-of-stale-node.md): A backup of a stale node gave no warning.
 - [batch-hides-refusal-height](bug-batch-hides-refusal-height.md): The response to a batch did not say which state had refused a transaction.
 - [bench-reconnects-without-backoff](bug-bench-reconnects-without-backoff.md): `bench` reconnected without backoff.
+- [browser-crash-loses-guest-key](bug-browser-crash-loses-guest-key.md): A crash of the browser could lose a new guest's only key.
+- [browser-crash-pays-twice](bug-browser-crash-pays-twice.md): After a crash of the browser, a repeated call paid twice.
+- [browser-crash-restores-removed-key](bug-browser-crash-restores-removed-key.md): A crash of the browser could bring back a guest's removed key.
 - [call-dropped-after-unban](bug-call-dropped-after-unban.md): A call that a ban had removed stayed pending after the ban, and expired.
 - [callee-uses-reservation](bug-callee-uses-reservation.md): Under protocol versions 1 and 2, a callee could use up the reservation of a draw.
 - [capacity-lowers-cpu-limit](bug-capacity-lowers-cpu-limit.md): `--capacity` lowered `max_transaction_cpu_us` silently and for good.
+- [censoring-parent-is-kept](bug-censoring-parent-is-kept.md): A follower kept a relay parent that dropped its transactions.
+- [changed-archive-index](bug-changed-archive-index.md): Someone who could write to the archive could hide transactions from lookups.
 - [changed-pack-is-served](bug-changed-pack-is-served.md): An archived pack with recomputed checksums was served with another root and draw.
 - [clock-step-keeps-nodes-stale](bug-clock-step-keeps-nodes-stale.md): After the producers' clocks stepped back, healthy nodes stayed stale for 30 s or without end.
 - [clock-steps-stall-chain](bug-clock-steps-stall-chain.md): More than `f` clocks that stepped stalled the chain, and a repaired step forward halted it.
@@ -198,7 +198,10 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [command-time-rounding](bug-command-time-rounding.md): `--from` and `--to` with a fraction of a second selected the wrong block.
 - [command-totals-from-old-node](bug-command-totals-from-old-node.md): `account history` printed the totals of a 0.2.0 node under their new meaning.
 - [commands-end-at-gateway-error](bug-commands-end-at-gateway-error.md): A long command ended at a proxy's first 502.
+- [commands-fail-behind-proxy](bug-commands-fail-behind-proxy.md): Behind a proxy, one restored follower failed exports, backups and lookups.
+- [completed-range-skips-branch-check](bug-completed-range-skips-branch-check.md): A feed that resumed after its last block ended without a check of the branch.
 - [config-check-skips-api-settings](bug-config-check-skips-api-settings.md): `config check` accepted API settings with which the node does not start.
+- [conflicting-node-serves-blocks](bug-conflicting-node-serves-blocks.md): A node that knew of another branch kept serving its own blocks.
 - [consensus-port-panic](bug-consensus-port-panic.md): A node panicked if its consensus port was in use for a moment.
 - [copy-without-stamp-counts-as-intact](bug-copy-without-stamp-counts-as-intact.md): A copied data directory counted as intact if its stamp was missing or unreadable.
 - [corrupt-page-stays-ready](bug-corrupt-page-stays-ready.md): A node that met a corrupt state page in a request stayed ready.
@@ -210,10 +213,19 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [damaged-abandoned-pack](bug-damaged-abandoned-pack.md): A damaged pack of an abandoned branch stopped the recovery and all archiving.
 - [damaged-local-pack-stops-archiving](bug-damaged-local-pack-stops-archiving.md): One damaged local pack stopped all archiving and pruning.
 - [damaged-pack-blocks-repairs](bug-damaged-pack-blocks-repairs.md): A local pack that could not be repaired stopped the repair of all later ones.
+- [damaged-pack-without-archive](bug-damaged-pack-without-archive.md): Without an archive, a damaged pack gave errors for good.
 - [deep-keys-cancel-loss](bug-deep-keys-cancel-loss.md): A player who deepened its own keys turned every loss into `time_exceeded`.
 - [delayed-node-is-fresh](bug-delayed-node-is-fresh.md): A follower whose links delayed all blocks by 8 to 12 s reported itself as fresh.
+- [delayed-producer-expires-calls](bug-delayed-producer-expires-calls.md): Every call that a producer with a delayed link accepted expired.
+- [delayed-producer-resends-calls](bug-delayed-producer-resends-calls.md): A delayed producer spent its credit on copies that were still under way, so calls expired under load.
+- [dependency-overflow-billed](bug-dependency-overflow-billed.md): Overflows in a dependency's operators were billed.
+- [dependency-panic-text](bug-dependency-panic-text.md): A player's text in a dependency's panic counted as an overflow.
+- [deployment-expires-on-thin-links](bug-deployment-expires-on-thin-links.md): On thin links, a large deployment expired where 0.3.0 completed it.
 - [deployment-owes-compilation](bug-deployment-owes-compilation.md): A deployment whose limit omitted its compilation was admitted, failed and was billed.
+- [deployment-stalls-thin-links](bug-deployment-stalls-thin-links.md): A deployment that the links could not carry stalled the chain repeatedly until it expired.
+- [detached-index-goes-stale](bug-detached-index-goes-stale.md): An index that left its table stayed readable and went stale.
 - [division-overflow-charged](bug-division-overflow-charged.md): A division that overflowed was charged.
+- [dropped-call-stays-pending](bug-dropped-call-stays-pending.md): A call that the node would never offer again stayed `pending`.
 - [duplicate-key-joins-mesh](bug-duplicate-key-joins-mesh.md): A second node with a producer's key took the connections of restarted peers.
 - [empty-journal-section-drops-votes](bug-empty-journal-section-drops-votes.md): A crash at the start of a journal section let the next commit prune votes that were never copied.
 - [empty-producer-never-joins](bug-empty-producer-never-joins.md): After a recovery from a snapshot, an empty producer never caught up.
@@ -225,24 +237,30 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [explorer-previous-answer](bug-explorer-previous-answer.md): The explorer showed the previous answer under a changed question.
 - [explorer-restricted-sponsor](bug-explorer-restricted-sponsor.md): The explorer showed a banned or paused sponsor's allowance as available.
 - [export-of-large-response-has-hex](bug-export-of-large-response-has-hex.md): An export wrote the valid values of a large response as hex.
+- [export-retries-no-part](bug-export-retries-no-part.md): One failed request ended `snapshot export`.
+- [failed-import-restarts-at-once](bug-failed-import-restarts-at-once.md): A writer whose import kept failing restarted every 23 s.
 - [failed-lookup-withholds-results](bug-failed-lookup-withholds-results.md): One failed lookup withheld the results of a connection's other transactions.
 - [failover-test-faults-unused-node](bug-failover-test-faults-unused-node.md): The TypeScript failover test sometimes drained a node that its client did not use.
 - [feed-blocks-its-socket](bug-feed-blocks-its-socket.md): A socket sent nothing while one of its feeds waited for a block.
 - [feed-skips-recovered-blocks](bug-feed-skips-recovered-blocks.md): A feed that was resumed after a recovery silently skipped the new branch's blocks.
 - [final-transaction-becomes-pending](bug-final-transaction-becomes-pending.md): A resent transaction was `pending` on the node that had reported it as final.
 - [final-transaction-counted-twice](bug-final-transaction-counted-twice.md): A final transaction counted as a charge and as a pending bill, so the player's next move was refused.
+- [final-without-receipt-ends-command](bug-final-without-receipt-ends-command.md): A command gave up on a receipt that one node could not return.
 - [fingerprint-omitted-after-error](bug-fingerprint-omitted-after-error.md): After one failed request, `tx sign` and `contract call` omitted the ABI fingerprint.
 - [follower-of-delayed-producer-is-fresh](bug-follower-of-delayed-producer-is-fresh.md): The follower of a delayed producer reported 8 s old state as fresh.
 - [follower-ready-below-late-parent](bug-follower-ready-below-late-parent.md): A follower that started below a stale parent became fresh on old state.
 - [foreign-file-erases-votes](bug-foreign-file-erases-votes.md): A foreign file made a producer delete its journal while its disk counted as intact.
 - [forwarded-calls-wait-for-expiry](bug-forwarded-calls-wait-for-expiry.md): Calls that a follower accepted just before a pause got no answer until they expired.
 - [game-keeps-pasted-key](bug-game-keeps-pasted-key.md): The game kept a pasted key after its removal.
+- [game-keeps-recovery-notice](bug-game-keeps-recovery-notice.md): The game kept saying that the staff had not recovered an account after they had.
 - [game-outage-messages](bug-game-outage-messages.md): The game explained denied storage and outages wrongly.
 - [game-outdated-refusals](bug-game-outdated-refusals.md): The game showed a refusal after its cause had ended.
 - [game-recovery-messages](bug-game-recovery-messages.md): The game made false statements during an account's recovery.
 - [game-sends-partial-key](bug-game-sends-partial-key.md): The game sent part of a secret key to the node as an account's name.
 - [game-sign-up-mixes-keys](bug-game-sign-up-mixes-keys.md): A key that was loaded during a slow sign-up was stored under the new account's name.
 - [grant-reaches-new-key](bug-grant-reaches-new-key.md): A prepared grant reached a key that was added meanwhile.
+- [header-stream-fails-on-status](bug-header-stream-fails-on-status.md): The Rust client's stream of headers failed after 5 idle seconds.
+- [healthy-links-delay-large-calls](bug-healthy-links-delay-large-calls.md): A stopped producer delayed calls of 34 KB by up to 32 s on healthy links.
 - [heavy-calls-wait-for-holder](bug-heavy-calls-wait-for-holder.md): Under overload, small but expensive calls ran only when the producer that held them led.
 - [height-header-below-answer](bug-height-header-below-answer.md): `Meterchain-Height` was below the height that the answer came from.
 - [history-omits-events-before-topic](bug-history-omits-events-before-topic.md): Histories and feeds silently omitted the events from before a topic was declared.
@@ -250,6 +268,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [history-pages-report-later-heights](bug-history-pages-report-later-heights.md): A feed that started after a later history page's `height` skipped events.
 - [hung-archive-directory](bug-hung-archive-directory.md): Requests for archived blocks got no answer while the archive's directory hung.
 - [ignored-sigchld](bug-ignored-sigchld.md): A node that inherited an ignored SIGCHLD compiled nothing.
+- [import-fails-without-last-certificate](bug-import-fails-without-last-certificate.md): A restore failed on an intact archive whose last block had no certificate of its own.
 - [imported-event](bug-imported-event.md): An event of another project was absent from feeds and topic history.
 - [incomplete-restore-succeeds](bug-incomplete-restore-succeeds.md): A restore from the archive exited 0 with nothing or a part restored.
 - [index-bypassed-by-helper](bug-index-bypassed-by-helper.md): A helper that took `&Table` wrote an `IndexedTable` without its indexes.
@@ -263,8 +282,12 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [ipv6-addresses-bypass-api-limits](bug-ipv6-addresses-bypass-api-limits.md): Each IPv6 address of one host had its own share of the API's limits.
 - [json-omits-stale](bug-json-omits-stale.md): Four commands omitted `"stale": true` from their JSON.
 - [json-output-omits-results](bug-json-output-omits-results.md): `tx send --json` printed nothing although transactions had executed.
+- [key-change-repeated-after-reload](bug-key-change-repeated-after-reload.md): A change of keys that was repeated after a reload ran twice, or was reported as refused.
+- [key-reload-ends-after-panic](bug-key-reload-ends-after-panic.md): A panic ended the reloading of network keys.
 - [lagging-follower-closes-sockets](bug-lagging-follower-closes-sockets.md): After one pause, a busy follower kept closing all of its sockets.
+- [lagging-writer-needs-restart](bug-lagging-writer-needs-restart.md): A writer with some blocks stayed behind its pruned peers until someone restarted it.
 - [large-overflow-expires](bug-large-overflow-expires.md): Under a flood of small rejections, a large overflow got no receipt.
+- [large-receipt-waits-for-archive](bug-large-receipt-waits-for-archive.md): A large receipt of an archived block waited for other clients' archive reads.
 - [large-transactions-stall-thin-links](bug-large-transactions-stall-thin-links.md): On thin links, one player's large calls cost one view after another.
 - [late-old-node-never-exits](bug-late-old-node-never-exits.md): A node that missed a protocol switch retried forever instead of exiting with code 3.
 - [late-resume-marks-live-archive](bug-late-resume-marks-live-archive.md): A late `chain resume` marked the running chain's archive as abandoned for good.
@@ -273,30 +296,49 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [long-cursor-fails-in-upgrade](bug-long-cursor-fails-in-upgrade.md): During the upgrade from 0.3.0, paged histories and totals failed behind a proxy.
 - [long-run-blocks-catch-up](bug-long-run-blocks-catch-up.md): One certificate could finalize more blocks than fit in a catch-up response.
 - [loosened-audit](bug-loosened-audit.md): The audit did not hold followers to their receipts, and accepted `pending` for an expired key.
+- [lost-pack-fails-other-times](bug-lost-pack-fails-other-times.md): One missing pack failed exports and totals of other times.
 - [lost-pack-hides-older-packs](bug-lost-pack-hides-older-packs.md): One lost or damaged archived pack hid all older ones.
+- [missed-slot-reconnects-clients](bug-missed-slot-reconnects-clients.md): One missed slot made the TypeScript clients that waited for a block reconnect.
 - [missing-chain-id-is-rewritten](bug-missing-chain-id-is-rewritten.md): A data directory without its chain id was adopted by any genesis.
 - [module-charge-within-reservation](bug-module-charge-within-reservation.md): A run ended as `resources_exceeded` within its reservation.
 - [new-follower-skips-snapshot](bug-new-follower-skips-snapshot.md): An empty follower could replay the whole chain although producers offered a snapshot.
+- [nginx-archive-ejects-followers](bug-nginx-archive-ejects-followers.md): An unavailable archive made nginx leave out healthy followers.
+- [nginx-frozen-follower](bug-nginx-frozen-follower.md): Behind nginx, HTTP requests waited at a frozen follower.
 - [nginx-restarted-follower](bug-nginx-restarted-follower.md): On a halted chain, nginx failed a third of the requests once a follower had restarted.
+- [nginx-submits-to-stale-follower](bug-nginx-submits-to-stale-follower.md): With one follower dead and one cut off, nginx gave a submission to the cut-off one.
+- [non-voters-count-as-fast](bug-non-voters-count-as-fast.md): Producers that never voted counted towards the quorum for which blocks were sized.
 - [old-commands-fail-on-roles](bug-old-commands-fail-on-roles.md): The commands of 0.2.0 fail on an account with a role once the nodes are upgraded.
 - [one-rejection-throttles-sender](bug-one-rejection-throttles-sender.md): One rejection that waited for room in a block throttled its sender.
 - [origin-with-default-port](bug-origin-with-default-port.md): An entry of `api.cors_origins` with its default port matched no browser.
+- [outdated-limit-waits-for-expiry](bug-outdated-limit-waits-for-expiry.md): A repeated call waited for its expiry after an unseen fall of its allowance.
 - [oversized-message-resets-socket](bug-oversized-message-resets-socket.md): The sender of an oversized socket message got a reset instead of close code 1009.
+- [overtaken-read](bug-overtaken-read.md): A slow read returned older state than the client had returned meanwhile.
 - [owed-calls-fill-quota](bug-owed-calls-fill-quota.md): One player's owed calls stopped every player's draws.
+- [owed-calls-without-bound](bug-owed-calls-without-bound.md): Many accounts could store owed calls without a bound.
 - [own-directory-locked](bug-own-directory-locked.md): After an import from the archive, a node sometimes found its own directory locked.
 - [pacing-caps-distant-links](bug-pacing-caps-distant-links.md): Paced streams made calls expire on distant links.
 - [pack-exceeds-s3-upload-limit](bug-pack-exceeds-s3-upload-limit.md): A pack above 5 GiB could not be uploaded to S3.
 - [pages-read-admin-address](bug-pages-read-admin-address.md): `api.cors_origins` let pages read metrics and snapshots on the admin address.
 - [panic-classification](bug-panic-classification.md): The SDK took a player's text for an overflow, and missed those of `core`.
 - [parquet-export-memory](bug-parquet-export-memory.md): A Parquet export of a 12 MB table needed 4.3 GiB.
+- [partial-packs-ignored](bug-partial-packs-ignored.md): Imports and recoveries ignored `partial-blocks/`.
 - [passwords-in-output](bug-passwords-in-output.md): `state diff`, usage errors and configuration errors printed passwords and a secret key.
+- [past-range-waits-on-halted-chain](bug-past-range-waits-on-halted-chain.md): A subscription to a past range waited silently for as long as the chain was halted.
+- [pending-contract-change](bug-pending-contract-change.md): A pending resumption or deployment undid a later change.
 - [pending-key-change](bug-pending-key-change.md): A pending change of keys undid a later revocation.
+- [prepared-deployment-unchecked](bug-prepared-deployment-unchecked.md): A prepared deployment was not checked after its activation.
+- [probe-accepts-wrong-host](bug-probe-accepts-wrong-host.md): `epoch schedule` took any host that accepted connections on the right port for the producer.
 - [producer-without-mesh-is-ready](bug-producer-without-mesh-is-ready.md): A producer without consensus connections stayed ready, and every call that it accepted expired.
+- [proven-account-omits-ban](bug-proven-account-omits-ban.md): `getProvenAccount` showed a banned account like any other.
 - [pruned-follower-behind-proxy](bug-pruned-follower-behind-proxy.md): Behind a proxy, one restored follower made the client discard purchases and end feeds.
+- [pruned-seed-is-no-objection](bug-pruned-seed-is-no-objection.md): An import from the archive took a pruned seed for no objection.
 - [quorum-margin-counts-non-voters](bug-quorum-margin-counts-non-voters.md): `quorum_margin` counted producers that could not vote.
 - [read-only-node-prunes-unarchived](bug-read-only-node-prunes-unarchived.md): A node with a read-only archive pruned blocks that the archive lacked.
 - [recovery-reinstates-key](bug-recovery-reinstates-key.md): A pending recovery reinstated a key that the owner had added and revoked.
+- [recovery-reinstates-session-key](bug-recovery-reinstates-session-key.md): A pending recovery reinstated a removed session key.
+- [refused-deployment-is-validated-for-free](bug-refused-deployment-is-validated-for-free.md): Admission validated the module of each refused deployment for free.
 - [regular-players-wait-behind-burst](bug-regular-players-wait-behind-burst.md): At a follower, regular players waited behind the whole burst of other accounts.
+- [relay-repeats-large-transaction](bug-relay-repeats-large-transaction.md): Two relays sent every copy of a large transaction, which cost views on links that could carry it.
 - [renamed-topic-blocks-searches](bug-renamed-topic-blocks-searches.md): Renaming a topic field made every earlier range unsearchable.
 - [repeated-post-pays-twice](bug-repeated-post-pays-twice.md): One call paid twice when the browser repeated its POST.
 - [resend-withholds-batch](bug-resend-withholds-batch.md): One resent transaction made a late follower refuse a whole batch.
@@ -304,19 +346,25 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [restore-counts-skipped-blocks](bug-restore-counts-skipped-blocks.md): A restore from the archive counted the blocks that its snapshot skipped.
 - [restored-snapshot-does-not-spread](bug-restored-snapshot-does-not-spread.md): A halted network could not be recovered from a snapshot on one node.
 - [restored-writer-leaves-gap](bug-restored-writer-leaves-gap.md): Restoring the archive's writer left a permanent gap.
+- [resubmitted-deployment-waits](bug-resubmitted-deployment-waits.md): Submitting a deployment again after its rollback waited and failed.
+- [resume-advice-names-no-objects](bug-resume-advice-names-no-objects.md): The advice of `chain resume` did not say which objects to delete.
+- [resume-discards-certified-blocks](bug-resume-discards-certified-blocks.md): `chain resume` abandoned final blocks that its producer held.
 - [resume-keeps-lost-certificates](bug-resume-keeps-lost-certificates.md): `chain resume` left the chain halted if a journal was ahead of its block log.
 - [resumed-feeds-repeat-reads](bug-resumed-feeds-repeat-reads.md): Feeds that resumed together each read the same stored blocks.
 - [retried-call-not-exported](bug-retried-call-not-exported.md): An export showed a retried payment only as failed.
 - [return-to-abandoned-branch](bug-return-to-abandoned-branch.md): A recovery that returned to an abandoned branch left the other one valid in the archive.
 - [revocation-restores-base](bug-revocation-restores-base.md): A pending grant undid a revocation that had restored the account.
 - [revoked-copy-hides-valid-copy](bug-revoked-copy-hides-valid-copy.md): A pending copy with a revoked key hid a validly signed copy of the same transaction.
+- [row-reader-dead-after-recovery](bug-row-reader-dead-after-recovery.md): After a recovery, a client that had read only rows failed with `node_behind`.
 - [row-without-key-parts](bug-row-without-key-parts.md): `getRow` failed for a table whose key is `()`.
 - [rust-socket-send-deadlock](bug-rust-socket-send-deadlock.md): The Rust client's socket deadlocked on a send.
 - [s3-needs-clock-and-restart](bug-s3-needs-clock-and-restart.md): A wrong clock or a replaced S3 key made the archive unavailable.
 - [s3-requests-not-retried](bug-s3-requests-not-retried.md): Occasional S3 errors kept every large snapshot out of the archive.
+- [saved-height-skips-new-branch](bug-saved-height-skips-new-branch.md): A service that resumed a subscription from a saved height skipped a recovery's blocks.
 - [search-ignores-dropped-deployments](bug-search-ignores-dropped-deployments.md): After 1,024 deployments, searches by topic silently omitted older events.
 - [search-ignores-removed-topic](bug-search-ignores-removed-topic.md): After a topic was removed, totals and exports omitted events and succeeded.
 - [second-chain-create](bug-second-chain-create.md): `chain create` on emptied producers replaced final blocks.
+- [second-check-compares-module-with-itself](bug-second-check-compares-module-with-itself.md): The check after an activation compared the new module with itself.
 - [second-tab-after-replacement](bug-second-tab-after-replacement.md): A second tab paid again after the first tab had replaced its transaction.
 - [second-tab-during-planning](bug-second-tab-during-planning.md): A second tab paid again if its call was still being planned while the first executed.
 - [second-tab-resends-refused](bug-second-tab-resends-refused.md): A second tab that followed the guide sent a transaction that the first had reported as refused.
@@ -328,8 +376,10 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [sign-up-dead-after-recovery](bug-sign-up-dead-after-recovery.md): After a recovery, the sign-up service answered 503 until the chain regained its height.
 - [sign-up-drops-credentials](bug-sign-up-drops-credentials.md): The sign-up service and `contract serve` forwarded requests without their URL's credentials.
 - [sign-up-frozen-node](bug-sign-up-frozen-node.md): The sign-up service waited for a frozen node.
+- [sign-up-hides-abandoned-branch](bug-sign-up-hides-abandoned-branch.md): The sign-up service replaced a ready node's `branch_abandoned` with a stale node's answer.
 - [sign-up-idle-connections](bug-sign-up-idle-connections.md): The sign-up service kept silent connections for ever.
 - [sign-up-ignores-raised-limit](bug-sign-up-ignores-raised-limit.md): Sign-up refused an address for up to an hour after the role's limit was raised.
+- [sign-up-restart-resets-limit](bug-sign-up-restart-resets-limit.md): A restart of the sign-up service reset each address's hourly count.
 - [sign-up-statuses](bug-sign-up-statuses.md): Sign-up answered invalid requests with undocumented statuses.
 - [signed-deployment-unchecked](bug-signed-deployment-unchecked.md): `tx sign` signed a deployment without the upgrade check.
 - [signed-key-change-has-no-base](bug-signed-key-change-has-no-base.md): `tx sign` did not tie a change of keys to the account's state.
@@ -339,21 +389,27 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [slow-call-starves-long-calls](bug-slow-call-starves-long-calls.md): Between distant producers, one slow call made other contracts' long calls expire.
 - [slow-follower-stays-stale](bug-slow-follower-stays-stale.md): A follower that kept up at a lag of one to three blocks stayed unready after one pause.
 - [slow-link-stops-export](bug-slow-link-stops-export.md): `blocks export` never finished on a slow link.
+- [slowest-snapshot-source](bug-slowest-snapshot-source.md): A snapshot download ran at the pace of its slowest source.
 - [small-blocks-after-lost-views](bug-small-blocks-after-lost-views.md): After six consecutive leaders were cut off, blocks stayed smaller than the load.
+- [small-disk-takes-no-snapshot](bug-small-disk-takes-no-snapshot.md): A node that pruned for lack of disk space took no snapshot.
 - [snapshot-adopts-abandoned-packs](bug-snapshot-adopts-abandoned-packs.md): A snapshot directly after a node's last pack kept the packs of another branch.
 - [snapshot-failures-raise-no-alert](bug-snapshot-failures-raise-no-alert.md): No alert fired when every snapshot failed to reach the archive.
 - [snapshot-import-not-repeatable](bug-snapshot-import-not-repeatable.md): `snapshot import` could not be run again after a late interruption.
 - [socket-origin-ignores-scheme](bug-socket-origin-ignores-scheme.md): A page without TLS counted as the same origin as a socket with TLS.
+- [socket-splices-branches](bug-socket-splices-branches.md): After a recovery, a socket joined the new branch's blocks to abandoned ones.
 - [sponsor-throttles-players](bug-sponsor-throttles-players.md): A sponsor or a contract's upgrade could get players throttled for ten minutes.
 - [staged-snapshot-pins-state](bug-staged-snapshot-pins-state.md): A snapshot that was staged but never installed kept every later state file.
 - [stale-allowance-estimate](bug-stale-allowance-estimate.md): A repeated call took 61 s once other actions had spent half of the allowance.
+- [stale-node-reports-pending-limit](bug-stale-node-reports-pending-limit.md): A stale node with a full mempool refused calls as `pending_limit`.
 - [stale-simulation-is-malformed](bug-stale-simulation-is-malformed.md): A stale node refused a valid simulation as `malformed`, by an outdated ABI.
 - [start-clock-disables-native-code](bug-start-clock-disables-native-code.md): A producer whose clock was ahead at its start interpreted contracts as a leader.
 - [state-ahead-of-block-log](bug-state-ahead-of-block-log.md): A file copy of a running node exited at every start.
+- [stored-long-run-blocks-catch-up](bug-stored-long-run-blocks-catch-up.md): No node could catch up across a stored run of more than 256 MiB.
 - [systemd-unit-paths](bug-systemd-unit-paths.md): `config systemd` wrote a path that systemd ignores.
 - [table-export-loses-renamed-field](bug-table-export-loses-renamed-field.md): A table export at mixed heights wrote nulls for a renamed field.
 - [table-export-mixes-branches](bug-table-export-mixes-branches.md): A table export that resumed after a recovery mixed two branches.
 - [thief-blocks-recovery](bug-thief-blocks-recovery.md): A thief made every recovery fail by changing the account's keys.
+- [thin-link-backlog-persists](bug-thin-link-backlog-persists.md): On thin links, a pause of 2 s left a backlog for as long as the load lasted.
 - [topic-feed-on-old-nodes](bug-topic-feed-on-old-nodes.md): On nodes of release 0.3.0, a topic feed skipped the events after a recovery.
 - [truncated-journal-counts-as-intact](bug-truncated-journal-counts-as-intact.md): A journal that was truncated, deleted or damaged in a page counted as intact.
 - [typescript-absent-topics](bug-typescript-absent-topics.md): `getEvents` with a topic returned nothing for a 0.2.0 node's receipt.
@@ -364,20 +420,31 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [typescript-partial-totals](bug-typescript-partial-totals.md): `getAccountTotals` returned partial sums from a 0.2.0 node.
 - [typescript-reconnection-burst](bug-typescript-reconnection-burst.md): TypeScript clients that a node dismissed all reconnected at once.
 - [unbounded-dry-run](bug-unbounded-dry-run.md): One call stopped replaying nodes for minutes.
+- [unchecked-calls-block-sponsor](bug-unchecked-calls-block-sponsor.md): One player's calls to a stale node got all players of its sponsor refused.
 - [uncompiled-draw](bug-uncompiled-draw.md): In the interpreter, only a long losing path ended as `time_exceeded`.
 - [unconnected-producers-accepted](bug-unconnected-producers-accepted.md): `epoch schedule` accepted new producers that could not reach each other.
+- [undeclared-index-refused](bug-undeclared-index-refused.md): An index that lost only its `#[table]` blocked every upgrade.
+- [undone-clock-step-halts-chain](bug-undone-clock-step-halts-chain.md): Undoing a forward step of all clocks halted the chain for the length of the step.
 - [unmetered-abi-check](bug-unmetered-abi-check.md): The ABI comparison cost an honest leader its view.
 - [unreadable-evidence-is-ignored](bug-unreadable-evidence-is-ignored.md): A node that could not read its evidence directory continued after a conflict.
+- [unstored-copy-is-pending](bug-unstored-copy-is-pending.md): A valid copy that the pool did not store was answered `pending`.
+- [upgrade-breaks-owed-calls](bug-upgrade-breaks-owed-calls.md): An accepted upgrade made owed calls fail for good.
 - [upgrade-changes-return-value](bug-upgrade-changes-return-value.md): `contract deploy` accepted a changed return type.
+- [upgrade-check-skips-hex-rows](bug-upgrade-check-skips-hex-rows.md): The upgrade check skipped rows without a JSON form.
 - [upgrade-check-skips-undeclared](bug-upgrade-check-skips-undeclared.md): A version that did not declare a table or an event hid a new index or a removed topic.
 - [upgrade-without-abi](bug-upgrade-without-abi.md): A module without an ABI skipped every upgrade check.
 - [verify-matches-uncompared-node](bug-verify-matches-uncompared-node.md): `verify` reported `match` for a node of which it compared no block.
+- [verify-passes-diverged-node](bug-verify-passes-diverged-node.md): `verify` passed a node that had stopped on a divergence.
 - [voters-lack-code-after-restart](bug-voters-lack-code-after-restart.md): After a rolling restart, a player cancelled losses by costing leaders their views.
 - [voting-record-falls-back](bug-voting-record-falls-back.md): One damaged copy of the voting record brought back the previous record.
 - [wait-for-stale-speculation](bug-wait-for-stale-speculation.md): A voter waited for a speculative run on stale state.
 - [watcher-drops-outcome](bug-watcher-drops-outcome.md): Another tab's watcher dropped an executed purchase without reporting it.
 - [watcher-ends-in-outage](bug-watcher-ends-in-outage.md): Watchers and subscriptions that started during an outage failed for good.
 - [weakened-scheduler-tests](bug-weakened-scheduler-tests.md): Two scheduler tests and two simulations had been weakened after they failed.
+- [window-first-day](bug-window-first-day.md): An idle account can use nearly two allowances in 24 hours, which is the required behaviour.
 - [writer-remedy-keeps-blocks](bug-writer-remedy-keeps-blocks.md): The documented remedy for a writer whose next blocks are lost left it waiting.
 - [writer-restart-ignores-archive](bug-writer-restart-ignores-archive.md): A restart did not help a writer whose next block every peer had pruned.
+- [writer-restarts-at-archive-gap](bug-writer-restarts-at-archive-gap.md): An emptied writer restarted forever if its archive had a gap and no later snapshot.
 - [writer-snapshot-deletes-blocks](bug-writer-snapshot-deletes-blocks.md): An archive writer deleted unarchived blocks when it installed a peer's snapshot.
+- [writers-restart-forever](bug-writers-restart-forever.md): Emptied writers restarted forever if the only survivor was not a seed.
+- [wrong-page-stays-ready](bug-wrong-page-stays-ready.md): A state page with a valid checksum and the wrong hash left the node ready, and entered backups.

@@ -297,7 +297,7 @@ fn frozen_follower_without_players_does_not_get_every_request() {
     devnet.run_verb("pause f0");
     let is_answered = || {
         let request = proxy.client.get(format!("{}/v1/status", proxy.url));
-        let request = request.timeout(Duration::from_secs(60));
+        let request = request.timeout(Duration::from_secs(5));
         RUNTIME.block_on(async { request.send().await.is_ok() })
     };
     // In turn, two of six would go to f0.
@@ -389,7 +389,7 @@ fn nginx_holds_no_request_at_a_frozen_follower() {
                 let request = request
                     .try_clone()
                     .unwrap()
-                    .timeout(Duration::from_secs(60));
+                    .timeout(Duration::from_secs(5));
                 assert_eq!(
                     proxy.send_request(request).0,
                     if is_stale { STALE_STATUS } else { 200 }
