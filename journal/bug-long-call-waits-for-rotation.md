@@ -1,13 +1,16 @@
-# A call that is too long for the interpreter waits one rotation if its contract is not compiled
+# A call that was too long for the interpreter waited one rotation if its contract was not compiled
 
-Status: open.
+**Found by** the work on [shared native code](shared-native-code.md).
 
-The work on [shared native code](shared-native-code.md) measured 5.5 s with ten producers. A deployment and a start compile the contract, so it takes an eviction or a contract that the start
-left out. With ten producers, a call of 350 million fuel was final in 0.5 s after its deployment, and in 0.3 s after a restart of all. An eviction was not tried.
+**Symptom.** With ten producers, a long draw of a contract that the start had left out was final after 5.5 s, in 8 of 8 trials.
 
-**Cause.** A leader uses native code only once every producer has had a turn in which to compile it.
+**Cause.** A leader used native code only once every producer had had a turn in which to compile it.
 
-**Why it is open.** Without the wait, voters interpret what the leader ran natively, which costs the view and cancels its draws. A shorter wait needs a message that makes
-the others compile, which released nodes lack.
+**Fix.** With its seal, a leader names up to eight modules of the calls that it had to stop, and every producer
+compiles them as after a deployment. The same calls were final after 1.5 s, in 8 of 8 trials.
 
-**Test.** `known_issue_long_draw_waits_although_its_leader_has_compiled`.
+**Cost.** A new message, which nodes of release 0.3.0 drop. They interpret such a call, which can cost a view if they
+are over a third of the producers. A module that is too expensive to compile ahead of its calls, which only earlier
+protocol versions accept, still takes a rotation.
+
+**Test.** `long_draw_runs_at_the_first_trial_of_a_leader_that_was_asked_to_compile`.
