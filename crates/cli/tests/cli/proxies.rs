@@ -386,10 +386,7 @@ fn nginx_holds_no_request_at_a_frozen_follower() {
         let submission = proxy.client.post(format!("{}/v1/transactions", proxy.url));
         for request in [read, submission.body("{}")] {
             for _ in 0..3 {
-                let request = request
-                    .try_clone()
-                    .unwrap()
-                    .timeout(Duration::from_secs(5));
+                let request = request.try_clone().unwrap().timeout(Duration::from_secs(5));
                 assert_eq!(
                     proxy.send_request(request).0,
                     if is_stale { STALE_STATUS } else { 200 }
