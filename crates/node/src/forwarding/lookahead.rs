@@ -1,8 +1,10 @@
 //! Lets a producer whose batches arrive after the seal forward them to a later leader.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use meterchain_leader::timing::{FORWARDING_LEAD, SLOT};
+use meterchain_types::Name;
 
 use crate::peers::Mesh;
 use crate::progress::Progress;
@@ -20,6 +22,8 @@ pub(super) struct Lookahead {
     end_round: Round,
     /// When all pending transactions were last offered.
     restart_round: Round,
+    /// The targets of the last `f` restarts, newest first.
+    restart_leaders: VecDeque<Name>,
     /// The number of views between the open round and the one to forward to.
     pub view_count: u64,
 }
@@ -30,13 +34,22 @@ impl Lookahead {
         progress.open_round < self.end_round
     }
 
-    /// Returns whether the next leader is offered all pending transactions, instead of only those that
+    /// Returns whether `leader` is offered all pending transactions, instead of only those that
     /// no earlier one was. Copies of those that are still under way would use up the credit.
-    pub fn poll_restart(&mut self, open_round: Round) -> bool {
+    ///
+    /// The interval between restarts can equal a rotation, and `leader` may be down. A restart
+    /// therefore waits, for at most a rotation, for a leader that got none of the last `f`.
+    pub fn poll_restart(&mut self, open_round: Round, leader: Name, producer_count: usize) -> bool {
+        let mut interval_views = self.view_count;
+        if self.restart_leaders.contains(&leader) {
+            interval_views += producer_count as u64;
+        }
         let is_due =
-            self.view_count == 0 || open_round > self.restart_round.add_views(self.view_count);
+            self.view_count == 0 || open_round > self.restart_round.add_views(interval_views);
         if is_due {
             self.restart_round = open_round;
+            self.restart_leaders.push_front(leader);
+            (self.restart_leaders).truncate(producer_count.saturating_sub(1) / 3);
         }
         is_due
     }
@@ -69,4 +82,34 @@ fn find_median_round_trip(mesh: &Mesh, progress: &Progress) -> Option<Duration> 
     );
     round_trips.sort_unstable();
     round_trips.get(round_trips.len() / 2).copied()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use meterchain_testkit::parse_name;
+
+    use super::*;
+
+    #[test]
+    fn consecutive_restarts_reach_more_leaders_than_can_be_faulty() {
+        for (producer_count, faulty_count) in [(4, 1), (7, 2), (21, 6)] {
+            for view_count in 1..=8 {
+                let mut lookahead = Lookahead {
+                    view_count,
+                    ..Lookahead::default()
+                };
+                let leaders = Vec::from_iter((0..200).filter_map(|view| {
+                    let leader = parse_name(&format!("p{}", view % producer_count));
+                    let round = Round::default().add_views(view as u64);
+                    (lookahead.poll_restart(round, leader, producer_count)).then_some(leader)
+                }));
+                assert!(leaders.len() >= 199 / (view_count as usize + 1 + faulty_count));
+                for window in leaders.windows(faulty_count + 1) {
+                    assert_eq!(BTreeSet::from_iter(window).len(), window.len());
+                }
+            }
+        }
+    }
 }

@@ -236,7 +236,16 @@ impl Forwarder {
         }
         if target != self.target {
             self.target = target;
-            match self.lookahead.poll_restart(progress.open_round) {
+            let producer_count = progress.epoch.producers.len();
+            let is_restart = match target {
+                Target::Leader { name, .. } => {
+                    (self.lookahead).poll_restart(progress.open_round, name, producer_count)
+                }
+                Target::Parent { .. } => true,
+                // The node's own block selects from the whole pool.
+                Target::Local => self.lookahead.view_count == 0,
+            };
+            match is_restart {
                 true => self.offers = Offers::new(u64::MAX),
                 false => self.offers.change_target(),
             }

@@ -351,7 +351,9 @@ impl<'a> Cluster<'a> {
                 .random_range(self.scenario.list_honest_machines())
         });
         let transfer = self.generator.generate_transfer(final_slot);
-        self.submit_timed_call(index, transfer);
+        if self.services[index].process.is_some() {
+            self.submit_timed_call(index, transfer);
+        }
     }
 
     /// Submits `call` to machine `index`, and reports its latency.

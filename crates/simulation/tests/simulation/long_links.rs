@@ -141,3 +141,24 @@ fn calls_that_a_delayed_producer_accepts_reach_a_block() {
             );
         });
 }
+
+#[test]
+fn calls_of_a_delayed_producer_reach_a_block_whichever_leader_is_down() {
+    let measure_latency_ms = |dead_index| {
+        let duration_ms = 40_000;
+        let mut scenario = Scenario {
+            transfers_per_second: 40,
+            permanent_failures: [(dead_index, 0)].into(),
+            ..Scenario::new(1, 7, duration_ms)
+        };
+        let delay_ms = 1_800;
+        scenario.add_fault(2_500, duration_ms, [0], Fault::FixedDelay { delay_ms });
+        scenario.add_fault(0, 1, 0..7, Fault::PacketLoss { ppm: 0 });
+        run_checked(&scenario).get_latency_ms(100)
+    };
+    let latencies_ms: Vec<_> = (1..7).into_par_iter().map(measure_latency_ms).collect();
+    assert!(
+        latencies_ms.iter().all(|latency_ms| *latency_ms <= 15_000),
+        "maximum latencies by dead_index: {latencies_ms:?}"
+    );
+}
