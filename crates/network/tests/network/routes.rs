@@ -237,3 +237,19 @@ fn parent_that_answers_pings_but_finalizes_nothing_is_left_within_two_seconds() 
         assert!(get_parent_index(&cluster, 4).is_some_and(|index| index != parent_index));
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: the handshake times out")]
+fn known_issue_node_catches_up_over_a_round_trip_of_1800_ms() {
+    for round_trip_ms in [600, 1_800] {
+        run_simulation(async |mut cluster| {
+            cluster.extend_chain(10);
+            add_producers_at(&mut cluster, 1, round_trip_ms).await;
+            cluster.add_followers(1).await;
+            cluster.run_slots(60).await;
+            let height = cluster.get_last_node().host.get_height();
+            assert!(height >= 10 || round_trip_ms == 1_800, "height={height}");
+            assert!(height >= 10, "known issue: the handshake times out");
+        });
+    }
+}
