@@ -35,6 +35,10 @@ No seed or limit changed.
 | Audit record | Ends only after the short-lived transactions have expired | As strict. The old wait for an empty pool implied this, until invalid entries left the pool early |
 | Audit checker | [Two checks are stricter](bug-loosened-audit.md) | |
 
+After this review, `6402b18` loosened `delay_of_350_ms_makes_leaders_discard_drafts` from seed 1 to any 2 of 12 seeds, because it had failed. A tester reported that, and a developer
+restored the original, which passes. Its random delays reach the path by chance: seeds 1 to 12 discard 2, 3, 1, 1, 2, 3, 2, 2, 0, 0, 3 and 2 drafts, and it requires 2.
+The additional `each_block_that_arrives_after_the_leader_timeout_discards_a_draft` forces the path three times, and requires 3 discarded drafts on each of those seeds.
+
 ## Promises
 
 | Text | Verdict |

@@ -394,14 +394,22 @@ fn message_loss_of_28_s_makes_a_producer_decline_turns() {
     assert_reached(&run_checked(&scenario), "node.declined_turns", 3);
 }
 
-/// The delays are random, and about three runs in five discard two drafts.
 #[test]
 fn delay_of_350_ms_makes_leaders_discard_drafts() {
-    let counts = Vec::from_iter((1..=12).map(|seed| {
+    let mut scenario = Scenario::new(1, 4, 15_000);
+    scenario.add_fault(2_000, 13_000, 0..4, Fault::Delay { latency_ms: 350 });
+    assert_reached(&run_checked(&scenario), "node.discarded_drafts", 2);
+}
+
+/// Each delay starts just before a seal. The block arrives after the votes to nullify its view have
+/// left and before they arrive, so the next leader drafts on a parent that is then abandoned.
+#[test]
+fn each_block_that_arrives_after_the_leader_timeout_discards_a_draft() {
+    (1..=12_u64).into_par_iter().for_each(|seed| {
         let mut scenario = Scenario::new(seed, 4, 15_000);
-        scenario.add_fault(2_000, 13_000, 0..4, Fault::Delay { latency_ms: 350 });
-        run_checked(&scenario).get_count("node.discarded_drafts")
-    }));
-    let run_count = counts.iter().filter(|count| **count >= 2).count();
-    assert!(run_count >= 2, "discarded drafts by seed: {counts:?}");
+        for start_ms in [3_450, 7_450, 11_450] {
+            scenario.add_fault(start_ms, 1_000, 0..4, Fault::FixedDelay { delay_ms: 600 });
+        }
+        assert_reached(&run_checked(&scenario), "node.discarded_drafts", 3);
+    });
 }
