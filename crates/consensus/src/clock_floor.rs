@@ -2,15 +2,19 @@
 //!
 //! Block time cannot go back, so clocks that are behind it would otherwise stop voting.
 
-use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU64};
 
 /// While at most `f` clocks have reached the bound, it loses one part in this many of the elapsed time,
 /// so that block time returns to the clocks.
 const SLEW_DIVISOR: i64 = 20;
+/// How far the bound may exceed a newly proven time. Producers that started at different times would
+/// otherwise stay apart, and a leader that is ahead would pick slots for which no quorum votes.
+const MAX_LEAD_US: u64 = 500_000;
 
-/// Each field is a time minus the monotonic clock.
+/// Each offset is a time minus the monotonic clock.
 pub(crate) struct ClockFloor {
+    proven_time_us: AtomicU64,
     /// The bound at the full rate.
     full_offset_us: AtomicI64,
     /// The bound at the reduced rate, relative to the monotonic clock at that rate.
@@ -22,6 +26,7 @@ pub(crate) struct ClockFloor {
 impl Default for ClockFloor {
     fn default() -> Self {
         Self {
+            proven_time_us: 0.into(),
             full_offset_us: i64::MIN.into(),
             slewed_offset_us: i64::MIN.into(),
             supported_offset_us: i64::MIN.into(),
@@ -42,11 +47,16 @@ impl ClockFloor {
         (monotonic_us.saturating_add(offset_us).max(slewed_us).max(0)).cast_unsigned()
     }
 
-    /// Continues the bound from its current value, or from `proven_time_us` if that is later.
+    /// Continues the bound from its current value, moved to within [`MAX_LEAD_US`] after a new `proven_time_us`.
     pub fn record_proven_time(&self, proven_time_us: u64, monotonic_us: u64) {
-        let time_us = proven_time_us
-            .max(self.get_time_us(monotonic_us))
-            .cast_signed();
+        if self.proven_time_us.fetch_max(proven_time_us, Relaxed) >= proven_time_us {
+            return;
+        }
+        let max_time_us = proven_time_us.saturating_add(MAX_LEAD_US);
+        let time_us = (self
+            .get_time_us(monotonic_us)
+            .clamp(proven_time_us, max_time_us))
+        .cast_signed();
         let monotonic_us = monotonic_us.cast_signed();
         (self.full_offset_us).store(time_us.saturating_sub(monotonic_us), Relaxed);
         (self.slewed_offset_us).store(time_us.saturating_sub(slew_time(monotonic_us)), Relaxed);
@@ -63,6 +73,16 @@ impl ClockFloor {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_new_block_lowers_a_bound_that_is_far_ahead_of_it() {
+        let floor = ClockFloor::default();
+        let times_us = [(1, 0), (1, 20_000_000), (2, 20_000_000)].map(|(proven_us, now_us)| {
+            floor.record_proven_time(proven_us, now_us);
+            floor.get_time_us(now_us)
+        });
+        assert_eq!(times_us, [1, 19_000_001, 2 + MAX_LEAD_US]);
+    }
 
     #[test]
     fn bound_runs_at_the_full_rate_only_behind_more_than_f_clocks_and_never_faster() {

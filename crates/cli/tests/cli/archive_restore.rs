@@ -336,3 +336,31 @@ fn an_import_succeeds_if_the_last_archived_block_has_no_certificate() {
     let result = devnet.run_json(&format!("blocks import {READER} --from-archive"));
     assert_eq!(result["final_height"], ARCHIVED_HEIGHT - 1);
 }
+
+#[test]
+fn a_writer_whose_last_block_is_ahead_of_its_clock_imports_the_archive() {
+    let devnet = create_devnet();
+    let read_slot = || {
+        devnet.get_json("p0", "/v1/status")["final_slot"]
+            .as_u64()
+            .unwrap()
+    };
+    let skewed_slot = read_slot() + 7_200;
+    devnet.run_verb("skew --offset-ms=3600000 p0");
+    wait_until("block time is ahead", || read_slot() >= skewed_slot);
+    let writer_height = devnet.get_height("p0");
+    let archived_height = (writer_height + 2) | 127;
+    devnet.wait_for_height("p0", archived_height);
+    for height in [archived_height, writer_height] {
+        devnet.run_json(&format!(
+            "blocks export --devnet net --to-height {height} --output {height}.blocks"
+        ));
+        devnet.run_json(&format!("blocks import {WRITER} {height}.blocks"));
+        if height == archived_height {
+            devnet.wipe_node("f0");
+        }
+    }
+    restore_producer_from_snapshot(&devnet, archived_height);
+    devnet.run_verb("start f0");
+    devnet.wait_for_height("f0", archived_height + 1);
+}

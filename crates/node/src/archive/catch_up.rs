@@ -55,7 +55,8 @@ pub(crate) fn catch_up_at_startup(
         let is_recent = (history.read_header(height)?)
             .is_some_and(|header| height > 0 && current_slot < header.slot + min_lag_slots);
         drop(history);
-        if !is_recent {
+        // Block time can be ahead of the clock, so a recent block does not overrule a restart.
+        if !is_recent || Restart::read_previous().is_some() {
             let genesis = &load_genesis(&config.genesis_file)?;
             check_availability(archive_config.open_archive(genesis.compute_chain_id())?)?;
             let chain = Chain::new(genesis.compute_chain_id(), WorkerPool::new(thread_count)?);

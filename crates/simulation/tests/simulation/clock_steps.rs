@@ -59,3 +59,19 @@ fn producers_that_restart_with_clocks_behind_the_last_block_still_vote() {
     scenario.add_fault(4_200, 1, 0..3, Fault::Crash(DiskFault::Kill));
     assert_reached(&run_checked(&scenario), "chain.final_blocks", 22);
 }
+
+#[test]
+fn producers_that_start_apart_agree_again_while_block_time_is_ahead() {
+    let mut scenario = Scenario::new(1, 7, 60_000);
+    let offset_ms = -3_600_000;
+    scenario.add_fault(3_200, 56_800, 0..7, Fault::ClockJump { offset_ms });
+    for index in 0..7 {
+        scenario.add_fault(
+            5_200,
+            1 + 3_000 * index as u64,
+            [index],
+            Fault::Crash(DiskFault::Kill),
+        );
+    }
+    assert_reached(&run_checked(&scenario), "chain.final_blocks", 999);
+}
