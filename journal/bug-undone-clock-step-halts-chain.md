@@ -9,10 +9,10 @@ producers that restarted with such clocks stalled it too.
 
 **Fix.** A final block proves that an honest voter's clock was within 100 ms of its time. That time, continued by
 the monotonic clock, is a lower bound for the corrected clock. Without those 100 ms, a leader that proposes early
-would move it ahead with every block. The bound runs 5% slow unless more than `f` clocks have reached it. After a
-step of 40 s was undone on four real producers, every slot had its block and all 3,750 calls executed.
+would move it ahead with every block. The bound runs 2% slow unless more than `f` clocks have reached it. After a
+step of 40 s was undone on four real producers, the chain did not pause and all 3,750 calls executed.
 
-**Cost.** Block time stays ahead of the clocks for 20 times the step, and slots are 5% longer meanwhile.
+**Cost.** Block time stays ahead of the clocks for 50 times the step, and slots are 2% longer meanwhile.
 
 **Test.** `clock_steps::step_of_all_clocks_behind_the_last_block_does_not_halt_the_chain`,
 `producers_that_restart_with_clocks_behind_the_last_block_still_vote` and `clock_floor::tests`.

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64};
 
 /// While at most `f` clocks have reached the bound, it loses one part in this many of the elapsed time,
 /// so that block time returns to the clocks.
-const SLEW_DIVISOR: i64 = 20;
+const SLEW_DIVISOR: i64 = 50;
 /// How far the bound may exceed a newly proven time. Producers that started at different times would
 /// otherwise stay apart, and a leader that is ahead would pick slots for which no quorum votes.
 const MAX_LEAD_US: u64 = 500_000;
@@ -81,15 +81,15 @@ mod tests {
             floor.record_proven_time(proven_us, now_us);
             floor.get_time_us(now_us)
         });
-        assert_eq!(times_us, [1, 19_000_001, 2 + MAX_LEAD_US]);
+        assert_eq!(times_us, [1, 19_600_001, 2 + MAX_LEAD_US]);
     }
 
     #[test]
     fn bound_runs_at_the_full_rate_only_behind_more_than_f_clocks_and_never_faster() {
         for (offsets_us, expected_us) in [
-            (vec![], 6_900),
-            (vec![0, 0, 0, i64::MAX], 6_900),
-            (vec![0, 0, 4_950, i64::MAX], 6_950),
+            (vec![], 6_960),
+            (vec![0, 0, 0, i64::MAX], 6_960),
+            (vec![0, 0, 4_980, i64::MAX], 6_980),
             (vec![0, 0, i64::MAX, i64::MAX], 7_000),
         ] {
             let floor = ClockFloor::default();

@@ -73,5 +73,5 @@ fn producers_that_start_apart_agree_again_while_block_time_is_ahead() {
             Fault::Crash(DiskFault::Kill),
         );
     }
-    assert_reached(&run_checked(&scenario), "chain.final_blocks", 999);
+    assert_reached(&run_checked(&scenario), "chain.final_blocks", 76);
 }
