@@ -79,7 +79,7 @@ impl<B: Batch> Executor<B> {
                     && matches!(attempt.result, Err(AbandonReason::Cancelled))
                 {
                     lookahead.start_reads(block, batch, index, is_cancelled);
-                    let (stalled_ns, waited_ns) = (attempt.cost.elapsed_ns, attempt.cost.waited_ns);
+                    let stalled = attempt.cost;
                     state = TransactionState::new(block.get_state(), None);
                     // A transaction's draws are equal in all its runs within one block.
                     let batch = batch.with_kind(match attempt.cost.has_drawn {
@@ -87,8 +87,12 @@ impl<B: Batch> Executor<B> {
                         false => RunKind::First,
                     });
                     attempt = batch.check_and_run(index, block, &mut state, is_cancelled)?;
-                    attempt.cost.elapsed_ns = attempt.cost.elapsed_ns.saturating_add(stalled_ns);
-                    attempt.cost.waited_ns = attempt.cost.waited_ns.saturating_add(waited_ns);
+                    attempt.cost.elapsed_ns =
+                        attempt.cost.elapsed_ns.saturating_add(stalled.elapsed_ns);
+                    attempt.cost.waited_ns =
+                        attempt.cost.waited_ns.saturating_add(stalled.waited_ns);
+                    attempt.cost.longest_wait_ns =
+                        attempt.cost.longest_wait_ns.max(stalled.longest_wait_ns);
                 }
                 attempt
             }

@@ -92,6 +92,8 @@ pub struct RunCost {
     pub deferred_ns: u64,
     /// The part of `elapsed_ns` in which the run waited for the disk.
     pub waited_ns: u64,
+    /// The most of it between two checks, such as in one state access.
+    pub longest_wait_ns: u64,
     /// The disk reads that a run with a [`AbandonReason::PageMiss`] has started.
     pub started_read_count: u64,
     /// Whether a run with limits has drawn.
@@ -238,6 +240,8 @@ pub struct Watchdog<'a> {
     stopwatch: Option<(&'a dyn CpuClock, u64)>,
     /// [`CpuClock::waited_ns`] at the start.
     start_waited_ns: u64,
+    /// [`RunCost::waited_ns`] at the latest check, with or without limits.
+    checked_waited_ns: u64,
     limits: Option<Limits>,
     cost: RunCost,
     kind: Option<RunKind>,
@@ -251,6 +255,7 @@ impl<'a> Watchdog<'a> {
             is_cancelled,
             stopwatch: None,
             start_waited_ns: 0,
+            checked_waited_ns: 0,
             limits: None,
             cost: RunCost::default(),
             kind: None,
@@ -326,8 +331,21 @@ impl<'a> Watchdog<'a> {
         });
         RunCost {
             waited_ns,
+            longest_wait_ns: self.find_longest_wait_ns(waited_ns),
             elapsed_ns: run_ns.saturating_add(self.cost.deferred_ns),
             ..self.cost
+        }
+    }
+
+    fn find_longest_wait_ns(&self, waited_ns: u64) -> u64 {
+        (self.cost.longest_wait_ns).max(waited_ns.saturating_sub(self.checked_waited_ns))
+    }
+
+    fn record_wait(&mut self) {
+        if let Some((clock, _)) = self.stopwatch {
+            let waited_ns = clock.waited_ns().saturating_sub(self.start_waited_ns);
+            self.cost.longest_wait_ns = self.find_longest_wait_ns(waited_ns);
+            self.checked_waited_ns = waited_ns;
         }
     }
 
@@ -342,6 +360,7 @@ impl<'a> Watchdog<'a> {
 
     /// See [`Limits::check_cost`].
     fn check_limits(&mut self) -> Result<bool, AbandonReason> {
+        self.record_wait();
         let is_too_late =
             self.kind.is_some() && self.cost.has_drawn && self.cost.elapsed_ns > MAX_REPEATED_NS;
         if !is_too_late && (self.is_cancelled)() {

@@ -474,7 +474,7 @@ fn slow_reads_do_not_cancel_a_draw() {
 #[test]
 #[should_panic(expected = "known issue: seconds of reads cancel a draw")]
 fn known_issue_reads_beyond_the_longest_extension_cancel_a_draw() {
-    let codes = [(40, 150), (590, 2)]
+    let codes = [(25, 150), (500, 5), (590, 2)]
         .map(|(wait_count, wait_ms)| draw_on_slow_disk(Rules::LATEST, wait_count, wait_ms));
     assert!(
         codes.contains(&None),

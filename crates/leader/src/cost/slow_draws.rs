@@ -73,11 +73,14 @@ impl SlowDraws {
         let delay_ns = cost.waited_ns.min(MAX_DRAW_WAIT_US * 1_000);
         self.senders.add_delay(transaction.sender, delay_ns);
         self.contracts.add_delay(transaction.contract, delay_ns);
-        if matches!(error_code, Some(ErrorCode::TimeExceeded { .. })) {
+        let is_ended = matches!(error_code, Some(ErrorCode::TimeExceeded { .. }));
+        if is_ended {
             self.senders.add_suspension(transaction.sender);
         }
         // On a healthy disk, one player's rows must not stop the action for the others.
-        if cost.waited_ns >= MAX_DRAW_WAIT_US * 1_000 {
+        // A run that was not ended keeps its view for a little longer, and one read that hangs is an outage.
+        let limit_ns = MAX_DRAW_WAIT_US * 1_000 + if is_ended { 0 } else { SLOT_NS / 2 };
+        if cost.waited_ns >= limit_ns && cost.waited_ns >= cost.longest_wait_ns + SLOT_NS {
             let remaining_count =
                 (self.overdue_actions).insert(get_action_key(transaction), SLOW_BLOCK_COUNT);
             // One outage of the disk says nothing about the action.

@@ -11,9 +11,8 @@ use meterchain_types::ErrorCode;
 
 use crate::fixture::*;
 
-/// Each reading follows a wait of 15 ms for the disk, except the first few of a block.
-#[derive(Default)]
-struct SlowDiskClock(AtomicU64);
+/// Counts its readings. The function maps the number after the tenth to the milliseconds waited.
+struct SlowDiskClock(AtomicU64, fn(u64) -> u64);
 
 impl CpuClock for SlowDiskClock {
     fn thread_cpu_ns(&self) -> u64 {
@@ -26,7 +25,7 @@ impl CpuClock for SlowDiskClock {
     }
 
     fn waited_ns(&self) -> u64 {
-        self.0.load(Ordering::Relaxed).saturating_sub(10) * 15_000_000
+        self.1(self.0.load(Ordering::Relaxed).saturating_sub(10)) * 1_000_000
     }
 }
 
@@ -36,7 +35,7 @@ fn slow_draws_stand_and_make_only_some_blocks_late() {
     submit_pending(&node, &node.sign_unlimited(0..40, "small_draw"));
     let mut late_count = 0;
     for _ in 0..40 {
-        node.clocks.cpu = Arc::new(SlowDiskClock::default());
+        node.clocks.cpu = Arc::new(SlowDiskClock(0.into(), |count| count * 15));
         let (block, turn) = node.produce_block_with(&[]);
         assert!((block.entries.iter()).all(|entry| entry.receipt.error_code.is_none()));
         late_count += usize::from(turn.busy_time > Duration::from_millis(700));
@@ -71,7 +70,7 @@ fn second_draw_that_the_disk_has_cancelled_suspends_its_action() {
     submit_pending(&node, &node.sign_unlimited(0..10, "large_draw"));
     let mut codes = Vec::new();
     for _ in 0..100 {
-        node.clocks.cpu = Arc::new(SlowDiskClock::default());
+        node.clocks.cpu = Arc::new(SlowDiskClock(0.into(), |count| count * 15));
         let block = node.produce_block();
         codes.extend(block.entries.iter().map(|entry| entry.receipt.error_code));
     }
@@ -94,4 +93,15 @@ fn only_a_repeated_long_wait_of_a_replay_suspends_an_action() {
         assert_eq!(block.entries.len(), expected_count);
         (node.mempool.get_cost_ledger()).record_runs(&block.entries, &[cost]);
     }
+}
+
+#[test]
+fn repeated_hangs_of_single_reads_suspend_no_action() {
+    let mut node = TestNode::new(MempoolConfig::default(), 6_000);
+    submit_pending(&node, &node.sign_unlimited(0..4, "small_draw"));
+    let entry_counts = (0..30).map(|_| {
+        node.clocks.cpu = Arc::new(SlowDiskClock(0.into(), |count| count.min(1) * 2_500));
+        node.produce_block().entries.len()
+    });
+    assert_eq!(entry_counts.sum::<usize>(), 4);
 }
