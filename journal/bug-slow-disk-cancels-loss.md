@@ -45,6 +45,7 @@ each row, and a loss followed six dependent cold rows. A limit of 12 s for a vie
 | 150 ms, one producer down | 12 s | | 181, 219, 0 |
 | 150 ms, protocol version 2 | 12 s | | 189, 211, 0 |
 | 300 ms, except on one producer | 12 s | 305, 91, 4 | 204, 196, 0 |
+| 150 ms | 4 s | | 192, 192, 0; 16 expired while the action was suspended |
 | 200 ms, except on one producer | 4 s | | 188, 212, 0 |
 | 10 ms, two rows, 5,000 flips by 250 players at once | 4 s | | 2,541, 2,459, 0 |
 
