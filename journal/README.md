@@ -140,10 +140,10 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [excess-sockets-evict-each-other](bug-excess-sockets-evict-each-other.md): Players beyond a follower's connection limit evict each other.
 - [flood-at-shared-address](bug-flood-at-shared-address.md): A flood over many connections limits the other players at its address.
 - [group-fills-owed-calls](bug-group-fills-owed-calls.md): A group's owed calls can stop the draws of a game's other players.
+- [handshake-limits-round-trip](bug-handshake-limits-round-trip.md): Above a round trip of 1.5 s, a node that misses a block does not catch up.
 - [large-transaction-costs-a-view](bug-large-transaction-costs-a-view.md): On thin links, each attempt to include a large transaction can delay everyone by a few seconds.
 - [large-unverified-responses](bug-large-unverified-responses.md): A faulty peer can make a node buffer two responses of 96 MiB.
 - [leader-only-caches](bug-leader-only-caches.md): Rows or code that only a leader has cached can cost it its view.
-- [long-call-waits-for-rotation](bug-long-call-waits-for-rotation.md): A call that is too long for the interpreter waits one rotation if its contract is not compiled.
 - [long-keys-raise-charges](bug-long-keys-raise-charges.md): One player's long keys raise the charge for another's key.
 - [long-thin-links-keep-backlog](bug-long-thin-links-keep-backlog.md): On links that are both thin and long, the backlog after a halt costs further views.
 - [mistyped-player-key](bug-mistyped-player-key.md): About one in 16 mistyped players' keys is accepted.
@@ -156,12 +156,12 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [refusal-waits-for-expiry](bug-refusal-waits-for-expiry.md): A refusal that the client cannot find before sending takes until the expiry.
 - [released-vote-conflicts](bug-released-vote-conflicts.md): An emptied producer can sign a nullify vote that conflicts with its lost finalize vote.
 - [reports-without-votes-enlarge-blocks](bug-reports-without-votes-enlarge-blocks.md): Faulty producers that report fast replay and withhold some votes make those blocks too large for a slow quorum.
-- [slow-disk-cancels-loss](bug-slow-disk-cancels-loss.md): A slow disk can end only the losing path as `time_exceeded`.
 - [slow-draw-delays-long-calls](bug-slow-draw-delays-long-calls.md): Between distant producers, a slow draw delays the long calls of other little-used actions.
 - [stall-accumulates-candidates](bug-stall-accumulates-candidates.md): The block log grows for as long as views advance without a final block.
 - [undetected-overflow](bug-undetected-overflow.md): Some arithmetic wraps, and an action outlasts the overflow of its call after a draw.
 - [unpaid-with-each-sponsor](bug-unpaid-with-each-sponsor.md): A player can leave the resources of one call unpaid with each sponsor.
 - [volume-snapshots-replace-blocks](bug-volume-snapshots-replace-blocks.md): Final blocks can be replaced after `f + 1` producers restore volume snapshots.
+- [wait-outlasts-extension](bug-wait-outlasts-extension.md): A path that waits for the disk for over 1.5 s after its draw can be cancelled.
 
 ## Closed bugs
 
@@ -190,8 +190,10 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [censoring-parent-is-kept](bug-censoring-parent-is-kept.md): A follower kept a relay parent that dropped its transactions.
 - [changed-archive-index](bug-changed-archive-index.md): Someone who could write to the archive could hide transactions from lookups.
 - [changed-pack-is-served](bug-changed-pack-is-served.md): An archived pack with recomputed checksums was served with another root and draw.
+- [clock-bounds-never-converge](bug-clock-bounds-never-converge.md): Producers that started apart lost most slots while block time was ahead.
 - [clock-step-keeps-nodes-stale](bug-clock-step-keeps-nodes-stale.md): After the producers' clocks stepped back, healthy nodes stayed stale for 30 s or without end.
 - [clock-steps-stall-chain](bug-clock-steps-stall-chain.md): More than `f` clocks that stepped stalled the chain, and a repaired step forward halted it.
+- [cold-keys-cancel-loss](bug-cold-keys-cancel-loss.md): The CPU time of many cold keys could end only the losing path.
 - [command-fails-over-to-abandoned-branch](bug-command-fails-over-to-abandoned-branch.md): A running export failed over to a node on an abandoned branch.
 - [command-range-start](bug-command-range-start.md): `--from 0`, a future start and an inverted range gave empty exports and totals.
 - [command-refused-by-older-state](bug-command-refused-by-older-state.md): Commands accepted a refusal from a state older than one that they had read.
@@ -224,6 +226,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [deployment-owes-compilation](bug-deployment-owes-compilation.md): A deployment whose limit omitted its compilation was admitted, failed and was billed.
 - [deployment-stalls-thin-links](bug-deployment-stalls-thin-links.md): A deployment that the links could not carry stalled the chain repeatedly until it expired.
 - [detached-index-goes-stale](bug-detached-index-goes-stale.md): An index that left its table stayed readable and went stale.
+- [disk-outage-suspends-game](bug-disk-outage-suspends-game.md): After an outage of all disks, a game stayed stopped for 39 s more.
 - [division-overflow-charged](bug-division-overflow-charged.md): A division that overflowed was charged.
 - [dropped-call-stays-pending](bug-dropped-call-stays-pending.md): A call that the node would never offer again stayed `pending`.
 - [duplicate-key-joins-mesh](bug-duplicate-key-joins-mesh.md): A second node with a producer's key took the connections of restarted peers.
@@ -238,6 +241,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [explorer-restricted-sponsor](bug-explorer-restricted-sponsor.md): The explorer showed a banned or paused sponsor's allowance as available.
 - [export-of-large-response-has-hex](bug-export-of-large-response-has-hex.md): An export wrote the valid values of a large response as hex.
 - [export-retries-no-part](bug-export-retries-no-part.md): One failed request ended `snapshot export`.
+- [extension-stalls-chain](bug-extension-stalls-chain.md): One player could stop finality for 12 s with rows that only the leader had cached.
 - [failed-import-restarts-at-once](bug-failed-import-restarts-at-once.md): A writer whose import kept failing restarted every 23 s.
 - [failed-lookup-withholds-results](bug-failed-lookup-withholds-results.md): One failed lookup withheld the results of a connection's other transactions.
 - [failover-test-faults-unused-node](bug-failover-test-faults-unused-node.md): The TypeScript failover test sometimes drained a node that its client did not use.
@@ -293,6 +297,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [late-resume-marks-live-archive](bug-late-resume-marks-live-archive.md): A late `chain resume` marked the running chain's archive as abandoned for good.
 - [leader-declines-before-requesting-parent](bug-leader-declines-before-requesting-parent.md): A leader whose parent block was withheld declined its turn before it had asked for that block.
 - [list-becomes-map](bug-list-becomes-map.md): `contract deploy` accepted a change from a list with repeated keys to a map.
+- [long-call-waits-for-rotation](bug-long-call-waits-for-rotation.md): A call that was too long for the interpreter waited one rotation if its contract was not compiled.
 - [long-cursor-fails-in-upgrade](bug-long-cursor-fails-in-upgrade.md): During the upgrade from 0.3.0, paged histories and totals failed behind a proxy.
 - [long-run-blocks-catch-up](bug-long-run-blocks-catch-up.md): One certificate could finalize more blocks than fit in a catch-up response.
 - [loosened-audit](bug-loosened-audit.md): The audit did not hold followers to their receipts, and accepted `pending` for an expired key.
@@ -342,6 +347,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [renamed-topic-blocks-searches](bug-renamed-topic-blocks-searches.md): Renaming a topic field made every earlier range unsearchable.
 - [repeated-post-pays-twice](bug-repeated-post-pays-twice.md): One call paid twice when the browser repeated its POST.
 - [resend-withholds-batch](bug-resend-withholds-batch.md): One resent transaction made a late follower refuse a whole batch.
+- [resends-reach-one-dead-leader](bug-resends-reach-one-dead-leader.md): A delayed producer sent every resend to the same dead leader.
 - [resent-line-reported-unexecuted](bug-resent-line-reported-unexecuted.md): A repeated `tx send` reported "did not execute" for a payment that then executed.
 - [restore-counts-skipped-blocks](bug-restore-counts-skipped-blocks.md): A restore from the archive counted the blocks that its snapshot skipped.
 - [restored-snapshot-does-not-spread](bug-restored-snapshot-does-not-spread.md): A halted network could not be recovered from a snapshot on one node.
@@ -386,7 +392,9 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [silent-seeds-confirm-archive](bug-silent-seeds-confirm-archive.md): An empty node imported an abandoned branch when no seed answered or one S3 request failed.
 - [simulated-limit-omits-signatures](bug-simulated-limit-omits-signatures.md): A transaction with surplus signatures was refused as `invalid_max_cpu`.
 - [simultaneous-tabs-pay-twice](bug-simultaneous-tabs-pay-twice.md): Two tabs that made an identical call within 10 ms both paid.
+- [slewed-blocks-look-old](bug-slewed-blocks-look-old.md): New blocks were reported as up to 4.4 s old while block time ran slow.
 - [slow-call-starves-long-calls](bug-slow-call-starves-long-calls.md): Between distant producers, one slow call made other contracts' long calls expire.
+- [slow-disk-cancels-loss](bug-slow-disk-cancels-loss.md): A slow disk ended only the losing path as `time_exceeded`.
 - [slow-follower-stays-stale](bug-slow-follower-stays-stale.md): A follower that kept up at a lag of one to three blocks stayed unready after one pause.
 - [slow-link-stops-export](bug-slow-link-stops-export.md): `blocks export` never finished on a slow link.
 - [slowest-snapshot-source](bug-slowest-snapshot-source.md): A snapshot download ran at the pace of its slowest source.
@@ -445,6 +453,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [writer-remedy-keeps-blocks](bug-writer-remedy-keeps-blocks.md): The documented remedy for a writer whose next blocks are lost left it waiting.
 - [writer-restart-ignores-archive](bug-writer-restart-ignores-archive.md): A restart did not help a writer whose next block every peer had pruned.
 - [writer-restarts-at-archive-gap](bug-writer-restarts-at-archive-gap.md): An emptied writer restarted forever if its archive had a gap and no later snapshot.
+- [writer-skips-import-ahead-of-clock](bug-writer-skips-import-ahead-of-clock.md): A writer skipped its import while block time was ahead of its clock.
 - [writer-snapshot-deletes-blocks](bug-writer-snapshot-deletes-blocks.md): An archive writer deleted unarchived blocks when it installed a peer's snapshot.
 - [writers-restart-forever](bug-writers-restart-forever.md): Emptied writers restarted forever if the only survivor was not a seed.
 - [wrong-page-stays-ready](bug-wrong-page-stays-ready.md): A state page with a valid checksum and the wrong hash left the node ready, and entered backups.
