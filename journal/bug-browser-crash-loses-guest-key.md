@@ -4,8 +4,8 @@
 
 **Cause.** The key was only in `localStorage`, which [reaches the disk late](bug-browser-crash-pays-twice.md).
 
-**Fix.** The page commits a copy to IndexedDB before it requests the account. Signing up again then returns to that
-account. Removing or replacing the key removes the copy.
+**Fix.** The page commits a copy to IndexedDB before it requests the account. The page
+[restores it when it loads](bug-guest-key-backup-not-restored.md). Removing or replacing the key removes the copy.
 
 **Cost.** One write to disk at sign-up.
 

@@ -214,6 +214,34 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
     expect(await page.evaluate(script)).toEqual(["malformed", []]);
   });
 
+  test.each([
+    ["a crash has undone its removal from localStorage", "", "Object.assign(localStorage, entries)"],
+    ["a client of release 0.3.0 has removed it from localStorage", "localStorage.clear()", ""],
+  ])("a collected transaction is not pending again if %s", async (_, duringSubmission, afterReceipt) => {
+    const proxy = await FaultProxy.start(devnet.getUrl());
+    const page = await openPage(browser, `${proxy.url}/explorer`);
+    const script = `(async () => {
+      const { Client } = await import("/client.js");
+      let entries;
+      const client = new Client(location.origin, {
+        retryTimeoutMs: 60000,
+        fetch(url, init) {
+          if (url.pathname === "/v1/transactions") {
+            entries = { ...localStorage };
+            ${duringSubmission};
+          }
+          return fetch(url, init);
+        },
+      });
+      const arcade = await client.loadContract("arcade");
+      await arcade.callAction(await client.getDevnetSigner("player${playerCount++}"), "roll", {});
+      ${afterReceipt};
+      return new Promise((resolve) =>
+        new Client(location.origin).watchTransactions({ onPending: ({ length }) => resolve(length) }));
+    })()`;
+    expect(await page.evaluate(script)).toBe(0);
+  });
+
   test("without a quorum, the page is stale and settles its purchase afterwards", async () => {
     const cluster = await Devnet.start("--producers 2 --accounts 1");
     onTestFinished(() => cluster.stop());

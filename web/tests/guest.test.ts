@@ -58,6 +58,17 @@ async function saveKey(page: Page) {
   };
 }
 
+/** Replaces `localStorage` with `entries` while the game is closed. */
+async function reloadWithStorage(page: Page, entries: Record<string, unknown>): Promise<void> {
+  const url = page.url();
+  await page.goto(new URL("explorer", url).href);
+  await page.evaluate((values) => {
+    localStorage.clear();
+    Object.assign(localStorage, values);
+  }, entries);
+  await page.goto(url);
+}
+
 function openOtherDevice(): Promise<Page> {
   return openPage(browser, `${devnet.getUrl()}/game`, PHONE_VIEWPORT);
 }
@@ -224,7 +235,7 @@ test("a guest whose key a crash has lost from localStorage gets the same account
   const { page, name } = await startGuest();
   await page.evaluate(() => localStorage.clear());
   await page.reload();
-  await clickButton(page, "Create an account and play");
+  await clickButton(page, `Continue as ${name}`);
   expect(await getField(page, "Player").innerText()).toBe(name);
 
   await clickButton(page, "End session");
@@ -250,4 +261,29 @@ test("a removed key stays removed if a crash has brought it back into localStora
   expect(
     await tab.evaluate(() => Object.keys(localStorage).filter((key) => key.includes("/guest/"))),
   ).toEqual([]);
+});
+
+test("a crash that brings back an earlier guest's key and session leaves the later guest's key", async () => {
+  const { page } = await startGuest();
+  const entries = await page.evaluate(() => Object.fromEntries(Object.entries<unknown>(localStorage)));
+  page.on("dialog", (dialog) => void dialog.accept());
+  for (const label of ["End session", "Remove the key", "Create an account and play"])
+    await clickButton(page, label);
+  const laterName = await getField(page, "Player").innerText();
+  await reloadWithStorage(page, entries);
+  const button = page.getByRole("button", { name: /Create an account|Continue as|End session/ });
+  expect(await button.innerText()).toBe(`Continue as ${laterName}`);
+  await button.click();
+  expect(await getField(page, "Player").innerText()).toBe(laterName);
+});
+
+test("the backup does not replace a key that a page of release 0.3.0 has stored", async () => {
+  const [{ page }, other] = [await startGuest(), await startGuest()];
+  await clickButton(other.page, "End session");
+  await reloadWithStorage(
+    page,
+    await other.page.evaluate(() => Object.fromEntries(Object.entries<unknown>(localStorage))),
+  );
+  await clickButton(page, `Continue as ${other.name}`);
+  expect(await getField(page, "Player").innerText()).toBe(other.name);
 });

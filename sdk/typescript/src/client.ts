@@ -55,6 +55,7 @@ import { hasHexField, reloadReceipt } from "./receipts.js";
 import type { Head } from "./socket.js";
 import {
   createBranchError,
+  isStaleRangeError,
   type ReceiptFilter,
   streamBlocks,
   type SubscriptionOptions,
@@ -334,18 +335,20 @@ export class Client {
    * `PendingTransactionError` while an identical action, from before a reload or from another tab, is undecided.
    */
   async sendAction(signer: Signer, action: Action, options: SendOptions = {}): Promise<Receipt> {
-    if (action.keyChange) action = await this.#bindKeyChange(signer, action);
     const intent = {
       sender: signer.account,
       contract: action.contract,
       action: action.action,
       args: action.encodedArgs,
     };
-    const call = { ...options, sender: signer.account, action };
     return this.#outbox.runCall(
       intent,
       async () => (await this.#planner.getCachedChain()).chain_id,
-      (chainId, submit) => this.#sendCall(chainId, signer, call, submit),
+      async (chainId, submit) => {
+        // Only a registered call learns of an identical transaction that ends during these reads.
+        if (action.keyChange) action = await this.#bindKeyChange(signer, action);
+        return this.#sendCall(chainId, signer, { ...options, sender: signer.account, action }, submit);
+      },
     );
   }
 
@@ -439,7 +442,7 @@ export class Client {
     query: QueryParameters,
     options: SubscriptionOptions,
   ): AsyncGenerator<B> {
-    const { after, signal } = options;
+    const { after, toHeight, signal } = options;
     if (after && ![after.height, after.slot].every(Number.isSafeInteger))
       throw new RangeError(`after: expected the numbers height and slot, got ${formatJson(after)}`);
     const fromHeight =
@@ -447,7 +450,8 @@ export class Client {
       (after?.height ?? (await this.#retryRequest(() => this.#getReadyStatus(signal), signal)).final_height) +
         1;
     parseValue("u64", fromHeight, "fromHeight");
-    const checkpoint = after && (await this.#retryRequest(() => this.#loadCheckpoint(after, signal), signal));
+    const checkpoint =
+      after && (await this.#retryRequest(() => this.#loadCheckpoint(after, signal), signal, toHeight));
     yield* streamBlocks<B>(this.#transport, query, { ...options, fromHeight }, checkpoint);
   }
 
@@ -469,14 +473,19 @@ export class Client {
     );
   }
 
-  /** Repeats `request` through an outage of any length, until `signal` aborts. */
-  async #retryRequest<T>(request: () => Promise<T>, signal: AbortSignal | undefined): Promise<T> {
+  /** Repeats `request` through an outage of any length, until `signal` aborts or only stale nodes have `toHeight`. */
+  async #retryRequest<T>(
+    request: () => Promise<T>,
+    signal: AbortSignal | undefined,
+    toHeight?: number,
+  ): Promise<T> {
     for (let failureCount = 1; ; failureCount++) {
       signal?.throwIfAborted();
       try {
         return await request();
       } catch (error) {
         if (!isNodeSpecific(error) || isPermanent(error)) throw error;
+        if (await isStaleRangeError(this.#transport, error, toHeight)) throw error;
       }
       await this.#transport.waitBeforeRetry(failureCount);
     }

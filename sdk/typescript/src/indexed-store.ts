@@ -32,11 +32,14 @@ export class IndexedStore<T extends { id: string }> {
   }
 
   /** Like {@link updateStore}, for an `update` that depends on the records. */
-  async updateRecords(update: (records: T[], store: IDBObjectStore) => void): Promise<void> {
+  async updateRecords(
+    update: (records: T[], store: IDBObjectStore) => void,
+    durability?: IDBTransactionDurability,
+  ): Promise<void> {
     await this.updateStore((store) => {
       const request = store.getAll() as IDBRequest<T[]>;
       request.onsuccess = () => update(request.result, store);
-    });
+    }, durability);
   }
 
   #openDatabase(): Promise<IDBDatabase> {

@@ -9,22 +9,24 @@ import { sleep } from "./timers.js";
 import { STORAGE_ROUND_TRIP_MS, type TransactionStore } from "./transaction-store.js";
 
 /** Twice the longest lifetime of a transaction. */
-const REFUSAL_LIFETIME_MS = 600_000;
+const REMOVAL_LIFETIME_MS = 600_000;
+const PRUNING_INTERVAL_MS = 60_000;
 
 interface BackupRecord extends SignedTransaction {
   chainId: string;
   callId: string;
 }
 
-interface RefusalRecord {
+interface RemovalRecord {
   id: string;
-  refusalTimeMs: number;
+  removalTimeMs: number;
 }
 
 export class OutboxBackup {
-  readonly #records = new IndexedStore<BackupRecord | RefusalRecord>("outbox");
+  readonly #records = new IndexedStore<BackupRecord | RemovalRecord>("outbox");
   readonly #store: TransactionStore;
   #restoration: Promise<void> | undefined;
+  #pruningTime = performance.now();
 
   constructor(store: TransactionStore) {
     this.#store = store;
@@ -35,11 +37,23 @@ export class OutboxBackup {
     await this.#records.updateStore((store) => store.put(record), "strict");
   }
 
-  /** A crash can undo a removal from the store. A refused transaction could then still run, so its refusal is recorded. */
+  /** A crash can undo a removal from the store, so it is recorded. A refused transaction could still run, so that waits for the disk. */
   async removeRecord(id: string, isRefused: boolean): Promise<void> {
-    if (isRefused)
-      await this.#records.updateStore((store) => store.put({ id, refusalTimeMs: Date.now() }), "strict");
-    else await this.#records.updateStore((store) => store.delete(id));
+    const record = { id, removalTimeMs: Date.now() };
+    await this.#records.updateStore((store) => store.put(record), isRefused ? "strict" : "relaxed");
+    if (performance.now() - this.#pruningTime < PRUNING_INTERVAL_MS) return;
+    this.#pruningTime = performance.now();
+    void this.#records.updateRecords((records, store) => {
+      for (const record of records) if ("removalTimeMs" in record) this.#applyRemoval(record, store);
+    });
+  }
+
+  /** Repeats a removal that the store has lost, or else deletes its record after `REMOVAL_LIFETIME_MS`. */
+  #applyRemoval({ id, removalTimeMs }: RemovalRecord, records: IDBObjectStore): void {
+    if (this.#store.hasTransaction(id)) {
+      this.#store.removeTransaction(id, false);
+      records.put({ id, removalTimeMs: Date.now() });
+    } else if (Date.now() - removalTimeMs > REMOVAL_LIFETIME_MS) records.delete(id);
   }
 
   /** Repeats the changes that the store has lost. Only the first call does so, because a crash ends every client. */
@@ -52,10 +66,8 @@ export class OutboxBackup {
     let missingIds: string[] = [];
     await this.#records.updateRecords((records, store) => {
       for (const record of records) {
-        if ("refusalTimeMs" in record) {
-          this.#store.removeTransaction(record.id, false);
-          if (Date.now() - record.refusalTimeMs > REFUSAL_LIFETIME_MS) store.delete(record.id);
-        } else if (isMissing(record.id)) missingIds.push(record.id);
+        if ("removalTimeMs" in record) this.#applyRemoval(record, store);
+        else if (isMissing(record.id)) missingIds.push(record.id);
       }
     });
     if (missingIds.length === 0) return;

@@ -68,6 +68,8 @@ export class Outbox {
   readonly #backup: OutboxBackup | undefined;
   /** The ids that a call is waiting for. */
   readonly #awaitedIds = new Set<string>();
+  /** The transactions that this client has stored. */
+  readonly #ownTransactions = new WeakSet<SignedTransaction>();
   /** Called after each change that this client makes, with the id and the outcome of a removed transaction. */
   readonly #listeners = new Set<(id?: string, outcome?: Outcome) => void>();
 
@@ -141,6 +143,7 @@ export class Outbox {
   ): Promise<Outcome> {
     const submission = new Submission(transaction, { ...options, exclusiveMs: EXCLUSIVE_MS });
     this.#store.addTransaction(chainId, callId, transaction);
+    this.#ownTransactions.add(transaction);
     this.#awaitedIds.add(transaction.id);
     this.#notifyListeners();
     try {
@@ -296,10 +299,13 @@ export class Outbox {
     );
   }
 
-  async #finishSubmission({ transaction: { id }, result }: Submission, isReplaced = false): Promise<void> {
+  async #finishSubmission({ transaction, result }: Submission, isReplaced = false): Promise<void> {
     if (!result) return;
-    if (this.#store.hasTransaction(id)) {
-      this.#store.removeTransaction(id, mayHaveExecuted(result));
+    const { id } = transaction;
+    const isStored = this.#store.hasTransaction(id);
+    if (isStored) this.#store.removeTransaction(id, mayHaveExecuted(result));
+    // A client of release 0.3.0 removes an entry without its claim and its backup.
+    if (isStored || this.#ownTransactions.has(transaction) || resendTimes.has(transaction)) {
       void this.#claims?.releaseClaim(id);
       if (this.#backup) await this.#backup.removeRecord(id, result instanceof ApiError);
     }

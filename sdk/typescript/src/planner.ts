@@ -34,6 +34,8 @@ const PENDING_LIMIT_DIVISOR = 8;
 const SPONSOR_SHARE_DIVISOR = 1_024;
 /** As a fraction of the response timeout: how long an estimated call waits for the check of its estimate. */
 const ESTIMATE_CHECK_RATIO = 0.5;
+/** Each running check takes an HTTP connection for each of its reads. */
+const MAX_CONCURRENT_CHECK_COUNT = 64;
 /** The refusals that an outdated estimate of the limit can cause. */
 const LIMIT_REFUSAL_CODES = ["allowance_exceeded", "pending_limit", "invalid_max_cpu"];
 /** The rejections that an outdated estimate can cause. The action has not run. */
@@ -73,6 +75,10 @@ export class Planner {
   /** Each deployment has its own ABI object, so an upgrade discards the profiles. */
   readonly #profiles = new WeakMap<Abi, Map<string, CpuProfile>>();
   readonly #allowances = new Map<string, AllowanceEstimate>();
+  /** The last check of each queue. Checks join the queues in turn. */
+  readonly #checkQueues: Promise<unknown>[] = [];
+  #checkCount = 0;
+  #answeredCheckCount = 0;
   /** Only the fields that rarely change are read from this, and `protocol_version`, which never falls. */
   #chain: ChainInfo | undefined;
 
@@ -142,24 +148,36 @@ export class Planner {
     const getAccount: Client["getAccount"] = async (name, options) =>
       parseAccount(await requestBody(createAccountRequest(name, options)));
     const { contract } = call.action;
-    const reads = Promise.all([
-      loadAccounts({ getAccount }, call),
-      // A WebSocket reports the contract's refusals at once.
-      socket ? undefined : requestBody<Json<ContractInfo>>({ path: getContractPath(contract) }),
-    ]);
+    const readState = () =>
+      Promise.all([
+        loadAccounts({ getAccount }, call),
+        // A WebSocket reports the contract's refusals at once.
+        socket ? undefined : requestBody<Json<ContractInfo>>({ path: getContractPath(contract) }),
+      ]);
+    const previousAnswerCount = this.#answeredCheckCount;
     const [accounts, info] =
-      (await raceTimeout(
-        reads.catch(() => undefined),
-        responseTimeoutMs * ESTIMATE_CHECK_RATIO,
-      )) ?? [];
+      (await this.#runCheck(readState, responseTimeoutMs * ESTIMATE_CHECK_RATIO)) ?? [];
+    if (accounts) this.#answeredCheckCount++;
+    // A check can time out in its queue while the node answers others.
+    if (this.#answeredCheckCount === previousAnswerCount) sockets.probeNode(node);
     // The answer can precede the client's latest charges, so it only lowers the estimate.
     if (accounts) this.#allowances.get(getAllowanceKey(call))?.recordUpperBound(getReservableUs(accounts));
-    else sockets.probeNode(node);
     const [plan, chain] = [this.#createEstimate(call, pendingCount), this.#chain];
     if (!plan || !chain || !accounts) return plan;
     if (info && !this.#deployments.isUnchanged(contract, info)) return undefined;
     const isCovered = coversLimit(accounts, Number(plan.transaction.max_cpu_us));
     return isCovered && isAdmissible(chain, plan.transaction, accounts, keys) ? plan : undefined;
+  }
+
+  /** Returns the value of `check`, or undefined after a failure or `timeoutMs`. A check that is still queued then never starts. */
+  async #runCheck<T>(check: () => Promise<T>, timeoutMs: number): Promise<T | undefined> {
+    const index = this.#checkCount++ % MAX_CONCURRENT_CHECK_COUNT;
+    let hasEnded = false;
+    const result = (this.#checkQueues[index] ?? Promise.resolve())
+      .then(() => (hasEnded ? undefined : check()))
+      .catch(() => undefined);
+    this.#checkQueues[index] = result;
+    return raceTimeout(result, timeoutMs).finally(() => (hasEnded = true));
   }
 
   /** Plans `call` without a request, or returns undefined. The fingerprint keeps an unnoticed upgrade from misreading it. */

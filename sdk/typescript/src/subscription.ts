@@ -96,9 +96,11 @@ export async function* streamBlocks<B extends BlockSummary>(
       }
     };
     let shouldRetryAtOnce = false;
+    let isCheckingReference = !sendsReference;
     usesHeight = false;
     try {
-      if (!sendsReference) await checkReference(transport, after, slotBound);
+      if (isCheckingReference) await checkReference(transport, after, slotBound);
+      isCheckingReference = false;
       const items = socket
         ? socket.subscribe({ ...request, skip_empty: skipsEmpty }, signal)
         : readEventStream(
@@ -132,6 +134,7 @@ export async function* streamBlocks<B extends BlockSummary>(
       if (isPermanent(error) || isUnsupported(error)) shouldRetryAtOnce = exhaustedNodes.recordError(node);
       if (exhaustedNodes.includesAll(transport.listNodes())) throw error;
       // A past range waits for no new block, so it has the timeout of a read.
+      if (isCheckingReference && (await isStaleRangeError(transport, error, toHeight))) throw error;
       const hasTimedOut = performance.now() - (staleRangeTime ?? Infinity) >= transport.retryTimeoutMs;
       if (hasTimedOut && error.code === "node_stale" && staleAttemptCount >= transport.listNodes().length)
         throw error;
@@ -143,6 +146,22 @@ export async function* streamBlocks<B extends BlockSummary>(
     transport.skipNode(node);
     if (!shouldRetryAtOnce) await transport.waitBeforeRetry(++failureCount);
   }
+}
+
+/** Returns whether a read has failed with `error` because no node is current, although one has the block at `toHeight`. */
+export async function isStaleRangeError(
+  transport: Transport,
+  error: MeterchainError,
+  toHeight: number | undefined,
+): Promise<boolean> {
+  if (error.code !== "node_stale" || toHeight === undefined) return false;
+  const responses = await Promise.all(
+    transport
+      .listNodes()
+      .map((node) => transport.requestJson(node, { path: "v1/status" }).catch(() => undefined)),
+  );
+  const heads = responses.flatMap((response) => response?.freshness ?? []);
+  return heads.every(({ isStale }) => isStale) && heads.some(({ height }) => height >= toHeight);
 }
 
 export function createBranchError(height: number): ApiError {

@@ -8,6 +8,7 @@ import {
 } from "@meterchain/client";
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 
+import { sleep } from "../src/timers.js";
 import {
   connectPlayer,
   createClient,
@@ -244,5 +245,45 @@ test.each(["set_keys", "add_key"])(
     Object.assign(node, { result: EXECUTED, fields: { name: "alice", revocation_count: 1 } });
     expect(await changeKeys()).toMatchObject({ code: "transaction_pending" });
     expect([new Set(node.submissions).size, storage]).toEqual([1, {}]);
+  },
+);
+
+test("a change of keys is not repeated if another tab's ends while the call reads the account", async () => {
+  const [node, storage] = [new ScriptedNode({ protocolVersion: 4, fields: { name: "alice" } }), {}];
+  const action = createSetKeysAction("alice", [{ public_key: "ab".repeat(32), scope: "full" }], 1);
+  const firstCall = createClient([node], { storage }).sendAction(PLAYER, action);
+  while (node.submissions.length === 0) await vi.advanceTimersByTimeAsync(100);
+  const secondCall = createClient([node], {
+    storage,
+    fetch: (url, init) => firstCall.then(() => node.createResponse(url, init)),
+  }).sendAction(PLAYER, action);
+  node.result = EXECUTED;
+  expect(await getOutcome(secondCall)).toMatchObject({ code: "transaction_pending" });
+  expect(new Set(node.submissions).size).toBe(1);
+});
+
+test.each([
+  [10, 200],
+  [800, 64],
+])(
+  "with reads of %i ms, 200 concurrent calls make %i checks, 64 at a time",
+  async (delayMs, expectedCount) => {
+    const node = new ScriptedNode({ protocolVersion: 2, result: EXECUTED });
+    let [readCount, runningCount, maxRunningCount] = [0, 0, 0];
+    const { play } = await connectTab(node, {
+      async fetch(url, init) {
+        if (node.submissions.length > 0 && url.pathname.startsWith("/v1/accounts/")) {
+          readCount++;
+          maxRunningCount = Math.max(maxRunningCount, ++runningCount);
+          await sleep(delayMs);
+          runningCount--;
+        }
+        return node.createResponse(url, init);
+      },
+    });
+    await play();
+    expect(await getOutcome(Promise.all(Array.from({ length: 200 }, () => play())))).toHaveLength(200);
+    await vi.advanceTimersByTimeAsync(5_000);
+    expect([readCount, maxRunningCount]).toEqual([expectedCount, 64]);
   },
 );

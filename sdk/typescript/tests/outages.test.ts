@@ -65,6 +65,28 @@ describe("during an outage", () => {
     expect([await readRange(true), node.isStale]).toMatchObject([{ value: { height: 100 } }, true]);
     expect([await readRange(false, 101), node.isStale]).toMatchObject([{ value: { height: 100 } }, false]);
   });
+
+  test.each([
+    ["before", 100, { code: "node_stale" }],
+    ["after", 100, { code: "node_stale" }],
+    ["before", 101, { done: false }],
+    ["after", 101, { done: false }],
+  ])(
+    "a halt at height 100 %s the saved block is read, with toHeight %i, gives %o",
+    async (order, toHeight, expected) => {
+      const node = new ScriptedNode({ isStale: order === "before" });
+      const after = { height: 50, slot: 50, id: "ab".repeat(32) };
+      let isHalted = true;
+      node.overrideBody = ({ pathname }) => {
+        if (pathname !== "/v1/blocks/50") return undefined;
+        queueMicrotask(() => (node.isStale = isHalted));
+        return after;
+      };
+      setTimeout(() => (node.isStale = isHalted = false), 120_000);
+      const blocks = createClient([node]).subscribeBlocks({ after, fromHeight: 100, toHeight });
+      expect(await getOutcome(blocks.next())).toMatchObject(expected);
+    },
+  );
 });
 
 describe("after a recovery", () => {

@@ -5,7 +5,7 @@ import { type Account, type ChainInfo, SecretKey, type Signer } from "@meterchai
 import { IndexedStore } from "../../../sdk/typescript/src/indexed-store.js";
 import { BASE_URL, client } from "../common/client.js";
 import { loadOptionalAccount } from "./accounts.js";
-import { CONTRACT_NAME, type Session } from "./session.js";
+import { CONTRACT_NAME, replaceSession, type Session } from "./session.js";
 import { storeText, useStoredText } from "./storage.js";
 
 const SIGN_UP_URL = new URL("sign-up", BASE_URL);
@@ -16,8 +16,14 @@ const REPLACED_KEY_MESSAGE = "The key on this device was changed in the meantime
 const NAME_PREFIX = "guest-";
 const NAME_DIGIT_COUNT = 12;
 
-/** For each chain, a new guest's key or a removed one. A crash of the browser loses the latest writes to `localStorage`. */
-const keyBackups = new IndexedStore<{ id: string; secret?: string; removedPublicKey?: string }>("guest-keys");
+/** Exceeds the number of keys that players can remove before `localStorage` reaches the disk. */
+const MAX_REMOVED_KEY_COUNT = 32;
+const GUEST_FIELDS = ["key", "state", "account"] as const;
+
+type GuestFields = Partial<Record<(typeof GUEST_FIELDS)[number], string | undefined>>;
+
+/** For each chain, a copy of the guest's fields. A crash of the browser loses the latest writes to `localStorage`. */
+const keyBackups = new IndexedStore<GuestFields & { id: string; removedPublicKeys?: string[] }>("guest-keys");
 
 /** The guest's key is not on the account until the staff have recovered it. */
 export class PendingRecoveryError extends Error {}
@@ -34,7 +40,7 @@ export function isRecovering(state: string | null): boolean {
   return state === "recovering" || state === "recovering-saved";
 }
 
-function getStorageKey(chain: ChainInfo, field: "key" | "account" | "state"): string {
+function getStorageKey(chain: ChainInfo, field: keyof GuestFields): string {
   return `meterchain/${chain.chain_id}/guest/${field}`;
 }
 
@@ -51,31 +57,55 @@ export function useGuest(chain: ChainInfo) {
   return { account, state: useStoredText(getStorageKey(chain, "state")) as GuestState | null };
 }
 
-function removeGuestFields(chain: ChainInfo): void {
-  for (const field of ["key", "account", "state"] as const) storeText(getStorageKey(chain, field), undefined);
+function readGuestFields(chain: ChainInfo): GuestFields {
+  return Object.fromEntries(
+    GUEST_FIELDS.map((field) => [field, localStorage.getItem(getStorageKey(chain, field)) ?? undefined]),
+  );
+}
+
+function writeGuestFields(chain: ChainInfo, fields: GuestFields): void {
+  // Another tab must not read the previous account with the new key.
+  if (fields.key !== readGuestFields(chain).key) storeText(getStorageKey(chain, "account"), undefined);
+  for (const field of GUEST_FIELDS) storeText(getStorageKey(chain, field), fields[field]);
+}
+
+/** Replaces the fields in `localStorage` at once, and resolves once their backup is on disk. */
+function commitGuestFields(chain: ChainInfo, fields: GuestFields): Promise<void> {
+  const [id, previousKey] = [chain.chain_id, readGuestFields(chain).key];
+  writeGuestFields(chain, fields);
+  return keyBackups.updateRecords((records, store) => {
+    const removedKeys = new Set(records.find((record) => record.id === id)?.removedPublicKeys);
+    if (previousKey) removedKeys.add(SecretKey.fromHex(previousKey).publicKey);
+    if (fields.key) removedKeys.delete(SecretKey.fromHex(fields.key).publicKey);
+    store.put({ ...fields, id, removedPublicKeys: [...removedKeys].slice(-MAX_REMOVED_KEY_COUNT) });
+  }, "strict");
+}
+
+function setGuestState(chain: ChainInfo, state: GuestState | undefined): void {
+  void commitGuestFields(chain, { ...readGuestFields(chain), state });
 }
 
 export function removeGuest(chain: ChainInfo): void {
-  const record = { id: chain.chain_id, removedPublicKey: readGuest(chain)?.keys[0].publicKey };
-  removeGuestFields(chain);
-  void keyBackups.updateStore((store) => store.put(record), "strict");
+  void commitGuestFields(chain, {});
 }
 
-/** Removes a key again whose removal a crash has undone. */
-export async function repeatGuestRemoval(chain: ChainInfo): Promise<void> {
-  const publicKey = readGuest(chain)?.keys[0].publicKey;
-  if (publicKey === undefined) return;
+/** Repeats the changes that a crash has undone. A key that the backup does not know stays, because it may have no copy. */
+export async function restoreGuest(chain: ChainInfo): Promise<void> {
   await keyBackups.updateRecords((records) => {
-    if (records.some(({ id, removedPublicKey }) => id === chain.chain_id && removedPublicKey === publicKey))
-      removeGuestFields(chain);
+    const backup = records.find(({ id }) => id === chain.chain_id);
+    if (!backup) return;
+    const { key, account } = readGuestFields(chain);
+    const isRemoved = key && backup.removedPublicKeys?.includes(SecretKey.fromHex(key).publicKey);
+    // A key is removed only after its session has ended.
+    if (isRemoved) replaceSession(chain, undefined);
+    if (!key || isRemoved || (key === backup.key && !account)) writeGuestFields(chain, backup);
   });
 }
 
 /** Records that the account has the guest's key. */
 export function finishRecovery(chain: ChainInfo): void {
-  const stateKey = getStorageKey(chain, "state");
-  const state = localStorage.getItem(stateKey);
-  if (isRecovering(state)) storeText(stateKey, state === "recovering" ? undefined : "saved");
+  const state = localStorage.getItem(getStorageKey(chain, "state"));
+  if (isRecovering(state)) setGuestState(chain, state === "recovering" ? undefined : "saved");
 }
 
 /** Stores `guest`. Returns false if that would remove another key, and the player declines. */
@@ -83,11 +113,7 @@ export function replaceGuest(chain: ChainInfo, { account, keys: [key] }: Guest, 
   const previous = readGuest(chain);
   const question = `This replaces the key of ${previous?.account ?? ""} on this device. Without a saved copy, it is lost. Continue?`;
   if (previous && previous.keys[0].publicKey !== key.publicKey && !confirm(question)) return false;
-  removeGuestFields(chain);
-  void keyBackups.updateStore((store) => store.delete(chain.chain_id), "strict");
-  storeText(getStorageKey(chain, "key"), key.toHex());
-  storeText(getStorageKey(chain, "state"), state);
-  storeText(getStorageKey(chain, "account"), account);
+  void commitGuestFields(chain, { key: key.toHex(), state, account });
   return true;
 }
 
@@ -112,8 +138,8 @@ export function downloadGuestKey(chain: ChainInfo): void {
   link.download = `${guest.account}.key`;
   link.href = `data:application/octet-stream,${guest.keys[0].toHex()}`;
   link.click();
-  const stateKey = getStorageKey(chain, "state");
-  storeText(stateKey, isRecovering(localStorage.getItem(stateKey)) ? "recovering-saved" : "saved");
+  const state = localStorage.getItem(getStorageKey(chain, "state"));
+  setGuestState(chain, isRecovering(state) ? "recovering-saved" : "saved");
 }
 
 /** Stores the key in `text` as in {@link replaceGuest}. A recovered account is not named after its key, so `names` are tried too. */
@@ -172,13 +198,9 @@ export async function detectSignUpService(): Promise<boolean> {
 
 /** Creates the account. The key is stored first, so a retry after a lost response or a crash finds the same account. */
 export async function createGuest(chain: ChainInfo): Promise<void> {
-  const id = chain.chain_id;
-  let backup: string | undefined;
-  await keyBackups.updateRecords((records) => (backup = records.find((record) => record.id === id)?.secret));
-  const secret = localStorage.getItem(getStorageKey(chain, "key")) ?? backup;
+  const secret = readGuestFields(chain).key;
   const key = secret ? SecretKey.fromHex(secret) : SecretKey.generate();
-  localStorage.setItem(getStorageKey(chain, "key"), key.toHex());
-  await keyBackups.updateStore((store) => store.put({ id, secret: key.toHex() }), "strict");
+  await commitGuestFields(chain, { key: key.toHex() });
   const response = await fetch(SIGN_UP_URL, {
     method: "POST",
     headers: { "content-type": "application/json" },
@@ -195,7 +217,7 @@ export async function createGuest(chain: ChainInfo): Promise<void> {
   // A key that was loaded during the request keeps its own name. The new account is still empty.
   if (localStorage.getItem(getStorageKey(chain, "key")) !== key.toHex())
     throw new Error(REPLACED_KEY_MESSAGE);
-  storeText(getStorageKey(chain, "account"), account);
+  await commitGuestFields(chain, { ...readGuestFields(chain), account });
   // The service may use a node that is ahead of the page's.
   await client.getBlockSummary(height);
 }

@@ -6,7 +6,7 @@ import { ErrorAlert, Header, QueryResult } from "../common/components.js";
 import { useQuery } from "../common/query.js";
 import { isLive, StaleNotice, useNodeStatus } from "../common/status.js";
 import { abi } from "./abi.js";
-import { getFullSigner, hasFullKey, repeatGuestRemoval } from "./guest.js";
+import { getFullSigner, hasFullKey, restoreGuest } from "./guest.js";
 import { AVAILABILITY_REFRESH_INTERVAL_MS, PlayerView } from "./player.js";
 import { ReturningGuestPanel } from "./returning-guest.js";
 import { CONTRACT_NAME, type GameContext, type Session, useSession } from "./session.js";
@@ -17,7 +17,7 @@ import { useTask } from "./task.js";
 
 async function loadGame() {
   const [chain, arcade] = await Promise.all([client.getChain(), client.loadContract(CONTRACT_NAME, abi)]);
-  if (isStorageAvailable()) await repeatGuestRemoval(chain);
+  if (isStorageAvailable()) await restoreGuest(chain);
   return [chain, arcade] as const;
 }
 

@@ -32,6 +32,11 @@ function formatSession({ account, keys: [key] }: Session): string {
   return `${account} ${key.toHex()}`;
 }
 
+export function replaceSession(chain: ChainInfo, session: Session | undefined): void {
+  localStorage.removeItem(getApprovalKey(chain));
+  storeText(getStorageKey(chain), session && formatSession(session));
+}
+
 /** Returns the stored session, which follows the changes of other tabs, and a function that replaces it. */
 export function useSession(chain: ChainInfo) {
   const storageKey = getStorageKey(chain);
@@ -41,8 +46,7 @@ export function useSession(chain: ChainInfo) {
     return account && secret ? { account, keys: [SecretKey.fromHex(secret)] } : undefined;
   }, [text]);
   function storeSession(newSession: Session | undefined) {
-    localStorage.removeItem(getApprovalKey(chain));
-    storeText(storageKey, newSession && formatSession(newSession));
+    replaceSession(chain, newSession);
   }
   return [session, storeSession] as const;
 }
