@@ -397,6 +397,26 @@ fn nginx_holds_no_request_at_a_frozen_follower() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: every request waits at the frozen follower")]
+fn known_issue_nginx_skips_a_frozen_follower_while_all_are_stale() {
+    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+    frozen.set_nonblocking(true).unwrap();
+    let start_stale_node = || start_mock_node(|request| Some(get_stale_status(request)));
+    let frozen_url = format!("http://{}", frozen.local_addr().unwrap());
+    let urls = [frozen_url, start_stale_node(), start_stale_node()];
+    let workspace = Workspace::new();
+    let proxy = Proxy::start(ProxyKind::Nginx, &workspace, &urls);
+    let is_skipped = (0..4).any(|_| {
+        assert_eq!(proxy.read_account().0, STALE_STATUS);
+        frozen.incoming().map_while(Result::ok).count() == 0
+    });
+    assert!(
+        is_skipped,
+        "known issue: every request waits at the frozen follower"
+    );
+}
+
+#[test]
 fn nginx_keeps_fresh_followers_whose_archive_is_unavailable() {
     let urls = [false, false, true].map(|is_stale| {
         start_mock_node(move |request| {
