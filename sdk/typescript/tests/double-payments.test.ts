@@ -4,6 +4,7 @@ import {
   type ClientOptions,
   createAddKeyAction,
   createSetKeysAction,
+  decodeTransaction,
   type PendingTransactionError,
 } from "@meterchain/client";
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
@@ -287,3 +288,14 @@ test.each([
     expect([readCount, maxRunningCount]).toEqual([expectedCount, 64]);
   },
 );
+
+test.fails("known issue: a repeated call keeps its lifetime while block time runs slow", async () => {
+  const node = new ScriptedNode({ protocolVersion: 2, result: EXECUTED });
+  const { play } = await connectTab(node);
+  await play();
+  await vi.advanceTimersByTimeAsync(1_000_000);
+  node.height += 1_960;
+  await getOutcome(play());
+  const { expiry_slot } = decodeTransaction({ transaction: node.submissions[1] ?? "" });
+  expect(Number(expiry_slot) - node.height).toBe(120);
+});
