@@ -49,3 +49,19 @@ The additional `each_block_that_arrives_after_the_leader_timeout_discards_a_draf
 | G6 adds resource charges to `time_exceeded`; a reservation is said to stop only `max_cpu_us` | The billing page of 0.3.0 stated both limits. [A producer can still end a drawn run](bug-producer-ends-drawn-run.md) |
 | The runbook dropped "does not vote twice", and billing that `player_allowance_us` "is what one account can cost" | **Reworded without a fix.** Both are known issues with expected failures: [votes](bug-released-vote-conflicts.md), [allowances](bug-window-first-day.md) |
 | Version 3 falls short of P4 | Its rules are released; version 4 has the fix |
+
+## The fixes of draws, links and clocks
+
+Two testers who wrote none of these fixes compared every test that they changed. These remain less strict:
+
+| Test | Change | Reason |
+|---|---|---|
+| `slow_reads_do_not_cancel_a_draw` | 3.75 s of reads became 1.5 s | The longer extension [let a player stall the chain](bug-extension-stalls-chain.md). The rest is a known issue |
+| `draw_that_the_disk_has_cancelled_suspends_its_action` | Two cancelled draws instead of one | One outage [suspended a game](bug-disk-outage-suspends-game.md) |
+| `leader_counts_a_cached_comparison_once_in_each_block` | It first uses up the uncounted parsing | The stricter count [limited ordinary games](bug-abi-estimate-limits-throughput.md) |
+| `nginx_reuses_its_connections_for_checks_and_requests` | 12 connections became fewer than one for each request | A check that times out on a busy machine adds one |
+| `chain_resume_keeps_blocks_whose_certificates_are_only_in_the_journal` | It omits two more of the newest blocks | Not recorded |
+| The known issue of large calls | 10 Mbit/s instead of 20 | Not recorded; no test covers 20 Mbit/s |
+| Two tests of the Rust client | No cases for nodes of 0.1.0 | The client's fallbacks for them are deleted |
+
+The test of [the first day's allowance](bug-window-first-day.md) became an ordinary one with no change of code.
