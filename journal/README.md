@@ -134,6 +134,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 
 - [accepted-calls-expire-in-overload](bug-accepted-calls-expire-in-overload.md): Under overload, the pool accepts calls that expire before a block has room for them.
 - [accepted-gap-keeps-alert](bug-accepted-gap-keeps-alert.md): The gap of a recovery counts as a failure of the archive forever.
+- [client-lifetime-drifts](bug-client-lifetime-drifts.md): While block time runs slow, the TypeScript client signs ever longer lifetimes.
 - [clocks-without-agreed-time](bug-clocks-without-agreed-time.md): More than `f` clocks that are behind from their start slow the chain, or stall its launch.
 - [duplicate-key-unseen](bug-duplicate-key-unseen.md): A second node with a producer's key can vote while the first one's votes are in no certificate.
 - [earlier-protocol-versions](bug-earlier-protocol-versions.md): Chains on protocol versions 1 to 3 keep the faults of their rules.
@@ -147,6 +148,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [long-keys-raise-charges](bug-long-keys-raise-charges.md): One player's long keys raise the charge for another's key.
 - [long-thin-links-keep-backlog](bug-long-thin-links-keep-backlog.md): On links that are both thin and long, the backlog after a halt costs further views.
 - [mistyped-player-key](bug-mistyped-player-key.md): About one in 16 mistyped players' keys is accepted.
+- [nginx-delays-reads-on-halted-chain](bug-nginx-delays-reads-on-halted-chain.md): On a halted chain, nginx delays every request at each frozen follower.
 - [producer-ends-drawn-run](bug-producer-ends-drawn-run.md): A dishonest producer can end any run as `time_exceeded` after its draw.
 - [pruned-live-copy-stops](bug-pruned-live-copy-stops.md): A copy of a running node that prunes can refuse to start.
 - [quorum-restart-pauses](bug-quorum-restart-pauses.md): A restart of more than `f` producers pauses the chain for seconds.
@@ -195,6 +197,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [clock-step-keeps-nodes-stale](bug-clock-step-keeps-nodes-stale.md): After the producers' clocks stepped back, healthy nodes stayed stale for 30 s or without end.
 - [clock-steps-stall-chain](bug-clock-steps-stall-chain.md): More than `f` clocks that stepped stalled the chain, and a repaired step forward halted it.
 - [cold-keys-cancel-loss](bug-cold-keys-cancel-loss.md): The CPU time of many cold keys could end only the losing path.
+- [collected-transaction-pending-again](bug-collected-transaction-pending-again.md): A collected purchase became pending again, and the next identical purchase got its receipt.
 - [command-fails-over-to-abandoned-branch](bug-command-fails-over-to-abandoned-branch.md): A running export failed over to a node on an abandoned branch.
 - [command-range-start](bug-command-range-start.md): `--from 0`, a future start and an inverted range gave empty exports and totals.
 - [command-refused-by-older-state](bug-command-refused-by-older-state.md): Commands accepted a refusal from a state older than one that they had read.
@@ -203,6 +206,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [commands-end-at-gateway-error](bug-commands-end-at-gateway-error.md): A long command ended at a proxy's first 502.
 - [commands-fail-behind-proxy](bug-commands-fail-behind-proxy.md): Behind a proxy, one restored follower failed exports, backups and lookups.
 - [completed-range-skips-branch-check](bug-completed-range-skips-branch-check.md): A feed that resumed after its last block ended without a check of the branch.
+- [concurrent-calls-open-connections](bug-concurrent-calls-open-connections.md): Each concurrent repeated call opened its own HTTP connection.
 - [config-check-skips-api-settings](bug-config-check-skips-api-settings.md): `config check` accepted API settings with which the node does not start.
 - [conflicting-node-serves-blocks](bug-conflicting-node-serves-blocks.md): A node that knew of another branch kept serving its own blocks.
 - [consensus-port-panic](bug-consensus-port-panic.md): A node panicked if its consensus port was in use for a moment.
@@ -264,6 +268,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [game-sends-partial-key](bug-game-sends-partial-key.md): The game sent part of a secret key to the node as an account's name.
 - [game-sign-up-mixes-keys](bug-game-sign-up-mixes-keys.md): A key that was loaded during a slow sign-up was stored under the new account's name.
 - [grant-reaches-new-key](bug-grant-reaches-new-key.md): A prepared grant reached a key that was added meanwhile.
+- [guest-key-backup-not-restored](bug-guest-key-backup-not-restored.md): After a crash, the game did not show a guest's backed-up key, and then deleted it.
 - [header-stream-fails-on-status](bug-header-stream-fails-on-status.md): The Rust client's stream of headers failed after 5 idle seconds.
 - [healthy-links-delay-large-calls](bug-healthy-links-delay-large-calls.md): A stopped producer delayed calls of 34 KB by up to 32 s on healthy links.
 - [heavy-calls-wait-for-holder](bug-heavy-calls-wait-for-holder.md): Under overload, small but expensive calls ran only when the producer that held them led.
@@ -288,6 +293,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [json-omits-stale](bug-json-omits-stale.md): Four commands omitted `"stale": true` from their JSON.
 - [json-output-omits-results](bug-json-output-omits-results.md): `tx send --json` printed nothing although transactions had executed.
 - [key-change-repeated-after-reload](bug-key-change-repeated-after-reload.md): A change of keys that was repeated after a reload ran twice, or was reported as refused.
+- [key-change-repeated-by-second-tab](bug-key-change-repeated-by-second-tab.md): A second tab repeated a change of keys that was undecided when its call began.
 - [key-reload-ends-after-panic](bug-key-reload-ends-after-panic.md): A panic ended the reloading of network keys.
 - [lagging-follower-closes-sockets](bug-lagging-follower-closes-sockets.md): After one pause, a busy follower kept closing all of its sockets.
 - [lagging-writer-needs-restart](bug-lagging-writer-needs-restart.md): A writer with some blocks stayed behind its pruned peers until someone restarted it.
@@ -368,6 +374,7 @@ describes the code at the time of writing. The [manual](../README.md#documentati
 - [s3-needs-clock-and-restart](bug-s3-needs-clock-and-restart.md): A wrong clock or a replaced S3 key made the archive unavailable.
 - [s3-requests-not-retried](bug-s3-requests-not-retried.md): Occasional S3 errors kept every large snapshot out of the archive.
 - [saved-height-skips-new-branch](bug-saved-height-skips-new-branch.md): A service that resumed a subscription from a saved height skipped a recovery's blocks.
+- [saved-position-waits-on-halted-chain](bug-saved-position-waits-on-halted-chain.md): With `after`, a subscription to a past range waited silently on a halted chain.
 - [search-ignores-dropped-deployments](bug-search-ignores-dropped-deployments.md): After 1,024 deployments, searches by topic silently omitted older events.
 - [search-ignores-removed-topic](bug-search-ignores-removed-topic.md): After a topic was removed, totals and exports omitted events and succeeded.
 - [second-chain-create](bug-second-chain-create.md): `chain create` on emptied producers replaced final blocks.
