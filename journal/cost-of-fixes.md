@@ -19,3 +19,13 @@ At the brief's load, each pair is 1 to 5 ms slower. The other differences are wi
 641fc55 still had [paced streams](bug-pacing-caps-distant-links.md), whose cost loopback hid. A state in memory hides
 that of the limits on dry runs. Nothing was measured
 on separate machines, across regions or on a large state, so the manual labels those figures as 0.3.0's.
+
+After the fixes of draws, links and clocks, the first network was measured again in the same way:
+
+| Commit | p50 in ms, by run | p99 in ms, by run | Processor time in s, by run |
+|---|---|---|---|
+| b31a91f | 295, 292, 295 | 539, 536, 539 | 169, 144, 157 |
+| 01af8da | 294, 294, 295 | 537, 538, 539 | 149, 152, 158 |
+
+Every transaction executed, and the differences are within the spread. This load uses neither the TypeScript client
+nor nginx, so it omits their additional requests.
