@@ -8,13 +8,15 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use commonware_runtime::{Runner, tokio as runtime};
 use meterchain_consensus::{RECORD_PARTITION, has_journal_end};
-use meterchain_network::{SeedAnswer, fetch_seed_headers};
+use meterchain_network::{NetworkConfig, SeedAnswer, fetch_seed_headers};
 use meterchain_platform::AllowAllPeers;
 use meterchain_storage::snapshot::resume_installation;
 use meterchain_storage::{DiskFileSystem, HistoryConfig, HistoryStore, StateConfig, StateStore};
 use meterchain_transport::NetworkKeys;
 use meterchain_types::{Genesis, Hash, LocalFault};
 
+use crate::archive::fetch_missing_blocks;
+use crate::import::run_on_worker_stack;
 use crate::network_keys::read_network_keys;
 use crate::{NodeConfig, copy_detection};
 
@@ -74,13 +76,14 @@ impl DataDirectory {
         if let Some(cache_bytes) = config.storage.state_cache_bytes {
             state_config.cache_bytes = cache_bytes;
         }
-        let state_store = self.open_state_store(&history, state_config)?;
+        let state_store = self.open_state_store(config, &history, state_config)?;
         Ok((history, state_store))
     }
 
     /// The state is derived data, so a corrupt one is discarded if `history` can rebuild it.
     fn open_state_store(
         &self,
+        node_config: &NodeConfig,
         history: &HistoryStore,
         config: StateConfig,
     ) -> anyhow::Result<StateStore> {
@@ -94,10 +97,20 @@ impl DataDirectory {
                 && let Some(final_height) = history.get_final_height()?
                 && final_height < header.height
             {
-                result = Err(LocalFault::Corruption(format!(
+                let message = format!(
                     "the state checkpoint has height {}, but the block log ends at {final_height}",
                     header.height
-                )));
+                );
+                if history.get_first_height()? == Some(0) {
+                    result = Err(LocalFault::Corruption(message));
+                } else {
+                    tracing::warn!("{message}; fetching the blocks in between");
+                    run_on_worker_stack(|| fetch_missing_blocks(node_config, self, history, &header))
+                        .with_context(|| format!(
+                            "{message}; start a node in relay.seeds that has the blocks in between, or move {} away and sync from peers or a backup",
+                            self.path.display()
+                        ))?;
+                }
             }
         }
         let result = match result {
@@ -146,6 +159,17 @@ impl DataDirectory {
         run_with_storage(&self.get_consensus_path(), task)
     }
 
+    /// Returns the settings for requests to the seeds outside the network layer.
+    pub(crate) fn create_query_config(
+        &self,
+        config: &NodeConfig,
+        genesis: &Genesis,
+    ) -> anyhow::Result<NetworkConfig> {
+        let keys = read_network_keys(&config.relay.network_key_file, genesis.is_devnet)?;
+        let (keys, peer_filter) = (NetworkKeys::new(&keys), Arc::new(AllowAllPeers));
+        Ok(config.create_network_config(self.chain_id, keys, peer_filter, 0))
+    }
+
     /// Calls [`fetch_seed_headers`] for a node that is not running.
     pub fn fetch_seed_headers(
         &self,
@@ -153,9 +177,7 @@ impl DataDirectory {
         genesis: &Genesis,
         height: u64,
     ) -> anyhow::Result<Vec<SeedAnswer>> {
-        let keys = read_network_keys(&config.relay.network_key_file, genesis.is_devnet)?;
-        let (keys, peer_filter) = (NetworkKeys::new(&keys), Arc::new(AllowAllPeers));
-        let config = config.create_network_config(self.chain_id, keys, peer_filter, 0);
+        let config = self.create_query_config(config, genesis)?;
         Ok(
             self.run_on_runtime(async |context| {
                 fetch_seed_headers(&context, &config, height).await

@@ -8,6 +8,7 @@ use meterchain_mempool::{Admission, Mempool};
 use meterchain_network::NetworkConfig;
 use meterchain_storage::snapshot::TrustAnchor;
 use meterchain_types::{Genesis, Hash, get_slot};
+use tracing::warn;
 
 use crate::config::NodeConfig;
 use crate::ledger::LedgerInputs;
@@ -54,16 +55,19 @@ impl Node {
             genesis.compute_chain_id(),
             genesis,
             resources,
+            &|| Ok(false),
         )
     }
 
     /// Like [`Self::open`]. If `resources` hold a state, `genesis` may lack its accounts and contracts.
+    /// A failed recovery is repeated if `repair_packs` returns true.
     pub(crate) fn open_chain(
         context: &impl RuntimeContext,
         config: NodeConfig,
         chain_id: Hash,
         genesis: &Genesis,
         resources: NodeResources,
+        repair_packs: &dyn Fn() -> anyhow::Result<bool>,
     ) -> anyhow::Result<Self> {
         let chain = Chain::new(chain_id, resources.workers.clone())
             .with_scheduling_clock(resources.clocks.cpu.clone())
@@ -73,9 +77,15 @@ impl Node {
         let metrics = Arc::new(metrics);
         let activities = &metrics.activities;
         activities.start_monitor(context.child("stall_monitor"), &metrics.stalled_seconds);
-        let recovered = activities.recovery.track_work(|| {
-            recover_chain(&chain, genesis, &resources.history, &resources.state_store)
-        })?;
+        let recovered = loop {
+            let result = activities.recovery.track_work(|| {
+                recover_chain(&chain, genesis, &resources.history, &resources.state_store)
+            });
+            let log_failure = |error: &anyhow::Error| warn!("cannot repair the history: {error:#}");
+            if result.is_ok() || !repair_packs().inspect_err(log_failure).unwrap_or(false) {
+                break result?;
+            }
+        };
         let mempool = Mempool::new(config.mempool.clone(), recovered.state.clone());
         let ledger = Arc::new(mempool.get_cost_ledger());
         let chain = chain.with_replay_observer(resources.clocks.cpu.clone(), ledger);

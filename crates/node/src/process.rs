@@ -25,6 +25,7 @@ use crate::disk_full::{diagnose_full_disk, install_panic_hook};
 use crate::fault_controls::FaultInjector;
 use crate::files::read_key_file;
 use crate::genesis_summary::GenesisSummary;
+use crate::import::run_on_worker_stack;
 use crate::network_keys::watch_network_keys;
 use crate::node::Node;
 use crate::peer_probe::start_peer_probes;
@@ -161,12 +162,31 @@ async fn serve_node(
         summary = summary.load_contents(&config)?;
     }
     let (chain_id, genesis) = (summary.chain_id, &summary.genesis);
-    let node = Node::open_chain(&context, config.clone(), chain_id, genesis, resources)?;
     let is_devnet = genesis.is_devnet;
     let anchor = TrustAnchor {
         chain_id,
         epoch: genesis.create_epoch_config(),
     };
+    let (keys, peer_filter) = (
+        resources.network_keys.clone(),
+        resources.peer_filter.clone(),
+    );
+    let repairer = archive::PackRepairer {
+        context: context.child("pack_repair"),
+        runtime: tokio::runtime::Handle::current(),
+        config: config.create_network_config(chain_id, keys, peer_filter, 0),
+        history: history.clone(),
+        anchor: anchor.clone(),
+    };
+    let repair_packs = || run_on_worker_stack(|| repairer.repair_at_startup());
+    let node = Node::open_chain(
+        &context,
+        config.clone(),
+        chain_id,
+        genesis,
+        resources,
+        &repair_packs,
+    )?;
     summary.store(&config);
     // Releases up to 0.3.0 recorded no chain, and a producer can join without `chain create`.
     if let Some(producer) = &config.producer
@@ -195,14 +215,7 @@ async fn serve_node(
         is_devnet,
     };
     let api = Api::new(config.api.clone(), services, node.final_state().clone());
-    let (repair_context, network_config) =
-        (context.child("pack_repair"), node.create_network_config());
-    archive::start_pack_repair(
-        repair_context,
-        network_config,
-        history.clone(),
-        anchor.clone(),
-    )?;
+    repairer.start_thread()?;
     archive::start_threads(&config, &history, &node.snapshots, &api, anchor)?;
     let api_listener = TcpListener::bind(config.api_address)
         .await

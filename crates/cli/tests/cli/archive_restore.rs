@@ -54,7 +54,7 @@ fn get_pack_path(devnet: &TestDevnet, height: u64) -> PathBuf {
 }
 
 /// Starts a node, and returns its height once its API answers.
-fn start_node(devnet: &TestDevnet, name: &str) -> u64 {
+pub fn start_node(devnet: &TestDevnet, name: &str) -> u64 {
     devnet.run_verb(&format!("start {name}"));
     wait_until("the node's API answers", || {
         get_json(&devnet.get_url(name), "/v1/status").is_ok()

@@ -1,6 +1,9 @@
 //! A state that is missing, corrupt or ahead of the block log is restored, or stops the node.
 
-use crate::lost_disks::{restore_uneven_copy, wait_for_log};
+use meterchain_storage::archive::ArchiveConfig;
+
+use crate::archive_restore::start_node;
+use crate::lost_disks::{copy_files, restore_uneven_copy, wait_for_log};
 use crate::support::{TestDevnet, Workspace, get_json, wait_until};
 
 #[test]
@@ -82,23 +85,30 @@ fn unreadable_evidence_or_a_missing_chain_id_stops_the_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a live copy of a pruned node does not start")]
-fn known_issue_pruned_copy_whose_state_is_ahead_of_its_blocks_starts() {
+fn pruned_copy_whose_state_is_ahead_of_its_blocks_starts() {
     let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 10");
     devnet.wipe_node("f0");
-    devnet.run_json("snapshot export --devnet net --output state.snapshot");
+    let snapshot = devnet.run_json("snapshot export --devnet net --output state.snapshot");
     devnet.run_json("snapshot import --config net/nodes/f0/config.toml state.snapshot");
     devnet.run_verb("start f0");
     restore_uneven_copy(&devnet, "f0", "state");
-    let node = devnet.spawn_command("node --config net/nodes/f0/config.toml");
-    let has_failed = || node.read_stderr().contains("cannot rebuild the state");
-    wait_until("the node fails or becomes ready", || {
-        has_failed() || node.read_stderr().contains("the node is ready")
-    });
-    assert!(
-        !has_failed(),
-        "known issue: a live copy of a pruned node does not start"
-    );
+    devnet.run_verb("kill p0");
+    (devnet.run_command("node --config net/nodes/f0/config.toml"))
+        .expect_failure("no seed or archive has supplied block");
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 1);
+    devnet.run_verb("start f0");
+    devnet.wait_for_height("f0", devnet.get_height("p0") + 1);
+    let first_height = devnet.get_json("f0", "/v1/status")["first_height"].take();
+    assert_eq!(first_height, snapshot["height"]);
+    for height in first_height.as_u64().unwrap()..=devnet.get_height("f0") {
+        let path = format!("/v1/blocks/{height}");
+        devnet.wait_for_height("p0", height);
+        assert_eq!(
+            devnet.get_json("f0", &path)["id"],
+            devnet.get_json("p0", &path)["id"]
+        );
+    }
 }
 
 #[test]
@@ -123,4 +133,80 @@ fn damaged_packs_are_repaired_from_a_seed() {
             std::fs::read(get_path(height)).unwrap() == expected
         });
     }
+}
+
+/// Returns a devnet whose stopped follower has written `archive` and prunes, and whose producer runs.
+fn create_pruned_follower(block_count: u64, retention_bytes: u64) -> TestDevnet {
+    let workspace = Workspace::new();
+    workspace.run_json("devnet backfill --dir net --producers 1 --followers 1 --accounts 10 --blocks 1200 --transactions-per-block 1");
+    let devnet = TestDevnet::from_workspace(workspace);
+    std::fs::create_dir(devnet.get_path("archive")).unwrap();
+    devnet.edit_config("f0", |config| {
+        config.storage.retention_bytes = Some(retention_bytes);
+        config.archive = Some(ArchiveConfig {
+            directory: Some(devnet.get_path("archive")),
+            ..ArchiveConfig::default()
+        });
+    });
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 1_200);
+    // The second import removes the log of the packed blocks.
+    for height in [block_count - 1, block_count] {
+        import_blocks(&devnet, height);
+    }
+    devnet
+}
+
+fn import_blocks(devnet: &TestDevnet, height: u64) {
+    devnet.run_json(&format!(
+        "blocks export --devnet net --to-height {height} --output {height}.blocks"
+    ));
+    devnet.run_json(&format!(
+        "blocks import --config net/nodes/f0/config.toml {height}.blocks"
+    ));
+}
+
+#[test]
+fn pruned_copy_gets_the_blocks_of_its_state_from_the_archive() {
+    let devnet = create_pruned_follower(1_024, 1);
+    let history_path = "net/nodes/f0/data/history";
+    copy_files(&devnet, history_path, "backup");
+    import_blocks(&devnet, 1_151);
+    devnet.run_verb("kill p0");
+    std::fs::remove_dir_all(devnet.get_path(history_path)).unwrap();
+    copy_files(&devnet, "backup", history_path);
+    assert_eq!(start_node(&devnet, "f0"), 1_151);
+    wait_for_log(&devnet, "f0", "fetching the blocks in between");
+}
+
+#[test]
+fn packs_that_a_start_reads_are_repaired_from_the_archive_or_a_seed() {
+    let devnet = create_pruned_follower(512, 1_000_000);
+    let get_path = |name| devnet.get_path(format!("net/nodes/f0/data/history/{name}"));
+    assert!(!get_path("0000000000.log").exists());
+    let damage_packs = || {
+        std::fs::remove_file(get_path("000000000128.pack")).unwrap();
+        std::fs::write(get_path("000000000256.pack"), "damaged").unwrap();
+    };
+    let expected = devnet.get_json("p0", "/v1/blocks/200");
+    let check_start = || {
+        assert!(start_node(&devnet, "f0") >= 512);
+        assert_eq!(devnet.get_json("f0", "/v1/blocks/200"), expected);
+        devnet.run_verb("kill f0");
+    };
+    devnet.run_verb("kill p0");
+    devnet.edit_config("f0", |config| config.relay.seeds.clear());
+    damage_packs();
+    check_start();
+
+    let seed_address = devnet.load_config("p0").relay.listen_address.to_string();
+    devnet.edit_config("f0", |config| {
+        (config.archive, config.relay.seeds) = (None, vec![seed_address]);
+    });
+    damage_packs();
+    (devnet.run_command("node --config net/nodes/f0/config.toml"))
+        .expect_failure("no seed supplied their blocks");
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 1);
+    check_start();
 }

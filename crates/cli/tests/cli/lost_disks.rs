@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use crate::support::{TestDevnet, get_json, is_ready, wait_until};
 
-fn copy_files(devnet: &TestDevnet, source: &str, destination: &str) {
+pub fn copy_files(devnet: &TestDevnet, source: &str, destination: &str) {
     let mut command = Command::new("cp");
     command
         .arg("-aT")

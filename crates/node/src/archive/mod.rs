@@ -4,6 +4,7 @@
 
 mod branch_check;
 mod catch_up;
+mod missing_blocks;
 mod pack_repair;
 mod restart;
 mod snapshots;
@@ -23,7 +24,8 @@ use meterchain_types::{Certificate, LocalFault, SignedHeader, get_slot};
 
 pub use self::catch_up::{ArchiveImport, import_from_archive};
 pub(crate) use self::catch_up::{CatchUpSource, catch_up_at_startup, select_catch_up_source};
-pub(crate) use self::pack_repair::start_pack_repair;
+pub(crate) use self::missing_blocks::fetch_missing_blocks;
+pub(crate) use self::pack_repair::PackRepairer;
 pub(crate) use self::restart::Restart;
 use self::snapshots::SnapshotArchiver;
 use crate::{NodeConfig, SnapshotServer};

@@ -96,8 +96,7 @@ impl Catalog {
                     get_index_name(number),
                 );
                 let log_start_height = catalog.get_heights().start;
-                catalog.packs =
-                    PackRange::load(&**file_system, &names, log_start_height, pack_block_count)?;
+                catalog.packs = PackRange::load(&**file_system, &names, log_start_height)?;
                 let pack_heights = catalog.packs.align_heights(pack_block_count);
                 remove_files(&**file_system, |name, number| {
                     name == stale_index

@@ -40,13 +40,12 @@ impl PackRange {
         }
     }
 
-    /// Reads the file, and checks it against the sorted `names` of the directory. Packs that end
+    /// Reads the file, which must exist if the directory's `names` include a pack. Packs that end
     /// before `log_start_height` belong to a history that a snapshot has replaced.
     pub fn load(
         file_system: &dyn FileSystem,
         names: &[String],
         log_start_height: u64,
-        pack_block_count: u64,
     ) -> Result<Self> {
         let range: Self = match RecordFile::open(file_system, FILE_NAME) {
             Err(HistoryError::MissingFile { .. })
@@ -59,13 +58,7 @@ impl PackRange {
         if range.heights.end < log_start_height {
             return Ok(Self::starting_at(log_start_height));
         }
-        let mut expected_names = range
-            .list_start_heights(pack_block_count)
-            .map(get_pack_name);
-        match expected_names.find(|name| names.binary_search(name).is_err()) {
-            Some(file_name) => Err(HistoryError::MissingFile { file_name }),
-            None => Ok(range),
-        }
+        Ok(range)
     }
 
     /// Replaces the file atomically. This is the commit point of adding and of removing a pack.

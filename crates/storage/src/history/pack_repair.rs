@@ -47,6 +47,22 @@ impl HistoryStore {
         heights.lock().insert(first_height);
     }
 
+    /// Repairs the local packs that reads have failed on, and returns whether it has repaired one.
+    /// [`Self::list_damaged_packs`] then returns the others.
+    pub fn repair_packs_from_archive(&self) -> bool {
+        let Some(link) = &self.0.archive else {
+            return false;
+        };
+        let (heights, mut has_repaired) = (link.damaged_heights.lock().clone(), false);
+        for height in heights.into_iter().rev() {
+            match self.repair_local_pack(link, height) {
+                Ok(is_repaired) => has_repaired |= is_repaired,
+                Err(error) => tracing::warn!("{error}"),
+            }
+        }
+        has_repaired
+    }
+
     /// Returns the heights of each damaged local pack that needs [`Self::restore_pack`]. The newest
     /// is first, because a repair can need the next pack's first header.
     pub fn list_damaged_packs(&self) -> std::result::Result<Vec<Range<u64>>, LocalFault> {
