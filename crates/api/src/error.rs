@@ -158,6 +158,10 @@ impl From<LocalFault> for ApiError {
     fn from(fault: LocalFault) -> Self {
         static LAST_ARCHIVE_LOG_TIME: Mutex<Option<Instant>> = Mutex::new(None);
         static LAST_LOG_TIME: Mutex<Option<Instant>> = Mutex::new(None);
+        if let LocalFault::LostBlocks { next_height } = fault {
+            return Self::new(StatusCode::GONE, "history_unavailable", fault)
+                .with_details(json!({ "first_height": next_height }));
+        }
         // The fault can contain file paths, so it goes only to the log.
         if let LocalFault::Archive(_) = fault {
             if claim_log_line(&LAST_ARCHIVE_LOG_TIME) {

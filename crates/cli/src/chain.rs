@@ -98,6 +98,11 @@ fn authorize_producer(
         )?,
         None => 0,
     };
+    let lost_heights = match resume_height {
+        Some(_) => (history.declare_lost_blocks())
+            .context("cannot record in the archive which blocks are lost")?,
+        None => None,
+    };
     let mut text = format!(
         "{} will follow chain {chain_id} after block {height}",
         config.name
@@ -117,6 +122,13 @@ fn authorize_producer(
     if abandoned_count > 0 {
         text += &format!(
             "\nthe archive has {abandoned_count} later final blocks, which are now abandoned; to keep them, start no node, delete from the archive's abandoned/ only the objects that this command has logged, run `meterchain blocks import --from-archive`, and repeat this command with the new height"
+        );
+    }
+    if let Some(heights) = lost_heights {
+        tracing::warn!(
+            "neither this node nor the archive has the blocks {} to {}, which the archive's lost/ now records; if another node has them, make it a writer",
+            heights.start,
+            heights.end - 1
         );
     }
     output.print_result(

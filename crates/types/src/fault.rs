@@ -12,6 +12,12 @@ pub enum LocalFault {
     /// The archive is unreachable, or lacks intact blocks of this node's chain.
     #[error("archive: {0}")]
     Archive(String),
+    /// The answer needs blocks that the archive records as lost.
+    #[error("the blocks directly before height {next_height} are lost")]
+    LostBlocks {
+        /// The first height after them.
+        next_height: u64,
+    },
     /// The contract engine could not compile code or allocate memory.
     #[error("contract engine failure: {0}")]
     Engine(String),

@@ -238,12 +238,14 @@ async fn answer_with_page<T: Serialize>(
                     {
                         return Ok(Err(cursor));
                     }
-                    (None, Some(slot)) => find_first_height(&history, slot, scope.get_height())?,
+                    (None, Some(slot)) if page.lost_end_height.is_none() => {
+                        find_first_height(&history, slot, scope.get_height())?
+                    }
                     _ => scope.context.get_first_height()?,
                 };
                 let bounds = PageBounds {
                     height: origin.map_or(scope.get_height(), |block| block.height),
-                    first_height,
+                    first_height: first_height.max(page.lost_end_height.unwrap_or(0)),
                     next_cursor: (page.next_cursor)
                         .map(|position| PageCursor { position, origin }.to_string()),
                 };

@@ -364,3 +364,43 @@ fn a_writer_whose_last_block_is_ahead_of_its_clock_imports_the_archive() {
     devnet.run_verb("start f0");
     devnet.wait_for_height("f0", archived_height + 1);
 }
+
+#[test]
+fn a_recovery_from_a_snapshot_records_its_gap_and_archives_a_snapshot() {
+    let devnet = create_devnet();
+    let height = import_snapshot_into_producer(&devnet, 495);
+    let set_read_only = |read_only| {
+        devnet.edit_config("f0", |config| {
+            config.archive.as_mut().unwrap().read_only = read_only
+        });
+    };
+    set_read_only(true);
+    devnet.run_json(&format!("snapshot import {WRITER} prefix.snapshot"));
+    set_read_only(false);
+    for config in [WRITER, PRODUCER] {
+        devnet.run_json(&format!("chain resume {config} --height {height}"));
+    }
+    start_node(&devnet, "f0");
+    let snapshot_path =
+        get_pack_path(&devnet, 0).with_file_name(format!("../snapshots/{height:012}"));
+    wait_until("a snapshot follows the gap", || snapshot_path.exists());
+    devnet.run_verb("start p0");
+    wait_until("its block is archived", || {
+        get_pack_path(&devnet, ARCHIVED_HEIGHT + 1).exists()
+    });
+    devnet.wipe_node("f0");
+    devnet.run_verb("start f0");
+    devnet.wait_for_height("f0", 512);
+
+    let url = devnet.get_url("f0");
+    wait_until("the writer has linked the older packs", || {
+        get_json(&url, "/v1/blocks/5").is_ok()
+    });
+    let totals_path = format!("/v1/accounts/player0/totals?cursor={height}-0");
+    for path in ["/v1/blocks/400", &totals_path] {
+        let error = get_json(&url, path).unwrap_err();
+        assert_eq!(error.code(), Some("history_unavailable"));
+    }
+    let history = devnet.run_json(&format!("account history player0 --url {url} --limit 1000"));
+    assert_eq!(history["first_height"], height);
+}

@@ -85,7 +85,10 @@ impl SnapshotArchiver {
             .map_or(0, |summary| summary.byte_count as u64);
         let interval = (state_bytes / STATE_BYTES_PER_BLOCK).max(self.min_interval_blocks);
         let distance = interval as f64 * (1.0 + self.delay_share);
-        Ok(latest_height.unwrap_or(0).saturating_add(distance as u64))
+        let due_height = latest_height.unwrap_or(0).saturating_add(distance as u64);
+        // Only a snapshot takes an empty node past lost blocks.
+        let end_heights = (self.history.list_lost_heights()?.into_iter()).map(|lost| lost.end);
+        Ok((end_heights.filter(|height| Some(*height) > latest_height)).fold(due_height, u64::min))
     }
 
     fn query_server(&self, query: SnapshotQuery) -> anyhow::Result<Bytes> {

@@ -44,7 +44,11 @@ pub(super) struct ArchiveLink {
     /// Each archived pack from the block before this height on is in [`PackIds`] or in a gap.
     linked_height: AtomicU64,
     /// The last pack of each range of missing or damaged ones that linking or a read has met, and that range's heights.
-    gap_heights: Mutex<BTreeMap<u64, Range<u64>>>,
+    pub gap_heights: Mutex<BTreeMap<u64, Range<u64>>>,
+    /// The keys of `gap_heights` that are no failure. Each refresh has them checked again.
+    pub accepted_gaps: Mutex<BTreeSet<u64>>,
+    /// The blocks that the archive declares as lost.
+    pub lost_heights: Mutex<Vec<Range<u64>>>,
     /// Held while a pack is read whole to verify its indexes, which bounds the memory for that.
     pub index_verification: Mutex<()>,
     /// Only linked packs.
@@ -67,6 +71,8 @@ impl ArchiveLink {
             is_branch_live: AtomicBool::new(false),
             linked_height: AtomicU64::new(u64::MAX),
             gap_heights: Mutex::default(),
+            accepted_gaps: Mutex::default(),
+            lost_heights: Mutex::default(),
             index_verification: Mutex::default(),
             packs: PackCache::default(),
         }
@@ -88,6 +94,7 @@ impl ArchiveLink {
     pub fn reset_links(&self) {
         self.linked_height.store(u64::MAX, Ordering::Relaxed);
         self.gap_heights.lock().clear();
+        self.accepted_gaps.lock().clear();
         self.packs.clear();
     }
 
@@ -192,6 +199,8 @@ impl HistoryStore {
         };
         let start = (self.find_archive_start(link)).map_err(|error| link.report_error(error))?;
         *link.start.lock() = start;
+        self.list_lost_heights()?;
+        link.accepted_gaps.lock().clear();
         Ok(start.is_some_and(|start| start.height == 0))
     }
 
@@ -258,12 +267,19 @@ impl HistoryStore {
             pack.read_header(heights.start.max(start.height)).map(drop)
         };
         let find_linked_height = || {
-            let Some(height) = (start.height..linked_height.min(local_heights.start)).next_back()
-            else {
-                let Some(gap_height) = link.gap_heights.lock().keys().next_back().copied() else {
+            let accepted_gaps = link.accepted_gaps.lock().clone();
+            let is_pending =
+                |height: &u64| !accepted_gaps.contains(&self.get_pack_heights(*height).start);
+            let mut unlinked_heights = start.height..linked_height.min(local_heights.start);
+            let Some(height) = unlinked_heights.next_back().filter(is_pending) else {
+                let gap_height = link.gap_heights.lock().keys().copied().rfind(is_pending);
+                let Some(gap_height) = gap_height else {
                     return Ok(None);
                 };
-                link_pack(&self.get_pack_heights(gap_height))?;
+                if let Err(error) = link_pack(&self.get_pack_heights(gap_height)) {
+                    self.accept_gap(link, gap_height, error)?;
+                    return Ok(Some(linked_height));
+                }
                 link.gap_heights.lock().remove(&gap_height);
                 return Ok(Some(gap_height));
             };
@@ -278,7 +294,10 @@ impl HistoryStore {
                     let end_height = self.link_below_gap(link, &ids, heights.start, is_final)?;
                     let gap = end_height.unwrap_or(start.height)..heights.end;
                     link.gap_heights.lock().insert(heights.start, gap);
-                    end_height.ok_or(error).map(Some)
+                    if end_height.is_none() {
+                        self.accept_gap(link, heights.start, error)?;
+                    }
+                    Ok(end_height.or(Some(linked_height)))
                 }
             }
         };
@@ -315,7 +334,12 @@ impl HistoryStore {
                     }
                 })
         };
-        (link.packs.read_pack(height, open_pack, read)).map_err(|error| link.report_error(error))
+        (link.packs.read_pack(height, open_pack, read)).map_err(|error| {
+            match self.find_lost_end_height(link, height, &error) {
+                Some(next_height) => HistoryError::LostBlocks { next_height },
+                None => link.report_error(error),
+            }
+        })
     }
 
     /// Follows the parent ids from the nearest known one down to the pack of `heights`.

@@ -38,6 +38,8 @@ pub(super) enum HistoryError {
     Topics(LocalFault),
     #[error("archive: {0}")]
     Archive(String),
+    #[error("the blocks directly before height {next_height} are lost")]
+    LostBlocks { next_height: u64 },
     #[error("record size {byte_count} exceeds the maximum of 4 GiB")]
     RecordTooLarge { byte_count: usize },
     #[error(
@@ -112,6 +114,7 @@ impl From<HistoryError> for LocalFault {
     fn from(error: HistoryError) -> Self {
         match error {
             HistoryError::Archive(message) => Self::Archive(message),
+            HistoryError::LostBlocks { next_height } => Self::LostBlocks { next_height },
             error if error.is_corruption() => Self::Corruption(error.to_string()),
             error => Self::Storage(error.to_string()),
         }

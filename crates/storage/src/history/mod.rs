@@ -17,6 +17,7 @@ mod catalog;
 mod error;
 mod index_file;
 mod log;
+mod lost_blocks;
 mod pack;
 mod pack_ids;
 mod pack_range;

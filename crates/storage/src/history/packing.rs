@@ -192,8 +192,8 @@ impl HistoryStore {
 
     /// Returns the first of `heights` in the first range of a pack whose last block has at least
     /// `slot`, or their end. It reads no pack that is more than twice as old as the result.
-    pub(super) fn find_pack_by_slot(&self, mut heights: Range<u64>, slot: u64) -> Result<u64> {
-        let mut distance = 1u64;
+    pub(super) fn find_pack_by_slot(&self, heights: Range<u64>, slot: u64) -> Result<u64> {
+        let (mut heights, mut distance) = (self.skip_lost_blocks(heights, slot), 1u64);
         while !heights.is_empty() {
             let height =
                 (heights.start.midpoint(heights.end)).max(heights.end.saturating_sub(distance));

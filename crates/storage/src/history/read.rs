@@ -134,6 +134,19 @@ impl HistoryStore {
         &self,
         id: &TransactionId,
     ) -> Result<Option<StoredTransaction>, LocalFault> {
+        match self.search_lifetime(id) {
+            // The lifetime can continue after the lost blocks, where only a match is conclusive.
+            Err(fault @ LocalFault::LostBlocks { next_height }) => {
+                let heights = next_height..self.get_catalog().get_heights().start;
+                let find_ordinals = |pack: &Pack| pack.find_ordinals(PackIndex::Ids, &id.0);
+                let stored = self.find_packed_transaction(id, heights, find_ordinals)?;
+                stored.ok_or(fault).map(Some)
+            }
+            result => result,
+        }
+    }
+
+    fn search_lifetime(&self, id: &TransactionId) -> Result<Option<StoredTransaction>, LocalFault> {
         let (stored, log_start) = self.read_catalog(|catalog| {
             for segment in catalog.segments.iter().rev() {
                 for posting in segment.find_by_id(id)? {

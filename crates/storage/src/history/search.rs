@@ -155,6 +155,8 @@ pub struct HistoryPage {
     pub next_cursor: Option<HistoryCursor>,
     /// Whether the stored history starts within the page, after the filter's first slot.
     pub is_truncated: bool,
+    /// The height after the lost blocks at which a truncated page ends.
+    pub lost_end_height: Option<u64>,
 }
 
 /// A search from `cursor` towards genesis. `Break` ends the page.
@@ -324,20 +326,22 @@ impl HistoryStore {
             cost: 0,
             is_complete: false,
         };
-        self.run_scan(&mut scan)?;
+        let lost_end_height = self.run_scan(&mut scan)?;
         let is_stored = |height: &u64| {
             *height >= self.get_catalog().get_local_heights().start
-                || self.is_only_in_archive(*height)
+                || (self.is_only_in_archive(*height) && lost_end_height.is_none())
         };
         let next_height = scan.cursor.get_next_height().filter(|_| !scan.is_complete);
         Ok(HistoryPage {
             transactions: scan.transactions,
             next_cursor: next_height.filter(is_stored).map(|_| scan.cursor),
             is_truncated: next_height.is_some_and(|height| !is_stored(&height)),
+            lost_end_height,
         })
     }
 
-    fn run_scan(&self, scan: &mut Scan) -> Result<()> {
+    /// Returns the height after lost blocks if the scan reaches them.
+    fn run_scan(&self, scan: &mut Scan) -> Result<Option<u64>> {
         let end_slot = scan.filter.slots.end;
         if end_slot < u64::MAX
             && let Some(next_height) = scan.cursor.get_next_height()
@@ -358,12 +362,16 @@ impl HistoryStore {
                     true => ARCHIVED_PACK_COST,
                     false => READ_COST,
                 };
-                flow = self.read_pack(height, |pack| scan.search_pack(self, pack, pack_cost))?;
+                flow = match self.read_pack(height, |pack| scan.search_pack(self, pack, pack_cost))
+                {
+                    Err(HistoryError::LostBlocks { next_height }) => return Ok(Some(next_height)),
+                    flow => flow?,
+                };
             }
             if flow != Some(Continue(())) {
                 break;
             }
         }
-        Ok(())
+        Ok(None)
     }
 }

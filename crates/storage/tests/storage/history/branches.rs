@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meterchain_storage::archive::Archive;
 use meterchain_storage::{HistoryStore, MemoryFileSystem};
-use meterchain_types::{Block, BlockHeader, FinalBlock, Hash, Signature, SignedHeader};
+use meterchain_types::{Block, BlockHeader, FinalBlock, Hash, LocalFault, Signature, SignedHeader};
 
 use super::archive::*;
 use super::fixture::*;
@@ -335,17 +335,87 @@ fn a_recovery_marks_partial_packs() {
     }
 }
 
+fn link_packs(reader: &HistoryStore, is_final: bool) -> Result<(), LocalFault> {
+    while reader.link_archived_pack(&|_, _| is_final)? {}
+    Ok(())
+}
+
 #[test]
-#[should_panic(expected = "known issue: an accepted gap counts as a failure forever")]
-fn known_issue_the_gap_of_a_recovery_is_no_lasting_failure() {
-    let (objects, chain) = (Arc::<MemoryStore>::default(), create_chain(40));
+fn the_gap_of_a_recovery_is_no_lasting_failure() {
+    let chain = create_chain(40);
+    // Without `is_final`, no pack below the gap can be linked.
+    for (next_height, is_final) in itertools::iproduct!([10, 12, 14, 22], [true, false]) {
+        let objects = Arc::<MemoryStore>::default();
+        archive_history(&create_node(&objects, &chain[..8])).unwrap();
+        let index = next_height as usize;
+        let writer = create_late_writer(&objects, &chain[..=index], index);
+        assert_eq!(writer.declare_lost_blocks(), Ok(Some(8..next_height)));
+        extend_history(&writer, &chain).unwrap();
+        archive_history(&writer).unwrap();
+        let reader = create_reader(&objects, &chain, 34);
+        let lost = LocalFault::LostBlocks { next_height };
+        assert_eq!(reader.read_block(8), Err(lost.clone()));
+        for _ in 0..2 {
+            link_packs(&reader, is_final).unwrap();
+            for (height, block) in (0..).zip(&chain) {
+                let expected = match height >= next_height || (height < 8 && is_final) {
+                    true => Ok(Some(block.clone())),
+                    false => Err(lost.clone()),
+                };
+                assert_eq!(reader.read_block(height), expected);
+                if expected.is_ok() {
+                    let slot = get_block_slot(height);
+                    assert_eq!(reader.find_height_by_slot(0..40, slot), Ok(height));
+                }
+            }
+            for stored in list_transactions(&chain[8..index]) {
+                let result = reader.find_transaction(&stored.entry.transaction.id());
+                assert_eq!(result, Err(lost.clone()));
+            }
+            for stored in list_transactions(&chain[index..]) {
+                let result = reader.find_transaction(&stored.entry.transaction.id());
+                assert_eq!(result, Ok(Some(stored)));
+            }
+            let filter = create_sender_filter(get_sender(0));
+            let page = (reader.search_transactions(&filter, ALL_TOPICS, None, 1_000)).unwrap();
+            let mut expected = list_transactions(&chain[index..]);
+            expected.retain(|stored| stored.entry.transaction.sender == get_sender(0));
+            expected.reverse();
+            assert_eq!(page.transactions, expected);
+            assert_eq!(
+                (page.next_cursor, page.is_truncated, page.lost_end_height),
+                (None, true, Some(next_height))
+            );
+            reader.refresh_archive_start().unwrap();
+        }
+        assert_eq!(reader.get_archive().unwrap().get_error_count(), 0);
+
+        archive_history(&create_node(&objects, &chain)).unwrap();
+        expect_whole_chain(&create_reader(&objects, &chain, 34), &chain);
+        link_packs(&reader, is_final).unwrap();
+        compare_with_chain(&reader, &chain).unwrap();
+    }
+}
+
+#[test]
+fn a_gap_that_no_recovery_has_caused_stays_a_failure() {
+    let chain = create_chain(40);
+    // Release 0.3.0 restored a writer from a snapshot, and a recovery follows later.
+    let objects = Arc::<MemoryStore>::default();
     archive_history(&create_node(&objects, &chain[..8])).unwrap();
     archive_history(&create_late_writer(&objects, &chain, 14)).unwrap();
-    let reader = create_reader(&objects, &chain, 34);
-    let mut results = std::iter::repeat_with(|| reader.link_archived_pack(&|_, _| true));
-    assert_eq!(
-        results.find(|result| *result != Ok(true)),
-        Some(Ok(false)),
-        "known issue: an accepted gap counts as a failure forever"
-    );
+    let writer = create_late_writer(&objects, &chain, 14);
+    assert_eq!(writer.declare_lost_blocks(), Ok(None));
+    link_packs(&create_reader(&objects, &chain, 34), true).unwrap_err();
+
+    for missing_height in [4, 12, 16, 24] {
+        let objects = Arc::<MemoryStore>::default();
+        archive_history(&create_node(&objects, &chain[..8])).unwrap();
+        let writer = create_late_writer(&objects, &chain, 14);
+        writer.declare_lost_blocks().unwrap();
+        archive_history(&writer).unwrap();
+        objects.objects.lock().remove(&get_pack_key(missing_height));
+        let reader = create_reader(&objects, &chain, 34);
+        assert!(link_packs(&reader, true).is_err(), "{missing_height}");
+    }
 }

@@ -1,0 +1,119 @@
+//! Gaps in the archive that the operator has accepted.
+//!
+//! An empty `lost/FIRST-LAST` declares that no node has those blocks. It hides no block: it changes
+//! only how a gap that ends exactly at `LAST` is reported.
+
+use std::ops::Range;
+
+use meterchain_types::LocalFault;
+
+use super::HistoryStore;
+use super::archive_link::ArchiveLink;
+use super::error::{HistoryError, Result};
+
+const PREFIX: &str = "lost/";
+
+impl ArchiveLink {
+    /// Reads the archive's declarations into `lost_heights`, and returns them.
+    pub(super) fn load_lost_heights(&self) -> Result<Vec<Range<u64>>> {
+        let parse_name = |name: &String| {
+            let (first, last) = name.split_once('-')?;
+            Some(first.parse().ok()?..last.parse::<u64>().ok()?.checked_add(1)?)
+        };
+        let names = self.archive.list_names(PREFIX, usize::MAX);
+        let names = names.map_err(HistoryError::wrap_io("list", PREFIX))?;
+        let ranges = Vec::from_iter(names.iter().filter_map(parse_name));
+        self.lost_heights.lock().clone_from(&ranges);
+        Ok(ranges)
+    }
+}
+
+impl HistoryStore {
+    /// Declares the blocks between the archive's end and a writer's first block as lost, because the
+    /// network continues from that history, and returns their heights. An earlier gap stays a failure,
+    /// since other nodes can have its blocks.
+    pub fn declare_lost_blocks(&self) -> std::result::Result<Option<Range<u64>>, LocalFault> {
+        let Some(link) = self.get_writable_link() else {
+            return Ok(None);
+        };
+        let end_height = self.get_catalog().get_local_heights().start;
+        let heights = (self.find_last_archived_height()?).map(|height| height + 1..end_height);
+        let Some(heights) = heights.filter(|heights| !heights.is_empty()) else {
+            return Ok(None);
+        };
+        let key = format!("{PREFIX}{:012}-{:012}", heights.start, heights.end - 1);
+        (link.archive.write_empty_object(&key))
+            .map_err(|error| link.report_error(HistoryError::wrap_io("upload", &key)(error)))?;
+        Ok(Some(heights))
+    }
+
+    /// Returns the heights that the archive declares as lost.
+    pub fn list_lost_heights(&self) -> std::result::Result<Vec<Range<u64>>, LocalFault> {
+        let Some(link) = &self.0.archive else {
+            return Ok(Vec::new());
+        };
+        Ok((link.load_lost_heights()).map_err(|error| link.report_error(error))?)
+    }
+
+    /// Adds the gap whose last pack starts at `gap_height` to `accepted_gaps` if a declaration
+    /// explains all of it. Otherwise it returns `error`, with which that pack failed.
+    pub(super) fn accept_gap(
+        &self,
+        link: &ArchiveLink,
+        gap_height: u64,
+        error: HistoryError,
+    ) -> Result<()> {
+        let gap = self.find_widest_gap(link, gap_height);
+        let Some(gap) = gap.filter(|_| !matches!(error, HistoryError::Io { .. })) else {
+            return Err(error);
+        };
+        let explains_gap = |lost: &Range<u64>| {
+            // A gap can include intact packs below the lost blocks, if nothing links those to this chain.
+            self.get_pack_heights(lost.end - 1).end == gap.end
+                && (lost.start <= gap.start
+                    || self.open_archived_pack(link, lost.start - 1).is_ok())
+                && matches!(self.with_archive().find_header(lost.end), Ok(Some(_)))
+        };
+        if !link.load_lost_heights()?.iter().any(explains_gap) {
+            return Err(error);
+        }
+        link.accepted_gaps.lock().insert(gap_height);
+        Ok(())
+    }
+
+    /// Returns the height after the lost blocks that make the read of `height` fail with `error`.
+    pub(super) fn find_lost_end_height(
+        &self,
+        link: &ArchiveLink,
+        height: u64,
+        error: &HistoryError,
+    ) -> Option<u64> {
+        let gap = self.find_widest_gap(link, height);
+        let is_cause = |lost: &&Range<u64>| match &gap {
+            _ if matches!(error, HistoryError::Io { .. }) => false,
+            Some(gap) if self.get_pack_heights(lost.end - 1).end == gap.end => height < lost.end,
+            _ => lost.contains(&height) && error.is_corruption(),
+        };
+        let lost_heights = link.lost_heights.lock();
+        lost_heights.iter().find(is_cause).map(|lost| lost.end)
+    }
+
+    /// Returns the part of `heights` after all lost blocks that precede `slot`.
+    pub(super) fn skip_lost_blocks(&self, mut heights: Range<u64>, slot: u64) -> Range<u64> {
+        let ranges = (self.get_archive_link()).map(|link| link.lost_heights.lock().clone());
+        for lost in ranges.into_iter().flatten().rev() {
+            if heights.contains(&lost.end)
+                && matches!(self.find_header(lost.end), Ok(Some(header)) if header.slot <= slot)
+            {
+                heights.start = lost.end;
+            }
+        }
+        heights
+    }
+
+    /// A read records a single pack as a gap, which can lie within one that linking has found.
+    fn find_widest_gap(&self, link: &ArchiveLink, height: u64) -> Option<Range<u64>> {
+        let gaps = link.gap_heights.lock();
+        gaps.values().rfind(|gap| gap.contains(&height)).cloned()
+    }
+}
