@@ -8,9 +8,7 @@ answered `/v1/blocks`.
 **Cause.** An unready node serves blocks, so that a halted chain can be backed up.
 
 **Fix.** After conflicting certificates, the public address answers `not_ready` to everything under `/v1` but the
-status and the chain. The admin address still serves the blocks, because the operator can choose this branch. A node
-that has seen no conflict, because it reaches no peer or they have pruned its heights, cannot tell a recovery from a
-halt, and marks its answers as stale.
+status and the chain. The admin address still serves the blocks, because the operator can choose this branch.
 
 **Cost.** An export from such a node needs its admin address.
 

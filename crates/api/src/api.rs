@@ -66,6 +66,12 @@ impl Api {
             .update_head(|head| (head.has_conflict, head.has_caught_up) = (true, false));
     }
 
+    /// Sets whether peers have later blocks that the node cannot link to its own, which restricts
+    /// stale answers as [`Self::report_conflict`] does.
+    pub fn set_branch_unknown(&self, is_unknown: bool) {
+        (self.0).update_head(|head| head.is_branch_unknown = is_unknown);
+    }
+
     /// Sets the longest time that blocks take from the producers into this node's state, by its
     /// round trips and its lag. `None` means that it is unknown.
     pub fn set_max_delay(&self, max_delay: Option<Duration>) {

@@ -81,6 +81,7 @@ impl Context {
                 chain_state,
                 has_caught_up: false,
                 has_conflict: false,
+                is_branch_unknown: false,
                 has_diverged: false,
                 is_lagging: false,
                 is_isolated: false,

@@ -20,6 +20,8 @@ pub struct FinalHead {
     pub has_caught_up: bool,
     /// Whether the node has seen conflicting certificates, so that its branch may be abandoned.
     pub has_conflict: bool,
+    /// Whether peers have later blocks that the node cannot link to its own.
+    pub is_branch_unknown: bool,
     /// Whether a conflict or a replay that differs has stopped the node's ledger.
     pub has_diverged: bool,
     /// Whether peers are several final blocks ahead.
@@ -50,6 +52,11 @@ impl FinalHead {
     /// Returns whether later final blocks may exist, so that nothing may be refused from this state.
     pub fn is_stale(&self) -> bool {
         self.get_freshness().stale
+    }
+
+    /// Returns whether only the admin address gives stale answers.
+    pub fn may_be_abandoned(&self) -> bool {
+        self.has_conflict || self.is_branch_unknown
     }
 
     /// Returns whether every node of the chain accepts an event id or a cursor that names a block.

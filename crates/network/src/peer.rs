@@ -192,7 +192,7 @@ enum TipRelation {
     /// This node has it, or cannot compare it.
     Known,
     Higher,
-    /// The block log has another block at its height.
+    /// The block log has another block at its height, or a higher block has an earlier slot.
     OtherBranch,
     /// It is not on this chain, and belongs to an epoch that has ended.
     RetiredBranch,
@@ -206,7 +206,11 @@ fn compare_tip(shared: &Shared, tip: &CertifiedHeader) -> TipRelation {
     }
     let relation = if highest.as_ref().is_none_or(|own| height > own.height) {
         TipRelation::Higher
-    } else if matches!(shared.history.read_header(height), Ok(Some(own)) if own.id() != tip_id) {
+    } else if highest
+        .as_ref()
+        .is_some_and(|own| tip.header.slot > own.slot)
+        || matches!(shared.history.read_header(height), Ok(Some(own)) if own.id() != tip_id)
+    {
         TipRelation::OtherBranch
     } else {
         return TipRelation::Known;

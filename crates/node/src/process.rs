@@ -57,6 +57,10 @@ impl NodeListener for Api {
         Api::report_conflict(self);
     }
 
+    fn set_branch_unknown(&self, is_unknown: bool) {
+        Api::set_branch_unknown(self, is_unknown);
+    }
+
     fn set_lagging(&self, is_lagging: bool) {
         Api::set_lagging(self, is_lagging);
     }

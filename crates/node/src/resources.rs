@@ -30,6 +30,9 @@ pub trait NodeListener: Send + Sync {
     /// Called once the node has seen conflicting certificates.
     fn report_conflict(&self) {}
 
+    /// Takes `true` from when peers have pruned the node's next block until the node applies one.
+    fn set_branch_unknown(&self, _is_unknown: bool) {}
+
     /// Takes `true` when the node falls several final blocks behind, and `false` when it recovers.
     fn set_lagging(&self, _is_lagging: bool) {}
 

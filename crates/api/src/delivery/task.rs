@@ -41,7 +41,7 @@ pub async fn deliver_blocks(context: Arc<Context>) {
         let new_status = (
             is_stale,
             dismisses_sockets,
-            head.has_conflict,
+            head.may_be_abandoned(),
             head.chain_state.epoch.protocol_version,
         );
         if status.replace(new_status) != Some(new_status) {

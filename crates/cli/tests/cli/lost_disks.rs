@@ -6,6 +6,7 @@ use std::sync::Arc;
 use meterchain_storage::{DiskFileSystem, HistoryConfig, HistoryStore};
 use serde_json::Value;
 
+use crate::archive_restore::start_node;
 use crate::support::{TestDevnet, get_json, is_ready, wait_until};
 
 pub fn copy_files(devnet: &TestDevnet, source: &str, destination: &str) {
@@ -273,5 +274,73 @@ fn chain_resume_keeps_blocks_whose_certificates_are_only_in_the_journal() {
     assert_eq!(
         get_block_id(&devnet, "p0", height as u64),
         blocks[height].block.id().to_string()
+    );
+}
+
+/// Stops both nodes, and resumes the chain from genesis without the follower.
+fn abandon_follower(devnet: &TestDevnet) {
+    devnet.run_verb("kill p0 f0");
+    devnet.wipe_node("p0");
+    devnet.run_json("chain resume --config net/nodes/p0/config.toml --height 0");
+}
+
+fn wait_until_blocks_are_withheld(devnet: &TestDevnet) {
+    wait_until("f0 serves no blocks", || {
+        get_json(&devnet.get_url("f0"), "/v1/blocks")
+            .is_err_and(|error| error.code() == Some("not_ready"))
+    });
+}
+
+#[test]
+fn node_whose_peers_have_pruned_its_next_block_serves_no_blocks_until_it_gets_that() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 10");
+    devnet.wait_for_height("f0", 2);
+    devnet.run_verb("kill f0");
+    devnet.wait_for_height("p0", devnet.get_height("p0") + 8);
+    let snapshot = devnet.run_json("snapshot export --devnet net --output state.snapshot");
+    devnet.run_verb("kill p0");
+    copy_files(&devnet, "net/nodes/p0/data", "backup");
+    devnet.wipe_node("p0");
+    devnet.run_json("snapshot import --config net/nodes/p0/config.toml state.snapshot");
+    devnet.edit_config("f0", |config| config.storage.archive = true);
+    devnet.run_verb("start p0 f0");
+    wait_until_blocks_are_withheld(&devnet);
+
+    devnet.wipe_node("p0");
+    copy_files(&devnet, "backup", "net/nodes/p0/data");
+    devnet.edit_config("p0", |config| config.producer = None);
+    devnet.run_verb("start p0");
+    let path = format!("/v1/blocks/{}", snapshot["height"]);
+    wait_until("f0 serves the halted chain", || {
+        get_json(&devnet.get_url("f0"), &path).is_ok()
+    });
+}
+
+#[test]
+fn pruned_node_recognizes_a_branch_that_ends_below_its_first_block() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 10");
+    devnet.wipe_node("f0");
+    devnet.wait_for_height("p0", 30);
+    devnet.run_json("snapshot export --devnet net --output state.snapshot");
+    devnet.run_json("snapshot import --config net/nodes/f0/config.toml state.snapshot");
+    abandon_follower(&devnet);
+    devnet.run_verb("start p0");
+    devnet.wait_for_height("p0", 1);
+    devnet.run_verb("kill p0");
+    devnet.edit_config("p0", |config| config.producer = None);
+    devnet.run_verb("start p0 f0");
+    wait_until_blocks_are_withheld(&devnet);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a node without peers serves abandoned blocks")]
+fn known_issue_node_without_peers_serves_no_abandoned_block() {
+    let devnet = TestDevnet::start("--producers 1 --followers 1 --accounts 10");
+    devnet.wait_for_height("f0", 2);
+    abandon_follower(&devnet);
+    start_node(&devnet, "f0");
+    assert!(
+        get_json(&devnet.get_url("f0"), "/v1/blocks/1").is_err(),
+        "known issue: a node without peers serves abandoned blocks"
     );
 }

@@ -41,6 +41,7 @@ impl StatusPublisher {
         let (mut is_ready, mut is_serving, mut is_lagging) = (false, false, false);
         let mut lag = LagTracker::default();
         let (mut isolation, mut is_isolated) = (IsolationTracker::default(), false);
+        let mut is_branch_unknown = false;
         let start_height = self.history.get_final_height()?.unwrap_or_default();
         loop {
             tokio::select! {
@@ -81,6 +82,12 @@ impl StatusPublisher {
             self.listener.set_max_delay(max_delay);
             self.listener
                 .set_connected(self.network_status.borrow().is_connected());
+            // Only the next block shows whether a recovery has abandoned this node's branch.
+            let pruned_height = self.network_status.borrow().pruned_height;
+            if is_branch_unknown != (1..pruned_height).contains(&status.header.height) {
+                is_branch_unknown = !is_branch_unknown;
+                self.listener.set_branch_unknown(is_branch_unknown);
+            }
             let lacks_quorum = round_trip.is_none();
             if is_isolated != isolation.record_status(lacks_quorum, status.header.height) {
                 is_isolated = !is_isolated;
