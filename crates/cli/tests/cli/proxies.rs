@@ -6,7 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::serve::ListenerExt;
@@ -59,6 +59,16 @@ fn replace_texts(text: &str, replacements: &[(&str, &str)]) -> String {
 impl Proxy {
     /// Only the shipped configuration's addresses, paths, user and sizes are changed.
     fn start(kind: ProxyKind, workspace: &Workspace, node_urls: &[String; 3]) -> Self {
+        Self::start_with_changes(kind, workspace, node_urls, &[])
+    }
+
+    /// Also replaces each first text of `nginx_changes` with the second.
+    fn start_with_changes(
+        kind: ProxyKind,
+        workspace: &Workspace,
+        node_urls: &[String; 3],
+        nginx_changes: &[(&str, &str)],
+    ) -> Self {
         let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
         let (certificate, key) = (identity.cert.pem(), identity.signing_key.serialize_pem());
         workspace.write_file("certificate.pem", &certificate);
@@ -93,6 +103,7 @@ impl Proxy {
                     ("listen 443", &format!("listen {address}")),
                 ];
                 let text = adapt_addresses(include_str!("../../../../proxy/nginx.conf"));
+                let text = replace_texts(&text, nginx_changes);
                 workspace.write_file("nginx.conf", replace_texts(&text, &replacements));
                 let mut command = create_packaged_command("nginx");
                 command.args(["-p", &directory, "-c", "nginx.conf"]);
@@ -289,19 +300,30 @@ fn frozen_follower_without_players_does_not_get_every_request() {
     let devnet = start_devnet();
     let urls = FOLLOWERS.map(|name| devnet.get_url(name));
     // HAProxy has health checks.
-    let proxy = Proxy::start(ProxyKind::Nginx, &devnet, &urls);
+    let header = (
+        "http {",
+        "http { add_header Checked-Followers $checked_followers;",
+    );
+    let proxy = Proxy::start_with_changes(ProxyKind::Nginx, &devnet, &urls, &[header]);
     devnet.run_verb("kill f0");
     let _sockets = [(); 12].map(|()| proxy.open_socket("").unwrap());
     devnet.run_verb("start f0");
     wait_until("f0 is ready", || is_ready(&urls[0]));
     devnet.run_verb("pause f0");
-    let is_answered = || {
+    let request_status = |timeout_seconds| {
         let request = proxy.client.get(format!("{}/v1/status", proxy.url));
-        let request = request.timeout(Duration::from_secs(5));
-        RUNTIME.block_on(async { request.send().await.is_ok() })
+        let request = request.timeout(Duration::from_secs(timeout_seconds));
+        RUNTIME.block_on(async { request.send().await })
     };
-    // In turn, two of six would go to f0.
-    assert!((0..6).all(|_| is_answered()));
+    // In turn, two of six would go to f0, and wait there for 340 s.
+    assert!((0..6).all(|_| request_status(60).is_ok()));
+    let frozen_entry = format!("{},", urls[0].replace("http://", ""));
+    wait_until("a request whose check began at f0 takes under 1 s", || {
+        request_status(1).is_ok_and(|response| {
+            let addresses = response.headers()["checked-followers"].to_str().unwrap();
+            addresses.starts_with(&frozen_entry)
+        })
+    });
     wait_until("handshakes avoid f0", || {
         (0..6).all(|_| proxy.open_socket("").is_some())
     });
@@ -397,23 +419,52 @@ fn nginx_holds_no_request_at_a_frozen_follower() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: every request waits at the frozen follower")]
-fn known_issue_nginx_skips_a_frozen_follower_while_all_are_stale() {
-    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
-    frozen.set_nonblocking(true).unwrap();
-    let start_stale_node = || start_mock_node(|request| Some(get_stale_status(request)));
-    let frozen_url = format!("http://{}", frozen.local_addr().unwrap());
-    let urls = [frozen_url, start_stale_node(), start_stale_node()];
-    let workspace = Workspace::new();
-    let proxy = Proxy::start(ProxyKind::Nginx, &workspace, &urls);
-    let is_skipped = (0..4).any(|_| {
-        assert_eq!(proxy.read_account().0, STALE_STATUS);
-        frozen.incoming().map_while(Result::ok).count() == 0
-    });
-    assert!(
-        is_skipped,
-        "known issue: every request waits at the frozen follower"
-    );
+fn nginx_skips_a_frozen_follower_while_all_are_stale() {
+    // A timeout of 400 ms ends the client's request before any check of the frozen follower.
+    for timeout_ms in [60_000, 400] {
+        let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+        frozen.set_nonblocking(true).unwrap();
+        let start_stale_node = || start_mock_node(|request| Some(get_stale_status(request)));
+        let frozen_url = format!("http://{}", frozen.local_addr().unwrap());
+        let urls = [frozen_url, start_stale_node(), start_stale_node()];
+        let workspace = Workspace::new();
+        let proxy = Proxy::start(ProxyKind::Nginx, &workspace, &urls);
+        let mut connections = Vec::new();
+        wait_until("a request skips the frozen follower", || {
+            let request = proxy.client.get(format!("{}/v1/chain", proxy.url));
+            let request = request.timeout(Duration::from_millis(timeout_ms));
+            let response = RUNTIME.block_on(async { request.send().await });
+            let previous_count = connections.len();
+            connections.extend(frozen.incoming().map_while(Result::ok));
+            response.is_ok_and(|response| {
+                assert_eq!(response.status(), STALE_STATUS);
+                connections.len() == previous_count
+            })
+        });
+    }
+}
+
+#[test]
+fn nginx_prefers_a_slow_follower_as_soon_as_it_is_fresh() {
+    for fresh_index in 0..3 {
+        let is_halted = Arc::new(AtomicBool::new(true));
+        let urls = [0, 1, 2].map(|index| {
+            let is_halted = is_halted.clone();
+            start_mock_node(move |request| {
+                if index != fresh_index || is_halted.load(Ordering::Relaxed) {
+                    return Some(get_stale_status(request));
+                }
+                std::thread::sleep(Duration::from_millis(700));
+                Some(200)
+            })
+        });
+        let workspace = Workspace::new();
+        let timeout = ("proxy_read_timeout 2s", "proxy_read_timeout 60s");
+        let proxy = Proxy::start_with_changes(ProxyKind::Nginx, &workspace, &urls, &[timeout]);
+        assert_eq!([(); 4].map(|()| proxy.read_account().0), [STALE_STATUS; 4]);
+        is_halted.store(false, Ordering::Relaxed);
+        assert_eq!(proxy.read_account().0, 200);
+    }
 }
 
 #[test]
@@ -471,12 +522,14 @@ fn nginx_reuses_its_connections_for_checks_and_requests() {
         url
     });
     let workspace = Workspace::new();
-    let proxy = Proxy::start(ProxyKind::Nginx, &workspace, &urls);
+    // A check that timed out on a busy machine would add a connection.
+    let timeouts = ("_timeout 500ms", "_timeout 600s");
+    let proxy = Proxy::start_with_changes(ProxyKind::Nginx, &workspace, &urls, &[timeouts]);
     for _ in 0..60 {
         assert_eq!(proxy.read_account().0, 200);
     }
-    // Two workers have two pools for each of three followers. A check that times out adds a connection.
-    assert!(connection_count.load(Ordering::Relaxed) < 60);
+    // Two workers have two pools for each of three followers.
+    assert!(connection_count.load(Ordering::Relaxed) <= 12);
 }
 
 #[test]
