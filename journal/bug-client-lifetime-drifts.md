@@ -1,18 +1,19 @@
-# While block time runs slow, the TypeScript client signs ever longer lifetimes
-
-Status: open.
+# While block time runs slow, the TypeScript client signed ever longer lifetimes
 
 **Found by** a tester of clock faults, after an undone step of the producers' clocks. With `lifetimeSeconds: 3` and
-block time 5% slow, the slots that remained at execution grew from 5 to 16 in 110 s. At 2%, the code allows an excess of
-72 s, because an observation lasts an hour. A call can then stay valid after the client has reported an unknown outcome.
+block time 5% slow, the slots that remained at execution grew from 5 to 16 in 110 s. At 2%, the code allowed an excess of
+72 s, because an observation lasts an hour. A call could then stay valid after the client has reported an unknown outcome.
 
-**Cause.** The client counts slots in real time, and never sets its estimate back.
+**Cause.** The client counted slots in real time, and never set its estimate back.
 
-**Attempt.** Each repeated call took the slot from the check of its account, unless that node was stale or behind. That
-gave the right expiry at a scripted node, but failed two tests in `scripted-nodes.test.ts`, "is signed again if its
-estimated expiry has already passed" and "counts its expiry on the monotonic clock…". They expect the estimate to stand
-although their node reports another slot. It was undone without a run on a real chain, and should work with tests whose
-checks get no answer.
+**Failed attempt.** Each repeated call took the slot from the check of its account. That also moved the estimate
+forward, and back to a block that the client already knew, which two tests in `scripted-nodes.test.ts` rule out.
 
-**Test.** `sdk/typescript/tests/double-payments.test.ts`, "known issue: a repeated call keeps its lifetime while block
-time runs slow".
+**Fix.** A current node's answer with a newer block sets the estimate back. After a minute without such a node's answer,
+the call is simulated like a first one. On four producers whose clocks had been 30 s ahead, 24 calls in five minutes
+had 5 slots left each, where they had grown from 5 to 9. With reads delayed by 600 ms, it was at most 6 instead of 10.
+
+**Cost.** A client whose checks always time out simulates once a minute, and can sign up to 1.2 s too long.
+
+**Test.** `sdk/typescript/tests/double-payments.test.ts`, "a repeated call keeps its lifetime while block time runs
+slow…".

@@ -11,8 +11,8 @@ new key or a removed one.
 When the page loads, it restores them if `localStorage` has no key or a removed one, whose session it also ends. A
 sequence number was rejected: a page of release 0.3.0 stores none, so an older backup would replace that page's key.
 
-**Cost.** One read of IndexedDB at each load, and one write to disk for each change. A key returns if only
-`localStorage` loses it, also through a page of release 0.3.0 or when the removal's write to IndexedDB fails.
+**Cost.** One read of IndexedDB at each load, and one write to disk for each change. At first,
+[a removed key could return](bug-removed-guest-key-returns.md).
 
 **Test.** The last two tests of `web/tests/guest.test.ts`. "A guest whose key a crash has lost from localStorage…"
 expects the account without a second sign-up.

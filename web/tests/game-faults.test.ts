@@ -242,6 +242,27 @@ describe.each(BROWSER_NAMES)("in %s", (browserName) => {
     expect(await page.evaluate(script)).toBe(0);
   });
 
+  test("the removal of an executed transaction's backup is written through to the disk", async () => {
+    const proxy = await FaultProxy.start(devnet.getUrl());
+    const page = await openPage(browser, `${proxy.url}/explorer`);
+    const script = `(async () => {
+      const { Client } = await import("/client.js");
+      const [durabilities, { put }] = [[], IDBObjectStore.prototype];
+      IDBObjectStore.prototype.put = function (record) {
+        const { transaction } = this;
+        if ("removalTimeMs" in record)
+          transaction.addEventListener("complete", () => durabilities.push(transaction.durability));
+        return put.call(this, record);
+      };
+      const client = new Client(location.origin, { retryTimeoutMs: 60000 });
+      const arcade = await client.loadContract("arcade");
+      await arcade.callAction(await client.getDevnetSigner("player${playerCount++}"), "roll", {});
+      window.durabilities = durabilities;
+    })()`;
+    await page.evaluate(script);
+    await expect.poll(() => page.evaluate("durabilities")).toEqual(["strict"]);
+  });
+
   test("without a quorum, the page is stale and settles its purchase afterwards", async () => {
     const cluster = await Devnet.start("--producers 2 --accounts 1");
     onTestFinished(() => cluster.stop());

@@ -287,3 +287,31 @@ test("the backup does not replace a key that a page of release 0.3.0 has stored"
   await clickButton(page, `Continue as ${other.name}`);
   expect(await getField(page, "Player").innerText()).toBe(other.name);
 });
+
+test.each(["a page of release 0.3.0 removes it", "the removal of its backup fails"])(
+  "a removed key stays removed if %s",
+  async (cause) => {
+    const { page } = await startGuest();
+    await clickButton(page, "End session");
+    const secret = await page.evaluate(
+      () => Object.entries<string>(localStorage).find(([key]) => key.endsWith("/guest/key"))?.[1] ?? "",
+    );
+    if (cause.includes("0.3.0"))
+      await page.evaluate(() => {
+        for (const key of Object.keys(localStorage))
+          if (/\/guest\/(key|account|state)$/.test(key)) localStorage.removeItem(key);
+      });
+    else {
+      await page.evaluate("void (IDBObjectStore.prototype.put = function () { this.transaction.abort(); })");
+      page.once("dialog", (dialog) => void dialog.accept());
+      await clickButton(page, "Remove the key");
+      await getButton(page, "Create an account and play").waitFor();
+    }
+    // The second load would restore a backup that the first had only ignored.
+    for (let loadCount = 0; loadCount < 2; loadCount++) {
+      await page.reload();
+      await getButton(page, "Start session").waitFor();
+      expect(await page.evaluate(() => JSON.stringify(localStorage))).not.toContain(secret);
+    }
+  },
+);

@@ -13,30 +13,31 @@ export class IndexedStore<T extends { id: string }> {
     this.#name = name;
   }
 
-  /** Runs `update` in a transaction, and waits for its end. Does nothing if the browser denies IndexedDB. */
+  /** Runs `update` in a transaction, and returns whether that has committed. The browser may deny IndexedDB. */
   async updateStore(
     update: (store: IDBObjectStore) => void,
     durability: IDBTransactionDurability = "relaxed",
-  ): Promise<void> {
+  ): Promise<boolean> {
     const commitUpdate = async () => {
       const database = await (this.#database ??= this.#openDatabase());
       const transaction = database.transaction(this.#name, "readwrite", { durability });
       update(transaction.objectStore(this.#name));
-      await new Promise((resolve) => (transaction.oncomplete = transaction.onabort = resolve));
+      return new Promise<Event>((resolve) => (transaction.oncomplete = transaction.onabort = resolve));
     };
     // The next update opens the database again, for example after the player has cleared the site's data.
-    await raceTimeout(
+    const event = await raceTimeout(
       commitUpdate().catch(() => (this.#database = undefined)),
       DATABASE_TIMEOUT_MS * (1 + Math.random()),
     );
+    return event?.type === "complete";
   }
 
   /** Like {@link updateStore}, for an `update` that depends on the records. */
   async updateRecords(
     update: (records: T[], store: IDBObjectStore) => void,
     durability?: IDBTransactionDurability,
-  ): Promise<void> {
-    await this.updateStore((store) => {
+  ): Promise<boolean> {
+    return this.updateStore((store) => {
       const request = store.getAll() as IDBRequest<T[]>;
       request.onsuccess = () => update(request.result, store);
     }, durability);

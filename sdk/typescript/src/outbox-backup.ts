@@ -37,10 +37,10 @@ export class OutboxBackup {
     await this.#records.updateStore((store) => store.put(record), "strict");
   }
 
-  /** A crash can undo a removal from the store, so it is recorded. A refused transaction could still run, so that waits for the disk. */
-  async removeRecord(id: string, isRefused: boolean): Promise<void> {
+  /** A crash can undo a removal from the store, so it is recorded. Resolves once that record is on disk. */
+  async removeRecord(id: string): Promise<void> {
     const record = { id, removalTimeMs: Date.now() };
-    await this.#records.updateStore((store) => store.put(record), isRefused ? "strict" : "relaxed");
+    await this.#records.updateStore((store) => store.put(record), "strict");
     if (performance.now() - this.#pruningTime < PRUNING_INTERVAL_MS) return;
     this.#pruningTime = performance.now();
     void this.#records.updateRecords((records, store) => {

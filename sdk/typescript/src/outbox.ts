@@ -1,7 +1,6 @@
 /** Stores each signed transaction until its outcome is known, so that a reload or a second tab never repeats it. */
 
 import {
-  ApiError,
   ExecutionError,
   type MeterchainError,
   PendingTransactionError,
@@ -307,7 +306,7 @@ export class Outbox {
     // A client of release 0.3.0 removes an entry without its claim and its backup.
     if (isStored || this.#ownTransactions.has(transaction) || resendTimes.has(transaction)) {
       void this.#claims?.releaseClaim(id);
-      if (this.#backup) await this.#backup.removeRecord(id, result instanceof ApiError);
+      if (this.#backup) await this.#backup.removeRecord(id);
     }
     this.#notifyListeners(id, isReplaced ? undefined : result);
   }

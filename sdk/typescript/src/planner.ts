@@ -115,6 +115,7 @@ export class Planner {
     ]);
     const { limitUs, finalSlot, simulation } = await pendingLimit;
     this.#clock.observeSlot(finalSlot, chain.parameters);
+    this.#clock.limitSlot(finalSlot, chain.parameters);
     const accounts = await pendingAccounts;
     const transaction = createTransaction(call, chain, deployment, limitUs, finalSlot);
     const profile = deployment && this.#getProfile(deployment.abi, call);
@@ -130,7 +131,8 @@ export class Planner {
 
   /**
    * Plans `call` without a simulation, or returns undefined. It first checks the estimate at one node, because a
-   * refusal could take until the expiry. Without a prompt answer the estimate stands, so slow reads stop no call.
+   * refusal could take until the expiry. Without a prompt answer the estimate stands, so slow reads stop no call,
+   * unless its slot may have drifted.
    */
   async estimatePlan(
     call: Call,
@@ -141,9 +143,11 @@ export class Planner {
     const { sockets, responseTimeoutMs } = this.#transport;
     const socket = sockets.pollSocket();
     const node = socket?.node ?? this.#transport.getCurrentNode();
-    const requestBody = async <T>(request: ApiRequest) => {
-      const { body } = await this.#transport.requestJson<T>(node, request);
-      return body instanceof ApiError ? Promise.reject(body) : body;
+    const requestBody = async <T extends { slot: number }>(request: ApiRequest) => {
+      const { body, freshnessError } = await this.#transport.requestJson<T>(node, request);
+      if (body instanceof ApiError) throw body;
+      if (!freshnessError && this.#chain) this.#clock.limitSlot(body.slot, this.#chain.parameters);
+      return body;
     };
     const getAccount: Client["getAccount"] = async (name, options) =>
       parseAccount(await requestBody(createAccountRequest(name, options)));
@@ -162,6 +166,7 @@ export class Planner {
     if (this.#answeredCheckCount === previousAnswerCount) sockets.probeNode(node);
     // The answer can precede the client's latest charges, so it only lowers the estimate.
     if (accounts) this.#allowances.get(getAllowanceKey(call))?.recordUpperBound(getReservableUs(accounts));
+    if (!this.#clock.hasRecentLimit()) return undefined;
     const [plan, chain] = [this.#createEstimate(call, pendingCount), this.#chain];
     if (!plan || !chain || !accounts) return plan;
     if (info && !this.#deployments.isUnchanged(contract, info)) return undefined;

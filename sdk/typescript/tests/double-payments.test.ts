@@ -289,7 +289,7 @@ test.each([
   },
 );
 
-test.fails("known issue: a repeated call keeps its lifetime while block time runs slow", async () => {
+test("a repeated call keeps its lifetime while block time runs slow", async () => {
   const node = new ScriptedNode({ protocolVersion: 2, result: EXECUTED });
   const { play } = await connectTab(node);
   await play();
@@ -299,3 +299,23 @@ test.fails("known issue: a repeated call keeps its lifetime while block time run
   const { expiry_slot } = decodeTransaction({ transaction: node.submissions[1] ?? "" });
   expect(Number(expiry_slot) - node.height).toBe(120);
 });
+
+test.each(["fails", "reaches a stale node"])(
+  "a repeated call keeps its lifetime while block time runs slow, if its check %s",
+  async (fault) => {
+    const node = new ScriptedNode({ protocolVersion: 2, result: EXECUTED });
+    const { play } = await connectTab(node);
+    await play();
+    await vi.advanceTimersByTimeAsync(1_000_000);
+    let requestCount = 0;
+    node.overrideBody = () => {
+      // The check reads the account and the contract.
+      const isCheck = requestCount++ < 2;
+      Object.assign(node, { isStale: isCheck, height: isCheck ? 1_000 : 2_060 });
+      return isCheck && fault === "fails" ? createError("overloaded", true) : undefined;
+    };
+    await getOutcome(play());
+    const signed = node.submissions.slice(1).map((transaction) => decodeTransaction({ transaction }));
+    expect(signed).toMatchObject([{ expiry_slot: 2_059n + 120n }]);
+  },
+);

@@ -40,7 +40,7 @@ export function isRecovering(state: string | null): boolean {
   return state === "recovering" || state === "recovering-saved";
 }
 
-function getStorageKey(chain: ChainInfo, field: keyof GuestFields): string {
+function getStorageKey(chain: ChainInfo, field: keyof GuestFields | "public-key"): string {
   return `meterchain/${chain.chain_id}/guest/${field}`;
 }
 
@@ -67,18 +67,24 @@ function writeGuestFields(chain: ChainInfo, fields: GuestFields): void {
   // Another tab must not read the previous account with the new key.
   if (fields.key !== readGuestFields(chain).key) storeText(getStorageKey(chain, "account"), undefined);
   for (const field of GUEST_FIELDS) storeText(getStorageKey(chain, field), fields[field]);
+  // This reaches the disk no earlier than the key, and stays as long as its backup. So no crash leaves it without the key.
+  if (fields.key) storeText(getStorageKey(chain, "public-key"), SecretKey.fromHex(fields.key).publicKey);
 }
 
 /** Replaces the fields in `localStorage` at once, and resolves once their backup is on disk. */
-function commitGuestFields(chain: ChainInfo, fields: GuestFields): Promise<void> {
+async function commitGuestFields(chain: ChainInfo, fields: GuestFields): Promise<void> {
   const [id, previousKey] = [chain.chain_id, readGuestFields(chain).key];
+  const previousPublicKey = localStorage.getItem(getStorageKey(chain, "public-key"));
   writeGuestFields(chain, fields);
-  return keyBackups.updateRecords((records, store) => {
+  const isCommitted = await keyBackups.updateRecords((records, store) => {
     const removedKeys = new Set(records.find((record) => record.id === id)?.removedPublicKeys);
+    if (previousPublicKey) removedKeys.add(previousPublicKey);
     if (previousKey) removedKeys.add(SecretKey.fromHex(previousKey).publicKey);
     if (fields.key) removedKeys.delete(SecretKey.fromHex(fields.key).publicKey);
     store.put({ ...fields, id, removedPublicKeys: [...removedKeys].slice(-MAX_REMOVED_KEY_COUNT) });
   }, "strict");
+  if (isCommitted && !fields.key && !readGuestFields(chain).key)
+    storeText(getStorageKey(chain, "public-key"), undefined);
 }
 
 function setGuestState(chain: ChainInfo, state: GuestState | undefined): void {
@@ -89,16 +95,25 @@ export function removeGuest(chain: ChainInfo): void {
   void commitGuestFields(chain, {});
 }
 
-/** Repeats the changes that a crash has undone. A key that the backup does not know stays, because it may have no copy. */
+/**
+ * Repeats the changes that a crash has undone, and a removal that the backup has missed. A key that the backup does
+ * not know stays, because it may have no copy.
+ */
 export async function restoreGuest(chain: ChainInfo): Promise<void> {
   await keyBackups.updateRecords((records) => {
     const backup = records.find(({ id }) => id === chain.chain_id);
     if (!backup) return;
     const { key, account } = readGuestFields(chain);
+    const publicKey = localStorage.getItem(getStorageKey(chain, "public-key"));
+    if (backup.key && backup.key !== key && SecretKey.fromHex(backup.key).publicKey === publicKey) {
+      void commitGuestFields(chain, readGuestFields(chain));
+      return;
+    }
     const isRemoved = key && backup.removedPublicKeys?.includes(SecretKey.fromHex(key).publicKey);
     // A key is removed only after its session has ended.
     if (isRemoved) replaceSession(chain, undefined);
     if (!key || isRemoved || (key === backup.key && !account)) writeGuestFields(chain, backup);
+    if (!readGuestFields(chain).key) storeText(getStorageKey(chain, "public-key"), undefined);
   });
 }
 
