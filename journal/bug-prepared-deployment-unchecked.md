@@ -7,8 +7,8 @@ lacked. `contract deploy` reported it.
 
 **Cause.** Only `contract deploy` waited for the activation and checked again.
 
-**Fix.** `tx submit` and `contract call system deploy` share that step. `tx send` streams transactions that are
-already signed, and makes no checks.
+**Fix.** `tx submit` and `contract call system deploy` share that step. `tx send`
+[got it later](bug-sent-deployment-unchecked.md).
 
 **Cost.** Both commands return `deployment_delay_slots` later.
 

@@ -1,7 +1,7 @@
 //! Checks that the stored entries of secondary indexes are those that a new module expects.
 //!
 //! The ABI declares an index as a table, without the function that computes its keys. The Rust SDK
-//! therefore exports that function, which runs here on stored rows.
+//! therefore exports that function, which runs here on stored and on generated rows.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -11,11 +11,14 @@ use meterchain_client::{Client, ContractInfo};
 use meterchain_sdk::Data;
 use meterchain_sdk::testing::protocol;
 use meterchain_types::Name;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use serde::Deserialize;
 use serde_json::Value;
 use wasmparser::{Parser, Payload};
 
 use super::maps::{has_repeated_key, read_map_types};
+use super::sample_values::generate_value;
 use super::upgrade::Deployment;
 use crate::contract::Sandbox;
 
@@ -24,6 +27,8 @@ const EXPORT_PREFIX: &str = "index entries of ";
 const PAGE_SIZE: usize = 1_000;
 /// The entries of a table's indexes are held in memory, and a node keeps a height for ten minutes.
 const MAX_ROW_COUNT: usize = 1_000_000;
+/// The number of generated rows on which the active and the new functions are compared.
+const SAMPLE_ROW_COUNT: usize = 256;
 
 /// A stored key and value.
 type RawRow = (Vec<u8>, Vec<u8>);
@@ -281,7 +286,7 @@ impl<'a> StoredTables<'a> {
     /// The active code writes rows without a new index until the deployment activates.
     fn describe_concurrent_writes(&self, index_name: &str, table_name: &str) -> Option<String> {
         (!self.deployed.is_paused).then(|| format!(
-            "index {index_name}: it is new, and would lack the rows that {table_name} gets before the activation; pause the contract until then"
+            "index {index_name}: it is new or its function has changed, and it would lack the rows that {table_name} gets before the activation; pause the contract until then"
         ))
     }
 
@@ -398,8 +403,42 @@ impl<'a> StoredTables<'a> {
             !stored_entries.contains_key(name)
                 && active_entries.iter().all(|(other, _)| other != *name)
         });
-        Ok(defect.or_else(|| self.describe_concurrent_writes(new_index?, table_name)))
+        let mut changed_index = new_index.cloned();
+        if let (None, Some(active_module)) = (new_index, &mut active_module) {
+            let table = abi.get_table(table_name)?;
+            changed_index = find_changed_index(active_module, module, export, abi, table);
+        }
+        Ok(defect.or_else(|| self.describe_concurrent_writes(&changed_index?, table_name)))
     }
+}
+
+/// Returns an index for which `next` computes another entry than `active` for a generated row of `table`.
+fn find_changed_index(
+    active: &mut LocalModule,
+    next: &mut LocalModule,
+    export: &str,
+    abi: &Abi,
+    table: &Table,
+) -> Option<String> {
+    // A fixed seed gives every command the same verdict.
+    let mut rng = StdRng::seed_from_u64(0);
+    let key_type = match &table.key[..] {
+        [part] => part.clone(),
+        parts => Type::Tuple(parts.to_vec()),
+    };
+    (0..SAMPLE_ROW_COUNT).find_map(|_| {
+        let [key, value] = [&key_type, &table.value].map(|part| generate_value(part, &mut rng));
+        let row = abi.encode_row(&table.name, &key, &value).ok()?;
+        // A function can overflow on a row that its contract never writes.
+        let (_, active_entries) = active.compute_entries(export, Some(row.clone())).ok()?;
+        let (_, entries) = next.compute_entries(export, Some(row)).ok()?;
+        let (name, _) = entries.into_iter().find(|(name, key)| {
+            (active_entries.iter()).any(|(active_name, active_key)| {
+                active_name == name && key.is_some() && active_key.is_some() && active_key != key
+            })
+        })?;
+        Some(name)
+    })
 }
 
 /// Returns `None` for a row whose key does not match the ABI.

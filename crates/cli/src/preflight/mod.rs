@@ -6,6 +6,7 @@ mod indexes;
 mod keys;
 mod maps;
 pub mod replaced_state;
+mod sample_values;
 mod upgrade;
 
 use meterchain_types::{Name, SystemAction};

@@ -22,7 +22,13 @@ pub enum TxCommand {
     /// and writes JSON lines {id, transaction}
     Sign(sign::SignOptions),
     /// Sends the output of `tx sign` from stdin, and writes each result once it is final
-    Send(NetworkOptions),
+    Send {
+        /// Sends deployments without the checks of `contract deploy`
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        network: NetworkOptions,
+    },
     /// Prints a transaction's status and receipt
     Get {
         /// The id of a transaction, or of a call after a draw
@@ -81,8 +87,8 @@ impl TxCommand {
         match self {
             Self::Sign(options) => options.run(output).await,
             Self::Replay(options) => options.run(output).await,
-            Self::Send(network) => {
-                send::send_transactions(&network.connect().await?.client, output).await
+            Self::Send { force, network } => {
+                send::send_transactions(&network.connect().await?, force, output).await
             }
             Self::ListOwed(options) => options.run(output).await,
             Self::Retry(options) => options.run(output).await,

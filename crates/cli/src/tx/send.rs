@@ -3,12 +3,16 @@
 use anyhow::{Context, bail, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use meterchain_client::{Client, MAX_BATCH_SIZE, TransactionResult, TransactionStatus};
-use meterchain_types::{SignedTransaction, decode};
+use meterchain_client::{MAX_BATCH_SIZE, TransactionResult, TransactionStatus};
+use meterchain_types::{SignedTransaction, SystemAction, decode};
 use serde::Deserialize;
 
 use super::json_lines::{LineReader, LineWriter};
+use crate::contract::finish_deployment;
+use crate::options::Network;
 use crate::output::Output;
+use crate::preflight::check_call;
+use crate::submit::Call;
 
 #[derive(Deserialize)]
 struct SignedLine {
@@ -47,9 +51,13 @@ impl ResultCounts {
 }
 
 /// Submits the transactions on stdin and writes each one's result, in order, also if a later line fails.
-pub async fn send_transactions(client: &Client, output: Output) -> anyhow::Result<()> {
+pub async fn send_transactions(
+    network: &Network,
+    is_forced: bool,
+    output: Output,
+) -> anyhow::Result<()> {
     let (mut writer, mut counts) = (LineWriter::new(output), ResultCounts::default());
-    let result = send_batches(client, &mut writer, &mut counts).await;
+    let result = send_batches(network, is_forced, &mut writer, &mut counts).await;
     writer.finish()?;
     match (result, counts.check_executed()) {
         (Err(error), Err(summary)) => bail!("{error:#}\nbefore that, {summary}"),
@@ -57,24 +65,54 @@ pub async fn send_transactions(client: &Client, output: Output) -> anyhow::Resul
     }
 }
 
+/// Checks `transaction` if it is a deployment that is not final, because the contract may have changed
+/// since it was signed. Returns its call if it replaces a module.
+async fn check_deployment(
+    network: &Network,
+    transaction: &SignedTransaction,
+) -> anyhow::Result<Option<Call>> {
+    let (client, call) = (&network.client, Call::from_transaction(transaction.body()));
+    if !matches!(
+        call.decode_system_action(),
+        Some(SystemAction::Deploy { .. })
+    ) {
+        return Ok(None);
+    }
+    let verdict = check_call(network, &call, false).await;
+    // Sending a final transaction only reports its receipt. If the lookup fails, every check applies.
+    let path = format!("/v1/transactions/{}", transaction.id());
+    if (client.get_json::<TransactionResult>(&path).await)
+        .is_ok_and(|result| result.status == TransactionStatus::Final)
+    {
+        return Ok(None);
+    }
+    verdict?;
+    Ok(client.find_contract(call.sender).await?.map(|_| call))
+}
+
 async fn send_batches(
-    client: &Client,
+    network: &Network,
+    is_forced: bool,
     writer: &mut LineWriter<TransactionResult>,
     counts: &mut ResultCounts,
 ) -> anyhow::Result<()> {
-    let mut reader = LineReader::from_stdin();
-    while let Some(lines) = reader.read_batch(MAX_BATCH_SIZE) {
+    let (client, mut reader) = (&network.client, LineReader::from_stdin());
+    while let Some(lines) = reader.read_batch::<SignedLine>(MAX_BATCH_SIZE) {
         let first_line_number = lines[0].0;
-        let decode_line = |(line_number, line): (u64, anyhow::Result<SignedLine>)| {
-            line.and_then(|line| Ok(decode(&STANDARD.decode(line.transaction)?)?))
-                .with_context(|| {
-                    format!("nothing was sent from line {first_line_number} on: line {line_number}")
-                })
-        };
-        let transactions: Vec<SignedTransaction> = lines
-            .into_iter()
-            .map(decode_line)
-            .collect::<Result<_, _>>()?;
+        let (mut transactions, mut upgrades) = (Vec::new(), Vec::new());
+        for (line_number, line) in lines {
+            let describe_line =
+                || format!("nothing was sent from line {first_line_number} on: line {line_number}");
+            let transaction: SignedTransaction = line
+                .and_then(|line| Ok(decode(&STANDARD.decode(line.transaction)?)?))
+                .with_context(describe_line)?;
+            if !is_forced {
+                let upgrade = check_deployment(network, &transaction).await;
+                let upgrade = upgrade.with_context(describe_line)?;
+                upgrades.extend(upgrade.map(|call| (transactions.len(), line_number, call)));
+            }
+            transactions.push(transaction);
+        }
         let results: Vec<TransactionResult> = (client.submit_until_final(&transactions).await)
             .with_context(|| format!("no node accepted the lines from {first_line_number} on"))?;
         for result in &results {
@@ -89,7 +127,16 @@ async fn send_batches(
                 (None, _) => counts.unknown_count += 1,
             }
         }
+        upgrades.retain(|(index, ..)| {
+            (results[*index].receipt.as_ref())
+                .is_some_and(|receipt| receipt["outcome"] == "executed")
+        });
         writer.write_batch(results)?;
+        for (_, line_number, call) in upgrades {
+            (finish_deployment(network, &call, false).await).with_context(|| {
+                format!("only the lines that have a result were sent: line {line_number}")
+            })?;
+        }
     }
     Ok(())
 }

@@ -55,6 +55,7 @@ fn changed_index_function_is_compared_on_each_row() {
     }
     deploy_source(&devnet, &declare_index("#[table]", "1_050.min(*price)"), "")
         .expect_failure(&format!("{MISSING_ENTRY} 1051"));
+    devnet.run_json("contract pause quest --devnet net");
     deploy_source(&devnet, &declare_index("#[table]", "1_100.min(*price)"), "").expect_success();
 }
 
@@ -68,11 +69,51 @@ fn new_index_of_an_empty_table_needs_a_paused_contract() {
     deploy_source(&devnet, &source, "").expect_success();
 }
 
-/// Deploys an empty indexed table, and builds a module with another function for its index.
+#[test]
+fn changed_index_function_needs_a_paused_contract() {
+    let devnet = start_contract_devnet("");
+    let create_source = |rank: &str| {
+        format!(
+            r#"#[derive(Data)] enum Kind {{ Plain, Rare(i16) }}
+            #[derive(Data)] struct Item {{ kind: Option<Kind>, tags: Vec<(String, bool)>, seal: [u8; 2] }}
+            #[table] const ITEMS: IndexedTable<(Name, u64), Item> = IndexedTable::new("items", &[&INDEX]);
+            #[table] const INDEX: Index<(Name, u64), Item, i16> = Index::new("by_level", |_, item| {{
+                match item.kind {{ Some(Kind::Rare(level)) => {rank}, _ => 0 }}
+            }});
+            #[action] pub fn clear(owner: Name) {{ ITEMS.remove(&(owner, 0)) }}"#
+        )
+    };
+    // These are equal, and overflow for some rows.
+    for rank in ["level * 2", "level + level"] {
+        deploy_source(&devnet, &create_source(rank), "").expect_success();
+    }
+    let source = create_source("level.max(0) * 2");
+    deploy_source(&devnet, &source, "").expect_failure("pause the contract");
+    devnet.run_json("contract pause quest --devnet net");
+    deploy_source(&devnet, &source, "").expect_success();
+}
+
+#[test]
+#[should_panic(expected = "known issue: the upgrade of a running contract is accepted")]
+fn known_issue_index_function_that_changes_for_one_value_needs_a_paused_contract() {
+    let upgrade = build_changed_index("#[table]")
+        .run_command("contract deploy --module quest/quest.wasm --devnet net");
+    assert_ne!(
+        upgrade.exit_code,
+        Some(0),
+        "known issue: the upgrade of a running contract is accepted"
+    );
+}
+
+/// No row that the check generates has this price.
+const RARE_PRICE: u32 = 1_234_567;
+
+/// Deploys an empty indexed table, and builds a module whose index differs for `RARE_PRICE`.
 fn build_changed_index(attribute: &str) -> TestDevnet {
     let devnet = start_contract_devnet("");
     deploy_source(&devnet, &declare_index(attribute, "*price"), "").expect_success();
-    write_source(&devnet, "quest", &declare_index(attribute, "*price / 2"));
+    let rank = format!("*price + u32::from(*price == {RARE_PRICE})");
+    write_source(&devnet, "quest", &declare_index(attribute, &rank));
     run_offline(&devnet, "quest", "contract build").expect_success();
     devnet
 }
@@ -95,7 +136,7 @@ fn row_that_precedes_the_activation_of_a_prepared_deployment_is_checked_afterwar
 fn assert_late_row_is_reported(devnet: &TestDevnet, command: &str, path_prefix: &str) {
     run_intercepted(devnet, command, |path| {
         if path.starts_with(path_prefix) {
-            fill_rows(devnet, 8, 9);
+            fill_rows(devnet, RARE_PRICE, RARE_PRICE + 1);
         }
         Reply::Forward(devnet.get_url("p0"))
     })
@@ -109,6 +150,7 @@ fn index_without_an_attribute_is_checked() {
     deploy_source(&devnet, &declare_index("", "*price"), "").expect_success();
     fill_rows(&devnet, 8, 9);
     deploy_source(&devnet, &declare_index("", "*price / 2"), "").expect_failure(MISSING_ENTRY);
+    devnet.run_json("contract pause quest --devnet net");
     deploy_source(&devnet, &declare_index("", "9.min(*price)"), "").expect_success();
     deploy_source(&devnet, &add_fill_action(PLAIN_TABLE), "").expect_success();
     deploy_source(&devnet, &declare_index("", "*price"), "").expect_failure(MISSING_ENTRY);
@@ -282,6 +324,7 @@ fn row_without_a_json_form_is_checked() {
     assert_eq!([index_change.exit_code, map_change.exit_code], [Some(1); 2]);
     index_change.expect_failure(MISSING_ENTRY);
     map_change.expect_failure("the row 8 of flags");
+    devnet.run_json("contract pause quest --devnet net");
     deploy_source(&devnet, &create_source("9.min(*id)", list), "").expect_success();
 }
 
@@ -363,6 +406,7 @@ fn index_stays_complete_without_its_attribute() {
     fill_rows(&devnet, 8, 9);
     for rank in ["*price", "9.min(*price)"] {
         deploy_source(&devnet, &declare_index("", rank), "").expect_success();
+        devnet.run_json("contract pause quest --devnet net");
     }
 }
 
@@ -390,4 +434,63 @@ fn repeated_submission_of_a_replaced_deployment_reports_its_receipt() {
     let expected = submit_file();
     deploy_source(&devnet, original, "--key-file ../quest.key").expect_success();
     assert_eq!(submit_file(), expected);
+}
+
+/// Returns the line of `tx sign` for an action of `quest`.
+fn sign_action(
+    devnet: &TestDevnet,
+    contract: &str,
+    action: &str,
+    args: serde_json::Value,
+) -> String {
+    let request = serde_json::json!({
+        "sender": "quest", "contract": contract, "action": action, "args": args, "max_cpu_us": 100_000,
+    });
+    format!("{}\n", devnet.sign_requests(&[request])[0])
+}
+
+fn sign_deployment(devnet: &TestDevnet) -> String {
+    let code = hex::encode(std::fs::read(devnet.get_path("quest/quest.wasm")).unwrap());
+    sign_action(
+        devnet,
+        "system",
+        "deploy",
+        serde_json::json!({ "code": code }),
+    )
+}
+
+#[test]
+fn signed_deployment_is_checked_again_when_it_is_sent() {
+    let devnet = build_changed_index("#[table]");
+    let line = sign_deployment(&devnet);
+    fill_rows(&devnet, RARE_PRICE, RARE_PRICE + 1);
+    let send_line =
+        |options| devnet.run_with_input(&format!("tx send --devnet net {options}"), &line);
+    send_line("")
+        .expect_failure("nothing was sent from line 1 on")
+        .expect_failure(MISSING_ENTRY);
+    send_line("--force").expect_success();
+    // A final line reports its receipt.
+    send_line("").expect_success();
+}
+
+#[test]
+fn sent_deployment_is_checked_after_its_activation() {
+    let devnet = build_changed_index("#[table]");
+    let args = serde_json::json!({ "start": RARE_PRICE, "end": RARE_PRICE + 1 });
+    let lines = sign_action(&devnet, "quest", "fill", args) + &sign_deployment(&devnet);
+    // The lines of a file arrive together, so the row is written after the first check.
+    devnet.write_file("lines.json", lines);
+    let input = std::fs::File::open(devnet.get_path("lines.json")).unwrap();
+    let output = devnet
+        .create_command("tx send --devnet net")
+        .stdin(input)
+        .output()
+        .unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(1), "{stderr}");
+    assert!(
+        stderr.contains("the deployment is active") && stderr.contains(MISSING_ENTRY),
+        "{stderr}"
+    );
 }
