@@ -14,7 +14,7 @@ use meterchain_types::{
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::contract::finish_deployment;
+use crate::contract::{finish_deployment, is_recent_deployment};
 use crate::files::{create_new_file, read_json_file};
 use crate::options::Network;
 use crate::output::Output;
@@ -214,7 +214,7 @@ impl PreparedTransaction {
             output,
         )
         .await?;
-        if is_repeated {
+        if is_repeated && !is_recent_deployment(client, &call).await? {
             return Ok(());
         }
         finish_deployment(network, &call, is_forced || self.is_forced).await

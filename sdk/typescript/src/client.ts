@@ -12,7 +12,7 @@ import {
 } from "./account.js";
 import { checkCompatibility, Contract } from "./contract.js";
 import { DeploymentCache, getContractPath } from "./deployments.js";
-import { AbiError, ApiError, ExecutionError, MeterchainError } from "./errors.js";
+import { AbiError, ApiError, ExecutionError, MeterchainError, PendingTransactionError } from "./errors.js";
 import { type HistoryFilter, mergeTotals, type PageOptions, requestHistoryPage } from "./history.js";
 import { deriveDevnetKey, SecretKey, type Signer } from "./keys.js";
 import type {
@@ -302,6 +302,10 @@ export class Client {
         expiry_slot: slot + countSlots(await this.#planner.getCachedChain(), durationSeconds),
       };
       await this.sendAction(owner, createAddKeyAction({ public_key: key.publicKey, scope: { session } }));
+    } catch (error) {
+      if (!(error instanceof PendingTransactionError)) throw error;
+      // Another tab is adding the same key with the same expiry.
+      await this.submitTransaction(error.transaction);
     } finally {
       this.#requestedSessions.delete(sessionId);
     }

@@ -24,9 +24,14 @@ export class IndexedStore<T extends { id: string }> {
       update(transaction.objectStore(this.#name));
       return new Promise<Event>((resolve) => (transaction.oncomplete = transaction.onabort = resolve));
     };
-    // The next update opens the database again, for example after the player has cleared the site's data.
+    // The browser closes the connection, for example when the player clears the site's data.
+    const previousDatabase = this.#database;
+    const repeatUpdate = () => {
+      if (this.#database === previousDatabase) this.#database = undefined;
+      return commitUpdate().catch(() => (this.#database = undefined));
+    };
     const event = await raceTimeout(
-      commitUpdate().catch(() => (this.#database = undefined)),
+      commitUpdate().catch(repeatUpdate),
       DATABASE_TIMEOUT_MS * (1 + Math.random()),
     );
     return event?.type === "complete";

@@ -21,6 +21,8 @@ import {
 /** Covers one missed slot. Each failure extends it, for a slow node or a halted chain. */
 const BLOCK_WAIT_MS = 1_000;
 const MAX_BLOCK_WAIT_MS = 5_000;
+/** A browser opens six HTTP/1.1 connections to a host, for all tabs. A stream frees its own this long after its first block. */
+const MAX_PAGE_STREAM_MS = 2_000;
 
 export interface SubscriptionOptions {
   /** The first block. The default is the next one to become final once the iteration has started. */
@@ -98,6 +100,11 @@ export async function* streamBlocks<B extends BlockSummary>(
     let shouldRetryAtOnce = false;
     let isCheckingReference = !sendsReference;
     usesHeight = false;
+    const stream = new AbortController();
+    const closeStream = () => stream.abort();
+    let closingTimer: ReturnType<typeof setTimeout> | undefined;
+    signal?.throwIfAborted();
+    if (!socket) signal?.addEventListener("abort", closeStream);
     try {
       if (isCheckingReference) await checkReference(transport, after, slotBound);
       isCheckingReference = false;
@@ -105,7 +112,11 @@ export async function* streamBlocks<B extends BlockSummary>(
         ? socket.subscribe({ ...request, skip_empty: skipsEmpty }, signal)
         : readEventStream(
             node,
-            transport.streamText(node, { path: "v1/stream", query: request, waitMs, signal }, checkFreshness),
+            transport.streamText(
+              node,
+              { path: "v1/stream", query: request, waitMs, signal: stream.signal },
+              checkFreshness,
+            ),
           );
       for await (const item of items) {
         signal?.throwIfAborted();
@@ -115,6 +126,7 @@ export async function* streamBlocks<B extends BlockSummary>(
           if (item.head && height > slotBound.height) slotBound = { height, slot: item.head.slot };
           continue;
         }
+        if (!socket && hasConnectionLimit(node)) closingTimer ??= setTimeout(closeStream, MAX_PAGE_STREAM_MS);
         await transport.acceptBlock(item);
         nextHeight = item.height + 1;
         after = formatReference(item);
@@ -126,6 +138,8 @@ export async function* streamBlocks<B extends BlockSummary>(
       }
       continue;
     } catch (error) {
+      signal?.throwIfAborted();
+      if (stream.signal.aborted && error === stream.signal.reason) continue;
       if (error instanceof MeterchainError && error.code === "branch_abandoned") transport.resetHeight();
       usesHeight = sendsReference && isUnsupported(error);
       if (usesHeight) continue;
@@ -138,6 +152,9 @@ export async function* streamBlocks<B extends BlockSummary>(
       const hasTimedOut = performance.now() - (staleRangeTime ?? Infinity) >= transport.retryTimeoutMs;
       if (hasTimedOut && error.code === "node_stale" && staleAttemptCount >= transport.listNodes().length)
         throw error;
+    } finally {
+      clearTimeout(closingTimer);
+      signal?.removeEventListener("abort", closeStream);
     }
     // Most players of a dead node are idle. Their handshakes would delay those who wait for a receipt.
     if (skipsEmpty && socket?.remoteCloseReason === "failure")
@@ -146,6 +163,14 @@ export async function* streamBlocks<B extends BlockSummary>(
     transport.skipNode(node);
     if (!shouldRetryAtOnce) await transport.waitBeforeRetry(++failureCount);
   }
+}
+
+/** Returns whether this is a page that reaches `node`, or its own origin, over HTTP/1.1. */
+function hasConnectionLimit(node: NodeUrl): boolean {
+  if (typeof document === "undefined") return false;
+  if (node.href.startsWith("http:")) return true;
+  const [navigation] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
+  return navigation?.nextHopProtocol === "http/1.1";
 }
 
 /** Returns whether a read has failed with `error` because no node is current, although one has the block at `toHeight`. */

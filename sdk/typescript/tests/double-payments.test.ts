@@ -6,6 +6,7 @@ import {
   createSetKeysAction,
   decodeTransaction,
   type PendingTransactionError,
+  SecretKey,
 } from "@meterchain/client";
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 
@@ -319,3 +320,15 @@ test.each(["fails", "reaches a stale node"])(
     expect(signed).toMatchObject([{ expiry_slot: 2_059n + 120n }]);
   },
 );
+
+test("two tabs that renew one session key together share one transaction", async () => {
+  const [node, storage, key] = [new ScriptedNode(), {}, SecretKey.generate()];
+  const tabs = [await connectTab(node, { storage }), await connectTab(node, { storage })];
+  const renewals = Promise.allSettled(
+    tabs.map(({ client }) => client.createSession(PLAYER, "game", { key })),
+  );
+  await vi.advanceTimersByTimeAsync(2_000);
+  node.result = EXECUTED;
+  expect(await getOutcome(renewals)).toMatchObject(tabs.map(() => ({ value: { keys: [key] } })));
+  expect(new Set(node.submissions).size).toBe(1);
+});

@@ -9,7 +9,7 @@ import { abi } from "./abi.js";
 import { getFullSigner, hasFullKey, restoreGuest } from "./guest.js";
 import { AVAILABILITY_REFRESH_INTERVAL_MS, PlayerView } from "./player.js";
 import { ReturningGuestPanel } from "./returning-guest.js";
-import { CONTRACT_NAME, type GameContext, type Session, useSession } from "./session.js";
+import { CONTRACT_NAME, type GameContext, removeEndedSession, type Session, useSession } from "./session.js";
 import { SignInForm } from "./sign-in.js";
 import { SaveKeyNotice, SignUpPanel } from "./sign-up.js";
 import { isStorageAvailable } from "./storage.js";
@@ -17,7 +17,7 @@ import { useTask } from "./task.js";
 
 async function loadGame() {
   const [chain, arcade] = await Promise.all([client.getChain(), client.loadContract(CONTRACT_NAME, abi)]);
-  if (isStorageAvailable()) await restoreGuest(chain);
+  if (isStorageAvailable()) await Promise.all([restoreGuest(chain), removeEndedSession(chain)]);
   return [chain, arcade] as const;
 }
 

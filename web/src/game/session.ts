@@ -3,10 +3,17 @@
 import { type Account, type ChainInfo, type Contract, SecretKey } from "@meterchain/client";
 import { useMemo } from "preact/hooks";
 
+import { IndexedStore } from "../../../sdk/typescript/src/indexed-store.js";
 import type { abi } from "./abi.js";
 import { storeText, useStoredText } from "./storage.js";
 
 export const CONTRACT_NAME = "arcade";
+
+/** Exceeds the number of sessions that players can end before `localStorage` reaches the disk. */
+const MAX_ENDED_SESSION_COUNT = 32;
+
+/** For each chain, the keys of the latest ended sessions. A crash of the browser can undo a removal from `localStorage`. */
+const endedSessions = new IndexedStore<{ id: string; publicKeys: string[] }>("ended-sessions");
 
 export interface GameContext {
   chain: ChainInfo;
@@ -32,7 +39,31 @@ function formatSession({ account, keys: [key] }: Session): string {
   return `${account} ${key.toHex()}`;
 }
 
+function parseSession(text: string | null): Session | undefined {
+  const [, account, secret] = /^(\S+) ([0-9a-f]{64})$/.exec(text ?? "") ?? [];
+  return account && secret ? { account, keys: [SecretKey.fromHex(secret)] } : undefined;
+}
+
+function readPublicKey(chain: ChainInfo): string | undefined {
+  return parseSession(localStorage.getItem(getStorageKey(chain)))?.keys[0].publicKey;
+}
+
+/** Ends the stored session again if a crash has brought it back. */
+export async function removeEndedSession(chain: ChainInfo): Promise<void> {
+  await endedSessions.updateRecords((records) => {
+    const publicKey = readPublicKey(chain);
+    if (publicKey && records.some(({ publicKeys }) => publicKeys.includes(publicKey)))
+      replaceSession(chain, undefined);
+  });
+}
+
 export function replaceSession(chain: ChainInfo, session: Session | undefined): void {
+  const [id, previousKey] = [chain.chain_id, readPublicKey(chain)];
+  if (previousKey && previousKey !== session?.keys[0].publicKey)
+    void endedSessions.updateRecords((records, store) => {
+      const publicKeys = new Set(records.find((record) => record.id === id)?.publicKeys).add(previousKey);
+      store.put({ id, publicKeys: [...publicKeys].slice(-MAX_ENDED_SESSION_COUNT) });
+    }, "strict");
   localStorage.removeItem(getApprovalKey(chain));
   storeText(getStorageKey(chain), session && formatSession(session));
 }
@@ -41,10 +72,7 @@ export function replaceSession(chain: ChainInfo, session: Session | undefined): 
 export function useSession(chain: ChainInfo) {
   const storageKey = getStorageKey(chain);
   const text = useStoredText(storageKey);
-  const session = useMemo((): Session | undefined => {
-    const [, account, secret] = /^(\S+) ([0-9a-f]{64})$/.exec(text ?? "") ?? [];
-    return account && secret ? { account, keys: [SecretKey.fromHex(secret)] } : undefined;
-  }, [text]);
+  const session = useMemo(() => parseSession(text), [text]);
   function storeSession(newSession: Session | undefined) {
     replaceSession(chain, newSession);
   }

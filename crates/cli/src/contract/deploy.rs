@@ -22,6 +22,8 @@ const DEVNET_QUOTA_BYTES: u64 = 1 << 30;
 const SETUP_MAX_CPU_US: u64 = 5_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const ACTIVATION_MARGIN: Duration = Duration::from_secs(60);
+/// Half of the ten minutes for which a node keeps the state before an activation.
+const MAX_CHECKED_AGE_SLOTS: u64 = 600;
 
 #[derive(clap::Args)]
 pub struct DeployOptions {
@@ -171,6 +173,21 @@ pub async fn finish_deployment(network: &Network, call: &Call, is_forced: bool) 
         }
     }
     Ok(())
+}
+
+/// Returns whether `call` deploys its contract's latest module, and [`finish_deployment`] can still check that.
+pub async fn is_recent_deployment(client: &Client, call: &Call) -> Result<bool> {
+    let Some(SystemAction::Deploy { code }) = call.decode_system_action() else {
+        return Ok(false);
+    };
+    Ok(
+        (client.find_contract(call.sender).await?).is_some_and(|deployed| {
+            deployed.versions.last().is_some_and(|latest| {
+                latest.code_hash == Hash::of_bytes(&code)
+                    && deployed.slot.saturating_sub(latest.activation_slot) <= MAX_CHECKED_AGE_SLOTS
+            })
+        }),
+    )
 }
 
 async fn wait_until_active(

@@ -8,7 +8,7 @@ use meterchain_types::{SignedTransaction, SystemAction, decode};
 use serde::Deserialize;
 
 use super::json_lines::{LineReader, LineWriter};
-use crate::contract::finish_deployment;
+use crate::contract::{finish_deployment, is_recent_deployment};
 use crate::options::Network;
 use crate::output::Output;
 use crate::preflight::check_call;
@@ -66,7 +66,7 @@ pub async fn send_transactions(
 }
 
 /// Checks `transaction` if it is a deployment that is not final, because the contract may have changed
-/// since it was signed. Returns its call if it replaces a module.
+/// since it was signed. Returns its call if it needs another check after its activation.
 async fn check_deployment(
     network: &Network,
     transaction: &SignedTransaction,
@@ -84,7 +84,7 @@ async fn check_deployment(
     if (client.get_json::<TransactionResult>(&path).await)
         .is_ok_and(|result| result.status == TransactionStatus::Final)
     {
-        return Ok(None);
+        return Ok(is_recent_deployment(client, &call).await?.then_some(call));
     }
     verdict?;
     Ok(client.find_contract(call.sender).await?.map(|_| call))

@@ -130,6 +130,8 @@ fn row_that_precedes_the_activation_of_a_prepared_deployment_is_checked_afterwar
     let devnet = build_changed_index("#[table]");
     prepare_deployment(&devnet);
     assert_late_row_is_reported(&devnet, "tx submit upgrade.json", "/v1/transactions");
+    // The first run may have been interrupted.
+    (devnet.run_command("tx submit upgrade.json --devnet net")).expect_failure(MISSING_ENTRY);
 }
 
 /// Runs `command`, and writes a row before each of its requests whose path starts with `path_prefix`.
@@ -470,8 +472,7 @@ fn signed_deployment_is_checked_again_when_it_is_sent() {
         .expect_failure("nothing was sent from line 1 on")
         .expect_failure(MISSING_ENTRY);
     send_line("--force").expect_success();
-    // A final line reports its receipt.
-    send_line("").expect_success();
+    send_line("").expect_failure("the deployment is active");
 }
 
 #[test]

@@ -1,0 +1,70 @@
+/** What a browser's tabs share: its storage and its connections. */
+
+import type { Browser } from "playwright-core";
+import { beforeAll, expect, test } from "vitest";
+
+import { Devnet } from "../../sdk/typescript/tests/devnet.js";
+import { clickButton, getButton, getField, launchBrowser, openPage, openTab, signIn } from "./browser.js";
+import { FaultProxy } from "./proxy.js";
+
+let devnet: Devnet;
+let browser: Browser;
+
+beforeAll(async () => {
+  [devnet, browser] = await Promise.all([Devnet.start(), launchBrowser("chromium")]);
+  return () => Promise.all([devnet.stop(), browser.close()]);
+});
+
+test("an ended session stays ended if a crash has brought it back into localStorage", async () => {
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  const page = await openPage(browser, `${proxy.url}/game`);
+  await signIn(page, "player0");
+  await getField(page, "Coins").waitFor();
+  const entries = await page.evaluate(() => Object.fromEntries(Object.entries<unknown>(localStorage)));
+  // The key stays valid, as for an account whose full key the page lacks.
+  proxy.droppedRequests = /v1\/transactions/;
+  await clickButton(page, "End session");
+  await getButton(page, "Start session").waitFor();
+  await page.evaluate((values) => void Object.assign(localStorage, values), entries);
+  const tab = await openTab(page.context(), page.url());
+  expect(await tab.getByRole("button", { name: /^(Start|End) session/ }).innerText()).toBe("Start session");
+});
+
+test("a call has a backup after the browser has closed the connections to IndexedDB", async () => {
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  const page = await openPage(browser, `${proxy.url}/explorer`);
+  const script = `(async () => {
+    const { Client } = await import("/client.js");
+    const [databases, { put }] = [[], IDBObjectStore.prototype];
+    IDBObjectStore.prototype.put = function (record) {
+      if ("callId" in record) databases.push(this.transaction.db);
+      return put.call(this, record);
+    };
+    const client = new Client(location.origin, { retryTimeoutMs: 60000 });
+    const [arcade, player] = [await client.loadContract("arcade"), await client.getDevnetSigner("player1")];
+    await arcade.callAction(player, "roll", {});
+    databases[0].close();
+    await arcade.callAction(player, "roll", {});
+    return databases.length;
+  })()`;
+  expect(await page.evaluate(script)).toBe(2);
+});
+
+test("eight feeds over HTTP/1.1 leave a connection for the reads of their consumers", async () => {
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  proxy.refusesUpgrades = true;
+  const page = await openPage(browser, `${proxy.url}/explorer`);
+  const script = `(async () => {
+    const { Client } = await import("/client.js");
+    const client = new Client(location.origin, { retryTimeoutMs: 60000 });
+    const fromHeight = (await client.getStatus()).final_height;
+    return Promise.all(Array.from({ length: 8 }, async () => {
+      const offsets = [];
+      for await (const { height } of client.subscribeBlockSummaries({ fromHeight })) {
+        if (offsets.push(height - fromHeight) === 4) return offsets;
+        if (offsets.length === 2) await client.getAccount("player2");
+      }
+    }));
+  })()`;
+  expect(await page.evaluate(script)).toEqual(Array(8).fill([0, 1, 2, 3]));
+});
