@@ -68,3 +68,29 @@ test("eight feeds over HTTP/1.1 leave a connection for the reads of their consum
   })()`;
   expect(await page.evaluate(script)).toEqual(Array(8).fill([0, 1, 2, 3]));
 });
+
+test("a call after a crash waits for the backup, however long that takes to open", async () => {
+  const proxy = await FaultProxy.start(devnet.getUrl());
+  const page = await openPage(browser, `${proxy.url}/explorer`);
+  const script = `(async () => {
+    const { Client } = await import("/client.js");
+    const callRoll = async (options) => {
+      const client = new Client(location.origin, { retryTimeoutMs: 60000, ...options });
+      const arcade = await client.loadContract("arcade");
+      await arcade.callAction(await client.getDevnetSigner("player3"), "roll", {}, { lifetimeSeconds: 290 });
+    };
+    await new Promise((resolve) => callRoll({
+      fetch: (url, init) => url.pathname === "/v1/transactions" ? new Promise(resolve) : fetch(url, init),
+    }));
+    localStorage.clear();
+    const { open } = IDBFactory.prototype;
+    IDBFactory.prototype.open = function (name) {
+      // The first call's claim would have expired during a restart.
+      const request = open.call(this, name.replace("claims", "empty"));
+      const set = (listener) => request.addEventListener("success", () => setTimeout(listener, 12000));
+      return name.endsWith("outbox") ? Object.defineProperty(request, "onsuccess", { set }) : request;
+    };
+    return callRoll().catch(({ code }) => code);
+  })()`;
+  expect(await page.evaluate(script)).toBe("transaction_pending");
+});

@@ -1,10 +1,5 @@
 /** An IndexedDB database with one object store, whose records have the key `id`. */
 
-import { raceTimeout } from "./timers.js";
-
-/** Ends the wait for a blocked database. Up to as much again is added at random, so that tabs do not resume together. */
-const DATABASE_TIMEOUT_MS = 5_000;
-
 export class IndexedStore<T extends { id: string }> {
   readonly #name: string;
   #database: Promise<IDBDatabase> | undefined;
@@ -13,7 +8,10 @@ export class IndexedStore<T extends { id: string }> {
     this.#name = name;
   }
 
-  /** Runs `update` in a transaction, and returns whether that has committed. The browser may deny IndexedDB. */
+  /**
+   * Runs `update` in a transaction, and returns whether that has committed. The browser may deny IndexedDB.
+   * There is no timeout, after which an unread backup would count as empty.
+   */
   async updateStore(
     update: (store: IDBObjectStore) => void,
     durability: IDBTransactionDurability = "relaxed",
@@ -30,10 +28,7 @@ export class IndexedStore<T extends { id: string }> {
       if (this.#database === previousDatabase) this.#database = undefined;
       return commitUpdate().catch(() => (this.#database = undefined));
     };
-    const event = await raceTimeout(
-      commitUpdate().catch(repeatUpdate),
-      DATABASE_TIMEOUT_MS * (1 + Math.random()),
-    );
+    const event = await commitUpdate().catch(repeatUpdate);
     return event?.type === "complete";
   }
 

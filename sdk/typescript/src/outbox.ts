@@ -96,13 +96,14 @@ export class Outbox {
       await this.#backup?.restoreTransactions();
       await this.#collectDuplicates(chainId, intentHash);
       let replaced: { id: string; outcome: Outcome } | undefined;
+      let hasSubmitted = false;
+      const findDuplicate = () =>
+        this.#listDuplicates(chainId, intentHash)[0] ?? this.#store.findFinishedDuplicate(chainId, callId);
       return await call(chainId, async (transaction, options) => {
+        hasSubmitted = true;
         const { clientId } = this.#store;
         const claimed = await this.#claims?.acquireClaim({ ...transaction, intentHash, clientId });
-        const duplicate =
-          this.#listDuplicates(chainId, intentHash)[0] ??
-          this.#store.findFinishedDuplicate(chainId, callId) ??
-          claimed;
+        const duplicate = findDuplicate() ?? claimed;
         let error: Error | undefined;
         if (duplicate) error = new PendingTransactionError(this.#scheduleResend(duplicate));
         // Another client has reported that failure as the outcome of this call.
@@ -118,6 +119,10 @@ export class Outbox {
         const outcome = await this.#storeAndSubmit(chainId, callId, transaction, options);
         replaced = { id: transaction.id, outcome };
         return outcome;
+      }).catch((error: unknown) => {
+        // The duplicate may have caused the error, after which the caller would count another call as safe.
+        const duplicate = hasSubmitted ? undefined : findDuplicate();
+        throw duplicate ? new PendingTransactionError(this.#scheduleResend(duplicate)) : error;
       });
     } finally {
       this.#store.removeCall(callId);

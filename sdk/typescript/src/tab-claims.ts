@@ -5,9 +5,12 @@
 
 import { IndexedStore } from "./indexed-store.js";
 import type { SignedTransaction } from "./models.js";
+import { raceTimeout } from "./timers.js";
 
 /** By then every tab finds the transaction in `localStorage`. */
 const CLAIM_LIFETIME_MS = 10_000;
+/** Ends the wait for a blocked database. Up to as much again is added at random, so that tabs do not resume together. */
+const DATABASE_TIMEOUT_MS = 5_000;
 
 interface Claim extends SignedTransaction {
   intentHash: string;
@@ -24,7 +27,7 @@ export class TabClaims {
    */
   async acquireClaim(claim: Omit<Claim, "timeMs">): Promise<SignedTransaction | undefined> {
     let conflict: SignedTransaction | undefined;
-    await this.#claims.updateRecords((claims, store) => {
+    const update = this.#claims.updateRecords((claims, store) => {
       for (const { id, transaction, intentHash, clientId, timeMs } of claims) {
         if (Math.abs(Date.now() - timeMs) > CLAIM_LIFETIME_MS) store.delete(id);
         else if (intentHash === claim.intentHash && clientId !== claim.clientId)
@@ -32,6 +35,7 @@ export class TabClaims {
       }
       if (!conflict) store.put({ ...claim, timeMs: Date.now() });
     });
+    await raceTimeout(update, DATABASE_TIMEOUT_MS * (1 + Math.random()));
     return conflict;
   }
 

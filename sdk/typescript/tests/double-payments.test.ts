@@ -98,6 +98,30 @@ describe("a second tab", () => {
     expect([tab.outcomes, storage]).toEqual([[EXECUTED.receipt], {}]);
   });
 
+  test.each([false, true])(
+    "reports the call that has made its simulation fail (collected: %s)",
+    async (isCollected) => {
+      const [node, slowNode, storage] = [new ScriptedNode(), new ScriptedNode(), {}];
+      if (isCollected) node.result = EXECUTED;
+      slowNode.fields = { outcome: "failed", error_code: "insufficient_balance" };
+      const firstTab = await connectTab(node, { storage });
+      const secondTab = await connectTab(slowNode, {
+        storage,
+        async fetch(url, init) {
+          if (url.pathname === "/v1/simulate") await sleep(500);
+          return slowNode.createResponse(url, init);
+        },
+      });
+      const call = secondTab.play();
+      await vi.advanceTimersByTimeAsync(100);
+      void firstTab.play();
+      expect(await getOutcome(call)).toMatchObject({
+        code: "transaction_pending",
+        transaction: { transaction: node.submissions[0] },
+      });
+    },
+  );
+
   test("does not repeat a call that executed while its own was being signed", async () => {
     const [node, storage] = [new ScriptedNode({ result: EXECUTED }), {}];
     const [firstTab, secondTab] = [await connectTab(node, { storage }), await connectTab(node, { storage })];

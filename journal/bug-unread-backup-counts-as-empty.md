@@ -1,0 +1,13 @@
+# After a crash, a slow disk made the browser's backups count as empty
+
+**Found by** a tester of the browser clients, who killed Chromium and restarted it with syncs of 4 s. The game offered
+a new account, which overwrote the guest's only key, and an undecided transfer was paid again.
+
+**Cause.** Every access to IndexedDB ended after 5 to 10 s as if it had succeeded.
+
+**Fix.** The backups have no timeout. Only the tabs' claims keep it, because `localStorage` has the entry by then.
+
+**Cost.** The game's start and each call wait for as long as IndexedDB does, also behind a tab that the browser has
+frozen within a transaction. A browser that denies IndexedDB, or aborts a write, still works without that backup.
+
+**Test.** `web/tests/tabs.test.ts`, "a call after a crash waits for the backup…".
