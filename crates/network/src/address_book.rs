@@ -14,6 +14,7 @@ const MAX_PRODUCER_COUNT: usize = 128;
 const MAX_FOLLOWER_COUNT: usize = 32;
 const SHARED_FOLLOWER_COUNT: usize = 4;
 const OWN_SEED_SUSPENSION_TICKS: u64 = 20;
+const WARNING_INTERVAL_TICKS: u64 = 600;
 
 /// The role of a peer, as the peer or a third node reported it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +32,7 @@ struct Entry {
     is_reachable: Option<bool>,
     /// The address has the lowest priority until this tick.
     suspended_until: u64,
+    next_warning_tick: u64,
     /// The last measured delay to a producer through this peer.
     delay: Option<Duration>,
 }
@@ -103,14 +105,21 @@ impl AddressBook {
     }
 
     /// Stops sharing `address`, and gives it the lowest priority for `tick_count` ticks.
-    /// Returns whether this is its first failure since the last handshake.
-    pub(crate) fn suspend_address(&mut self, address: &str, tick_count: u64) -> bool {
-        self.entries.get_mut(address).is_some_and(|entry| {
+    pub(crate) fn suspend_address(&mut self, address: &str, tick_count: u64) {
+        if let Some(entry) = self.entries.get_mut(address) {
             entry.suspended_until = entry
                 .suspended_until
                 .max(self.tick.saturating_add(tick_count));
-            entry.is_reachable.replace(false) != Some(false)
-        })
+            entry.is_reachable = Some(false);
+        }
+    }
+
+    /// Returns whether a warning about `address` is due, and if so postpones the next one.
+    pub(crate) fn record_warning(&mut self, address: &str) -> bool {
+        (self.entries.get_mut(address))
+            .filter(|entry| entry.next_warning_tick <= self.tick)
+            .map(|entry| entry.next_warning_tick = self.tick.saturating_add(WARNING_INTERVAL_TICKS))
+            .is_some()
     }
 
     pub(crate) fn record_delay(&mut self, address: &str, delay: Duration) {

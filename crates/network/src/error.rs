@@ -1,6 +1,7 @@
 //! Failures of the network layer.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use meterchain_types::{DecodeError, Hash, LocalFault};
 
@@ -27,6 +28,14 @@ pub(crate) enum PeerError {
         "the peer ended the authentication: it has none of this node's network keys, or no free connection"
     )]
     Unauthenticated,
+    #[error(
+        "the peer ended the authentication after {0:.1?}: the round trip exceeds its limit (1.5s in release 0.3.0), or it has none of this node's network keys"
+    )]
+    SlowAuthentication(Duration),
+    #[error(
+        "the handshake timed out: the round trip exceeds {0:?}, or the peer is frozen or unreachable"
+    )]
+    HandshakeTimeout(Duration),
     #[error("the connection was closed to make room for another peer")]
     Evicted,
     #[error("timeout")]

@@ -117,6 +117,11 @@ impl Lease {
         self.update_entry(|entry| entry.progress_time = Some(now));
     }
 
+    /// Makes the lease count as stalled from `deadline` until the next [`Self::record_progress`].
+    pub(crate) fn set_stall_deadline(&self, deadline: SystemTime) {
+        self.record_progress(deadline.checked_sub(STALL_TIMEOUT).unwrap_or(deadline));
+    }
+
     /// Prevents revocation until the next [`Self::record_progress`].
     pub(crate) fn pin(&self) {
         self.update_entry(|entry| entry.progress_time = None);

@@ -16,7 +16,12 @@ use crate::relay::Route;
 use crate::runtime::{Runtime, run_blocking, run_with_timeout};
 use crate::shared::Shared;
 
+/// The limit for each step of a handshake that delays the attempts at other peers.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The limit for each step of any other handshake, and so for the round trip to a peer.
+pub(crate) const MAX_ROUND_TRIP: Duration = RESPONSE_TIMEOUT;
+/// A peer that ends the authentication later than this can have reached its own timeout.
+const SLOW_AUTHENTICATION_TIME: Duration = Duration::from_secs(1);
 pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_STATUS_BYTES: usize = 256 << 10;
 const MAX_BOUNDARIES_BYTES: usize = 4 << 20;
@@ -37,14 +42,32 @@ pub(crate) struct Peer<E: Runtime> {
 }
 
 impl<E: Runtime> Peer<E> {
-    /// Connects to `address`, and records the outcome and whatever the peer proves or reports.
+    /// Calls [`Self::connect_with_timeout`] with [`HANDSHAKE_TIMEOUT`].
     pub(crate) async fn connect(
         context: &E,
         shared: &Arc<Shared>,
         address: &str,
     ) -> Result<Self, PeerError> {
+        Self::connect_with_timeout(context, shared, address, HANDSHAKE_TIMEOUT).await
+    }
+
+    /// Connects to `address`, and records the outcome and whatever the peer proves or reports.
+    /// `timeout` limits each step of the handshake.
+    pub(crate) async fn connect_with_timeout(
+        context: &E,
+        shared: &Arc<Shared>,
+        address: &str,
+        timeout: Duration,
+    ) -> Result<Self, PeerError> {
         let connection = async {
-            let mut peer = Self::perform_handshake(context, shared, address).await?;
+            let mut peer = Self::perform_handshake(context, shared, address, timeout)
+                .await
+                .map_err(|error| match error {
+                    PeerError::Timeout if timeout == MAX_ROUND_TRIP => {
+                        PeerError::HandshakeTimeout(timeout)
+                    }
+                    error => error,
+                })?;
             peer.verify_status(context, shared).await?;
             Ok(peer)
         };
@@ -98,14 +121,22 @@ impl<E: Runtime> Peer<E> {
         context: &E,
         shared: &Shared,
         address: &str,
+        timeout: Duration,
     ) -> Result<Self, PeerError> {
-        let (mut reader, mut writer) = open_connection(context, &shared.config, address).await?;
+        let (mut reader, mut writer) =
+            open_connection(context, &shared.config, address, timeout).await?;
         let start_time = context.current();
-        let hello =
-            exchange_hellos(context, &mut reader, &mut writer, shared.create_hello()).await?;
+        let hello = exchange_hellos(
+            context,
+            &mut reader,
+            &mut writer,
+            shared.create_hello(),
+            timeout,
+        )
+        .await?;
         let round_trip = (context.current().duration_since(start_time)).unwrap_or_default();
         shared.check_hello(&hello)?;
-        let (status, position) = read_status(context, &mut reader).await?;
+        let (status, position) = read_status(context, &mut reader, timeout).await?;
         shared
             .addresses
             .lock()
@@ -227,9 +258,10 @@ pub(crate) async fn exchange_hellos<E: Runtime>(
     reader: &mut FrameReader<E>,
     writer: &mut FrameWriter<E>,
     hello: Hello,
+    timeout: Duration,
 ) -> Result<Hello, PeerError> {
     (writer.write_frame(context, Message::Hello(hello).to_frame())).await?;
-    match (reader.read_message(context, MAX_STATUS_BYTES, HANDSHAKE_TIMEOUT)).await? {
+    match (reader.read_message(context, MAX_STATUS_BYTES, timeout)).await? {
         Message::Hello(hello) => Ok(hello),
         _ => Err(PeerError::Unexpected("Hello")),
     }
@@ -239,12 +271,13 @@ pub(crate) async fn exchange_hellos<E: Runtime>(
 pub(crate) async fn read_status<E: Runtime>(
     context: &E,
     reader: &mut FrameReader<E>,
+    timeout: Duration,
 ) -> Result<(Box<PeerStatus>, Position), PeerError> {
-    let status = reader.read_message(context, MAX_STATUS_BYTES, HANDSHAKE_TIMEOUT);
+    let status = reader.read_message(context, MAX_STATUS_BYTES, timeout);
     let Message::Status(status) = status.await? else {
         return Err(PeerError::Unexpected("Status"));
     };
-    let pong = reader.read_message(context, MAX_STATUS_BYTES, HANDSHAKE_TIMEOUT);
+    let pong = reader.read_message(context, MAX_STATUS_BYTES, timeout);
     let Message::Pong { position, .. } = pong.await? else {
         return Err(PeerError::Unexpected("Pong"));
     };
@@ -256,26 +289,34 @@ pub(crate) async fn open_connection<E: Runtime>(
     context: &E,
     config: &NetworkConfig,
     address: &str,
+    timeout: Duration,
 ) -> Result<Connection<E>, PeerError> {
+    let mut max_elapsed = Duration::ZERO;
     for key in config.network_keys.list_keys() {
-        let socket = dial_address(context, address).await?;
+        let socket = dial_address(context, address, timeout).await?;
+        let start_time = context.current();
         let securing = key.secure_outbound(context.child("handshake"), socket);
-        if let Some((sink, stream)) = run_with_timeout(context, HANDSHAKE_TIMEOUT, securing).await?
-        {
+        if let Some((sink, stream)) = run_with_timeout(context, timeout, securing).await? {
             return Ok((FrameReader(stream), FrameWriter(sink)));
         }
+        let elapsed = context.current().duration_since(start_time);
+        max_elapsed = max_elapsed.max(elapsed.unwrap_or_default());
     }
-    Err(PeerError::Unauthenticated)
+    Err(match max_elapsed > SLOW_AUTHENTICATION_TIME {
+        true => PeerError::SlowAuthentication(max_elapsed),
+        false => PeerError::Unauthenticated,
+    })
 }
 
 /// Dials an IP address with a port, or each address of a host name in turn.
 async fn dial_address<E: Runtime>(
     context: &E,
     address: &str,
+    timeout: Duration,
 ) -> Result<(SinkOf<E>, StreamOf<E>), PeerError> {
     let mut error = PeerError::InvalidAddress(address.to_owned());
     for socket in resolve_address(context, address).await? {
-        match run_with_timeout(context, HANDSHAKE_TIMEOUT, context.dial(socket)).await {
+        match run_with_timeout(context, timeout, context.dial(socket)).await {
             Ok(Ok(halves)) => return Ok(halves),
             Ok(Err(failure)) => error = failure.into(),
             Err(timeout) => error = timeout,

@@ -10,11 +10,14 @@ use meterchain_types::{FinalBlock, Hash, Version};
 use crate::connection::{FrameReader, FrameWriter};
 use crate::error::PeerError;
 use crate::message::{Hello, Message, PeerStatus};
-use crate::peer::{RESPONSE_TIMEOUT, exchange_hellos, open_connection, read_status};
+use crate::peer::{
+    MAX_ROUND_TRIP, RESPONSE_TIMEOUT, exchange_hellos, open_connection, read_status,
+};
 use crate::runtime::run_with_timeout;
 use crate::{NetworkConfig, Runtime};
 
-const QUERY_TIMEOUT: Duration = Duration::from_secs(15);
+/// A query takes four round trips.
+const QUERY_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(4);
 
 /// What a seed says about one height. It is not verified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,7 +69,8 @@ async fn connect_to_seed<E: Runtime>(
     config: &NetworkConfig,
     address: &str,
 ) -> Result<(Connection<E>, PeerStatus), PeerError> {
-    let (mut reader, mut writer) = open_connection(context, config, address).await?;
+    let (mut reader, mut writer) =
+        open_connection(context, config, address, MAX_ROUND_TRIP).await?;
     let hello = Hello {
         version: Version,
         chain_id: config.chain_id,
@@ -75,12 +79,12 @@ async fn connect_to_seed<E: Runtime>(
         address: config.get_advertised_address(),
         is_producer: false,
     };
-    if (exchange_hellos(context, &mut reader, &mut writer, hello).await?).chain_id
+    if (exchange_hellos(context, &mut reader, &mut writer, hello, MAX_ROUND_TRIP).await?).chain_id
         != config.chain_id
     {
         return Err(PeerError::Unexpected("a node of this chain"));
     }
-    let (status, _) = read_status(context, &mut reader).await?;
+    let (status, _) = read_status(context, &mut reader, MAX_ROUND_TRIP).await?;
     Ok(((reader, writer), *status))
 }
 

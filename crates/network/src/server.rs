@@ -10,7 +10,7 @@ use crate::connection::{FrameReader, FrameWriter};
 use crate::error::PeerError;
 use crate::fair_pool::{FairPool, Lease};
 use crate::message::{Hello, Message};
-use crate::peer::HANDSHAKE_TIMEOUT;
+use crate::peer::{HANDSHAKE_TIMEOUT, MAX_ROUND_TRIP};
 use crate::relay::serve_child;
 use crate::runtime::{Runtime, run_blocking, run_with_timeout};
 use crate::shared::Shared;
@@ -18,6 +18,8 @@ use crate::sync::{ServingQueue, read_range};
 use crate::{Host, SyncStatus};
 
 const MAX_REQUEST_BYTES: usize = 1 << 10;
+/// Exceeds the dialler's limit, so that the dialler reports a timeout and not a refusal.
+const INBOUND_HANDSHAKE_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(2);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(40);
 /// The pause after a failed `accept`, which usually means that file descriptors have run out.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
@@ -76,9 +78,13 @@ impl<H: Host> Server<H> {
         stream: StreamOf<E>,
     ) -> Result<(), PeerError> {
         let shared = &*self.shared;
+        // A slower handshake continues only while no other peer needs its lease.
+        if let Some(deadline) = context.current().checked_add(HANDSHAKE_TIMEOUT) {
+            lease.set_stall_deadline(deadline);
+        }
         let keys = &shared.config.network_keys;
         let securing = keys.secure_inbound(context.child("handshake"), (sink, stream));
-        let (sink, stream) = run_with_timeout(context, HANDSHAKE_TIMEOUT, securing)
+        let (sink, stream) = run_with_timeout(context, INBOUND_HANDSHAKE_TIMEOUT, securing)
             .await?
             .ok_or(PeerError::Unauthenticated)?;
         let (mut reader, mut writer) = (FrameReader(stream), FrameWriter(sink));
@@ -125,7 +131,7 @@ impl<H: Host> Server<H> {
     ) -> Result<Hello, PeerError> {
         let shared = &*self.shared;
         let Message::Hello(mut hello) = reader
-            .read_message(context, MAX_REQUEST_BYTES, HANDSHAKE_TIMEOUT)
+            .read_message(context, MAX_REQUEST_BYTES, INBOUND_HANDSHAKE_TIMEOUT)
             .await?
         else {
             return Err(PeerError::Unexpected("Hello"));

@@ -147,8 +147,11 @@ impl Shared {
         match error {
             PeerError::OwnAddress => addresses.record_own_address(address),
             PeerError::Declined => {}
-            PeerError::Unauthenticated => {
-                if addresses.suspend_address(address, FAILURE_SUSPENSION_TICKS) {
+            PeerError::Unauthenticated
+            | PeerError::SlowAuthentication(_)
+            | PeerError::HandshakeTimeout(_) => {
+                addresses.suspend_address(address, FAILURE_SUSPENSION_TICKS);
+                if addresses.record_warning(address) {
                     tracing::warn!(address, %error, "cannot connect to a peer");
                 }
             }

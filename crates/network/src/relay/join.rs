@@ -13,7 +13,7 @@ use crate::SyncStatus;
 use crate::address_book::Role;
 use crate::error::PeerError;
 use crate::message::{Message, NodeId, PeerStatus};
-use crate::peer::{HANDSHAKE_TIMEOUT, Peer};
+use crate::peer::{HANDSHAKE_TIMEOUT, MAX_ROUND_TRIP, Peer};
 use crate::runtime::{Runtime, run_with_timeout};
 use crate::shared::Shared;
 
@@ -30,6 +30,8 @@ const MAX_REFERRALS_PER_PEER: usize = 2;
 const MIN_BACKOFF: Duration = Duration::from_millis(200);
 /// With its jitter it stays below the time for which a restarted producer waits for followers.
 const MAX_BACKOFF: Duration = Duration::from_millis(600);
+/// The pause before each search that waits for [`MAX_ROUND_TRIP`].
+const DISTANT_SEARCH_DELAY: Duration = Duration::from_secs(3);
 
 /// Returns whether a child of the node with `path` is free of cycles and within the depth limit.
 pub(super) fn is_acyclic_path(shared: &Shared, path: &[NodeId]) -> bool {
@@ -56,16 +58,33 @@ pub(super) async fn find_parent<E: Runtime>(
     shared: &Arc<Shared>,
     excluded_id: Option<NodeId>,
 ) -> Peer<E> {
-    let mut backoff = MIN_BACKOFF;
-    loop {
-        // Suspended peers become candidates once the others have failed repeatedly.
-        if let Some(peer) =
-            search_parent(context, shared, excluded_id, backoff >= MAX_BACKOFF).await
-        {
-            return peer;
+    let search = |includes_suspended, timeout| {
+        search_parent(context, shared, excluded_id, includes_suspended, timeout)
+    };
+    let near_search = async {
+        let mut backoff = MIN_BACKOFF;
+        loop {
+            // Suspended peers become candidates once the others have failed repeatedly.
+            if let Some(peer) = search(backoff >= MAX_BACKOFF, HANDSHAKE_TIMEOUT).await {
+                return peer;
+            }
+            context.sleep(shared.add_jitter(backoff)).await;
+            backoff = MAX_BACKOFF.min(backoff.saturating_mul(2));
         }
-        context.sleep(shared.add_jitter(backoff)).await;
-        backoff = MAX_BACKOFF.min(backoff.saturating_mul(2));
+    };
+    // A distant peer looks like a frozen one, so the wait for it must not hold up `near_search`.
+    let distant_search = async {
+        loop {
+            context.sleep(DISTANT_SEARCH_DELAY).await;
+            if let Some(peer) = Box::pin(search(true, MAX_ROUND_TRIP)).await {
+                return peer;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        peer = near_search => peer,
+        peer = distant_search => peer,
     }
 }
 
@@ -74,6 +93,7 @@ async fn search_parent<E: Runtime>(
     shared: &Arc<Shared>,
     excluded_id: Option<NodeId>,
     includes_suspended: bool,
+    timeout: Duration,
 ) -> Option<Peer<E>> {
     let mut visited = BTreeSet::from_iter(shared.tree.lock().get_parent_address());
     // The depth of the vacancy that each referral leads to, with its address.
@@ -82,7 +102,7 @@ async fn search_parent<E: Runtime>(
         let mut addresses = choose_addresses(shared, round, &mut referrals, &mut visited);
         addresses
             .retain(|address| includes_suspended || !shared.addresses.lock().is_suspended(address));
-        let mut peers = connect_to_nearest(context, shared, &addresses).await;
+        let mut peers = connect_to_nearest(context, shared, &addresses, timeout).await;
         peers.retain(|peer| {
             is_usable_subtree(shared, &peer.status)
                 && excluded_id.is_none_or(|id| !peer.status.path.contains(&id))
@@ -138,9 +158,10 @@ async fn connect_to_nearest<E: Runtime>(
     context: &E,
     shared: &Arc<Shared>,
     addresses: &[String],
+    timeout: Duration,
 ) -> Vec<Peer<E>> {
     let mut attempts: FuturesUnordered<_> = (addresses.iter())
-        .map(|address| Peer::connect(context, shared, address))
+        .map(|address| Peer::connect_with_timeout(context, shared, address, timeout))
         .collect();
     let mut peers: Vec<Peer<E>> = Vec::new();
     while !peers
@@ -205,7 +226,7 @@ pub(super) async fn subscribe_to_peer<E: Runtime>(
             shared,
             &request,
             MAX_CONTROL_FRAME_BYTES,
-            HANDSHAKE_TIMEOUT,
+            HANDSHAKE_TIMEOUT.saturating_add(peer.round_trip),
         )
         .await;
     let error = match response.and_then(|frame| Ok(Message::from_frame(&frame)?)) {

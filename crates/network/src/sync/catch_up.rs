@@ -17,7 +17,7 @@ use super::schedule::{FetchedRange, Schedule};
 use super::sources::SourceSelector;
 use crate::error::PeerError;
 use crate::message::Message;
-use crate::peer::{Peer, RESPONSE_TIMEOUT};
+use crate::peer::{MAX_ROUND_TRIP, Peer, RESPONSE_TIMEOUT};
 use crate::runtime::{Runtime, run_computation};
 use crate::shared::Shared;
 use crate::{Host, PrunedPeer, SnapshotPolicy};
@@ -338,7 +338,10 @@ impl<E: Runtime> CatchUp<E> {
         };
         let (context, shared) = (self.context.clone(), self.shared.clone());
         self.add_operation(address.clone(), None, async move {
-            Ok((Peer::connect(&*context, &shared, &address).await?, None))
+            Ok((
+                Peer::connect_with_timeout(&*context, &shared, &address, MAX_ROUND_TRIP).await?,
+                None,
+            ))
         });
     }
 

@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt};
 use crate::address_book::Role;
 use crate::error::PeerError;
 use crate::message::Message;
-use crate::peer::{Peer, RESPONSE_TIMEOUT};
+use crate::peer::{MAX_ROUND_TRIP, Peer, RESPONSE_TIMEOUT};
 use crate::runtime::{Runtime, run_with_timeout};
 use crate::shared::Shared;
 use crate::{Host, SnapshotInfo, SnapshotProgress};
@@ -129,7 +129,9 @@ async fn request_offer<E: Runtime>(
     shared: &Arc<Shared>,
     address: &str,
 ) -> Option<Offer<E>> {
-    let mut peer = Peer::connect(context, shared, address).await.ok()?;
+    let mut peer = Peer::connect_with_timeout(context, shared, address, MAX_ROUND_TRIP)
+        .await
+        .ok()?;
     let next_height = shared.get_next_height();
     if peer.status.stored_height < next_height {
         return None;

@@ -239,17 +239,20 @@ fn parent_that_answers_pings_but_finalizes_nothing_is_left_within_two_seconds() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: the handshake times out")]
-fn known_issue_node_catches_up_over_a_round_trip_of_1800_ms() {
-    for round_trip_ms in [600, 1_800] {
+fn node_catches_up_and_attaches_over_a_round_trip_of_seconds() {
+    for (round_trip_ms, slot_count) in [(600, 60), (1_800, 60), (4_000, 120)] {
         run_simulation(async |mut cluster| {
             cluster.extend_chain(10);
             add_producers_at(&mut cluster, 1, round_trip_ms).await;
             cluster.add_followers(1).await;
-            cluster.run_slots(60).await;
-            let height = cluster.get_last_node().host.get_height();
-            assert!(height >= 10 || round_trip_ms == 1_800, "height={height}");
-            assert!(height >= 10, "known issue: the handshake times out");
+            cluster.run_slots(slot_count).await;
+            let node = cluster.get_last_node();
+            let height = node.host.get_height();
+            assert!(
+                height >= 40,
+                "round_trip_ms={round_trip_ms} height={height}"
+            );
+            assert_eq!(node.get_status().parent_generation, 1);
         });
     }
 }
